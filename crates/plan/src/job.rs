@@ -1,0 +1,84 @@
+//! The constants of a job.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::SizeProfile;
+
+/// All that fixes a job's slices, apart from the epoch and the membership.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    pub seed: u64,
+    pub scheme: SchemeKind,
+    /// Disk beyond the slice that the layout may use, in slices.
+    pub spare: f64,
+    pub sizes: SizeProfile,
+    /// The manifest's digest, which covers every key, size and hash.
+    pub corpus: [u8; 32],
+}
+
+/// Derived from the spec, not drawn at random, so it survives the loss of the job record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobId(pub [u8; 16]);
+
+impl JobSpec {
+    pub const MAX_SPARE: f64 = 1e6;
+
+    pub fn id(&self) -> JobId {
+        let mut hasher = blake3::Hasher::new_derive_key("reshuffle job id 1");
+        hasher.update(&self.corpus).update(&self.seed.to_le_bytes()).update(&self.spare.to_le_bytes());
+        hasher.update(self.scheme.name().as_bytes());
+        let mut id = [0; 16];
+        hasher.finalize_xof().fill(&mut id);
+        JobId(id)
+    }
+
+    /// Whether a spec that came from a peer or a file is safe to plan with.
+    pub fn is_valid(&self) -> bool {
+        (0.0..=Self::MAX_SPARE).contains(&self.spare) && self.sizes.is_valid()
+    }
+}
+
+impl fmt::Display for JobId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SchemeKind {
+    Uncoded,
+    Structured,
+    Lookahead,
+    Ring,
+}
+
+impl SchemeKind {
+    pub const ALL: [Self; 4] = [Self::Uncoded, Self::Structured, Self::Lookahead, Self::Ring];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Uncoded => "uncoded",
+            Self::Structured => "structured",
+            Self::Lookahead => "lookahead",
+            Self::Ring => "ring",
+        }
+    }
+}
+
+impl fmt::Display for SchemeKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl FromStr for SchemeKind {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let known = Self::ALL.into_iter().find(|kind| kind.name() == name);
+        known.ok_or("use ring, lookahead, structured or uncoded")
+    }
+}

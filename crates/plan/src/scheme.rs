@@ -1,0 +1,70 @@
+//! The one form that every scheme reduces to.
+//!
+//! A scheme fixes a *layout*: which workers hold which samples when an epoch is released. It also
+//! fixes the *step* from one epoch's layout to the next, as a stream of groups. Senders see that
+//! stream whole; a worker sees only its own part. Faults and disk sizes are no concern of a scheme.
+
+use smallvec::SmallVec;
+
+use crate::{Epoch, SampleId, WorkerIx};
+
+/// A stream is cut into this many segments of about equal bytes. They are the unit in which work is
+/// shared among senders, and in which a worker says how far ahead it has room.
+pub const SEGMENTS: u32 = 1024;
+
+/// A subset of a group's samples: bit `i` stands for `samples[i]`.
+pub type Mask = u32;
+
+pub const MAX_GROUP_SAMPLES: usize = Mask::BITS as usize;
+
+/// Methods take `&mut self` only to keep caches; answers never depend on earlier calls.
+pub trait Scheme: Send {
+    /// What `worker` holds when `epoch` is released, each sample once, in no particular order.
+    fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding>;
+
+    /// The part that `worker` has in the step from `epoch - 1` to `epoch`, in no particular order.
+    /// Together the arrivals want exactly the holdings of `epoch` that were not holdings of `epoch - 1`.
+    fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Arrival>;
+
+    /// One segment of the step from `epoch - 1` to `epoch`.
+    fn groups(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(&Group));
+
+    /// One segment of the layout at `epoch`, for filling empty disks. Over all segments each sample
+    /// comes once, with its distinct holders, the owner first.
+    fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx]));
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holding {
+    pub sample: SampleId,
+    /// Epochs until the worker next needs it, to train on or to decode with; 0 means that it is in the
+    /// slice. `None` is a copy kept indefinitely, which no later step would replace if it were lost.
+    pub due: Option<u32>,
+}
+
+/// One group as one of its receivers sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    pub segment: u32,
+    pub wants: SmallVec<[SampleId; 4]>,
+    /// The side information that decodes them.
+    pub uses: SmallVec<[SampleId; 4]>,
+}
+
+/// A few samples, the packets made of them, and the workers that hear those.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Group {
+    pub samples: SmallVec<[SampleId; 4]>,
+    /// Each packet is the XOR of these samples, padded with zeros to the longest.
+    pub packets: SmallVec<[Mask; 4]>,
+    /// Each worker appears at most once, and wants something.
+    pub receivers: SmallVec<[Receiver; 8]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receiver {
+    pub worker: WorkerIx,
+    /// From these it reaches all it wants by peeling: a packet with one unknown sample yields it.
+    pub holds: Mask,
+    pub wants: Mask,
+}

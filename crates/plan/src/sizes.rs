@@ -1,0 +1,80 @@
+//! A few kilobytes that stand in for the sizes of a whole corpus.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::SampleId;
+
+/// Runs of consecutive samples whose sizes are within a few percent of each other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SizeProfile {
+    runs: Vec<Run>,
+    largest: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Run {
+    /// One past the run's last sample.
+    end: SampleId,
+    /// The bytes of all samples before `end`.
+    bytes_to_end: u64,
+}
+
+impl SizeProfile {
+    /// `size` must not decrease as the id grows.
+    pub fn of(samples: u32, size: impl Fn(SampleId) -> u64) -> Self {
+        let (mut runs, mut bytes, mut run_limit) = (Vec::<Run>::new(), 0, 0);
+        for sample in 0..samples {
+            let size = size(sample);
+            bytes += size;
+            let run = Run { end: sample + 1, bytes_to_end: bytes };
+            match runs.last_mut() {
+                Some(last) if size <= run_limit => *last = run,
+                _ => {
+                    run_limit = size + size / 16;
+                    runs.push(run);
+                }
+            }
+        }
+        Self { runs, largest: samples.checked_sub(1).map_or(0, size) }
+    }
+
+    pub fn samples(&self) -> u32 {
+        self.runs.last().map_or(0, |run| run.end)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.runs.last().map_or(0, |run| run.bytes_to_end)
+    }
+
+    pub fn largest(&self) -> u64 {
+        self.largest
+    }
+
+    /// The mean size of the sample's run, which is within a sixteenth of its own.
+    pub fn estimate(&self, sample: SampleId) -> u64 {
+        self.estimate_range(sample..sample.saturating_add(1))
+    }
+
+    pub fn estimate_range(&self, samples: Range<SampleId>) -> u64 {
+        self.bytes_before(samples.end) - self.bytes_before(samples.start)
+    }
+
+    fn bytes_before(&self, sample: SampleId) -> u64 {
+        let index = self.runs.partition_point(|run| run.end <= sample);
+        let Some(run) = self.runs.get(index) else { return self.bytes() };
+        let before = index.checked_sub(1).map_or(Run { end: 0, bytes_to_end: 0 }, |index| self.runs[index]);
+        let bytes = u128::from(run.bytes_to_end - before.bytes_to_end) * u128::from(sample - before.end);
+        before.bytes_to_end + (bytes / u128::from(run.end - before.end)) as u64
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        let ordered =
+            |pair: &[Run]| pair[0].end < pair[1].end && pair[0].bytes_to_end <= pair[1].bytes_to_end;
+        self.runs.first().is_some_and(|run| run.end > 0)
+            && self.runs.windows(2).all(ordered)
+            && self.largest <= self.bytes()
+            && self.bytes() < 1 << 60
+    }
+}

@@ -1,0 +1,108 @@
+//! Between a trainer and its machine's worker, over a Unix socket, one request at a time.
+//!
+//! Sample bytes do not pass through the socket. The worker says where they lie in its data file, and
+//! the trainer reads and hashes them itself, so a stale or damaged location is noticed, never believed.
+
+use std::path::PathBuf;
+
+use reshuffle_plan::{Epoch, JobId, Membership};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// Names one readable slice. The lease file holds the current one as eight little-endian bytes, or
+/// [`NO_LEASE`], so a reader learns without a round trip that its slice has been given up. A lease
+/// keeps its value when the worker restarts.
+pub type Lease = u64;
+
+pub const NO_LEASE: Lease = 0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered by `Waiting` about once a second, then by `Slice` or `Refused`. The ask stands even if
+    /// the trainer hangs up, until the same local rank asks for something else or the worker restarts.
+    Epoch { epoch: Epoch, members: Option<Membership>, rank: LocalRank },
+    /// The leased slice again, asking for nothing: for a loader process that was handed only the lease.
+    /// Answered by `Slice` or `Refused`.
+    Reopen { lease: Lease },
+    /// The sample at this position of the slice failed its hash or could not be read. Answered by
+    /// `Located` once the worker has a good copy, or by `Refused`; by `Waiting` meanwhile.
+    Locate { lease: Lease, position: u32 },
+    /// No local trainer will read these positions again in this epoch. Not answered.
+    Release { lease: Lease, positions: Vec<u32> },
+    /// Answered by `Identity`.
+    Identify,
+}
+
+/// Which of the machine's trainers is asking, and how many there are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocalRank {
+    pub index: u16,
+    pub of: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Waiting(Progress),
+    /// Followed by `Entries` until `count` have come, in training order.
+    Slice(SliceHeader),
+    Entries(Vec<Entry>),
+    Located(Entry),
+    Refused(Refusal),
+    /// `job` is absent until the worker has heard from a master.
+    Identity {
+        name: String,
+        job: Option<JobSummary>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSummary {
+    pub id: JobId,
+    pub corpus_samples: u32,
+    /// The membership of epochs not yet released.
+    pub members: Membership,
+    /// The last epoch released.
+    pub epoch: Option<Epoch>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub held_samples: u32,
+    pub slice_samples: u32,
+    /// One line that names the workers, ranks or nodes being waited for.
+    pub waiting_for: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SliceHeader {
+    pub lease: Lease,
+    pub job: JobId,
+    pub epoch: Epoch,
+    pub members: Membership,
+    pub worker: String,
+    pub count: u32,
+    /// Slices hold `corpus_samples / members` samples, rounded either way.
+    pub corpus_samples: u32,
+    pub data_file: PathBuf,
+    pub lease_file: PathBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The sample's path inside the corpus. Bytes, because file names need not be UTF-8.
+    pub key: Vec<u8>,
+    pub hash: [u8; 32],
+    /// (offset, length) in the data file; the sample is their concatenation. Absent while the worker
+    /// has no copy, in which case `Locate` fetches one.
+    pub extents: Option<SmallVec<[(u64, u64); 1]>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("this slice was given up when another epoch was requested; read from the new one")]
+    Expired,
+    #[error("worker {0} has left the job; bring it back with `reshuffle members RUN add {0}`")]
+    Removed(String),
+    #[error("{0}")]
+    Invalid(String),
+}
