@@ -2,11 +2,13 @@
 //! membership and the epoch, so every process reaches the same answer without being told.
 
 mod job;
+mod label;
 mod membership;
 mod scheme;
 mod sizes;
 
 pub use job::{JobId, JobSpec, SchemeKind};
+pub use label::Label;
 pub use membership::{Membership, MembershipError};
 pub use scheme::{Arrival, Group, Holding, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme};
 pub use sizes::SizeProfile;

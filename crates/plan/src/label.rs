@@ -1,0 +1,29 @@
+//! What travels with a sample's bytes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::SampleId;
+
+/// A sample's line of the manifest: all that a worker needs to check, keep and name it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub sample: SampleId,
+    pub size: u64,
+    /// BLAKE3 of the sample's bytes.
+    pub hash: [u8; 32],
+    /// The sample's path inside the corpus. Bytes, because file names need not be UTF-8.
+    pub key: Vec<u8>,
+}
+
+impl Label {
+    pub const MAX_KEY_BYTES: usize = 4096;
+
+    /// The label of a sample whose bytes are at hand.
+    pub fn of(sample: SampleId, key: impl Into<Vec<u8>>, bytes: &[u8]) -> Self {
+        Self { sample, size: bytes.len() as u64, hash: blake3::hash(bytes).into(), key: key.into() }
+    }
+
+    pub fn matches(&self, bytes: &[u8]) -> bool {
+        bytes.len() as u64 == self.size && blake3::hash(bytes) == self.hash
+    }
+}
