@@ -1,0 +1,214 @@
+//! One request and its answer, on a connection of their own, asked again if the worker goes away.
+
+use std::{
+    fs::File,
+    io::{self, ErrorKind, Read},
+    os::fd::AsRawFd,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+use reshuffle_wire::{
+    local::{Entry, Progress, Request, Response, SliceHeader},
+    message::{self, LENGTH_BYTES},
+};
+use socket2::{Domain, SockAddr, Socket, Type};
+
+use crate::{ClientError, OnWait};
+
+/// No system call blocks for longer, which is what keeps Ctrl-C and timeouts prompt.
+const TICK: Duration = Duration::from_millis(50);
+
+/// A worker needs a moment to answer, even if only to say whom it waits for.
+const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
+
+pub enum Answer {
+    Slice(SliceHeader, Vec<Entry>),
+    Other(Response),
+}
+
+/// Why one connection brought no answer.
+enum Failure {
+    Lost(io::Error),
+    Final(ClientError),
+}
+
+impl From<ClientError> for Failure {
+    fn from(error: ClientError) -> Self {
+        Self::Final(error)
+    }
+}
+
+pub struct Exchange<'a> {
+    socket: &'a Path,
+    /// What the caller wants, for the timeout's message: "epoch 3".
+    goal: String,
+    started: Instant,
+    timeout: Option<Duration>,
+    progress: Progress,
+    on_wait: OnWait<'a>,
+}
+
+impl<'a> Exchange<'a> {
+    pub fn new(socket: &'a Path, goal: String, timeout: Option<Duration>, on_wait: OnWait<'a>) -> Self {
+        let waiting_for = format!("the worker at {} has not answered", socket.display());
+        let progress = Progress { waiting_for, ..Progress::default() };
+        Self { socket, goal, started: Instant::now(), timeout, progress, on_wait }
+    }
+
+    /// Returns once something listens on the socket.
+    pub fn reach(&mut self) -> Result<(), ClientError> {
+        loop {
+            let cause = match dial(self.socket) {
+                Ok(_) => return Ok(()),
+                Err(cause) => cause,
+            };
+            if self.overdue() || !may_pass(&cause) {
+                return Err(ClientError::Unreachable { socket: self.socket.into(), cause });
+            }
+            self.report()?;
+            thread::sleep(TICK);
+        }
+    }
+
+    pub fn ask(&mut self, request: &Request) -> Result<Answer, ClientError> {
+        self.persist(|exchange| {
+            let stream = exchange.send(request)?;
+            exchange.receive_answer(&stream)
+        })
+    }
+
+    /// Sends a request that has no answer, once.
+    pub fn tell(&mut self, request: &Request) -> bool {
+        self.send(request).is_ok()
+    }
+
+    pub fn protocol_error(&self) -> ClientError {
+        ClientError::Protocol { socket: self.socket.into() }
+    }
+
+    fn persist<T>(&mut self, attempt: impl Fn(&mut Self) -> Result<T, Failure>) -> Result<T, ClientError> {
+        loop {
+            match attempt(self) {
+                Ok(answer) => return Ok(answer),
+                Err(Failure::Final(error)) => return Err(error),
+                Err(Failure::Lost(cause)) => {
+                    let socket = self.socket.display();
+                    self.progress.waiting_for = format!("the worker at {socket} is down ({cause})");
+                    self.tick()?;
+                    thread::sleep(TICK);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, request: &Request) -> Result<Socket, Failure> {
+        let stream = dial(self.socket).map_err(Failure::Lost)?;
+        let mut rest = &message::encode(request)[..];
+        while !rest.is_empty() {
+            match stream.send(rest) {
+                Ok(sent) => rest = &rest[sent..],
+                Err(error) if is_idle(&error) => self.tick()?,
+                Err(error) => return Err(Failure::Lost(error)),
+            }
+        }
+        Ok(stream)
+    }
+
+    fn receive_answer(&mut self, stream: &Socket) -> Result<Answer, Failure> {
+        loop {
+            match self.receive(stream)? {
+                Response::Waiting(progress) => {
+                    self.progress = progress;
+                    self.tick()?;
+                }
+                Response::Refused(refusal) => return Err(ClientError::Refused(refusal).into()),
+                Response::Slice(header) => {
+                    let entries = self.receive_entries(stream, header.count as usize)?;
+                    return Ok(Answer::Slice(header, entries));
+                }
+                other => return Ok(Answer::Other(other)),
+            }
+        }
+    }
+
+    fn receive_entries(&mut self, stream: &Socket, count: usize) -> Result<Vec<Entry>, Failure> {
+        let mut entries = Vec::new();
+        while entries.len() < count {
+            match self.receive(stream)? {
+                Response::Entries(more) if more.len() <= count - entries.len() => entries.extend(more),
+                Response::Refused(refusal) => return Err(ClientError::Refused(refusal).into()),
+                _ => return Err(self.protocol_error().into()),
+            }
+        }
+        Ok(entries)
+    }
+
+    fn receive(&mut self, stream: &Socket) -> Result<Response, Failure> {
+        let mut prefix = [0; LENGTH_BYTES];
+        self.fill(stream, &mut prefix)?;
+        let mut body = vec![0; message::body_length(prefix).map_err(|_| self.protocol_error())?];
+        self.fill(stream, &mut body)?;
+        Ok(message::decode(&body).map_err(|_| self.protocol_error())?)
+    }
+
+    fn fill(&mut self, mut stream: &Socket, mut buffer: &mut [u8]) -> Result<(), Failure> {
+        while !buffer.is_empty() {
+            match stream.read(buffer) {
+                Ok(0) => return Err(Failure::Lost(io::Error::other("it hung up"))),
+                Ok(read) => buffer = &mut buffer[read..],
+                Err(error) if is_idle(&error) => self.tick()?,
+                Err(error) => return Err(Failure::Lost(error)),
+            }
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self) -> Result<(), ClientError> {
+        self.report()?;
+        if self.overdue() {
+            return Err(ClientError::TimedOut {
+                goal: self.goal.clone(),
+                after: self.started.elapsed(),
+                waiting_for: self.progress.waiting_for.clone(),
+            });
+        }
+        Ok(())
+    }
+
+    fn report(&mut self) -> Result<(), ClientError> {
+        (self.on_wait)(&self.progress).continue_value().ok_or(ClientError::Interrupted)
+    }
+
+    fn overdue(&self) -> bool {
+        self.timeout.is_some_and(|timeout| self.started.elapsed() >= timeout.max(LEAST_TIMEOUT))
+    }
+}
+
+fn dial(path: &Path) -> io::Result<Socket> {
+    let stream = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+    stream.set_read_timeout(Some(TICK))?;
+    // This also bounds `connect`, which blocks once a paused worker's backlog is full.
+    stream.set_write_timeout(Some(TICK))?;
+    match (SockAddr::unix(path), path.parent().zip(path.file_name())) {
+        (Ok(address), _) => stream.connect(&address)?,
+        // An address holds only 107 bytes, so a deep folder is named by a descriptor instead.
+        (Err(_), Some((folder, name))) => {
+            let folder = File::open(folder)?;
+            let short = Path::new("/proc/self/fd").join(folder.as_raw_fd().to_string()).join(name);
+            stream.connect(&SockAddr::unix(short)?)?;
+        }
+        (Err(error), None) => return Err(error),
+    }
+    Ok(stream)
+}
+
+fn is_idle(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut | ErrorKind::Interrupted)
+}
+
+/// Whether a worker that is only starting, or busy, could explain this failure to connect.
+fn may_pass(error: &io::Error) -> bool {
+    is_idle(error) || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused)
+}

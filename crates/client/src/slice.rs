@@ -1,0 +1,217 @@
+//! One epoch's samples, read straight from the worker's data file and checked against their hashes.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use reshuffle_plan::{Epoch, JobId, Membership};
+use reshuffle_wire::local::{Entry, Lease, Request, Response, SliceHeader};
+
+use crate::{
+    ClientError, OnWait,
+    exchange::{Answer, Exchange},
+    keep_waiting,
+};
+
+/// (offset, length) in the data file.
+type Extent = (u64, u64);
+
+/// How often the worker may vouch for a copy that we then cannot read before we stop believing it.
+const MAX_LOCATES: usize = 8;
+
+/// Each piece is hashed while it is still in the processor's cache.
+const PIECE_BYTES: usize = 256 << 10;
+
+/// A release is only advice, so it never holds a trainer up for long.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+
+const POSITIONS_PER_RELEASE: usize = 16_384;
+
+#[derive(Debug)]
+pub struct Slice {
+    socket: PathBuf,
+    header: SliceHeader,
+    entries: Vec<Entry>,
+    read_timeout: Option<Duration>,
+}
+
+impl Slice {
+    /// How long a read waits for a sample to be repaired, or for its worker to come back.
+    pub const READ_TIMEOUT: Duration = Duration::from_secs(600);
+
+    /// The slice that another process was given, without asking for any epoch.
+    pub fn reopen(
+        socket: &Path,
+        lease: Lease,
+        timeout: Option<Duration>,
+        on_wait: OnWait,
+    ) -> Result<Self, ClientError> {
+        let exchange = Exchange::new(socket, "the slice".into(), timeout, on_wait);
+        Self::request(socket, exchange, &Request::Reopen { lease })
+    }
+
+    pub(crate) fn request(socket: &Path, mut exchange: Exchange, ask: &Request) -> Result<Self, ClientError> {
+        let Answer::Slice(header, entries) = exchange.ask(ask)? else {
+            return Err(exchange.protocol_error());
+        };
+        Ok(Self { socket: socket.into(), header, entries, read_timeout: Some(Self::READ_TIMEOUT) })
+    }
+
+    pub fn with_read_timeout(self, read_timeout: Option<Duration>) -> Self {
+        Self { read_timeout, ..self }
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.header.epoch
+    }
+
+    pub fn members(&self) -> &Membership {
+        &self.header.members
+    }
+
+    pub fn job(&self) -> JobId {
+        self.header.job
+    }
+
+    pub fn worker(&self) -> &str {
+        &self.header.worker
+    }
+
+    pub fn corpus_samples(&self) -> u32 {
+        self.header.corpus_samples
+    }
+
+    pub fn lease(&self) -> Lease {
+        self.header.lease
+    }
+
+    pub fn socket(&self) -> &Path {
+        &self.socket
+    }
+
+    /// Panics if the position is outside the slice.
+    pub fn key(&self, position: usize) -> &[u8] {
+        &self.entries[position].key
+    }
+
+    /// The sample's BLAKE3 hash. Panics if the position is outside the slice.
+    pub fn hash(&self, position: usize) -> &[u8; 32] {
+        &self.entries[position].hash
+    }
+
+    /// The sample's bytes, verified.
+    pub fn read(&self, position: usize) -> Result<Vec<u8>, ClientError> {
+        let mut sample = vec![0; self.size(position, &mut keep_waiting)?];
+        self.read_into(position, &mut sample, &mut keep_waiting)?;
+        Ok(sample)
+    }
+
+    /// The sample's length in bytes. Waits only if the worker had no copy when it listed the slice.
+    pub fn size(&self, position: usize, on_wait: OnWait) -> Result<usize, ClientError> {
+        let size = match &self.entry(position)?.extents {
+            Some(extents) => total_bytes(extents),
+            None => total_bytes(&self.locate(position, &mut self.repair_exchange(position, on_wait))?),
+        };
+        size.ok_or_else(|| ClientError::Protocol { socket: self.socket.clone() })
+    }
+
+    /// Fills `buffer`, which must be exactly [`Slice::size`] long, with the verified sample. A damaged
+    /// copy is repaired first. After an error the buffer's contents mean nothing.
+    pub fn read_into(&self, position: usize, buffer: &mut [u8], on_wait: OnWait) -> Result<(), ClientError> {
+        let entry = self.entry(position)?;
+        if let Some(extents) = &entry.extents
+            && self.lease_file_agrees()
+            && self.read_verified(extents, &entry.hash, buffer).is_ok()
+        {
+            return Ok(());
+        }
+        // The lease file of a restarting worker may lag, so only the worker itself can refuse us.
+        let mut exchange = self.repair_exchange(position, on_wait);
+        let mut outcome = Ok(());
+        for _ in 0..MAX_LOCATES {
+            outcome = self.read_verified(&self.locate(position, &mut exchange)?, &entry.hash, buffer);
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome.map_err(|cause| ClientError::Unreadable {
+            key: String::from_utf8_lossy(&entry.key).into(),
+            file: self.header.data_file.clone(),
+            cause,
+        })
+    }
+
+    /// Tells the worker that no local trainer will read these positions again in this epoch, so that it
+    /// may use their room for the next. A worker that is down misses this, which costs only that room.
+    pub fn release(&self, positions: impl IntoIterator<Item = usize>) -> Result<(), ClientError> {
+        let checked = positions.into_iter().map(|position| self.entry(position).map(|_| position as u32));
+        for batch in checked.collect::<Result<Vec<_>, _>>()?.chunks(POSITIONS_PER_RELEASE) {
+            let request = Request::Release { lease: self.header.lease, positions: batch.into() };
+            let on_wait = &mut keep_waiting;
+            if !Exchange::new(&self.socket, "a release".into(), Some(RELEASE_TIMEOUT), on_wait).tell(&request)
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn entry(&self, position: usize) -> Result<&Entry, ClientError> {
+        self.entries.get(position).ok_or(ClientError::OutOfRange { position, len: self.len() })
+    }
+
+    /// Files are opened by path every time: a descriptor would outlive a wiped disk, keep its space in
+    /// use and go on showing the old lease.
+    fn lease_file_agrees(&self) -> bool {
+        let mut lease = [0; 8];
+        let read = File::open(&self.header.lease_file).and_then(|file| file.read_exact_at(&mut lease, 0));
+        read.is_ok() && Lease::from_le_bytes(lease) == self.header.lease
+    }
+
+    fn read_verified(&self, extents: &[Extent], hash: &[u8; 32], mut buffer: &mut [u8]) -> io::Result<()> {
+        if total_bytes(extents) != Some(buffer.len()) {
+            return Err(io::Error::other("the sample has another size than the buffer"));
+        }
+        let file = File::open(&self.header.data_file)?;
+        let mut hasher = blake3::Hasher::new();
+        for &(mut offset, length) in extents {
+            let (extent, rest) = buffer.split_at_mut(length as usize);
+            buffer = rest;
+            for piece in extent.chunks_mut(PIECE_BYTES) {
+                file.read_exact_at(piece, offset)?;
+                hasher.update(piece);
+                offset += piece.len() as u64;
+            }
+        }
+        if hasher.finalize() == *hash { Ok(()) } else { Err(io::Error::other("it keeps failing its hash")) }
+    }
+
+    fn repair_exchange<'a>(&'a self, position: usize, on_wait: OnWait<'a>) -> Exchange<'a> {
+        let goal = format!("sample {:?}", String::from_utf8_lossy(self.key(position)));
+        Exchange::new(&self.socket, goal, self.read_timeout, on_wait)
+    }
+
+    fn locate(&self, position: usize, exchange: &mut Exchange) -> Result<Vec<Extent>, ClientError> {
+        match exchange.ask(&Request::Locate { lease: self.header.lease, position: position as u32 })? {
+            Answer::Other(Response::Located(Entry { extents: Some(extents), .. })) => Ok(extents.into_vec()),
+            _ => Err(exchange.protocol_error()),
+        }
+    }
+}
+
+fn total_bytes(extents: &[Extent]) -> Option<usize> {
+    let total = extents.iter().try_fold(0_u64, |total, &(_, length)| total.checked_add(length))?;
+    isize::try_from(total).ok().map(isize::cast_unsigned)
+}

@@ -1,0 +1,81 @@
+//! The machine's worker, as a trainer sees it.
+
+use std::{
+    path::{self, Path, PathBuf},
+    time::Duration,
+};
+
+use reshuffle_plan::{Epoch, Membership};
+use reshuffle_wire::local::{JobSummary, LocalRank, Request, Response};
+
+use crate::{
+    ClientError, OnWait, Slice,
+    exchange::{Answer, Exchange},
+    keep_waiting,
+};
+
+#[derive(Clone, Debug)]
+pub struct Worker {
+    socket: PathBuf,
+    rank: LocalRank,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Identity {
+    pub name: String,
+    /// Absent until the worker has heard from a master.
+    pub job: Option<JobSummary>,
+}
+
+impl Worker {
+    /// Schedulers start workers and trainers side by side, so the socket may be a little late.
+    pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+    /// Connects as the machine's only trainer; see [`Worker::with_rank`].
+    pub fn connect(socket: &Path) -> Result<Self, ClientError> {
+        Self::connect_within(socket, Some(Self::CONNECT_TIMEOUT), &mut keep_waiting)
+    }
+
+    pub fn connect_within(
+        socket: &Path,
+        timeout: Option<Duration>,
+        on_wait: OnWait,
+    ) -> Result<Self, ClientError> {
+        // The trainer may change directory later.
+        let socket = path::absolute(socket)
+            .map_err(|cause| ClientError::Unreachable { socket: socket.into(), cause })?;
+        Exchange::new(&socket, "the worker".into(), timeout, on_wait).reach()?;
+        Ok(Self { socket, rank: LocalRank { index: 0, of: 1 } })
+    }
+
+    /// Asks as one of several trainers. The worker has asked for an epoch once all of them have.
+    pub fn with_rank(self, rank: LocalRank) -> Self {
+        Self { rank, ..self }
+    }
+
+    pub fn socket(&self) -> &Path {
+        &self.socket
+    }
+
+    pub fn identify(&self, timeout: Option<Duration>, on_wait: OnWait) -> Result<Identity, ClientError> {
+        let mut exchange = Exchange::new(&self.socket, "the worker".into(), timeout, on_wait);
+        match exchange.ask(&Request::Identify)? {
+            Answer::Other(Response::Identity { name, job }) => Ok(Identity { name, job }),
+            _ => Err(exchange.protocol_error()),
+        }
+    }
+
+    /// Gives up the previous slice, and returns when every member has asked for this epoch and holds
+    /// its own. Naming `members` redoes an epoch under a changed membership. The ask stands after a
+    /// timeout or an interruption.
+    pub fn epoch(
+        &self,
+        epoch: Epoch,
+        members: Option<Membership>,
+        timeout: Option<Duration>,
+        on_wait: OnWait,
+    ) -> Result<Slice, ClientError> {
+        let exchange = Exchange::new(&self.socket, format!("epoch {epoch}"), timeout, on_wait);
+        Slice::request(&self.socket, exchange, &Request::Epoch { epoch, members, rank: self.rank })
+    }
+}
