@@ -1,15 +1,21 @@
 //! Who owns, holds and is sent which sample. Everything here is a pure function of the job, the
 //! membership and the epoch, so every process reaches the same answer without being told.
 
+mod independent;
 mod job;
 mod label;
 mod membership;
+mod permutation;
 mod scheme;
+mod seats;
+mod segments;
 mod sizes;
+mod uncoded;
 
 pub use job::{JobId, JobSpec, SchemeKind};
 pub use label::Label;
 pub use membership::{Membership, MembershipError};
+pub use permutation::{Key, Permutation};
 pub use scheme::{Arrival, Group, Holding, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme};
 pub use sizes::SizeProfile;
 
@@ -21,3 +27,24 @@ pub type SampleId = u32;
 pub type WorkerIx = u32;
 
 pub type Epoch = u64;
+
+/// The job's scheme under one membership. `spec` must be [valid](JobSpec::is_valid).
+pub fn scheme(spec: &JobSpec, members: &Membership) -> Box<dyn Scheme> {
+    Box::new(uncoded::Uncoded::new(spec, members))
+}
+
+/// The worker's slice in training order. The order is drawn afresh for each epoch and worker, so
+/// nothing in how a scheme moves samples can shape a batch.
+pub fn slice(
+    scheme: &mut dyn Scheme,
+    spec: &JobSpec,
+    members: &Membership,
+    epoch: Epoch,
+    worker: WorkerIx,
+) -> Vec<SampleId> {
+    let owned = scheme.holdings(epoch, worker).into_iter().filter(|holding| holding.due == Some(0));
+    let mut samples: Vec<SampleId> = owned.map(|holding| holding.sample).collect();
+    samples.sort_unstable();
+    Key::new(spec.seed, "order").named(&members.names()[worker as usize]).with(epoch).shuffle(&mut samples);
+    samples
+}

@@ -4,7 +4,7 @@
 //! fixes the *step* from one epoch's layout to the next, as a stream of groups. Senders see that
 //! stream whole; a worker sees only its own part. Faults and disk sizes are no concern of a scheme.
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::{Epoch, SampleId, WorkerIx};
 
@@ -18,6 +18,7 @@ pub type Mask = u32;
 pub const MAX_GROUP_SAMPLES: usize = Mask::BITS as usize;
 
 /// Methods take `&mut self` only to keep caches; answers never depend on earlier calls.
+/// No step leads to epoch 0: it has no arrivals and no groups.
 pub trait Scheme: Send {
     /// What `worker` holds when `epoch` is released, each sample once, in no particular order.
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding>;
@@ -59,6 +60,14 @@ pub struct Group {
     pub packets: SmallVec<[Mask; 4]>,
     /// Each worker appears at most once, and wants something.
     pub receivers: SmallVec<[Receiver; 8]>,
+}
+
+impl Group {
+    /// One sample, sent uncoded to distinct workers.
+    pub fn plain(sample: SampleId, workers: impl IntoIterator<Item = WorkerIx>) -> Self {
+        let receivers = workers.into_iter().map(|worker| Receiver { worker, holds: 0, wants: 1 }).collect();
+        Self { samples: smallvec![sample], packets: smallvec![1], receivers }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

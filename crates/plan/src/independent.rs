@@ -1,0 +1,34 @@
+//! The shuffle that draws a fresh uniform permutation of the corpus for every epoch.
+
+use crate::{
+    Epoch, JobSpec, Key, Membership, Permutation, SampleId, WorkerIx,
+    seats::{Seats, Stratum},
+};
+
+pub(crate) struct Independent {
+    key: Key,
+    samples: u32,
+    seats: Seats,
+}
+
+impl Independent {
+    pub fn new(spec: &JobSpec, members: &Membership) -> Self {
+        let samples = spec.sizes.samples();
+        let seats = Seats::new(spec.seed, members, [Stratum { seats: 0..samples, bundle: 1 }]);
+        Self { key: Key::new(spec.seed, "independent"), samples, seats }
+    }
+
+    pub fn owner(&self, epoch: Epoch, sample: SampleId) -> WorkerIx {
+        self.seats.worker(self.seating(epoch).forward(sample))
+    }
+
+    /// The worker's slice, in no particular order.
+    pub fn samples(&self, epoch: Epoch, worker: WorkerIx) -> impl Iterator<Item = SampleId> {
+        let seating = self.seating(epoch);
+        self.seats.of(worker).map(move |seat| seating.inverse(seat))
+    }
+
+    fn seating(&self, epoch: Epoch) -> Permutation {
+        Permutation::new(self.key.with(epoch), self.samples)
+    }
+}

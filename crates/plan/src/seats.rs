@@ -1,0 +1,210 @@
+//! Which worker has which seat.
+//!
+//! A shuffle assigns samples to seats, and the membership assigns seats to workers. The second map is
+//! balanced to one seat, depends on the set of names and not on its history, and changes little when
+//! one name comes or goes.
+//!
+//! Seats are grouped into cells. In each round, every worker that still lacks seats picks a cell by a
+//! hash of its name and the round, and takes what is left of it. A change of membership leaves
+//! everyone's picks as they were, so most cells go to the same worker as before.
+
+use std::ops::Range;
+
+use crate::{Key, Membership, WorkerIx};
+
+/// There are as many seats as samples.
+pub(crate) type Seat = u32;
+
+/// Bounds the time and memory that a stratum takes, however many seats it has.
+const MAX_CELLS: u32 = 1 << 16;
+
+/// A range of seats of which every worker gets an equal share.
+#[derive(Clone, Debug)]
+pub(crate) struct Stratum {
+    pub seats: Range<Seat>,
+    /// So many consecutive seats go to one worker together, as far as the balance allows.
+    pub bundle: u32,
+}
+
+pub(crate) struct Seats {
+    strata: Vec<Shares>,
+}
+
+impl Seats {
+    /// The strata are consecutive and not empty.
+    pub fn new(seed: u64, members: &Membership, strata: impl IntoIterator<Item = Stratum>) -> Self {
+        let root = Key::new(seed, "seats");
+        let mut claimants: Vec<_> = (0..)
+            .zip(members.names())
+            .map(|(worker, name)| Claimant { worker, key: root.named(name), lacks: 0 })
+            .collect();
+        claimants.sort_by_key(|claimant| claimant.key.draw(u64::MAX));
+
+        let mut totals = vec![0; claimants.len()];
+        let share = |(index, stratum): (usize, Stratum)| {
+            let quotas = quotas(stratum.seats.len() as u32, &mut totals, index % 2 == 1);
+            let claim = |(claimant, lacks): (&Claimant, u32)| Claimant {
+                key: claimant.key.with(index as u64),
+                lacks,
+                ..*claimant
+            };
+            Shares::new(Cells::new(stratum), claimants.iter().zip(quotas).map(claim).collect())
+        };
+        Self { strata: strata.into_iter().enumerate().map(share).collect() }
+    }
+
+    pub fn worker(&self, seat: Seat) -> WorkerIx {
+        self.strata[self.strata.partition_point(|shares| shares.cells.seats.end <= seat)].worker(seat)
+    }
+
+    /// In no particular order.
+    pub fn of(&self, worker: WorkerIx) -> impl Iterator<Item = Seat> {
+        self.strata.iter().flat_map(move |shares| shares.of(worker))
+    }
+}
+
+/// Splits `seats` evenly, and gives the remainder to those with the lowest `totals` so far. Strata take
+/// turns to start from the back, so that one's remainder can grow without displacing the next one's.
+fn quotas(seats: u32, totals: &mut [u32], from_back: bool) -> Vec<u32> {
+    let workers = totals.len();
+    let mut order: Vec<usize> = (0..workers).collect();
+    if from_back {
+        order.reverse();
+    }
+    order.sort_by_key(|&rank| totals[rank]);
+    let mut quotas = vec![seats / workers as u32; workers];
+    for &rank in &order[..seats as usize % workers] {
+        quotas[rank] += 1;
+        totals[rank] += 1;
+    }
+    quotas
+}
+
+#[derive(Clone, Copy)]
+struct Claimant {
+    worker: WorkerIx,
+    key: Key,
+    lacks: u32,
+}
+
+/// A stratum's bundles, dealt round its cells like cards, so that each cell samples the whole range.
+struct Cells {
+    seats: Range<Seat>,
+    bundle: u32,
+    count: u32,
+}
+
+impl Cells {
+    fn new(Stratum { seats, bundle }: Stratum) -> Self {
+        Self { count: (seats.len() as u32).div_ceil(bundle).min(MAX_CELLS), seats, bundle }
+    }
+
+    fn len(&self, cell: u32) -> u32 {
+        let (seats, deal) = (self.seats.len() as u32, self.bundle * self.count);
+        seats / deal * self.bundle + (seats % deal).saturating_sub(cell * self.bundle).min(self.bundle)
+    }
+
+    fn seat(&self, cell: u32, place: u32) -> Seat {
+        self.seats.start + (place / self.bundle * self.count + cell) * self.bundle + place % self.bundle
+    }
+
+    /// The inverse of `seat`.
+    fn locate(&self, seat: Seat) -> (u32, u32) {
+        let offset = seat - self.seats.start;
+        let bundle = offset / self.bundle;
+        (bundle % self.count, bundle / self.count * self.bundle + offset % self.bundle)
+    }
+}
+
+/// What one worker took of one cell.
+struct Claim {
+    cell: u16,
+    worker: u16,
+    places: Range<u32>,
+}
+
+/// One stratum, shared out.
+struct Shares {
+    cells: Cells,
+    /// Sorted by cell, then place.
+    claims: Vec<Claim>,
+    first_claim_of_cell: Vec<u32>,
+    claims_by_worker: Vec<u32>,
+}
+
+impl Shares {
+    fn new(cells: Cells, claimants: Vec<Claimant>) -> Self {
+        let mut claims = claim_in_rounds(&cells, claimants);
+        claims.sort_unstable_by_key(|claim| (claim.cell, claim.places.start));
+        let indices = 0..claims.len() as u32;
+        let opens_cell = |&index: &u32| claims[index as usize].places.start == 0;
+        let first_claim_of_cell = indices.clone().filter(opens_cell).collect();
+        let mut claims_by_worker: Vec<u32> = indices.collect();
+        claims_by_worker.sort_by_key(|&index| claims[index as usize].worker);
+        Self { cells, claims, first_claim_of_cell, claims_by_worker }
+    }
+
+    fn worker(&self, seat: Seat) -> WorkerIx {
+        let (cell, place) = self.cells.locate(seat);
+        let claims = &self.claims[self.first_claim_of_cell[cell as usize] as usize..];
+        claims.iter().find(|claim| place < claim.places.end).expect("every seat is claimed").worker.into()
+    }
+
+    fn of(&self, worker: WorkerIx) -> impl Iterator<Item = Seat> {
+        let claim = |&index: &u32| &self.claims[index as usize];
+        let first = self.claims_by_worker.partition_point(|index| u32::from(claim(index).worker) < worker);
+        let claims = self.claims_by_worker[first..].iter().map(claim);
+        claims
+            .take_while(move |claim| u32::from(claim.worker) == worker)
+            .flat_map(|claim| claim.places.clone().map(|place| self.cells.seat(claim.cell.into(), place)))
+    }
+}
+
+/// Takes about `cells * ln(cells)` picks: the last free cells are found by chance, like any other.
+fn claim_in_rounds(cells: &Cells, mut claimants: Vec<Claimant>) -> Vec<Claim> {
+    let mut free: Vec<Range<u32>> = (0..cells.count).map(|cell| 0..cells.len(cell)).collect();
+    let (mut claims, mut round) = (Vec::new(), 0);
+    while !claimants.is_empty() {
+        claimants.retain_mut(|claimant| {
+            let cell = claimant.key.draw_below(round, cells.count);
+            let free = &mut free[cell as usize];
+            let taken = claimant.lacks.min(free.end - free.start);
+            if taken > 0 {
+                let places = free.start..free.start + taken;
+                claims.push(Claim { cell: cell as u16, worker: claimant.worker as u16, places });
+                free.start += taken;
+                claimant.lacks -= taken;
+            }
+            claimant.lacks > 0
+        });
+        round += 1;
+    }
+    claims
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_directions_agree_and_every_stratum_is_balanced() {
+        let strata = [(0..5, 4), (5..1_000, 6), (1_000..1_001, 1), (1_001..300_000, 4)]
+            .map(|(seats, bundle)| Stratum { seats, bundle });
+        for workers in [1, 2, 7, 240, 2_000] {
+            let seats = Seats::new(1, &Membership::numbered(workers).unwrap(), strata.clone());
+            let mut total = 0;
+            for worker in 0..workers as u32 {
+                let mut own: Vec<Seat> = seats.of(worker).collect();
+                own.sort_unstable();
+                own.dedup();
+                assert!(own.iter().all(|&seat| seats.worker(seat) == worker));
+                for range in strata.iter().map(|stratum| &stratum.seats).chain([&(0..300_000)]) {
+                    let count = own.iter().filter(|seat| range.contains(seat)).count();
+                    assert!((range.len() / workers..=range.len().div_ceil(workers)).contains(&count));
+                }
+                total += own.len();
+            }
+            assert_eq!(total, 300_000);
+        }
+    }
+}

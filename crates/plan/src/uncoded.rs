@@ -1,0 +1,54 @@
+//! The baseline: no side information, and every sample that changes owner is sent plain.
+
+use smallvec::smallvec;
+
+use crate::{
+    Arrival, Epoch, Group, Holding, JobSpec, Membership, SampleId, Scheme, WorkerIx,
+    independent::Independent, segments::Segments,
+};
+
+pub(crate) struct Uncoded {
+    shuffle: Independent,
+    segments: Segments,
+}
+
+impl Uncoded {
+    pub fn new(spec: &JobSpec, members: &Membership) -> Self {
+        Self { shuffle: Independent::new(spec, members), segments: Segments::new(&spec.sizes) }
+    }
+}
+
+impl Scheme for Uncoded {
+    fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
+        self.shuffle.samples(epoch, worker).map(|sample| Holding { sample, due: Some(0) }).collect()
+    }
+
+    fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Arrival> {
+        let Some(before) = epoch.checked_sub(1) else { return Vec::new() };
+        self.shuffle
+            .samples(epoch, worker)
+            .filter(|&sample| self.shuffle.owner(before, sample) != worker)
+            .map(|sample| Arrival {
+                segment: self.segments.of(sample),
+                wants: smallvec![sample],
+                uses: smallvec![],
+            })
+            .collect()
+    }
+
+    fn groups(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(&Group)) {
+        let Some(before) = epoch.checked_sub(1) else { return };
+        for sample in self.segments.samples(segment) {
+            let owner = self.shuffle.owner(epoch, sample);
+            if owner != self.shuffle.owner(before, sample) {
+                emit(&Group::plain(sample, [owner]));
+            }
+        }
+    }
+
+    fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx])) {
+        for sample in self.segments.samples(segment) {
+            emit(sample, &[self.shuffle.owner(epoch, sample)]);
+        }
+    }
+}

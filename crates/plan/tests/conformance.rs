@@ -1,0 +1,197 @@
+//! What the `Scheme` trait promises, checked for every scheme.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reshuffle_plan::{
+    Arrival, Epoch, Group, Holding, JobSpec, MAX_GROUP_SAMPLES, Mask, Membership, SEGMENTS, SampleId, Scheme,
+    SchemeKind, SizeProfile, WorkerIx, scheme, slice,
+};
+
+type Disk = BTreeSet<SampleId>;
+
+struct Job {
+    spec: JobSpec,
+    members: Membership,
+    scheme: Box<dyn Scheme>,
+}
+
+impl Job {
+    fn new(kind: SchemeKind, workers: usize, sizes: SizeProfile, spare: f64) -> Self {
+        println!("{kind}: {workers} workers, {} samples, spare {spare}", sizes.samples());
+        let spec = JobSpec { seed: 7, scheme: kind, spare, sizes, corpus: [0; 32] };
+        let members = Membership::numbered(workers).unwrap();
+        Self { scheme: scheme(&spec, &members), spec, members }
+    }
+
+    fn slice(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<SampleId> {
+        slice(&mut *self.scheme, &self.spec, &self.members, epoch, worker)
+    }
+
+    fn check(&mut self, epochs: impl IntoIterator<Item = Epoch>) {
+        let mut previous = None;
+        for epoch in epochs {
+            let disks = self.check_layout(epoch);
+            if let Some((_, before)) = previous.filter(|&(last, _)| Some(last) == epoch.checked_sub(1)) {
+                self.check_step(epoch, before, &disks);
+            }
+            previous = Some((epoch, disks));
+        }
+    }
+
+    /// Slices partition the corpus evenly, and workers and senders agree on who holds what.
+    fn check_layout(&mut self, epoch: Epoch) -> Vec<Disk> {
+        let (samples, workers) = (self.spec.sizes.samples(), self.members.count());
+        let mut disks = vec![Disk::new(); workers as usize];
+        let mut owners = BTreeMap::new();
+        for segment in 0..SEGMENTS {
+            self.scheme.holders(epoch, segment, &mut |sample, holders| {
+                assert_eq!(owners.insert(sample, holders[0]), None, "a sample comes twice");
+                assert!(holders.iter().all(|&holder| disks[holder as usize].insert(sample)));
+            });
+        }
+        assert!(owners.keys().copied().eq(0..samples));
+
+        let mut sliced = 0;
+        for (worker, disk) in (0..).zip(&disks) {
+            let holdings = self.holdings(epoch, worker);
+            assert!(holdings.iter().map(|holding| &holding.sample).eq(disk), "epoch {epoch}");
+            let slice = self.slice(epoch, worker);
+            assert!(slice.iter().all(|sample| owners[sample] == worker));
+            assert!((samples / workers..=samples.div_ceil(workers)).contains(&(slice.len() as u32)));
+            sliced += slice.len();
+        }
+        assert_eq!(sliced, samples as usize);
+        disks
+    }
+
+    /// Peeling the stream turns one layout into the next, and each worker foresees its part in it.
+    fn check_step(&mut self, epoch: Epoch, before: Vec<Disk>, after: &[Disk]) {
+        let mut heard = vec![Vec::new(); before.len()];
+        for (segment, group) in self.groups(epoch) {
+            assert!(group.samples.len() <= MAX_GROUP_SAMPLES);
+            assert_eq!(pick(&group, Mask::MAX).len(), group.samples.len(), "a sample comes twice");
+            let workers: BTreeSet<_> = group.receivers.iter().map(|receiver| receiver.worker).collect();
+            assert!(!workers.is_empty() && workers.len() == group.receivers.len());
+            for receiver in &group.receivers {
+                assert!(receiver.wants != 0 && receiver.wants & !peel(&group, receiver.holds) == 0);
+                let (wants, uses) = (pick(&group, receiver.wants), pick(&group, receiver.holds));
+                assert!(uses.is_subset(&before[receiver.worker as usize]), "decodes with what it lacks");
+                heard[receiver.worker as usize].push((segment, wants, uses));
+            }
+        }
+        for (worker, mut heard) in heard.into_iter().enumerate() {
+            heard.sort();
+            assert_eq!(heard, self.arrivals(epoch, worker as WorkerIx), "epoch {epoch}");
+            let mut wanted: Vec<_> = heard.iter().flat_map(|(_, wants, _)| wants).collect();
+            wanted.sort();
+            assert!(wanted.into_iter().eq(after[worker].difference(&before[worker])), "epoch {epoch}");
+        }
+    }
+
+    fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
+        let mut holdings = self.scheme.holdings(epoch, worker);
+        holdings.sort_by_key(|holding| holding.sample);
+        holdings
+    }
+
+    fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<(u32, Disk, Disk)> {
+        let as_sets =
+            |Arrival { segment, wants, uses }| (segment, Disk::from_iter(wants), Disk::from_iter(uses));
+        let mut arrivals: Vec<_> = self.scheme.arrivals(epoch, worker).into_iter().map(as_sets).collect();
+        arrivals.sort();
+        arrivals
+    }
+
+    fn groups(&mut self, epoch: Epoch) -> Vec<(u32, Group)> {
+        let mut groups = Vec::new();
+        for segment in 0..SEGMENTS {
+            self.scheme.groups(epoch, segment, &mut |group| groups.push((segment, group.clone())));
+        }
+        groups
+    }
+}
+
+fn pick(group: &Group, mask: Mask) -> Disk {
+    (0..).zip(&group.samples).filter(|(bit, _)| mask >> bit & 1 == 1).map(|(_, &sample)| sample).collect()
+}
+
+fn peel(group: &Group, mut known: Mask) -> Mask {
+    while let Some(packet) = group.packets.iter().find(|&packet| (packet & !known).count_ones() == 1) {
+        known |= packet;
+    }
+    known
+}
+
+fn equal(samples: u32) -> SizeProfile {
+    SizeProfile::of(samples, |_| 16_000)
+}
+
+/// From empty to a few megabytes.
+fn uneven(samples: u32) -> SizeProfile {
+    SizeProfile::of(samples, |sample| (18.0 * f64::from(sample) / f64::from(samples) - 3.0).exp() as u64)
+}
+
+#[test]
+fn any_numbers_of_workers_and_samples() {
+    for kind in SchemeKind::ALL {
+        for (workers, samples) in
+            [(1, 1), (1, 50), (2, 1), (2, 2), (2, 37), (3, 5), (9, 4), (7, 101), (40, 1_003)]
+        {
+            Job::new(kind, workers, equal(samples), 2.0).check(0..14);
+        }
+    }
+}
+
+#[test]
+fn any_spare() {
+    for kind in SchemeKind::ALL {
+        for spare in [0.0, 0.2, 0.5, 1.0, 1.6, 3.0, 4.5, 11.0, 40.0, JobSpec::MAX_SPARE] {
+            Job::new(kind, 13, equal(503), spare).check(0..10);
+            Job::new(kind, 3, equal(11), spare).check(0..10);
+        }
+    }
+}
+
+#[test]
+fn any_sizes() {
+    for kind in SchemeKind::ALL {
+        Job::new(kind, 11, uneven(3_001), 2.0).check(0..8);
+        Job::new(kind, 5, uneven(23), 1.0).check(0..8);
+        Job::new(kind, 5, SizeProfile::of(100, |_| 0), 2.0).check(0..8);
+        Job::new(kind, 5, SizeProfile::of(100, |sample| 1 << (sample / 99 * 40)), 2.0).check(0..8);
+    }
+}
+
+#[test]
+fn any_epoch() {
+    for kind in SchemeKind::ALL {
+        let mut job = Job::new(kind, 5, equal(83), 2.0);
+        job.check((1 << 32) - 3..(1 << 32) + 3);
+        job.check(Epoch::MAX - 8..=Epoch::MAX);
+        assert!(job.groups(0).is_empty() && job.arrivals(0, 0).is_empty());
+    }
+}
+
+#[test]
+fn answers_do_not_depend_on_earlier_calls() {
+    for kind in SchemeKind::ALL {
+        let new_job = || Job::new(kind, 6, uneven(200), 2.0);
+        let mut used = new_job();
+        for (epoch, worker) in [(9, 0), (10, 0), (9, 0), (8, 1), (300, 1), (2, 1), (1, 5), (40, 0), (41, 0)] {
+            assert_eq!(used.arrivals(epoch, worker), new_job().arrivals(epoch, worker));
+            assert_eq!(used.groups(epoch), new_job().groups(epoch));
+            assert_eq!(used.holdings(epoch, worker), new_job().holdings(epoch, worker));
+        }
+    }
+}
+
+#[test]
+fn schemes_of_the_independent_shuffle_deliver_the_same_slices() {
+    let mut uncoded = Job::new(SchemeKind::Uncoded, 7, uneven(300), 0.0);
+    for kind in [SchemeKind::Structured, SchemeKind::Lookahead] {
+        let mut job = Job::new(kind, 7, uneven(300), 2.0);
+        for (epoch, worker) in (0..6).flat_map(|epoch| (0..7).map(move |worker| (epoch, worker))) {
+            assert_eq!(job.slice(epoch, worker), uncoded.slice(epoch, worker));
+        }
+    }
+}
