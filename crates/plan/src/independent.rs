@@ -22,6 +22,12 @@ impl Independent {
         self.seats.worker(self.seating(epoch).forward(sample))
     }
 
+    /// Deals the samples to the workers as evenly and as stably as an epoch does, but by any key.
+    pub fn deal(&self, key: Key) -> impl Fn(SampleId) -> WorkerIx {
+        let seating = Permutation::new(key, self.samples);
+        move |sample| self.seats.worker(seating.forward(sample))
+    }
+
     /// The worker's slice, in no particular order.
     pub fn samples(&self, epoch: Epoch, worker: WorkerIx) -> impl Iterator<Item = SampleId> {
         let seating = self.seating(epoch);

@@ -10,6 +10,7 @@ mod scheme;
 mod seats;
 mod segments;
 mod sizes;
+mod structured;
 mod uncoded;
 
 pub use job::{JobId, JobSpec, SchemeKind};
@@ -30,7 +31,10 @@ pub type Epoch = u64;
 
 /// The job's scheme under one membership. `spec` must be [valid](JobSpec::is_valid).
 pub fn scheme(spec: &JobSpec, members: &Membership) -> Box<dyn Scheme> {
-    Box::new(uncoded::Uncoded::new(spec, members))
+    match spec.scheme {
+        SchemeKind::Structured => Box::new(structured::Structured::new(spec, members)),
+        _ => Box::new(uncoded::Uncoded::new(spec, members)),
+    }
 }
 
 /// The worker's slice in training order. The order is drawn afresh for each epoch and worker, so

@@ -1,0 +1,171 @@
+//! Who holds each sample: its owner and a few helpers, and how that changes from epoch to epoch.
+
+use crate::{Epoch, JobSpec, Key, Membership, SampleId, SizeProfile, WorkerIx, independent::Independent};
+
+/// Each layout follows from the one before, so reaching an epoch means replaying the updates. Helpers
+/// are dealt afresh this often, which bounds the replay and costs that one epoch up to a pass.
+pub(super) const ERA_EPOCHS: Epoch = 1024;
+
+/// Room left unused on each disk, in mean samples, so that a worker can take in a little before it frees.
+const MARGIN_SAMPLES: u64 = 4;
+
+const VACANT: u16 = u16::MAX;
+
+/// What is the same in all of a job's layouts.
+pub(super) struct Rules {
+    shuffle: Independent,
+    helper_key: Key,
+    pub sizes: SizeProfile,
+    pub workers: u32,
+    /// The disk beyond a slice that each worker has.
+    pub spare_bytes: u64,
+    /// The part of it that helper copies may fill.
+    quota_bytes: u64,
+    /// Helpers a sample, on average.
+    helpers: f64,
+}
+
+impl Rules {
+    pub fn new(spec: &JobSpec, members: &Membership) -> Self {
+        let workers = members.count();
+        let spare_bytes = (spec.spare * spec.sizes.bytes() as f64 / f64::from(workers)) as u64;
+        let others = f64::from(workers - 1);
+        let mean_bytes = spec.sizes.bytes() / u64::from(spec.sizes.samples().max(1));
+        let margin = (MARGIN_SAMPLES * mean_bytes).min(spare_bytes / 32);
+        Self {
+            shuffle: Independent::new(spec, members),
+            helper_key: Key::new(spec.seed, "helpers"),
+            sizes: spec.sizes.clone(),
+            workers,
+            spare_bytes,
+            // When everyone holds everything, nothing is ever taken in.
+            quota_bytes: if spec.spare >= others { spare_bytes } else { spare_bytes - margin },
+            helpers: spec.spare.min(others),
+        }
+    }
+
+    /// A fraction of a helper is spread evenly over the ids, and so over the sizes.
+    fn helpers_of(&self, sample: SampleId) -> usize {
+        let before = |sample: SampleId| (f64::from(sample) * self.helpers.fract()) as usize;
+        self.helpers as usize + before(sample + 1) - before(sample)
+    }
+}
+
+/// The holders of every sample at one epoch.
+#[derive(Clone)]
+pub(super) struct Layout {
+    pub epoch: Epoch,
+    /// A row for each sample: the owner, the helpers, then vacant places.
+    rows: Vec<u16>,
+    width: usize,
+    /// The bytes of each worker's helper copies.
+    helper_bytes: Vec<u64>,
+}
+
+impl Layout {
+    /// The layout that opens the era of `epoch`. Helpers are seats, so they move with the membership
+    /// as little as owners do.
+    pub fn opening(rules: &Rules, epoch: Epoch) -> Self {
+        let epoch = epoch - epoch % ERA_EPOCHS;
+        let (samples, width) = (rules.sizes.samples(), 1 + rules.helpers.ceil() as usize);
+        let rows = vec![VACANT; samples as usize * width];
+        let mut layout = Self { epoch, rows, width, helper_bytes: vec![0; rules.workers as usize] };
+        (0..samples).for_each(|sample| layout.row_mut(sample)[0] = rules.shuffle.owner(epoch, sample) as u16);
+
+        // Everyone's first choices come before any second choice, since they alone are balanced.
+        for place in 1..width {
+            let choice = rules.shuffle.deal(rules.helper_key.with(place as u64));
+            for sample in (0..samples).rev().filter(|&sample| place <= rules.helpers_of(sample)) {
+                layout.offer(rules, sample, choice(sample));
+            }
+        }
+        let choice = rules.shuffle.deal(rules.helper_key.with(0));
+        for sample in (0..samples).rev() {
+            if layout.lacks_helper(rules, sample) {
+                let first = choice(sample);
+                for next in 0..rules.workers.min(4 * width as u32) {
+                    layout.offer(rules, sample, (first + next) % rules.workers);
+                }
+            }
+        }
+        layout
+    }
+
+    /// Moves on by one epoch of the same era. The new owner keeps the sample and the helpers stay. The
+    /// old owner drops it, unless a helper's place is vacant (as when the new owner was a helper) and
+    /// it has room to take that place. So no helper copy is ever sent.
+    pub fn advance(&mut self, rules: &Rules) {
+        self.epoch += 1;
+        let mut candidates = Vec::new();
+        for sample in 0..rules.sizes.samples() {
+            let owner = rules.shuffle.owner(self.epoch, sample) as u16;
+            let row = self.row_mut(sample);
+            let old_owner = std::mem::replace(&mut row[0], owner);
+            if let Some(place) = (1..row.len()).find(|&place| row[place] == owner) {
+                row[place] = VACANT;
+                row[place..].rotate_left(1);
+                self.helper_bytes[usize::from(owner)] -= rules.sizes.estimate(sample);
+            }
+            if self.lacks_helper(rules, sample) {
+                candidates.push((sample, old_owner));
+            }
+        }
+        // Largest first, so that the places which stay vacant are those that cost least.
+        for &(sample, old_owner) in candidates.iter().rev() {
+            self.offer(rules, sample, old_owner.into());
+        }
+    }
+
+    fn lacks_helper(&self, rules: &Rules, sample: SampleId) -> bool {
+        self.holders(sample).len() <= rules.helpers_of(sample)
+    }
+
+    /// Makes `worker` a helper if the sample lacks one and the worker has room.
+    fn offer(&mut self, rules: &Rules, sample: SampleId, worker: WorkerIx) {
+        if !self.lacks_helper(rules, sample) || self.holds(worker, sample) {
+            return;
+        }
+        let bytes = self.helper_bytes[worker as usize] + rules.sizes.estimate(sample);
+        if bytes <= rules.quota_bytes {
+            self.helper_bytes[worker as usize] = bytes;
+            let place = self.holders(sample).len();
+            self.row_mut(sample)[place] = worker as u16;
+        }
+    }
+
+    fn row_mut(&mut self, sample: SampleId) -> &mut [u16] {
+        &mut self.rows[sample as usize * self.width..][..self.width]
+    }
+
+    fn row(&self, sample: SampleId) -> &[u16] {
+        &self.rows[sample as usize * self.width..][..self.width]
+    }
+
+    pub fn samples(&self) -> u32 {
+        (self.rows.len() / self.width) as u32
+    }
+
+    pub fn workers(&self) -> u32 {
+        self.helper_bytes.len() as u32
+    }
+
+    pub fn owner(&self, sample: SampleId) -> WorkerIx {
+        self.row(sample)[0].into()
+    }
+
+    /// The owner comes first.
+    pub fn holders(&self, sample: SampleId) -> impl ExactSizeIterator<Item = WorkerIx> {
+        let row = self.row(sample);
+        let vacant = row.iter().rev().take_while(|&&place| place == VACANT).count();
+        row[..row.len() - vacant].iter().map(|&worker| worker.into())
+    }
+
+    pub fn holds(&self, worker: WorkerIx, sample: SampleId) -> bool {
+        self.row(sample).contains(&(worker as u16))
+    }
+
+    /// The workers that hold `sample` here and did not in `before`.
+    pub fn newcomers(&self, before: &Self, sample: SampleId) -> impl Iterator<Item = WorkerIx> {
+        self.holders(sample).filter(move |&worker| !before.holds(worker, sample))
+    }
+}

@@ -1,0 +1,103 @@
+//! The `structured` scheme: the published layout, with whole samples as its pieces.
+//!
+//! Each sample lives on its owner and on `spare` helpers. A step XORs samples whose receivers hold each
+//! other's. It does not look ahead, and its slices are those of `uncoded`. Unlike the other schemes it
+//! keeps tables of the whole corpus, because partners have to be searched for.
+
+mod cliques;
+mod cover;
+mod cycles;
+mod layout;
+mod step;
+
+use std::{collections::VecDeque, sync::Arc};
+
+use self::layout::{ERA_EPOCHS, Layout, Rules};
+use self::step::{Step, picked};
+use crate::{Arrival, Epoch, Group, Holding, JobSpec, Membership, SEGMENTS, SampleId, Scheme, WorkerIx};
+
+/// Enough for the epoch in training, the one being delivered and the one being fetched early.
+const CACHED_LAYOUTS: usize = 4;
+const CACHED_STEPS: usize = 2;
+
+pub(crate) struct Structured {
+    rules: Rules,
+    layouts: VecDeque<Arc<Layout>>,
+    steps: VecDeque<Step>,
+}
+
+impl Structured {
+    pub fn new(spec: &JobSpec, members: &Membership) -> Self {
+        Self { rules: Rules::new(spec, members), layouts: VecDeque::new(), steps: VecDeque::new() }
+    }
+
+    fn layout(&mut self, epoch: Epoch) -> Arc<Layout> {
+        let era_so_far = epoch - epoch % ERA_EPOCHS..=epoch;
+        let usable = self.layouts.iter().filter(|layout| era_so_far.contains(&layout.epoch));
+        let mut layout = match usable.max_by_key(|layout| layout.epoch) {
+            Some(layout) if layout.epoch == epoch => return Arc::clone(layout),
+            Some(layout) => Layout::clone(layout),
+            None => Layout::opening(&self.rules, epoch),
+        };
+        while layout.epoch < epoch {
+            layout.advance(&self.rules);
+        }
+        self.layouts.truncate(CACHED_LAYOUTS - 1);
+        self.layouts.push_front(Arc::new(layout));
+        Arc::clone(&self.layouts[0])
+    }
+
+    fn step(&mut self, epoch: Epoch) -> &Step {
+        let cached = self.steps.iter().position(|step| step.after.epoch == epoch);
+        if cached.is_none() {
+            self.steps.truncate(CACHED_STEPS - 1);
+            let (before, after) = (self.layout(epoch.saturating_sub(1)), self.layout(epoch));
+            self.steps.push_front(Step::new(&self.rules, before, after));
+        }
+        &self.steps[cached.unwrap_or(0)]
+    }
+}
+
+impl Scheme for Structured {
+    fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
+        let layout = self.layout(epoch);
+        let held = (0..layout.samples()).filter(|&sample| layout.holds(worker, sample));
+        held.map(|sample| Holding { sample, due: (layout.owner(sample) == worker).then_some(0) }).collect()
+    }
+
+    fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Arrival> {
+        let step = self.step(epoch);
+        let wanted =
+            |&sample: &SampleId| step.after.holds(worker, sample) && !step.before.holds(worker, sample);
+        let mut arrivals = Vec::new();
+        for segment in 0..SEGMENTS {
+            for &entry in step.segment(segment) {
+                if step.cover.samples(entry).iter().any(wanted) {
+                    let group = step.group(entry);
+                    let own = group.receivers.iter().filter(|receiver| receiver.worker == worker);
+                    arrivals.extend(own.map(|receiver| Arrival {
+                        segment,
+                        wants: picked(&group, receiver.wants).collect(),
+                        uses: picked(&group, receiver.holds).collect(),
+                    }));
+                }
+            }
+        }
+        arrivals
+    }
+
+    fn groups(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(&Group)) {
+        let step = self.step(epoch);
+        step.segment(segment).iter().for_each(|&entry| emit(&step.group(entry)));
+    }
+
+    fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx])) {
+        let layout = self.layout(epoch);
+        let mut holders = Vec::new();
+        for sample in (segment..layout.samples()).step_by(SEGMENTS as usize) {
+            holders.clear();
+            holders.extend(layout.holders(sample));
+            emit(sample, &holders);
+        }
+    }
+}
