@@ -69,7 +69,8 @@ impl SizeProfile {
         before.bytes_to_end + (bytes / u128::from(run.end - before.end)) as u64
     }
 
-    pub(crate) fn is_valid(&self) -> bool {
+    /// Whether a profile that came from a peer or a file is safe to use.
+    pub fn is_valid(&self) -> bool {
         let ordered =
             |pair: &[Run]| pair[0].end < pair[1].end && pair[0].bytes_to_end <= pair[1].bytes_to_end;
         self.runs.first().is_some_and(|run| run.end > 0)

@@ -1,0 +1,96 @@
+//! One line for each way a corpus can fail: the cause, then the remedy.
+
+use std::{
+    fmt, io,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
+
+use reshuffle_plan::SampleId;
+
+use crate::key::printable;
+
+/// `name` is always the full, printable path or URL of a file or object.
+#[derive(Debug, thiserror::Error)]
+pub enum CorpusError {
+    #[error("corpus {corpus} does not exist; name a folder, a .tar file or s3://bucket/prefix")]
+    NoCorpus { corpus: String },
+
+    #[error("corpus {corpus} holds no samples; put at least one file in it")]
+    Empty { corpus: String },
+
+    #[error(
+        "{name} {change} after the corpus was indexed; undo that, or run `reshuffle index {corpus}` and \
+         start a new job"
+    )]
+    Changed { name: String, change: Change, corpus: String },
+
+    /// Trying again will not help until someone acts.
+    #[error("{name} {problem}; {remedy}")]
+    Unusable { name: String, problem: String, remedy: &'static str },
+
+    /// The same read may well succeed later.
+    #[error("cannot read {name} for now: {cause}; check the storage and the network to it")]
+    Unavailable { name: String, cause: String },
+
+    #[error("manifest {} {problem}; delete it and run `reshuffle index` on the corpus", shown(path))]
+    BadManifest { path: PathBuf, problem: String },
+
+    #[error(
+        "cannot write {}: {cause}; make room there, or choose a folder that you can write to",
+        shown(path)
+    )]
+    Write { path: PathBuf, cause: io::Error },
+
+    #[error("sample {sample} has no {part}; check that all nodes use the same corpus")]
+    OutOfRange { sample: SampleId, part: String },
+}
+
+/// How a file differs from the manifest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Added,
+    Removed,
+    Modified,
+    Truncated,
+}
+
+impl CorpusError {
+    /// Whether the same call is worth making again after a pause.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unavailable { .. })
+    }
+
+    pub(crate) fn unusable(name: String, problem: impl Into<String>, remedy: &'static str) -> Self {
+        Self::Unusable { name, problem: problem.into(), remedy }
+    }
+
+    pub(crate) fn reading(path: &Path, cause: io::Error) -> Self {
+        use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound, PermissionDenied};
+        let lasting = matches!(cause.kind(), InvalidFilename | NotADirectory | NotFound | PermissionDenied);
+        if lasting || cause.raw_os_error() == Some(libc::ELOOP) {
+            Self::unusable(shown(path), format!("cannot be read: {cause}"), "make it readable, or remove it")
+        } else {
+            Self::Unavailable { name: shown(path), cause: cause.to_string() }
+        }
+    }
+
+    pub(crate) fn writing(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |cause| Self::Write { path: path.to_owned(), cause }
+    }
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Added => "was added",
+            Self::Removed => "went missing",
+            Self::Modified => "changed",
+            Self::Truncated => "changed (it was truncated)",
+        })
+    }
+}
+
+pub(crate) fn shown(path: &Path) -> String {
+    printable(path.as_os_str().as_bytes())
+}

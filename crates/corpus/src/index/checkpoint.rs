@@ -1,0 +1,56 @@
+//! A log of the files hashed so far, from which an interrupted run resumes.
+//!
+//! Each record is a length and a sealed [`Hashed`]. It is never synced: a lost or torn tail is hashed again.
+
+use std::{
+    fs,
+    io::{BufReader, Read, Write},
+    path::{Path, PathBuf},
+};
+
+use super::files::Hashed;
+use crate::{
+    CorpusError,
+    manifest::{beside, seal, unseal},
+};
+
+pub struct Checkpoint {
+    path: PathBuf,
+    file: fs::File,
+}
+
+impl Checkpoint {
+    /// Hands over what earlier runs logged, oldest first.
+    pub fn open(manifest_path: &Path, mut logged: impl FnMut(Hashed)) -> Result<Self, CorpusError> {
+        let path = beside(manifest_path, ".checkpoint");
+        let file = fs::File::options().read(true).append(true).create(true).open(&path);
+        let file = file.map_err(CorpusError::writing(&path))?;
+        let (mut reader, mut good_bytes) = (BufReader::new(&file), 0);
+        while let Some((hashed, bytes)) = read_record(&mut reader) {
+            logged(hashed);
+            good_bytes += bytes;
+        }
+        file.set_len(good_bytes).map_err(CorpusError::writing(&path))?;
+        Ok(Self { path, file })
+    }
+
+    /// One write in append mode, so threads need no lock.
+    pub fn record(&self, hashed: &Hashed) -> Result<(), CorpusError> {
+        let sealed = seal(hashed, 0);
+        let record = [&(sealed.len() as u64).to_le_bytes()[..], &sealed].concat();
+        (&self.file).write_all(&record).map_err(CorpusError::writing(&self.path))
+    }
+
+    pub fn remove(self) {
+        // A log left behind is harmless: a record is only used while its file's stamp still matches.
+        let _ = fs::remove_file(self.path);
+    }
+}
+
+fn read_record(reader: &mut impl Read) -> Option<(Hashed, u64)> {
+    let (mut length, mut sealed) = ([0; 8], Vec::new());
+    reader.read_exact(&mut length).ok()?;
+    let length = u64::from_le_bytes(length);
+    reader.take(length).read_to_end(&mut sealed).ok().filter(|&read| read as u64 == length)?;
+    Some((unseal(&sealed, 0)?, 8 + length))
+}

@@ -1,0 +1,29 @@
+//! Keys: paths inside the corpus, as bytes.
+
+use std::fmt::Write;
+
+pub const MAX_KEY_BYTES: usize = 4096;
+
+/// Whether `key` is a relative path that stays inside whatever folder it is joined to.
+pub fn is_contained(key: &[u8]) -> bool {
+    key.len() <= MAX_KEY_BYTES
+        && !key.contains(&0)
+        && key.split(|&byte| byte == b'/').all(|part| !matches!(part, b"" | b"." | b".."))
+}
+
+/// Orders samples of one size, so that neighbours in path order are not neighbours in id.
+pub fn tie_break(key: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(key)
+}
+
+/// Any name on one line, with nothing in it that a terminal would act on.
+pub fn printable(name: &[u8]) -> String {
+    let mut text = String::new();
+    for chunk in name.utf8_chunks() {
+        for letter in chunk.valid().chars() {
+            if letter.is_control() { text.extend(letter.escape_default()) } else { text.push(letter) }
+        }
+        let _ = write!(text, "{}", chunk.invalid().escape_ascii());
+    }
+    text
+}

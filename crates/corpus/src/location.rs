@@ -1,0 +1,200 @@
+//! Where a corpus is, in a form that survives a trip through a command line.
+
+use std::{
+    env,
+    ffi::{OsStr, OsString},
+    fmt,
+    os::unix::ffi::{OsStrExt, OsStringExt},
+    path::PathBuf,
+    str::FromStr,
+};
+
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
+use serde::{Deserialize, Serialize};
+
+use crate::{Synthetic, key};
+
+/// Written `PATH`, `s3://bucket/prefix` or `synthetic:samples=N,size=BYTES,sigma=S,seed=X`. A path that is
+/// not plain text is written as a percent-encoded `file://` URL.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Location {
+    /// A folder tree, or one tar shard.
+    Folder(PathBuf),
+    S3(S3Prefix),
+    Synthetic(Synthetic),
+}
+
+/// Credentials and the endpoint come from the `AWS_*` environment, so a location is safe to log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct S3Prefix {
+    pub bucket: String,
+    /// A folder of objects or one tar shard, with no slash at either end. Empty for the whole bucket.
+    pub prefix: String,
+}
+
+const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
+
+impl Location {
+    /// Like `from_str`, for an argument that may not be UTF-8.
+    pub fn from_os_str(text: &OsStr) -> Result<Self, String> {
+        text.to_str().map_or_else(|| Ok(Self::Folder(text.into())), str::parse)
+    }
+
+    /// The same corpus, named so that the working directory does not matter.
+    pub fn absolute(&self) -> Self {
+        match self {
+            Self::Folder(path) => {
+                // A shard's own name is part of its keys, so a link to one is left unresolved.
+                let resolved = path.canonicalize().ok().filter(|resolved| resolved.is_dir());
+                let resolved = resolved.or_else(|| std::path::absolute(path).ok());
+                Self::Folder(resolved.unwrap_or_else(|| path.clone()))
+            }
+            other => other.clone(),
+        }
+    }
+}
+
+/// Where `reshuffle index` leaves a corpus's manifest, and where a job looks for it.
+pub fn default_manifest_path(location: &Location) -> PathBuf {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(location.absolute().to_string().as_bytes());
+    if let Location::S3(_) = location {
+        // Two stores may each have a bucket of this name.
+        for variable in ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"] {
+            hasher.update(env::var_os(variable).unwrap_or_default().as_bytes());
+        }
+    }
+    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache"))).unwrap_or_else(env::temp_dir);
+    cache.join("reshuffle/manifests").join(format!("{}.manifest", &hasher.finalize().to_hex()[..32]))
+}
+
+impl FromStr for Location {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if let Some(settings) = text.strip_prefix("synthetic:") {
+            return settings.parse().map(Self::Synthetic);
+        }
+        match url_parts(text) {
+            Some(("s3", rest)) => rest.parse().map(Self::S3),
+            Some(("file", path)) => {
+                Ok(Self::Folder(OsString::from_vec(percent_decode_str(path).collect()).into()))
+            }
+            Some((scheme, _)) => {
+                Err(format!("{scheme}:// is not supported; use a path or s3://bucket/prefix"))
+            }
+            None if text.is_empty() => Err("the corpus has no name; use a path or s3://bucket/prefix".into()),
+            None => Ok(Self::Folder(text.into())),
+        }
+    }
+}
+
+fn url_parts(text: &str) -> Option<(&str, &str)> {
+    text.split_once("://").filter(|(scheme, _)| !scheme.contains('/'))
+}
+
+impl FromStr for S3Prefix {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (bucket, prefix) = text.split_once('/').unwrap_or((text, ""));
+        let prefix = prefix.trim_end_matches('/');
+        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+        if !key::is_contained(bucket.as_bytes()) || !bucket.bytes().all(allowed) {
+            return Err("write s3://bucket/prefix, and put credentials in the AWS_* environment".into());
+        }
+        if !prefix.is_empty() && !key::is_contained(prefix.as_bytes()) {
+            return Err("write s3://bucket/prefix with no `.`, `..` or `//` in the prefix".into());
+        }
+        Ok(Self { bucket: bucket.into(), prefix: prefix.into() })
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let unambiguous = |text: &&str| {
+            url_parts(text).is_none() && !text.starts_with("synthetic:") && !text.contains(char::is_control)
+        };
+        match self {
+            Self::Folder(path) => match path.to_str().filter(unambiguous) {
+                Some(text) => f.write_str(text),
+                None => write!(f, "file://{}", percent_encode(path.as_os_str().as_bytes(), ESCAPED)),
+            },
+            Self::S3(S3Prefix { bucket, prefix }) if prefix.is_empty() => write!(f, "s3://{bucket}"),
+            Self::S3(S3Prefix { bucket, prefix }) => write!(f, "s3://{bucket}/{prefix}"),
+            Self::Synthetic(synthetic) => write!(f, "synthetic:{synthetic}"),
+        }
+    }
+}
+
+impl TryFrom<String> for Location {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Location> for String {
+    fn from(location: Location) -> Self {
+        location.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn every_kind_round_trips() {
+        for text in [
+            "data/train",
+            "/a/b://c",
+            "s3://b",
+            "s3://b/x/y.tar",
+            "synthetic:samples=5,size=9,sigma=0.1,seed=7",
+        ] {
+            assert_eq!(text.parse::<Location>().unwrap().to_string(), text);
+        }
+        for path in ["s3://b", "synthetic:samples=1", "file://x"] {
+            let location = Location::Folder(path.into());
+            assert_eq!(location.to_string().parse(), Ok(location));
+        }
+    }
+
+    #[test]
+    fn nonsense_is_refused() {
+        for text in [
+            "",
+            "gs://b",
+            "s3://",
+            "s3://id:secret@b/x",
+            "s3://b/../x",
+            "synthetic:",
+            "synthetic:samples=0,size=1",
+            "synthetic:samples=1,size=1,sigma=NaN",
+            "synthetic:samples=1,size=1,x=2",
+        ] {
+            assert!(!text.parse::<Location>().unwrap_err().contains("secret"), "{text}");
+        }
+    }
+
+    #[test]
+    fn two_names_for_one_folder_share_a_manifest() {
+        let path = |text: &str| default_manifest_path(&text.parse().unwrap());
+        assert_eq!(path("src"), path("./src/../src/"));
+        assert_ne!(path("src"), path("."));
+    }
+
+    proptest! {
+        #[test]
+        fn any_path_round_trips(bytes in proptest::collection::vec(1u8.., 1..12)) {
+            let location = Location::Folder(OsString::from_vec(bytes).into());
+            prop_assert_eq!(location.to_string().parse(), Ok(location));
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! A folder tree on a local or mounted disk, or one shard there.
+
+use std::{
+    ffi::OsStr,
+    fs,
+    io::{self, ErrorKind},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{FileExt, MetadataExt, OpenOptionsExt},
+    },
+    path::{Path, PathBuf},
+};
+
+use rayon::prelude::*;
+
+use super::{File, Source, Stamp};
+use crate::{Change, CorpusError, Location, error::shown, index::Filter, shard};
+
+pub struct Folder {
+    location: Location,
+    /// Keys are relative to this.
+    root: PathBuf,
+    /// The shard's name, if the corpus is one shard and not all of `root`.
+    only: Option<Vec<u8>>,
+}
+
+/// A plain open of a FIFO would wait for a writer for ever. The flag does nothing to a regular file.
+pub fn open_without_blocking(path: &Path) -> io::Result<fs::File> {
+    fs::File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY).open(path)
+}
+
+impl Folder {
+    pub fn new(path: &Path) -> Result<Self, CorpusError> {
+        let location = Location::Folder(path.into());
+        let metadata = fs::metadata(path).map_err(|cause| match cause.kind() {
+            ErrorKind::NotFound => CorpusError::NoCorpus { corpus: shown(path) },
+            _ => CorpusError::reading(path, cause),
+        })?;
+        match (path.parent(), path.file_name().map(OsStr::as_bytes)) {
+            _ if metadata.is_dir() => Ok(Self { location, root: path.into(), only: None }),
+            (Some(root), Some(name)) if metadata.is_file() && shard::is_shard(name) => {
+                Ok(Self { location, root: root.into(), only: Some(name.into()) })
+            }
+            _ => Err(CorpusError::unusable(
+                format!("corpus {}", shown(path)),
+                "is neither a folder nor a .tar file",
+                "name the folder that holds the samples",
+            )),
+        }
+    }
+
+    fn full_path(&self, path: &[u8]) -> PathBuf {
+        self.root.join(OsStr::from_bytes(path))
+    }
+
+    /// `above` holds the device and inode of each folder on the way here.
+    fn walk(
+        &self,
+        path: Vec<u8>,
+        above: &[(u64, u64)],
+        filter: &Filter,
+        found: &(dyn Fn(File) + Sync),
+    ) -> Result<(), CorpusError> {
+        let full_path = self.full_path(&path);
+        let failed = |cause| CorpusError::reading(&full_path, cause);
+        let metadata = fs::metadata(&full_path).map_err(|cause| match cause.kind() {
+            ErrorKind::NotFound if full_path.is_symlink() => {
+                let remedy =
+                    "restore its target, remove it, or leave it out with `reshuffle index --exclude`";
+                CorpusError::unusable(shown(&full_path), "is a broken link", remedy)
+            }
+            _ => failed(cause),
+        })?;
+        let identity = (metadata.dev(), metadata.ino());
+        if metadata.is_file() {
+            found(File { path, stamp: stamp(&metadata) });
+        } else if !metadata.is_dir() {
+            tracing::warn!("skipping {}: a pipe, socket or device is not a sample", shown(&full_path));
+        } else if above.contains(&identity) {
+            tracing::warn!("skipping {}: it links back to a folder that holds it", shown(&full_path));
+        } else {
+            let above = [above, &[identity]].concat();
+            let names = fs::read_dir(&full_path).map_err(failed)?.map(|entry| Ok(entry?.file_name()));
+            let names: Vec<_> = names.collect::<io::Result<_>>().map_err(failed)?;
+            let separator: &[u8] = if path.is_empty() { b"" } else { b"/" };
+            names
+                .into_par_iter()
+                .map(|name| [&path, separator, name.as_bytes()].concat())
+                .filter(|path| !filter.excludes(path))
+                .try_for_each(|path| self.walk(path, &above, filter, found))?;
+        }
+        Ok(())
+    }
+}
+
+/// The change time is there because tools that edit a file often put its modification time back.
+fn stamp(metadata: &fs::Metadata) -> Stamp {
+    let times = [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
+    let version = xxhash_rust::xxh3::xxh3_64(times.map(i64::to_le_bytes).as_flattened());
+    Stamp { bytes: metadata.len(), version: version.to_le_bytes().into() }
+}
+
+impl Source for Folder {
+    fn location(&self) -> &Location {
+        &self.location
+    }
+
+    fn list(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
+        self.walk(self.only.clone().unwrap_or_default(), &[], filter, found)
+    }
+
+    /// Times are not compared here, so that each sender may have its own copy of the corpus.
+    fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+        if self.only.as_ref().is_some_and(|only| *only != file.path) {
+            return Err(self.changed(&file.path, Change::Removed));
+        }
+        let path = self.full_path(&file.path);
+        let failed = |cause: io::Error| match cause.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => self.changed(&file.path, Change::Removed),
+            ErrorKind::UnexpectedEof => self.changed(&file.path, Change::Truncated),
+            _ => CorpusError::reading(&path, cause),
+        };
+        let opened = open_without_blocking(&path).map_err(failed)?;
+        let metadata = opened.metadata().map_err(failed)?;
+        if !metadata.is_file() || metadata.len() > file.stamp.bytes {
+            Err(self.changed(&file.path, Change::Modified))
+        } else if metadata.len() < file.stamp.bytes {
+            Err(self.changed(&file.path, Change::Truncated))
+        } else {
+            opened.read_exact_at(into, offset).map_err(failed)
+        }
+    }
+
+    fn name(&self, path: &[u8]) -> String {
+        shown(&self.full_path(path))
+    }
+
+    fn useful_concurrency(&self) -> usize {
+        4
+    }
+
+    fn scan_bytes(&self) -> usize {
+        512 << 10
+    }
+}
