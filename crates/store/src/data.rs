@@ -1,0 +1,65 @@
+//! Reading, writing and hashing a sample through its extents in the data file.
+
+use std::{io, ops::Range};
+
+use crate::{Disk, File, space::total_len};
+
+/// The most of a sample that is ever in the store's memory.
+pub(crate) const CHUNK_BYTES: u64 = 256 << 10;
+
+/// Where `len` bytes from `offset` of a sample lie: each piece's offset in the file and range in the buffer.
+fn pieces(extents: &[(u64, u64)], offset: u64, len: usize) -> impl Iterator<Item = (u64, Range<usize>)> {
+    let (mut skip, mut done) = (offset, 0);
+    extents.iter().filter_map(move |&(start, extent_len)| {
+        let skipped = skip.min(extent_len);
+        let taken = (extent_len - skipped).min((len - done) as u64) as usize;
+        skip -= skipped;
+        done += taken;
+        (taken > 0).then_some((start + skipped, done - taken..done))
+    })
+}
+
+pub(crate) fn check_range(extents: &[(u64, u64)], offset: u64, len: usize) -> io::Result<()> {
+    if offset.saturating_add(len as u64) > total_len(extents) {
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, "the range goes beyond the sample's end"));
+    }
+    Ok(())
+}
+
+pub(crate) fn read(disk: &dyn Disk, extents: &[(u64, u64)], offset: u64, into: &mut [u8]) -> io::Result<()> {
+    check_range(extents, offset, into.len())?;
+    pieces(extents, offset, into.len())
+        .try_for_each(|(at, range)| disk.read_at(File::Data, at, &mut into[range]))
+}
+
+pub(crate) fn write(
+    disk: &mut dyn Disk,
+    extents: &[(u64, u64)],
+    offset: u64,
+    bytes: &[u8],
+) -> io::Result<()> {
+    check_range(extents, offset, bytes.len())?;
+    pieces(extents, offset, bytes.len())
+        .try_for_each(|(at, range)| disk.write_at(File::Data, at, &bytes[range]))
+}
+
+/// The sample's hash, given a hasher that has already been fed some start of it.
+pub(crate) fn finish_hash(
+    disk: &dyn Disk,
+    extents: &[(u64, u64)],
+    hasher: &mut blake3::Hasher,
+) -> io::Result<blake3::Hash> {
+    let size = total_len(extents);
+    let mut chunk = Vec::new();
+    while hasher.count() < size {
+        chunk.resize((size - hasher.count()).min(CHUNK_BYTES) as usize, 0);
+        read(disk, extents, hasher.count(), &mut chunk)?;
+        hasher.update(&chunk);
+    }
+    Ok(hasher.finalize())
+}
+
+/// Bytes that cannot be read do not have the hash.
+pub(crate) fn has_hash(disk: &dyn Disk, extents: &[(u64, u64)], hash: &[u8; 32]) -> bool {
+    finish_hash(disk, extents, &mut blake3::Hasher::new()).is_ok_and(|found| found == *hash)
+}

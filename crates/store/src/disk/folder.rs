@@ -1,0 +1,147 @@
+//! A real disk: one folder, locked for as long as its worker lives.
+
+use std::{
+    fs::{self, TryLockError},
+    io::{self, Read, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use super::{Disk, File};
+use crate::OpenError;
+
+// The prefix keeps somebody's own `data` or `index` from passing for ours.
+const DATA: &str = "reshuffle.data";
+const INDEX: &str = "reshuffle.index";
+const HEADER: &str = "reshuffle.header";
+const NEXT_HEADER: &str = "reshuffle.header.next";
+const OWN_FILES: [&str; 4] = [DATA, INDEX, HEADER, NEXT_HEADER];
+
+/// What the worker itself, or the file system, keeps beside the store.
+const NEIGHBOURS: [&str; 3] = ["worker.sock", "lease", "lost+found"];
+
+#[derive(Debug)]
+pub struct FolderDisk {
+    dir: PathBuf,
+    /// The lock is on the folder itself: it needs no file, and the kernel frees it however we die.
+    locked_dir: fs::File,
+    files: [OpenFile; 2],
+}
+
+#[derive(Debug)]
+struct OpenFile {
+    handle: fs::File,
+    dirty: bool,
+}
+
+impl FolderDisk {
+    /// Creates the folder if need be. Refuses, touching nothing, one that is in use or is not a worker's.
+    pub fn open(dir: &Path) -> Result<Self, OpenError> {
+        let unusable = |source| OpenError::Folder { dir: dir.to_owned(), source };
+        create_durably(&std::path::absolute(dir).map_err(unusable)?).map_err(unusable)?;
+        let dir = dir.canonicalize().map_err(unusable)?;
+        let locked_dir = fs::File::open(&dir).map_err(unusable)?;
+        match locked_dir.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(OpenError::InUse(dir)),
+            Err(TryLockError::Error(source)) => return Err(unusable(source)),
+        }
+        if let Some(entry) = first_foreign_entry(&dir).map_err(unusable)? {
+            return Err(OpenError::ForeignFile { dir, entry });
+        }
+        let open = |name| {
+            let mut options = fs::File::options();
+            let handle = options.read(true).write(true).create(true).open(dir.join(name));
+            // A worker that was killed may have left unsynced writes in the page cache.
+            handle.map(|handle| OpenFile { handle, dirty: true }).map_err(unusable)
+        };
+        let files = [open(DATA)?, open(INDEX)?];
+        locked_dir.sync_all().map_err(unusable)?;
+        Ok(Self { dir, locked_dir, files })
+    }
+
+    /// The absolute path of the file that trainers read.
+    pub fn data_path(&self) -> PathBuf {
+        self.dir.join(DATA)
+    }
+
+    fn for_change(&mut self, file: File) -> &fs::File {
+        let file = &mut self.files[file as usize];
+        file.dirty = true;
+        &file.handle
+    }
+}
+
+impl Disk for FolderDisk {
+    fn len(&self, file: File) -> io::Result<u64> {
+        Ok(self.files[file as usize].handle.metadata()?.len())
+    }
+
+    fn read_at(&self, file: File, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.files[file as usize].handle.read_exact_at(into, offset)
+    }
+
+    fn write_at(&mut self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.for_change(file).write_all_at(bytes, offset)
+    }
+
+    fn set_len(&mut self, file: File, len: u64) -> io::Result<()> {
+        self.for_change(file).set_len(len)
+    }
+
+    fn sync(&mut self, file: File) -> io::Result<()> {
+        let file = &mut self.files[file as usize];
+        if file.dirty {
+            file.handle.sync_data()?;
+            file.dirty = false;
+        }
+        Ok(())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn drop_cache(&mut self, file: File) {
+        use std::os::fd::AsRawFd;
+        let descriptor = self.files[file as usize].handle.as_raw_fd();
+        // SAFETY: the descriptor is open, and the call touches no memory of ours.
+        unsafe { libc::posix_fadvise(descriptor, 0, 0, libc::POSIX_FADV_DONTNEED) };
+    }
+
+    fn read_header(&self, limit: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        match fs::File::open(self.dir.join(HEADER)) {
+            Ok(file) => file.take(limit as u64).read_to_end(&mut bytes).map(|_| bytes),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(bytes),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn replace_header(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let next = self.dir.join(NEXT_HEADER);
+        let mut file = fs::File::create(&next)?;
+        file.write_all(bytes)?;
+        file.sync_data()?;
+        fs::rename(next, self.dir.join(HEADER))?;
+        self.locked_dir.sync_all()
+    }
+}
+
+/// A new folder outlives a power cut only once its parent has been synced.
+fn create_durably(dir: &Path) -> io::Result<()> {
+    let missing = dir.ancestors().take_while(|path| !path.exists()).count();
+    fs::create_dir_all(dir)?;
+    dir.ancestors().skip(1).take(missing).try_for_each(|parent| fs::File::open(parent)?.sync_all())
+}
+
+fn first_foreign_entry(dir: &Path) -> io::Result<Option<PathBuf>> {
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        let among = |names: &[&str]| names.iter().any(|known| name == *known);
+        // A link under one of our names would lead our writes into somebody's file.
+        let ours = among(&OWN_FILES) && entry.file_type()?.is_file();
+        if !ours && !among(&NEIGHBOURS) {
+            return Ok(Some(name.into()));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,129 @@
+//! Opening a store. There is no clean shutdown to trust: every start checks every byte.
+
+use std::io;
+
+use reshuffle_plan::JobId;
+
+use crate::{
+    Disk, File, OpenError, Store, data,
+    header::Header,
+    index::Index,
+    record::{Slot, job_tag},
+    space::Space,
+};
+
+/// What [`Store::open`] found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recovery {
+    pub origin: Origin,
+    /// Samples that passed their hash.
+    pub kept: usize,
+    /// Records that were damaged, were left half done by a crash, or point to bytes that fail their hash.
+    /// Damaged records that lie side by side count as one.
+    pub dropped: usize,
+}
+
+/// Whose disk it was. All but `Own` get a new identity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Own,
+    Empty,
+    /// Of the same job, so its samples and its note were kept.
+    OtherWorker,
+    /// The header was missing or damaged. The note is lost, but samples of this job were kept.
+    Unknown,
+}
+
+impl Store {
+    /// Hashes every sample and drops what is damaged. All that it keeps is durable when it returns.
+    /// `fresh_identity` should be random; it is used unless the disk is this worker's own.
+    pub fn open(
+        mut disk: Box<dyn Disk>,
+        job: JobId,
+        worker: &str,
+        fresh_identity: u64,
+    ) -> Result<Self, OpenError> {
+        let found = Header::read(&*disk)?;
+        if found.as_ref().is_some_and(|header| header.job != job) {
+            return Err(OpenError::OtherJob);
+        }
+        // A killed worker leaves writes that can be read but are not yet durable.
+        for file in File::ALL {
+            disk.sync(file)?;
+            disk.drop_cache(file);
+        }
+
+        let index = Index::new(&*disk)?;
+        let (mut candidates, mut other_job) = (Vec::new(), false);
+        let damaged = index.scan(&*disk, |slot, record| {
+            other_job |= record.job != job_tag(job);
+            candidates.push((record.sequence, slot));
+        })?;
+        if other_job {
+            return Err(OpenError::OtherJob);
+        }
+        candidates.sort_unstable();
+
+        let space = Space::new(disk.len(File::Data)?);
+        let origin = match &found {
+            Some(header) if header.worker == worker => Origin::Own,
+            Some(_) => Origin::OtherWorker,
+            None if space.end() == 0 && index.space.end() == 0 => Origin::Empty,
+            None => Origin::Unknown,
+        };
+        let header = match found {
+            Some(header) if origin == Origin::Own => header,
+            other => {
+                let note = other.map(|header| header.note).unwrap_or_default();
+                Header { job, worker: worker.to_owned(), identity: fresh_identity, note }
+            }
+        };
+        let mut store = Self {
+            disk,
+            header,
+            recovery: Recovery { origin, kept: 0, dropped: damaged },
+            index,
+            space,
+            held: Default::default(),
+            drafts: Default::default(),
+            next_sequence: candidates.last().map_or(0, |&(sequence, _)| sequence + 1),
+            unsynced: Default::default(),
+            sync_failure: None,
+            cut_unsynced: false,
+        };
+        for (_, slot) in candidates.into_iter().rev() {
+            match store.adopt(slot) {
+                true => store.recovery.kept += 1,
+                false => store.recovery.dropped += 1,
+            }
+        }
+        store.write_repairs()?;
+        Ok(store)
+    }
+
+    /// Holds the record's sample if it is intact, and no later record has taken its id or its bytes.
+    fn adopt(&mut self, slot: Slot) -> bool {
+        let Ok(Some(record)) = self.index.read(&*self.disk, slot) else { return false };
+        if self.held.size_of(record.sample).is_some() || !self.space.claim_all(&record.extents) {
+            return false;
+        }
+        if !data::has_hash(&*self.disk, &record.extents, &record.hash) {
+            self.space.release_all(&record.extents);
+            return false;
+        }
+        assert!(self.index.space.claim(slot.offset(), slot.len()), "the scan found overlapping records");
+        self.held.insert(record.sample, slot, &record.extents);
+        true
+    }
+
+    fn write_repairs(&mut self) -> io::Result<()> {
+        if self.recovery.dropped > 0 {
+            self.index.erase_holes(&mut *self.disk)?;
+            self.sync_files()?;
+        }
+        if self.recovery.origin != Origin::Own {
+            self.header.write(&mut *self.disk)?;
+        }
+        Ok(())
+    }
+}

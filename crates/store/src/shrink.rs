@@ -1,0 +1,184 @@
+//! Giving space back to the file system when the budget falls.
+//!
+//! A sample moves by getting a second record, and loses its first only once the second is durable.
+
+use std::io;
+
+use reshuffle_plan::SampleId;
+
+use crate::{
+    Extents, File, Store,
+    data::{self, CHUNK_BYTES},
+    disk::read_padded,
+    record::Slot,
+    space::total_len,
+};
+
+/// How much of the index may hold second records at once.
+const BATCH_BYTES: u64 = 64 << 10;
+/// Holes that the index may keep, as a share of its records and a constant. They are its working room.
+const INDEX_SLACK_DIVISOR: u64 = 32;
+const INDEX_SLACK_BYTES: u64 = 64 << 10;
+
+/// A held sample's new place, which is not yet known to be durable.
+struct Move {
+    sample: SampleId,
+    /// Absent if the old record is damaged. The sample keeps it, for `verify` or `locate` to report.
+    slot: Option<Slot>,
+    extents: Extents,
+    /// The part of `extents` that the sample did not have before.
+    taken: Extents,
+}
+
+impl Store {
+    /// Makes the data file no longer than `bytes`, which must be at least [`used_bytes`](Self::used_bytes),
+    /// and the index little longer than its records. Samples in the way are moved, so their locations
+    /// change. Cheap if there is nothing to do.
+    ///
+    /// This syncs, but acknowledges nothing: if the sync fails, the next [`sync`](Self::sync) says so too.
+    pub fn shrink_to(&mut self, bytes: u64) -> io::Result<()> {
+        if self.used_bytes() > bytes {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the store holds more than that"));
+        }
+        if self.space.used_end() > bytes {
+            self.vacate_data_from(bytes)?;
+        }
+        if self.disk.len(File::Data)? > bytes {
+            self.disk.set_len(File::Data, bytes)?;
+            self.cut_unsynced = true;
+        }
+        if self.cut_unsynced {
+            self.sync_moves()?;
+            self.cut_unsynced = false;
+        }
+        self.space.trim(bytes);
+        self.shrink_index()
+    }
+
+    fn vacate_data_from(&mut self, limit: u64) -> io::Result<()> {
+        // The tail's holes, and what each move leaves behind there, stay claimed until the end.
+        let mut vacated = self.space.claim_from(limit);
+        let in_the_way = self.held_where(|_, extents| extents.iter().any(|&(at, len)| at + len > limit));
+        let outcome = self
+            .move_drafts(limit, &mut vacated)
+            .and_then(|()| self.move_held(&in_the_way, limit, &mut vacated));
+        self.space.release_all(&vacated);
+        outcome
+    }
+
+    fn shrink_index(&mut self) -> io::Result<()> {
+        let records_bytes = self.index.space.used();
+        let limit = records_bytes + records_bytes / INDEX_SLACK_DIVISOR;
+        if self.index.space.end() <= limit + INDEX_SLACK_BYTES {
+            return Ok(());
+        }
+        let in_the_way = self.held_where(|slot, _| slot.end() > limit);
+        self.move_held(&in_the_way, u64::MAX, &mut Extents::new())?;
+        self.index.truncate(&mut *self.disk)
+    }
+
+    fn held_where(&self, test: impl Fn(Slot, &Extents) -> bool) -> Vec<SampleId> {
+        let passes =
+            |&sample: &SampleId| self.held.get(sample).is_some_and(|(slot, extents)| test(slot, &extents));
+        self.held.samples().map(|(sample, _)| sample).filter(passes).collect()
+    }
+
+    fn move_drafts(&mut self, limit: u64, vacated: &mut Extents) -> io::Result<()> {
+        let drafts: Vec<_> =
+            self.drafts.iter().map(|(&sample, draft)| (sample, draft.extents.clone())).collect();
+        for (sample, old) in drafts {
+            let (extents, _) = self.copy_below(&old, limit)?;
+            vacated.extend(split_at(&old, limit).1);
+            self.drafts.entry(sample).and_modify(|draft| draft.extents = extents);
+        }
+        Ok(())
+    }
+
+    fn move_held(&mut self, samples: &[SampleId], limit: u64, vacated: &mut Extents) -> io::Result<()> {
+        let mut samples = samples.iter().copied().peekable();
+        while samples.peek().is_some() {
+            let mut moves = Vec::new();
+            let outcome = self.start_batch(&mut samples, limit, &mut moves).and_then(|()| self.sync_moves());
+            for Move { sample, slot, extents, taken } in moves {
+                if outcome.is_ok() {
+                    let (old_slot, old) = self.held.remove(sample).expect("only held samples are moved");
+                    self.held.insert(sample, slot.unwrap_or(old_slot), &extents);
+                    slot.inspect(|_| self.index.erase(old_slot));
+                    vacated.extend(split_at(&old, limit).1);
+                } else {
+                    slot.inspect(|&slot| self.index.erase(slot));
+                    self.space.release_all(&taken);
+                }
+            }
+            outcome?;
+        }
+        Ok(())
+    }
+
+    fn start_batch(
+        &mut self,
+        samples: &mut impl Iterator<Item = SampleId>,
+        limit: u64,
+        moves: &mut Vec<Move>,
+    ) -> io::Result<()> {
+        let mut batch_bytes = 0;
+        while batch_bytes < BATCH_BYTES
+            && let Some(sample) = samples.next()
+        {
+            let (old_slot, old) = self.held.get(sample).expect("only held samples are moved");
+            let record = self.record_of(sample, old_slot, &old)?;
+            let (extents, taken) = self.copy_below(&old, limit)?;
+            let written = record.map(|record| self.write_record(sample, record.hash, record.key, &extents));
+            let slot = written.transpose().inspect_err(|_| self.space.release_all(&taken))?;
+            batch_bytes += slot.map_or(0, Slot::len);
+            moves.push(Move { sample, slot, extents, taken });
+        }
+        Ok(())
+    }
+
+    /// Copies into holes just the bytes that lie beyond the limit, since there may be room for no more.
+    /// Returns the new extents, and those of them that were holes.
+    fn copy_below(&mut self, old: &[(u64, u64)], limit: u64) -> io::Result<(Extents, Extents)> {
+        let (mut extents, mut taken) = (Extents::new(), Extents::new());
+        for &extent in old {
+            let (below, beyond) = split_at(&[extent], limit);
+            extents.extend(below);
+            for (offset, len) in beyond {
+                let holes = self.space.take(len);
+                taken.extend_from_slice(&holes);
+                self.copy(offset, &holes).inspect_err(|_| self.space.release_all(&taken))?;
+                extents.extend(holes);
+            }
+        }
+        Ok((extents, taken))
+    }
+
+    fn copy(&mut self, from: u64, to: &[(u64, u64)]) -> io::Result<()> {
+        let len = total_len(to);
+        let mut chunk = Vec::new();
+        for done in (0..len).step_by(CHUNK_BYTES as usize) {
+            chunk.resize((len - done).min(CHUNK_BYTES) as usize, 0);
+            // A draft's unwritten parts may lie beyond the end of the file.
+            read_padded(&*self.disk, File::Data, from + done, &mut chunk)?;
+            data::write(&mut *self.disk, to, done, &chunk)?;
+        }
+        Ok(())
+    }
+
+    fn sync_moves(&mut self) -> io::Result<()> {
+        self.sync_files().inspect_err(|error| {
+            self.sync_failure = Some(io::Error::new(error.kind(), error.to_string()));
+        })
+    }
+}
+
+/// The parts of the extents below the limit, and the parts beyond it.
+fn split_at(extents: &[(u64, u64)], limit: u64) -> (Extents, Extents) {
+    let (mut below, mut beyond) = (Extents::new(), Extents::new());
+    for &(offset, len) in extents {
+        let head = limit.saturating_sub(offset).min(len);
+        below.extend((head > 0).then_some((offset, head)));
+        beyond.extend((head < len).then_some((offset + head, len - head)));
+    }
+    (below, beyond)
+}

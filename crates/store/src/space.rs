@@ -1,0 +1,151 @@
+//! Which bytes of a file are free. Pure: it never touches the file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use smallvec::SmallVec;
+
+/// (offset, length) pairs in a file, none of them empty. A sample is their concatenation.
+pub type Extents = SmallVec<[(u64, u64); 1]>;
+
+pub(crate) fn total_len(extents: &[(u64, u64)]) -> u64 {
+    extents.iter().map(|&(_, len)| len).sum()
+}
+
+/// The holes in the first `end` bytes of a file. No two of them touch.
+#[derive(Debug, Default)]
+pub(crate) struct Space {
+    len_by_offset: BTreeMap<u64, u64>,
+    /// (length, offset). Among equal holes the lowest goes first, which keeps a batch on few pages.
+    by_len: BTreeSet<(u64, u64)>,
+    free: u64,
+    end: u64,
+}
+
+impl Space {
+    /// A file of this length, all of it free.
+    pub fn new(end: u64) -> Self {
+        let mut space = Self::default();
+        space.grow(end);
+        space
+    }
+
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    pub fn used(&self) -> u64 {
+        self.end - self.free
+    }
+
+    /// Where the last byte in use ends.
+    pub fn used_end(&self) -> u64 {
+        match self.len_by_offset.last_key_value() {
+            Some((&offset, &len)) if offset + len == self.end => offset,
+            _ => self.end,
+        }
+    }
+
+    pub fn holes(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.len_by_offset.iter().map(|(&offset, &len)| (offset, len))
+    }
+
+    pub fn grow(&mut self, len: u64) {
+        self.end += len;
+        self.release(self.end - len, len);
+    }
+
+    /// Forgets the free tail beyond `end`.
+    pub fn trim(&mut self, end: u64) {
+        let end = end.max(self.used_end());
+        if end < self.end {
+            self.claim(end, self.end - end);
+            self.end = end;
+        }
+    }
+
+    /// Takes `len` bytes from the smallest hole that has them all, and returns their offset.
+    pub fn take_whole(&mut self, len: u64) -> Option<u64> {
+        let &(hole_len, offset) = self.by_len.range((len, 0)..).next()?;
+        self.remove_hole(offset, hole_len);
+        self.add_hole(offset + len, hole_len - len);
+        Some(offset)
+    }
+
+    /// Takes `len` bytes in as few extents as the holes allow, growing by only what they lack in all.
+    pub fn take(&mut self, mut len: u64) -> Extents {
+        self.grow(len.saturating_sub(self.free));
+        let mut extents = Extents::new();
+        while len > 0 {
+            let &(largest, _) = self.by_len.last().expect("the holes add up to at least `len`");
+            let piece = len.min(largest);
+            extents.push((self.take_whole(piece).expect("the largest hole fits"), piece));
+            len -= piece;
+        }
+        extents.sort_unstable();
+        extents
+    }
+
+    /// Takes exactly these bytes, if all of them are free.
+    pub fn claim(&mut self, offset: u64, len: u64) -> bool {
+        let Some((&start, &hole_len)) = self.len_by_offset.range(..=offset).next_back() else { return false };
+        let Some(after) = (start + hole_len).checked_sub(offset.saturating_add(len)) else { return false };
+        self.remove_hole(start, hole_len);
+        self.add_hole(start, offset - start);
+        self.add_hole(offset + len, after);
+        true
+    }
+
+    /// Takes all of the extents or none.
+    pub fn claim_all(&mut self, extents: &[(u64, u64)]) -> bool {
+        let claimed = extents.iter().take_while(|&&(offset, len)| self.claim(offset, len)).count();
+        if claimed < extents.len() {
+            self.release_all(&extents[..claimed]);
+        }
+        claimed == extents.len()
+    }
+
+    /// Takes every free byte from `start` on, so that nothing is placed there until they are released.
+    pub fn claim_from(&mut self, start: u64) -> Extents {
+        let beyond = self.holes().filter(|&(offset, len)| offset + len > start);
+        let extents: Extents =
+            beyond.map(|(offset, len)| (offset.max(start), offset + len - offset.max(start))).collect();
+        self.claim_all(&extents);
+        extents
+    }
+
+    pub fn release(&mut self, mut offset: u64, mut len: u64) {
+        if len == 0 {
+            return;
+        }
+        if let Some((&before, &before_len)) = self.len_by_offset.range(..offset + len).next_back() {
+            assert!(before + before_len <= offset, "released bytes that were already free");
+            if before + before_len == offset {
+                self.remove_hole(before, before_len);
+                (offset, len) = (before, before_len + len);
+            }
+        }
+        if let Some(&after_len) = self.len_by_offset.get(&(offset + len)) {
+            self.remove_hole(offset + len, after_len);
+            len += after_len;
+        }
+        self.add_hole(offset, len);
+    }
+
+    pub fn release_all(&mut self, extents: &[(u64, u64)]) {
+        extents.iter().for_each(|&(offset, len)| self.release(offset, len));
+    }
+
+    fn add_hole(&mut self, offset: u64, len: u64) {
+        if len > 0 {
+            self.len_by_offset.insert(offset, len);
+            self.by_len.insert((len, offset));
+            self.free += len;
+        }
+    }
+
+    fn remove_hole(&mut self, offset: u64, len: u64) {
+        self.len_by_offset.remove(&offset);
+        self.by_len.remove(&(len, offset));
+        self.free -= len;
+    }
+}

@@ -1,0 +1,222 @@
+//! The samples that a worker holds.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io, mem,
+};
+
+use reshuffle_plan::{JobId, Label, SampleId};
+
+use crate::{
+    Disk, Extents, File, OpenError, PutError, Recovery, SyncError, data,
+    draft::Draft,
+    header::Header,
+    holdings::Holdings,
+    index::Index,
+    record::{Record, Slot, job_tag},
+    space::Space,
+};
+
+/// Every sample put before a successful [`sync`](Self::sync), and not removed since, survives any crash.
+/// A removed sample may come back after a crash, intact, if no sync has succeeded since its removal or
+/// the next one failed.
+pub struct Store {
+    pub(crate) disk: Box<dyn Disk>,
+    pub(crate) header: Header,
+    pub(crate) recovery: Recovery,
+    pub(crate) index: Index,
+    /// Of the data file.
+    pub(crate) space: Space,
+    pub(crate) held: Holdings,
+    pub(crate) drafts: BTreeMap<SampleId, Draft>,
+    pub(crate) next_sequence: u64,
+    pub(crate) unsynced: BTreeSet<SampleId>,
+    /// A failed sync that the caller has yet to hear of. The disk will not report it twice.
+    pub(crate) sync_failure: Option<io::Error>,
+    /// The data file was cut short, but a crash could still bring its tail back.
+    pub(crate) cut_unsynced: bool,
+}
+
+/// All that a trainer needs to read and check a sample.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Location {
+    pub key: Vec<u8>,
+    pub hash: [u8; 32],
+    pub extents: Extents,
+}
+
+impl Store {
+    /// The job and the note that a disk was left with, for a worker that has not yet heard of any job.
+    pub fn peek_note(disk: &mut dyn Disk) -> Result<Option<(JobId, Vec<u8>)>, OpenError> {
+        Ok(Header::read(disk)?.map(|header| (header.job, header.note)))
+    }
+
+    /// Stays the same for as long as the same worker comes back to the same disk.
+    pub fn identity(&self) -> u64 {
+        self.header.identity
+    }
+
+    pub fn recovery(&self) -> Recovery {
+        self.recovery
+    }
+
+    pub fn note(&self) -> &[u8] {
+        &self.header.note
+    }
+
+    /// Replaces the worker's own small record, atomically and durably. After an error, a restart may find
+    /// the old note or the new.
+    pub fn set_note(&mut self, note: &[u8]) -> io::Result<()> {
+        let header = Header { note: note.to_vec(), ..self.header.clone() };
+        header.write(&mut *self.disk)?;
+        self.header = header;
+        Ok(())
+    }
+
+    /// Each held sample and its size, in ascending order. Drafts are not held.
+    pub fn samples(&self) -> impl Iterator<Item = (SampleId, u64)> {
+        self.held.samples()
+    }
+
+    pub fn size_of(&self, sample: SampleId) -> Option<u64> {
+        self.held.size_of(sample)
+    }
+
+    /// The bytes of held samples and open drafts. The data file never grows beyond this.
+    pub fn used_bytes(&self) -> u64 {
+        self.space.used()
+    }
+
+    /// Checks the bytes against the label, then writes them. A good copy that is already held stays where
+    /// it is; a damaged copy or a draft is replaced.
+    pub fn put(&mut self, label: &Label, bytes: &[u8]) -> Result<(), PutError> {
+        if !label.matches(bytes) {
+            return Err(PutError::WrongHash);
+        }
+        if self
+            .intact_record(label.sample)
+            .is_some_and(|held| held.hash == label.hash && held.key == label.key)
+        {
+            return Ok(());
+        }
+        let extents = self.make_room(label)?;
+        let written = data::write(&mut *self.disk, &extents, 0, bytes);
+        let outcome = written.and_then(|()| self.commit(label, &extents));
+        Ok(outcome.inspect_err(|_| self.give_back(&extents))?)
+    }
+
+    /// Reads part of a held sample, or written parts of a draft, without checking it.
+    pub fn read_at(&mut self, sample: SampleId, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        let of_draft = || Some(self.drafts.get(&sample)?.extents.clone());
+        let extents = self.held.get(sample).map(|(_, extents)| extents).or_else(of_draft);
+        let not_held = || io::Error::new(io::ErrorKind::NotFound, format!("sample {sample} is not held"));
+        data::read(&*self.disk, &extents.ok_or_else(not_held)?, offset, into)
+    }
+
+    /// Whether the sample is held, with its record and its bytes both intact.
+    pub fn verify(&mut self, sample: SampleId) -> bool {
+        self.intact_record(sample).is_some()
+    }
+
+    /// Good until the sample is removed or the store is shrunk. Fails with `InvalidData` if the sample's
+    /// record has been damaged; remove it and fetch it again.
+    pub fn locate(&mut self, sample: SampleId) -> io::Result<Option<Location>> {
+        let Some((slot, extents)) = self.held.get(sample) else { return Ok(None) };
+        let damaged =
+            || io::Error::new(io::ErrorKind::InvalidData, format!("sample {sample}'s record is damaged"));
+        let Record { key, hash, .. } = self.record_of(sample, slot, &extents)?.ok_or_else(damaged)?;
+        Ok(Some(Location { key, hash, extents }))
+    }
+
+    /// Gives up a sample or a draft, if there is one. Its space can be used at once.
+    pub fn remove(&mut self, sample: SampleId) {
+        if let Some((slot, extents)) = self.held.remove(sample) {
+            self.index.erase(slot);
+            self.space.release_all(&extents);
+            self.unsynced.remove(&sample);
+        } else if let Some(draft) = self.drafts.remove(&sample) {
+            self.give_back(&draft.extents);
+        }
+    }
+
+    /// Makes every held sample durable, or else removes those that may not be.
+    pub fn sync(&mut self) -> Result<(), SyncError> {
+        let outcome = match self.sync_failure.take() {
+            Some(failure) => Err(failure),
+            None => self.sync_files(),
+        };
+        let mut unsynced = mem::take(&mut self.unsynced);
+        outcome.map_err(|source| {
+            // A draft's parts were hashed on their way in, so nothing else would notice their loss.
+            unsynced.extend(self.drafts.keys());
+            unsynced.iter().for_each(|&sample| self.remove(sample));
+            SyncError { source, lost: unsynced.into_iter().collect() }
+        })
+    }
+
+    pub(crate) fn sync_files(&mut self) -> io::Result<()> {
+        self.index.flush(&mut *self.disk)?;
+        File::ALL.into_iter().try_for_each(|file| self.disk.sync(file))
+    }
+
+    /// Removes any earlier copy of the sample and finds space for a new one.
+    pub(crate) fn make_room(&mut self, label: &Label) -> io::Result<Extents> {
+        if label.key.len() > Label::MAX_KEY_BYTES {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the sample's key is over 4,096 bytes"));
+        }
+        if label.size.saturating_add(self.space.used()) > i64::MAX as u64 {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        self.remove(label.sample);
+        Ok(self.space.take(label.size))
+    }
+
+    /// Frees extents that may never have been written. What lies beyond the file's real end is forgotten,
+    /// lest it pass for a hole while the disk is full.
+    pub(crate) fn give_back(&mut self, extents: &[(u64, u64)]) {
+        self.space.release_all(extents);
+        if let Ok(len) = self.disk.len(File::Data) {
+            self.space.trim(len);
+        }
+    }
+
+    /// Makes checked and written bytes a held sample.
+    pub(crate) fn commit(&mut self, label: &Label, extents: &[(u64, u64)]) -> io::Result<()> {
+        let slot = self.write_record(label.sample, label.hash, label.key.clone(), extents)?;
+        self.held.insert(label.sample, slot, extents);
+        self.unsynced.insert(label.sample);
+        Ok(())
+    }
+
+    pub(crate) fn write_record(
+        &mut self,
+        sample: SampleId,
+        hash: [u8; 32],
+        key: Vec<u8>,
+        extents: &[(u64, u64)],
+    ) -> io::Result<Slot> {
+        let (job, sequence) = (job_tag(self.header.job), self.next_sequence);
+        self.next_sequence += 1;
+        self.index
+            .insert(&mut *self.disk, &Record { job, sequence, sample, hash, key, extents: extents.into() })
+    }
+
+    /// Absent if the slot no longer holds this sample's record.
+    pub(crate) fn record_of(
+        &self,
+        sample: SampleId,
+        slot: Slot,
+        extents: &Extents,
+    ) -> io::Result<Option<Record>> {
+        Ok(self
+            .index
+            .read(&*self.disk, slot)?
+            .filter(|record| record.sample == sample && record.extents == *extents))
+    }
+
+    fn intact_record(&self, sample: SampleId) -> Option<Record> {
+        let (slot, extents) = self.held.get(sample)?;
+        let record = self.record_of(sample, slot, &extents).ok()??;
+        data::has_hash(&*self.disk, &extents, &record.hash).then_some(record)
+    }
+}
