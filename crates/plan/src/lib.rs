@@ -4,8 +4,10 @@
 mod independent;
 mod job;
 mod label;
+mod lookahead;
 mod membership;
 mod permutation;
+mod ring;
 mod scheme;
 mod seats;
 mod segments;
@@ -33,7 +35,9 @@ pub type Epoch = u64;
 pub fn scheme(spec: &JobSpec, members: &Membership) -> Box<dyn Scheme> {
     match spec.scheme {
         SchemeKind::Structured => Box::new(structured::Structured::new(spec, members)),
-        _ => Box::new(uncoded::Uncoded::new(spec, members)),
+        SchemeKind::Uncoded => Box::new(uncoded::Uncoded::new(spec, members)),
+        SchemeKind::Lookahead => Box::new(lookahead::Lookahead::new(spec, members)),
+        SchemeKind::Ring => Box::new(ring::RingScheme::new(spec, members)),
     }
 }
 

@@ -43,6 +43,24 @@ pub struct Holding {
     pub due: Option<u32>,
 }
 
+/// Keeps each sample once, with its earliest need.
+pub(crate) fn merge_holdings(mut holdings: Vec<Holding>) -> Vec<Holding> {
+    holdings.sort_unstable_by_key(|holding| (holding.sample, holding.due.unwrap_or(u32::MAX)));
+    holdings.dedup_by_key(|holding| holding.sample);
+    holdings
+}
+
+/// Each worker once, in order of first appearance.
+pub(crate) fn distinct(workers: impl IntoIterator<Item = WorkerIx>) -> SmallVec<[WorkerIx; 8]> {
+    let mut seen = SmallVec::new();
+    for worker in workers {
+        if !seen.contains(&worker) {
+            seen.push(worker);
+        }
+    }
+    seen
+}
+
 /// One group as one of its receivers sees it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Arrival {

@@ -22,8 +22,8 @@ const MAX_CELLS: u32 = 1 << 16;
 #[derive(Clone, Debug)]
 pub(crate) struct Stratum {
     pub seats: Range<Seat>,
-    /// So many consecutive seats go to one worker together, as far as the balance allows.
-    pub bundle: u32,
+    /// Workers also get nearly equal shares of every phase, which is a seat's number modulo this.
+    pub phases: u32,
 }
 
 pub(crate) struct Seats {
@@ -87,32 +87,31 @@ struct Claimant {
     lacks: u32,
 }
 
-/// A stratum's bundles, dealt round its cells like cards, so that each cell samples the whole range.
+/// A stratum's seats, dealt round its cells like cards, so that each cell spans the whole range of sizes.
 struct Cells {
     seats: Range<Seat>,
-    bundle: u32,
     count: u32,
 }
 
 impl Cells {
-    fn new(Stratum { seats, bundle }: Stratum) -> Self {
-        Self { count: (seats.len() as u32).div_ceil(bundle).min(MAX_CELLS), seats, bundle }
+    fn new(Stratum { seats, phases }: Stratum) -> Self {
+        let most = (seats.len() as u32).div_ceil(phases).min(MAX_CELLS - phases);
+        // With one more than a multiple of `phases`, each seat of a cell is one phase after the last.
+        Self { seats, count: (most - 1).next_multiple_of(phases) + 1 }
     }
 
     fn len(&self, cell: u32) -> u32 {
-        let (seats, deal) = (self.seats.len() as u32, self.bundle * self.count);
-        seats / deal * self.bundle + (seats % deal).saturating_sub(cell * self.bundle).min(self.bundle)
+        (self.seats.len() as u32).saturating_sub(cell).div_ceil(self.count)
     }
 
     fn seat(&self, cell: u32, place: u32) -> Seat {
-        self.seats.start + (place / self.bundle * self.count + cell) * self.bundle + place % self.bundle
+        self.seats.start + place * self.count + cell
     }
 
     /// The inverse of `seat`.
     fn locate(&self, seat: Seat) -> (u32, u32) {
         let offset = seat - self.seats.start;
-        let bundle = offset / self.bundle;
-        (bundle % self.count, bundle / self.count * self.bundle + offset % self.bundle)
+        (offset % self.count, offset / self.count)
     }
 }
 
@@ -189,7 +188,7 @@ mod tests {
     #[test]
     fn both_directions_agree_and_every_stratum_is_balanced() {
         let strata = [(0..5, 4), (5..1_000, 6), (1_000..1_001, 1), (1_001..300_000, 4)]
-            .map(|(seats, bundle)| Stratum { seats, bundle });
+            .map(|(seats, phases)| Stratum { seats, phases });
         for workers in [1, 2, 7, 240, 2_000] {
             let seats = Seats::new(1, &Membership::numbered(workers).unwrap(), strata.clone());
             let mut total = 0;

@@ -14,14 +14,19 @@ pub(crate) struct Segments {
 }
 
 impl Segments {
+    /// For a stream that carries each sample once.
     pub fn new(sizes: &SizeProfile) -> Self {
-        let weight = |end: SampleId| u128::from(sizes.estimate_range(0..end) + u64::from(end) * HEADER_BYTES);
-        let total = weight(sizes.samples());
+        Self::weighted(sizes.samples(), |end| link_bytes(sizes, 0..end))
+    }
+
+    /// `weight_before` is what the stream spends on all samples before an id. It must not decrease.
+    pub fn weighted(samples: u32, weight_before: impl Fn(SampleId) -> f64) -> Self {
+        let total = weight_before(samples);
         let bound = |segment: u32| {
-            let target = total * u128::from(SEGMENTS - segment);
-            first_where(0..sizes.samples(), |end| weight(end) * u128::from(SEGMENTS) >= target)
+            let target = total * f64::from(SEGMENTS - segment) / f64::from(SEGMENTS);
+            first_where(0..samples, |end| weight_before(end) >= target)
         };
-        Self { bounds: (0..=SEGMENTS).map(bound).collect() }
+        Self { bounds: [samples].into_iter().chain((1..=SEGMENTS).map(bound)).collect() }
     }
 
     pub fn samples(&self, segment: u32) -> Range<SampleId> {
@@ -31,6 +36,11 @@ impl Segments {
     pub fn of(&self, sample: SampleId) -> u32 {
         self.bounds.partition_point(|&bound| bound > sample) as u32 - 1
     }
+}
+
+/// The cost of sending each of `samples` once.
+pub(crate) fn link_bytes(sizes: &SizeProfile, samples: Range<SampleId>) -> f64 {
+    (samples.len() as u64 * HEADER_BYTES + sizes.estimate_range(samples)) as f64
 }
 
 /// Binary search for the point from which on `reached` holds; the range's end if there is none.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::SampleId;
+use crate::{SampleId, segments::first_where};
 
 /// Runs of consecutive samples whose sizes are within a few percent of each other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,10 +61,38 @@ impl SizeProfile {
         self.bytes_before(samples.end) - self.bytes_before(samples.start)
     }
 
+    /// How many of the smallest samples it takes to make up `share` of all bytes.
+    pub(crate) fn smallest_share(&self, share: f64) -> SampleId {
+        first_where(0..self.samples(), |end| self.bytes_before(end) as f64 >= share * self.bytes() as f64)
+    }
+
+    /// The runs that overlap `within`, cut to fit, each with its mean size.
+    pub(crate) fn runs(&self, within: Range<SampleId>) -> impl Iterator<Item = (Range<SampleId>, f64)> {
+        let first = self.runs.partition_point(|run| run.end <= within.start);
+        (first..self.runs.len()).map_while(move |index| {
+            let (before, run) = (self.run_before(index), self.runs[index]);
+            let mean = (run.bytes_to_end - before.bytes_to_end) as f64 / f64::from(run.end - before.end);
+            let samples = before.end.max(within.start)..run.end.min(within.end);
+            (!samples.is_empty()).then_some((samples, mean))
+        })
+    }
+
+    fn run_before(&self, index: usize) -> Run {
+        index.checked_sub(1).map_or(Run { end: 0, bytes_to_end: 0 }, |index| self.runs[index])
+    }
+
+    /// The mean squared size over the squared mean size: 1 for equal sizes, and more the more they vary.
+    pub(crate) fn unevenness(&self) -> f64 {
+        let squares: f64 =
+            self.runs(0..self.samples()).map(|(run, size)| run.len() as f64 * size * size).sum();
+        let bytes = self.bytes().max(1) as f64;
+        (squares * f64::from(self.samples()) / (bytes * bytes)).max(1.0)
+    }
+
     fn bytes_before(&self, sample: SampleId) -> u64 {
         let index = self.runs.partition_point(|run| run.end <= sample);
         let Some(run) = self.runs.get(index) else { return self.bytes() };
-        let before = index.checked_sub(1).map_or(Run { end: 0, bytes_to_end: 0 }, |index| self.runs[index]);
+        let before = self.run_before(index);
         let bytes = u128::from(run.bytes_to_end - before.bytes_to_end) * u128::from(sample - before.end);
         before.bytes_to_end + (bytes / u128::from(run.end - before.end)) as u64
     }

@@ -173,6 +173,19 @@ fn any_epoch() {
 }
 
 #[test]
+fn ring_lanes_restart_without_a_gap() {
+    // Every lane starts a new era once in each of these ranges.
+    Job::new(SchemeKind::Ring, 5, equal(50), 2.0).check(1_020..2_070);
+    Job::new(SchemeKind::Ring, 3, equal(9), 0.0).check(1_020..1_290);
+}
+
+#[test]
+fn ring_lanes_of_the_greatest_length() {
+    Job::new(SchemeKind::Ring, 3, equal(1 << 16), 0.0).check(0..2);
+    Job::new(SchemeKind::Ring, 3, equal((1 << 16) + 1), 0.0).check(0..2);
+}
+
+#[test]
 fn answers_do_not_depend_on_earlier_calls() {
     for kind in SchemeKind::ALL {
         let new_job = || Job::new(kind, 6, uneven(200), 2.0);

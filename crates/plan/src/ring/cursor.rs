@@ -1,0 +1,132 @@
+//! Follows a lane from period to period, so that a running job never replays its history.
+//!
+//! All that a period inherits from the past is who sat where in its source epochs. A worker follows
+//! that for its own seats, and a sender for a whole lane.
+
+use super::lane::{Lane, Slot, round};
+
+/// Some part of a lane's seating in the source epochs of one period.
+pub(super) trait Sources: Clone {
+    /// Takes the fresh seatings with which `period` starts an era.
+    fn restart(&mut self, lane: &Lane, period: u64);
+
+    /// Plays `period` forwards (`direction` 1) or takes it back (-1).
+    fn play(&mut self, lane: &Lane, period: u64, direction: i32);
+}
+
+pub(super) struct Cursor<S> {
+    period: Option<u64>,
+    sources: S,
+}
+
+impl<S: Sources> Cursor<S> {
+    pub fn new(sources: S) -> Self {
+        Self { period: None, sources }
+    }
+
+    pub fn seek(&mut self, lane: &Lane, target: u64) -> &S {
+        let era = lane.era_start(target);
+        let useful = |&period: &u64| lane.era_start(period) == era && period.abs_diff(target) <= target - era;
+        let from = self.period.filter(useful).unwrap_or_else(|| {
+            self.sources.restart(lane, era);
+            era
+        });
+        (from..target).for_each(|period| self.sources.play(lane, period, 1));
+        (target..from).rev().for_each(|period| self.sources.play(lane, period, -1));
+        self.period = Some(target);
+        &self.sources
+    }
+
+    /// The seating of the last epochs of `period`, even if the next period restarts and ignores it.
+    pub fn after(&mut self, lane: &Lane, period: u64) -> S {
+        let mut sources = self.seek(lane, period).clone();
+        sources.play(lane, period, 1);
+        sources
+    }
+}
+
+/// A worker's view: which samples sat in its seats.
+#[derive(Clone)]
+pub(super) struct Occupants {
+    seats: Box<[Slot]>,
+    /// Source by source.
+    samples: Box<[Slot]>,
+}
+
+impl Occupants {
+    pub fn new(lane: &Lane, seats: Box<[Slot]>) -> Self {
+        Self { samples: vec![0; seats.len() * lane.shape.sources as usize].into(), seats }
+    }
+
+    pub fn of_source(&self, source: u32) -> &[Slot] {
+        &self.samples[source as usize * self.seats.len()..][..self.seats.len()]
+    }
+
+    pub fn all(&self) -> &[Slot] {
+        &self.samples
+    }
+}
+
+impl Sources for Occupants {
+    fn restart(&mut self, lane: &Lane, period: u64) {
+        for (source, samples) in (0..).zip(self.samples.chunks_mut(self.seats.len())) {
+            let seating = lane.fresh_seating(period, source);
+            for (sample, &seat) in samples.iter_mut().zip(&self.seats) {
+                *sample = seating.inverse(seat.into()) as Slot;
+            }
+        }
+    }
+
+    fn play(&mut self, lane: &Lane, period: u64, direction: i32) {
+        let rings = lane.rings(period);
+        for (step, samples) in lane.last_steps().iter().zip(self.samples.chunks_mut(self.seats.len())) {
+            for sample in samples {
+                let position = rings.position(*sample);
+                *sample =
+                    rings.sample(round(&rings.around(position), position, -direction * step.mate as i32));
+            }
+        }
+    }
+}
+
+/// A sender's view: where every sample of a lane sat.
+#[derive(Clone)]
+pub(super) struct Seating {
+    lane_len: usize,
+    /// Source by source.
+    seats: Box<[Slot]>,
+}
+
+impl Seating {
+    pub fn new(lane: &Lane) -> Self {
+        Self { lane_len: lane.len as usize, seats: vec![0; (lane.len * lane.shape.sources) as usize].into() }
+    }
+
+    pub fn seat(&self, source: u32, sample: Slot) -> Slot {
+        self.seats[source as usize * self.lane_len + usize::from(sample)]
+    }
+}
+
+impl Sources for Seating {
+    fn restart(&mut self, lane: &Lane, period: u64) {
+        for (source, seats) in (0..).zip(self.seats.chunks_mut(self.lane_len)) {
+            let seating = lane.fresh_seating(period, source);
+            (0..).zip(seats).for_each(|(sample, seat)| *seat = seating.forward(sample) as Slot);
+        }
+    }
+
+    fn play(&mut self, lane: &Lane, period: u64, direction: i32) {
+        let rings = lane.rings(period);
+        let samples = rings.all_samples();
+        let sample = |position: u32| samples[position as usize] as usize;
+        for (step, seats) in lane.last_steps().iter().zip(self.seats.chunks_mut(self.lane_len)) {
+            let before = seats.to_vec();
+            for ring in rings.starting_in(0..lane.len) {
+                for position in ring.clone() {
+                    seats[sample(position)] =
+                        before[sample(round(&ring, position, direction * step.mate as i32))];
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The default scheme: a shuffle that is made to be coded.
+//!
+//! At the start of a period a lane's samples are put in random rings, of three in the usual shape. Over
+//! the next four epochs each sample takes, one by one, the four seats that its two ring-mates had in the
+//! last two epochs. Each of those six seats holds one of `x`, `y` and `z` and needs the other two, so the
+//! two packets `x^y` and `y^z` make twelve deliveries. The period's last two epochs leave the side
+//! information for the next rings. Lanes start their periods in turn, so every epoch costs the same.
+
+mod bands;
+mod cache;
+mod cursor;
+mod lane;
+mod lanes;
+mod sender;
+mod shape;
+mod worker;
+
+use self::{cache::Cache, lanes::Lanes, sender::LaneCursor, worker::OwnSeats};
+use crate::{
+    Arrival, Epoch, Group, Holding, JobSpec, Membership, SampleId, Scheme, WorkerIx, scheme::merge_holdings,
+    seats::Seats, segments::Segments,
+};
+
+/// For each of the two views. Past it a job still runs, but replays some lanes from the start of their era.
+const CACHE_BYTES: usize = 256 << 20;
+
+pub(crate) struct RingScheme {
+    lanes: Lanes,
+    seats: Seats,
+    step_segments: Segments,
+    layout_segments: Segments,
+    workers: Cache<WorkerIx, Vec<OwnSeats>>,
+    /// By the lane's first sample.
+    seatings: Cache<SampleId, LaneCursor>,
+}
+
+impl RingScheme {
+    pub fn new(spec: &JobSpec, members: &Membership) -> Self {
+        let lanes = Lanes::new(spec);
+        Self {
+            seats: Seats::new(spec.seed, members, lanes.strata()),
+            step_segments: lanes.segments(&spec.sizes),
+            layout_segments: Segments::new(&spec.sizes),
+            workers: Cache::new(CACHE_BYTES),
+            seatings: Cache::new(CACHE_BYTES),
+            lanes,
+        }
+    }
+}
+
+impl Scheme for RingScheme {
+    fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
+        let mut holdings = Vec::new();
+        for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
+            own.holdings(&self.lanes, epoch, &mut holdings);
+        }
+        merge_holdings(holdings)
+    }
+
+    fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Arrival> {
+        let mut arrivals = Vec::new();
+        if epoch > 0 {
+            for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
+                own.arrivals(&self.lanes, &self.step_segments, epoch, &mut arrivals);
+            }
+        }
+        arrivals
+    }
+
+    fn groups(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(&Group)) {
+        let ids = self.step_segments.samples(segment);
+        for lane in self.lanes.near(ids.clone()) {
+            if let (period @ 1.., 0) = lane.clock(epoch) {
+                let cursor = self.seatings.get(lane.first, || LaneCursor::new(&lane));
+                cursor.groups(&lane, &self.seats, period, ids.clone(), emit);
+            }
+        }
+    }
+
+    fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx])) {
+        let ids = self.layout_segments.samples(segment);
+        for lane in self.lanes.near(ids.clone()) {
+            let cursor = self.seatings.get(lane.first, || LaneCursor::new(&lane));
+            cursor.holders(&lane, &self.seats, epoch, ids.clone(), emit);
+        }
+    }
+}

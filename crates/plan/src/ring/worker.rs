@@ -1,0 +1,97 @@
+//! A worker's view of the rings, at a cost that depends only on its own seats.
+
+use smallvec::{SmallVec, smallvec};
+
+use super::{
+    cursor::{Cursor, Occupants},
+    lane::{Lane, Slot, round},
+    lanes::Lanes,
+};
+use crate::{Arrival, Epoch, Holding, SampleId, seats::Seat, segments::Segments};
+
+/// One worker's seats in one lane.
+pub(super) struct OwnSeats {
+    lane_first: SampleId,
+    cursor: Cursor<Occupants>,
+}
+
+impl OwnSeats {
+    /// With about the bytes that they take.
+    pub fn by_lane(lanes: &Lanes, seats: impl Iterator<Item = Seat>) -> (Vec<Self>, usize) {
+        let mut seats: Vec<_> = seats.map(|seat| (lanes.of(seat).first, seat)).collect();
+        seats.sort_unstable();
+        let (mut all, mut bytes) = (Vec::new(), 0);
+        for seats in seats.chunk_by(|a, b| a.0 == b.0) {
+            let lane = lanes.of(seats[0].0);
+            let occupants = Occupants::new(&lane, seats.iter().map(|&(_, seat)| lane.slot(seat)).collect());
+            bytes += 2 * (size_of::<Self>() + size_of_val(occupants.all()));
+            all.push(Self { lane_first: lane.first, cursor: Cursor::new(occupants) });
+        }
+        (all, bytes)
+    }
+
+    /// A sample may come more than once.
+    pub fn holdings(&mut self, lanes: &Lanes, epoch: Epoch, holdings: &mut Vec<Holding>) {
+        let lane = lanes.of(self.lane_first);
+        let (period, now) = lane.clock(epoch);
+        let (occupants, rings) = (self.cursor.seek(&lane, period), lane.rings(period));
+        for (time, step) in (0u32..).zip(lane.route).skip(lane.shape.first_holder(now) as usize) {
+            // What has been trained on and is still held is side information for the next period.
+            let due = Some(time.checked_sub(now).unwrap_or(lane.shape.period() - now));
+            holdings.extend(occupants.of_source(step.source).iter().map(|&occupant| {
+                let position = rings.position(occupant);
+                let heir = round(&rings.around(position), position, -(step.mate as i32));
+                Holding { sample: lane.id(rings.sample(heir)), due }
+            }));
+        }
+    }
+
+    pub fn arrivals(
+        &mut self,
+        lanes: &Lanes,
+        segments: &Segments,
+        epoch: Epoch,
+        arrivals: &mut Vec<Arrival>,
+    ) {
+        let lane = lanes.of(self.lane_first);
+        let (period, 0) = lane.clock(epoch) else { return };
+        let restarts = lane.era_start(period) == period;
+        let held = if restarts { self.held_at_end(&lane, period - 1) } else { Vec::new() };
+
+        let rings = lane.rings(period);
+        let mut positions: Vec<u32> =
+            self.cursor.seek(&lane, period).all().iter().map(|&sample| rings.position(sample)).collect();
+        positions.sort_unstable();
+        positions.dedup();
+        for own in positions.chunk_by(|&a, &b| rings.around(a) == rings.around(b)) {
+            let ring = rings.around(own[0]);
+            let segment = segments.of(lane.id(ring.start as Slot));
+            let is_heir = |&position: &u32| {
+                (1..lane.shape.ring_len).any(|mate| own.contains(&round(&ring, position, mate as i32)))
+            };
+            let heirs = ring.clone().filter(is_heir);
+            let id = |position: u32| lane.id(rings.sample(position));
+            if restarts {
+                let wanted = heirs.map(id).filter(|sample| held.binary_search(sample).is_err());
+                arrivals.extend(wanted.map(|sample| Arrival {
+                    segment,
+                    wants: smallvec![sample],
+                    uses: smallvec![],
+                }));
+            } else {
+                let wants: SmallVec<_> = heirs.filter(|position| !own.contains(position)).map(id).collect();
+                if !wants.is_empty() {
+                    arrivals.push(Arrival { segment, wants, uses: own.iter().copied().map(id).collect() });
+                }
+            }
+        }
+    }
+
+    /// Sorted.
+    fn held_at_end(&mut self, lane: &Lane, period: u64) -> Vec<SampleId> {
+        let mut held: Vec<_> =
+            self.cursor.after(lane, period).all().iter().map(|&sample| lane.id(sample)).collect();
+        held.sort_unstable();
+        held
+    }
+}
