@@ -45,7 +45,12 @@ impl Worker {
         let socket = path::absolute(socket)
             .map_err(|cause| ClientError::Unreachable { socket: socket.into(), cause })?;
         Exchange::new(&socket, "the worker".into(), timeout, on_wait).reach()?;
-        Ok(Self { socket, rank: LocalRank { index: 0, of: 1 } })
+        Ok(Self::at(socket))
+    }
+
+    /// A worker that need not be up yet: each later call waits for it within its own timeout.
+    pub fn at(socket: PathBuf) -> Self {
+        Self { socket, rank: LocalRank { index: 0, of: 1 } }
     }
 
     /// Asks as one of several trainers. The worker has asked for an epoch once all of them have.

@@ -1,0 +1,183 @@
+//! `reshuffle._native`: the client's calls, each with the GIL released. python/reshuffle is the public face.
+
+use std::{ops::ControlFlow, path::PathBuf, time::Duration};
+
+use pyo3::{
+    exceptions::{PyIndexError, PyValueError},
+    import_exception,
+    prelude::*,
+    types::PyBytes,
+};
+use reshuffle_client::{self as client, ClientError, Lease, LocalRank, OnWait, Progress, Refusal};
+use reshuffle_plan::{Epoch, Membership};
+
+import_exception!(reshuffle.errors, Error);
+import_exception!(reshuffle.errors, Refused);
+import_exception!(reshuffle.errors, Removed);
+import_exception!(reshuffle.errors, SliceExpired);
+import_exception!(reshuffle.errors, Timeout);
+import_exception!(reshuffle.errors, Unreachable);
+import_exception!(reshuffle.errors, Unreadable);
+
+#[pymodule]
+mod _native {
+    #[pymodule_export]
+    use super::{Slice, Worker};
+}
+
+#[pyclass(frozen, module = "reshuffle._native")]
+struct Worker(client::Worker);
+
+/// (id, corpus samples, members, last epoch released)
+type Job = (String, u32, Vec<String>, Option<Epoch>);
+
+#[pymethods]
+impl Worker {
+    #[new]
+    fn new(socket: PathBuf, index: u16, of: u16) -> Self {
+        Self(client::Worker::at(socket).with_rank(LocalRank { index, of }))
+    }
+
+    fn reach(&self, py: Python, timeout: Option<f64>) -> PyResult<()> {
+        let timeout = duration(timeout)?;
+        blocking(py, None, |on_wait| {
+            client::Worker::connect_within(self.0.socket(), timeout, on_wait).map(drop)
+        })
+    }
+
+    fn identify(&self, py: Python, timeout: Option<f64>) -> PyResult<(String, Option<Job>)> {
+        let timeout = duration(timeout)?;
+        let identity = blocking(py, None, |on_wait| self.0.identify(timeout, on_wait))?;
+        let job =
+            identity.job.map(|job| (job.id.to_string(), job.corpus_samples, job.members.into(), job.epoch));
+        Ok((identity.name, job))
+    }
+
+    fn epoch(
+        &self,
+        py: Python,
+        epoch: Epoch,
+        members: Option<Vec<String>>,
+        timeout: Option<f64>,
+        observer: Py<PyAny>,
+    ) -> PyResult<Slice> {
+        let members = members.map(Membership::new).transpose();
+        let members = members.map_err(|error| PyValueError::new_err(error.to_string()))?;
+        let timeout = duration(timeout)?;
+        blocking(py, Some(&observer), |on_wait| self.0.epoch(epoch, members, timeout, on_wait)).map(Slice)
+    }
+}
+
+#[pyclass(frozen, module = "reshuffle._native")]
+struct Slice(client::Slice);
+
+#[pymethods]
+impl Slice {
+    #[staticmethod]
+    fn reopen(py: Python, socket: PathBuf, lease: Lease) -> PyResult<Self> {
+        let timeout = Some(client::Slice::READ_TIMEOUT);
+        blocking(py, None, |on_wait| client::Slice::reopen(&socket, lease, timeout, on_wait)).map(Self)
+    }
+
+    #[getter]
+    fn lease(&self) -> Lease {
+        self.0.lease()
+    }
+
+    #[getter]
+    fn job(&self) -> String {
+        self.0.job().to_string()
+    }
+
+    #[getter]
+    fn epoch(&self) -> Epoch {
+        self.0.epoch()
+    }
+
+    #[getter]
+    fn members(&self) -> &[String] {
+        self.0.members().names()
+    }
+
+    #[getter]
+    fn worker(&self) -> &str {
+        self.0.worker()
+    }
+
+    #[getter]
+    fn corpus_samples(&self) -> u32 {
+        self.0.corpus_samples()
+    }
+
+    fn __len__(&self) -> usize {
+        self.0.len()
+    }
+
+    fn key(&self, position: usize) -> PyResult<&[u8]> {
+        if position >= self.0.len() {
+            return Err(exception(ClientError::OutOfRange { position, len: self.0.len() }));
+        }
+        Ok(self.0.key(position))
+    }
+
+    /// Reads straight into the new `bytes`, which no other thread can see yet, to save a copy.
+    fn read<'py>(&self, py: Python<'py>, position: usize) -> PyResult<Bound<'py, PyBytes>> {
+        let size = blocking(py, None, |on_wait| self.0.size(position, on_wait))?;
+        PyBytes::new_with(py, size, |buffer| {
+            blocking(py, None, |on_wait| self.0.read_into(position, buffer, on_wait))
+        })
+    }
+
+    fn release(&self, py: Python, positions: Vec<usize>) -> PyResult<()> {
+        blocking(py, None, |_| self.0.release(positions))
+    }
+}
+
+/// Runs a call without the GIL. While it waits, Python's signal handlers and `observer` get to run, and
+/// whatever they raise, such as `KeyboardInterrupt`, ends the call.
+fn blocking<T: Send>(
+    py: Python,
+    observer: Option<&Py<PyAny>>,
+    call: impl Send + FnOnce(OnWait) -> Result<T, ClientError>,
+) -> PyResult<T> {
+    let mut raised = None;
+    let outcome = py.detach(|| {
+        call(&mut |progress| {
+            raised = Python::attach(|py| observe(py, observer, progress)).err();
+            if raised.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })
+    });
+    outcome.map_err(|error| raised.unwrap_or_else(|| exception(error)))
+}
+
+fn observe(py: Python, observer: Option<&Py<PyAny>>, progress: &Progress) -> PyResult<()> {
+    py.check_signals()?;
+    if let Some(observer) = observer {
+        observer.call1(py, (progress.held_samples, progress.slice_samples, &progress.waiting_for))?;
+    }
+    Ok(())
+}
+
+fn exception(error: ClientError) -> PyErr {
+    let message = error.to_string();
+    match error {
+        ClientError::Unreachable { .. } => Unreachable::new_err(message),
+        ClientError::TimedOut { .. } => Timeout::new_err(message),
+        ClientError::Refused(Refusal::Expired) => SliceExpired::new_err(message),
+        ClientError::Refused(Refusal::Removed(_)) => Removed::new_err(message),
+        ClientError::Refused(_) => Refused::new_err(message),
+        ClientError::Unreadable { .. } => Unreadable::new_err(message),
+        ClientError::OutOfRange { .. } => PyIndexError::new_err(message),
+        ClientError::Interrupted | ClientError::Protocol { .. } => Error::new_err(message),
+    }
+}
+
+/// A timeout too long to represent, such as infinity, is none.
+fn duration(seconds: Option<f64>) -> PyResult<Option<Duration>> {
+    match seconds {
+        Some(seconds) if seconds.is_nan() || seconds < 0.0 => {
+            Err(PyValueError::new_err(format!("a timeout is a number of seconds or None, not {seconds}")))
+        }
+        _ => Ok(seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())),
+    }
+}

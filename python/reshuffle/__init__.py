@@ -1,0 +1,44 @@
+"""Read each epoch's slice of the corpus from this machine's reshuffle worker.
+
+    with reshuffle.connect(socket) as worker:
+        for epoch in range(10):
+            part = worker.epoch(epoch)
+            for key, sample in zip(part.keys, part):
+                ...
+
+PyTorch users want `reshuffle.torch.Dataset`.
+"""
+
+from reshuffle._progress import Progress
+from reshuffle._slice import Slice
+from reshuffle._webdataset import fields
+from reshuffle._worker import Job, Worker, connect
+from reshuffle.errors import (
+    Error,
+    MembershipMismatch,
+    Refused,
+    Removed,
+    SliceExpired,
+    StateMismatch,
+    Timeout,
+    Unreachable,
+    Unreadable,
+)
+
+__all__ = [
+    "Error",
+    "Job",
+    "MembershipMismatch",
+    "Progress",
+    "Refused",
+    "Removed",
+    "Slice",
+    "SliceExpired",
+    "StateMismatch",
+    "Timeout",
+    "Unreachable",
+    "Unreadable",
+    "Worker",
+    "connect",
+    "fields",
+]

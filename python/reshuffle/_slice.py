@@ -1,0 +1,124 @@
+"""The samples that this machine trains on in one epoch."""
+
+import operator
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
+from typing import Any, SupportsIndex, TypeVar, overload
+
+from reshuffle import _native
+
+T = TypeVar("T")
+
+
+class _ByPosition(Sequence[T]):
+    """Indexes as a list does, but fetches each item only when asked."""
+
+    def __init__(self, native: _native.Slice) -> None:
+        self._native = native
+
+    def _fetch(self, position: int) -> T:
+        raise NotImplementedError
+
+    def _position(self, index: SupportsIndex) -> int:
+        position, count = operator.index(index), len(self)
+        if not -count <= position < count:
+            raise IndexError(f"position {position} is outside this slice of {count} samples")
+        return position % count
+
+    def __len__(self) -> int:
+        return len(self._native)
+
+    def __iter__(self) -> Iterator[T]:
+        return map(self._fetch, range(len(self)))
+
+    @overload
+    def __getitem__(self, index: SupportsIndex) -> T: ...
+    @overload
+    def __getitem__(self, index: slice) -> list[T]: ...
+    def __getitem__(self, index: SupportsIndex | slice) -> T | list[T]:
+        if isinstance(index, slice):
+            return [self._fetch(position) for position in range(len(self))[index]]
+        return self._fetch(self._position(index))
+
+
+class Keys(_ByPosition[str]):
+    """A slice's keys. Compares equal to a list of the same keys, and pickles as one."""
+
+    def _fetch(self, position: int) -> str:
+        return self._native.key(position).decode("utf-8", "surrogateescape")
+
+    def __eq__(self, other: object) -> bool:
+        return list(self) == list(other) if isinstance(other, Keys | list) else NotImplemented
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return list, (list(self),)
+
+    def __repr__(self) -> str:
+        return repr(list(self))
+
+
+class Slice(_ByPosition[bytes]):
+    """One epoch's samples in training order. `part[i]` is a sample's bytes, checked against its hash.
+
+    A slice can be shared between threads, inherited by a fork, or pickled to another process on this
+    machine. Reading raises `SliceExpired` once all local ranks have asked for another epoch.
+    """
+
+    def __init__(self, socket: str, native: _native.Slice) -> None:
+        super().__init__(native)
+        self._socket = socket
+
+    @classmethod
+    def reopen(cls, socket: str, lease: int) -> "Slice":
+        """The slice with this `lease`, for a process that must not ask for an epoch itself."""
+        return cls(socket, _native.Slice.reopen(socket, lease))
+
+    @property
+    def keys(self) -> Sequence[str]:
+        """Each sample's path inside the corpus. Bytes that are not UTF-8 appear as in `os.fsdecode`."""
+        return Keys(self._native)
+
+    @property
+    def epoch(self) -> int:
+        return self._native.epoch
+
+    @cached_property
+    def members(self) -> list[str]:
+        """The membership that fixed this slice, sorted."""
+        return self._native.members
+
+    @property
+    def worker(self) -> str:
+        return self._native.worker
+
+    @property
+    def job(self) -> str:
+        """The job's id, which follows from its corpus, seed, scheme and spare."""
+        return self._native.job
+
+    @property
+    def corpus_samples(self) -> int:
+        return self._native.corpus_samples
+
+    @property
+    def lease(self) -> int:
+        """Names this slice to its worker; see `reopen`."""
+        return self._native.lease
+
+    def release(self, *positions: SupportsIndex | Iterable[SupportsIndex]) -> None:
+        """Lets the worker use these samples' room to fetch the next epoch early.
+
+        Takes positions or iterables of them: `part.release(7)`, `part.release(range(100))`. Release only
+        what no local rank will read again in this epoch, since it would have to cross the link anew.
+        """
+        groups = (group if isinstance(group, Iterable) else [group] for group in positions)
+        self._native.release([self._position(index) for group in groups for index in group])
+
+    def _fetch(self, position: int) -> bytes:
+        return self._native.read(position)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Slice.reopen, (self._socket, self.lease)
+
+    def __repr__(self) -> str:
+        return f"<reshuffle.Slice of {self.worker} in epoch {self.epoch}: {len(self)} samples>"

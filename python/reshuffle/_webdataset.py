@@ -1,0 +1,24 @@
+"""A sample from a WebDataset shard is its run of tar entries, headers included."""
+
+import io
+import posixpath
+import tarfile
+
+
+def fields(sample: bytes) -> dict[str, bytes]:
+    """Splits a sample from a tar shard by extension: `{"jpg": b"...", "cls": b"3"}`.
+
+    As in WebDataset, the extension is all that follows the first dot of the file's name, in lower case.
+    """
+    found = {}
+    padded = sample + bytes(-len(sample) % tarfile.BLOCKSIZE)
+    try:
+        with tarfile.open(fileobj=io.BytesIO(padded), mode="r:") as entries:
+            for entry in entries:
+                if entry.isfile() and (file := entries.extractfile(entry)):
+                    found[posixpath.basename(entry.name).partition(".")[2].lower()] = file.read()
+    except tarfile.TarError as error:
+        raise ValueError(
+            f"this sample is not from a tar shard ({error}); use its bytes as they are"
+        ) from None
+    return found

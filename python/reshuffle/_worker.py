@@ -1,0 +1,125 @@
+"""This machine's worker, as a trainer sees it."""
+
+import operator
+import os
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from reshuffle import _native
+from reshuffle._progress import Display, Progress
+from reshuffle._slice import Slice
+
+SOCKET_VARIABLE = "RESHUFFLE_SOCKET"
+MAX_EPOCH = 2**64 - 1
+MAX_LOCAL_RANKS = 2**16 - 1
+
+
+@dataclass(frozen=True)
+class Job:
+    """What a worker last heard from the master."""
+
+    id: str
+    corpus_samples: int
+    members: list[str]
+    """The membership of epochs not yet released."""
+    epoch: int | None
+    """The last epoch released."""
+
+
+class Worker:
+    """Made by `connect`. Blocking calls release the GIL, obey Ctrl-C and ride out the worker's restart."""
+
+    def __init__(self, socket: str, local_rank: int, local_ranks: int) -> None:
+        if not 0 <= local_rank < local_ranks <= MAX_LOCAL_RANKS:
+            raise ValueError(f"there is no local rank {local_rank} of {local_ranks}; count from 0")
+        self.socket = socket
+        self._rank = local_rank, local_ranks
+        self._closed = False
+
+    def epoch(
+        self,
+        epoch: int,
+        timeout: float | None = None,
+        *,
+        members: Iterable[str] | None = None,
+        progress: bool = True,
+        on_wait: Callable[[Progress], None] | None = None,
+    ) -> Slice:
+        """Returns this machine's slice once every member has asked for the epoch and holds its own.
+
+        Asking again for the current epoch returns at once.
+
+        Args:
+            timeout: Seconds after which to raise `Timeout`, which names whom the epoch waits for.
+            members: Redoes the epoch under this membership. Every one of them must ask the same.
+            progress: Whether to show a long wait, on a terminal or else in the `reshuffle` log.
+            on_wait: Called many times a second while waiting. What it raises ends the wait.
+        """
+        epoch = operator.index(epoch)
+        if not 0 <= epoch <= MAX_EPOCH:
+            raise ValueError(f"epochs run from 0 to {MAX_EPOCH}, not {epoch}")
+        if isinstance(members, str):
+            raise TypeError(f"members is a list of worker names, such as [{members!r}]")
+        started, display = time.monotonic(), Display()
+
+        def observe(held_samples: int, slice_samples: int, waiting_for: str) -> None:
+            now = Progress(epoch, time.monotonic() - started, held_samples, slice_samples, waiting_for)
+            if progress:
+                display.show(now)
+            if on_wait:
+                on_wait(now)
+
+        names = None if members is None else list(members)
+        try:
+            return Slice(self.socket, self._open().epoch(epoch, names, timeout, observe))
+        finally:
+            display.clear()
+
+    def name(self, timeout: float | None = None) -> str:
+        """The worker's name in the job."""
+        return self._open().identify(timeout)[0]
+
+    def job(self, timeout: float | None = None) -> Job | None:
+        """The job as it stands, or None if the worker has not yet heard from a master."""
+        job = self._open().identify(timeout)[1]
+        return Job(*job) if job else None
+
+    def close(self) -> None:
+        """Ends the use of this handle. The worker runs on, and its slice stays readable."""
+        self._closed = True
+
+    def __enter__(self) -> "Worker":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _open(self) -> _native.Worker:
+        if self._closed:
+            raise ValueError("this connection is closed; call reshuffle.connect() again")
+        return _native.Worker(self.socket, *self._rank)
+
+
+def connect(
+    socket: str | os.PathLike[str] | None = None,
+    *,
+    local_rank: int = 0,
+    local_ranks: int = 1,
+    timeout: float | None = 10.0,
+) -> Worker:
+    """Connects to the worker on this machine.
+
+    Args:
+        socket: The worker's socket; by default $RESHUFFLE_SOCKET.
+        local_rank: Which of this machine's trainers is connecting.
+        local_ranks: How many there are. The worker moves to an epoch once all have asked for it.
+        timeout: Seconds to wait for the socket to appear before raising `Unreachable`.
+    """
+    socket = socket or os.environ.get(SOCKET_VARIABLE)
+    if not socket:
+        raise ValueError(f"no worker's socket was named; pass its path or set {SOCKET_VARIABLE}")
+    # The trainer may change directory later.
+    worker = Worker(os.path.join(os.getcwd(), socket), local_rank, local_ranks)
+    worker._open().reach(timeout)
+    return worker

@@ -1,0 +1,37 @@
+"""What can go wrong, sorted by what the caller should do next."""
+
+
+class Error(Exception):
+    """The base of reshuffle's own errors."""
+
+
+class Unreachable(Error, ConnectionError):
+    """No worker listens on the socket."""
+
+
+class Timeout(Error, TimeoutError):
+    """A wait ran out; the message says for whom. The request still stands, and may be made again."""
+
+
+class Refused(Error):
+    """The worker will not do this, and asking again will not help."""
+
+
+class SliceExpired(Refused):
+    """The slice was given up when this machine's trainers asked for another epoch."""
+
+
+class Removed(Refused):
+    """This machine's worker is no longer a member of the job."""
+
+
+class Unreadable(Error, OSError):
+    """The worker has a good copy of the sample, but this process cannot read it."""
+
+
+class MembershipMismatch(Error):
+    """The job's members are not the workers that the process group reads from."""
+
+
+class StateMismatch(Error):
+    """A saved position belongs to another job, membership or rank."""
