@@ -1,0 +1,6 @@
+"""A dataset for PyTorch's DataLoader. Needs the `torch` extra."""
+
+from reshuffle.torch._dataset import Dataset
+from reshuffle.torch._share import Tail
+
+__all__ = ["Dataset", "Tail"]

@@ -1,0 +1,250 @@
+"""One rank's share of its machine's slice, as a map-style dataset."""
+
+import logging
+import os
+import sys
+import time
+import warnings
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, TypeVar, cast, get_args
+
+import torch.distributed as dist
+import torch.utils.data
+
+from reshuffle import Error, Job, Slice, StateMismatch, Timeout, Worker, connect
+from reshuffle.torch._cursor import Cursor, SharedCursor
+from reshuffle.torch._ranks import MembershipWatch, Ranks
+from reshuffle.torch._share import Share, Tail, equal_length
+
+T = TypeVar("T")
+
+log = logging.getLogger("reshuffle")
+
+STARTUP_TIMEOUT_S = 60.0
+
+
+class Dataset(torch.utils.data.Dataset[T]):
+    """This rank's samples for the epoch last given to `set_epoch`, already shuffled and already divided.
+
+    Give it to a DataLoader with no sampler and no `shuffle`. If a process group exists, making a dataset
+    is a collective call.
+
+    Args:
+        socket: This machine's worker; by default $RESHUFFLE_SOCKET.
+        tail: What to do when the corpus does not divide evenly among the ranks. "drop" leaves a few
+            samples out and "pad" repeats a few, so that all ranks take the same number of steps;
+            `dropped_keys` and `repeated_keys` say which. "uneven" reads every sample exactly once.
+        transform: Turns `(key, sample_bytes)` into an item. Without one, the item is that pair.
+        release: Gives up each sample as it is read, which makes room to fetch the next epoch meanwhile.
+        timeout: Seconds that `set_epoch` waits before raising `reshuffle.Timeout`.
+        group: The ranks that share the corpus, if not the default process group.
+        local: `(local_rank, local_ranks)`, to set them by hand and ignore any process group.
+    """
+
+    def __init__(
+        self,
+        socket: str | os.PathLike[str] | None = None,
+        *,
+        tail: Tail,
+        transform: Callable[[str, bytes], T] | None = None,
+        release: bool = False,
+        timeout: float | None = None,
+        group: "dist.ProcessGroup | None" = None,
+        local: tuple[int, int] | None = None,
+    ) -> None:
+        if tail not in get_args(Tail):
+            raise ValueError(f'tail is "drop", "pad" or "uneven", not {tail!r}')
+        self.transform = transform
+        self._tail = tail
+        self._release = release
+        self._timeout = timeout
+        self._socket = connect(socket, timeout=STARTUP_TIMEOUT_S).socket
+        self._ranks = Ranks(*local) if local else Ranks.from_environment()
+        self._awaits_group = local is None
+        self._cursor = SharedCursor()
+        self._opened: Slice | None = None
+        self._saved: dict[str, Any] | None = None
+        self._join(group)
+
+    def set_epoch(self, epoch: int, *, members: Iterable[str] | None = None) -> None:
+        """Waits until every machine holds its slice of this epoch. Every rank calls it before iterating.
+
+        After `load_state_dict`, the saved epoch goes on from the saved sample.
+
+        Args:
+            members: The workers to divide the epoch among, usually `group_workers`. Waits until that is
+                the job's membership. An epoch begun under another membership starts anew.
+        """
+        self._join(None)
+        ranks = self._ranks
+        if members is not None:
+            members = sorted(members)
+            ranks.check(epoch, members)
+        worker = self._worker()
+        watch = MembershipWatch(worker, ranks) if members is None else None
+        part = worker.epoch(
+            epoch, self._timeout, members=members, progress=ranks.local_rank == 0, on_wait=watch
+        )
+        ranks.check(epoch, part.members)
+
+        start = 0
+        if (saved := self._saved) and saved["epoch"] == epoch and members in (None, saved["members"]):
+            start = self._start_of(saved, part)
+        self._saved = None
+        self._announce_tail(part)
+        self._opened = part
+        self._cursor.set(Cursor(part.lease, start))
+
+    @property
+    def group_workers(self) -> list[str]:
+        """The workers that the process group reads from."""
+        if self._ranks.by_worker is None:
+            raise Error("this dataset has no process group; call init_process_group() before making it")
+        return sorted(self._ranks.by_worker)
+
+    @property
+    def part(self) -> Slice:
+        """The whole machine's slice in this epoch."""
+        return self._current()[0]
+
+    @property
+    def dropped_keys(self) -> list[str]:
+        """The samples that this rank leaves out of this epoch."""
+        part = self.part
+        return [part.keys[position] for position in self._share(part).dropped()]
+
+    @property
+    def repeated_keys(self) -> list[str]:
+        """The samples that this rank reads as padding, at the end of this epoch."""
+        part = self.part
+        return [part.keys[position] for position in self._share(part).repeated()]
+
+    def __len__(self) -> int:
+        """This rank's samples in the epoch, less those before the point where it was resumed."""
+        if not self._cursor.get().lease and self._tail != "uneven":
+            job = self._await_job()
+            members = self._ranks.by_worker or job.members
+            return equal_length(self._tail, job.corpus_samples, len(members), self._ranks.counts)
+        part, start = self._current()
+        return len(self._share(part)) - start
+
+    def __getitem__(self, index: int) -> T:
+        return self._read([index])[0]
+
+    def __getitems__(self, indices: Sequence[int]) -> list[T]:
+        # DataLoader prefers this method, which would bypass a subclass's own __getitem__.
+        if type(self).__getitem__ is not Dataset.__getitem__:
+            return [self[index] for index in indices]
+        return self._read(indices)
+
+    def state_dict(self, consumed: int | None = None) -> dict[str, Any]:
+        """Where this rank stands. Under "drop" and "pad", one rank's state serves for all.
+
+        Args:
+            consumed: The samples this rank has trained on since `set_epoch`. A DataLoader reads ahead,
+                so only the training loop knows. StatefulDataLoader keeps that count itself.
+        """
+        if consumed is None and "torchdata.stateful_dataloader" not in sys.modules:
+            warnings.warn(
+                "this state resumes from where set_epoch() began; pass state_dict(consumed=N) "
+                "with the number of samples that this rank has trained on since",
+                stacklevel=2,
+            )
+        if not self._cursor.get().lease:
+            return dict(self._saved or {})
+        part, start = self._current()
+        if consumed is not None and consumed < 0:
+            raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
+        # Steps times batch size overshoots after a short last batch.
+        return self._identity(part) | {"start": min(start + (consumed or 0), len(self._share(part)))}
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
+
+        Never changes the epoch itself: StatefulDataLoader also loads the state of an epoch that is over.
+        """
+        self._saved = dict(state)
+        if state and self._cursor.get().lease and (part := self.part).epoch == state["epoch"]:
+            self._cursor.set(Cursor(part.lease, self._start_of(state, part)))
+
+    def __getstate__(self) -> dict[str, Any]:
+        return self.__dict__ | {"_opened": None}
+
+    def _worker(self) -> Worker:
+        return Worker(self._socket, self._ranks.local_rank, self._ranks.local_ranks)
+
+    def _join(self, group: "dist.ProcessGroup | None") -> None:
+        if self._awaits_group and dist.is_available() and dist.is_initialized():
+            self._ranks = Ranks.from_group(self._worker().name(STARTUP_TIMEOUT_S), group)
+            self._awaits_group = False
+
+    def _await_job(self) -> Job:
+        worker, deadline = self._worker(), time.monotonic() + STARTUP_TIMEOUT_S
+        while (job := worker.job(STARTUP_TIMEOUT_S)) is None:
+            if time.monotonic() > deadline:
+                raise Timeout(
+                    f"the worker at {self._socket} has not heard from a master; check that one runs"
+                )
+            time.sleep(0.05)
+        return job
+
+    def _current(self) -> tuple[Slice, int]:
+        lease, start = self._cursor.get()
+        if not lease:
+            epoch = self._saved["epoch"] if self._saved else "epoch"
+            raise Error(f"this dataset has no epoch yet; call set_epoch({epoch}) first")
+        if self._opened is None or self._opened.lease != lease:
+            self._opened = Slice.reopen(self._socket, lease)
+        return self._opened, start
+
+    def _share(self, part: Slice) -> Share:
+        ranks, length = self._ranks, None
+        if self._tail != "uneven":
+            length = equal_length(self._tail, part.corpus_samples, len(part.members), ranks.counts)
+        return Share(ranks.local_rank, ranks.local_ranks, len(part), length)
+
+    def _read(self, indices: Sequence[int]) -> list[T]:
+        part, start = self._current()
+        share, keys = self._share(part), part.keys
+        remaining = range(start, len(share))
+        positions = [share.position(remaining[index]) for index in indices]
+        samples = [(keys[position], part[position]) for position in positions]
+        if self._release:
+            part.release(position for position in positions if share.is_read_once(position))
+        if self.transform is None:
+            return cast(list[T], samples)
+        return [self.transform(key, sample) for key, sample in samples]
+
+    def _identity(self, part: Slice) -> dict[str, Any]:
+        """All that fixes which sample a saved count stands for."""
+        return {
+            "job": part.job,
+            "epoch": part.epoch,
+            "members": list(part.members),
+            "local_ranks": self._ranks.local_ranks,
+            "tail": self._tail,
+        }
+
+    def _start_of(self, state: Mapping[str, Any], part: Slice) -> int:
+        for name, value in self._identity(part).items():
+            if state[name] != value:
+                raise StateMismatch(
+                    f"the state was saved with {name} {state[name]}, not {value}, so its position means "
+                    f"nothing here; skip load_state_dict() to redo epoch {part.epoch} from its start"
+                )
+        return min(int(state["start"]), len(self._share(part)))
+
+    def _announce_tail(self, part: Slice) -> None:
+        share = self._share(part)
+        if len(share) and not len(part):
+            raise Error('the corpus has fewer samples than the job has workers; use tail="uneven"')
+        if dropped := len(share.dropped()):
+            log.info("epoch %d: this rank drops %d of its samples", part.epoch, dropped)
+        if repeated := len(share.repeated()):
+            log.info("epoch %d: this rank repeats %d samples as padding", part.epoch, repeated)
+        if max(dropped, repeated) > 1:
+            warnings.warn(
+                f"machines have equal slices but unequal numbers of ranks, so tail={self._tail!r} makes this "
+                f"rank {self._tail} {max(dropped, repeated)} samples an epoch; give each the same number",
+                stacklevel=3,
+            )

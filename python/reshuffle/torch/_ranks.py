@@ -1,0 +1,86 @@
+"""Which trainers read from which worker, and whether that matches the job's membership."""
+
+import os
+from collections import Counter
+from collections.abc import Collection
+from dataclasses import dataclass
+
+import torch.distributed as dist
+
+from reshuffle import MembershipMismatch, Progress, Timeout, Worker
+
+# A worker hears of a change of membership a moment after it is made, so a brief mismatch means nothing.
+MISMATCH_GRACE_S = 5.0
+POLL_S = 1.0
+
+
+@dataclass(frozen=True)
+class Ranks:
+    local_rank: int
+    local_ranks: int
+    by_worker: dict[str, int] | None = None
+    """How many ranks of the process group read from each worker. None without a process group."""
+
+    @classmethod
+    def from_group(cls, worker_name: str, group: "dist.ProcessGroup | None") -> "Ranks":
+        """A collective call. Ranks are local to each other if they reach the same worker, which holds
+        under any launcher, whatever variables it sets."""
+        names = [""] * dist.get_world_size(group)
+        dist.all_gather_object(names, worker_name, group)
+        return cls(names[: dist.get_rank(group)].count(worker_name), names.count(worker_name), Counter(names))
+
+    @classmethod
+    def from_environment(cls) -> "Ranks":
+        if "LOCAL_WORLD_SIZE" not in os.environ:
+            return cls(0, 1)
+        return cls(int(os.environ.get("LOCAL_RANK", "0")), int(os.environ["LOCAL_WORLD_SIZE"]))
+
+    @property
+    def counts(self) -> Collection[int]:
+        """The ranks on each machine. Without a process group we take all machines to be like this one."""
+        return self.by_worker.values() if self.by_worker else [self.local_ranks]
+
+    def check(self, epoch: int, members: Collection[str]) -> None:
+        """Raises unless the process group reads from exactly these workers."""
+        if self.by_worker is None:
+            return
+        faults = []
+        if unread := sorted(set(members) - set(self.by_worker)):
+            faults.append(
+                f"no rank reads from {', '.join(unread)} "
+                f"(start trainers there, or run `reshuffle members RUN remove {' '.join(unread)}`)"
+            )
+        if outside := sorted(set(self.by_worker) - set(members)):
+            faults.append(
+                f"some ranks read from {', '.join(outside)}, which the membership lacks "
+                f"(run `reshuffle members RUN add {' '.join(outside)}`)"
+            )
+        if faults:
+            raise MembershipMismatch(
+                f"epoch {epoch}'s membership does not match the process group: {'; '.join(faults)}; "
+                "to redo an epoch after such a change, call set_epoch(epoch, members=dataset.group_workers)"
+            )
+
+
+class MembershipWatch:
+    """Ends a wait that could never end, because the job counts on a worker that no rank will ask."""
+
+    def __init__(self, worker: Worker, ranks: Ranks) -> None:
+        self._worker = worker
+        self._ranks = ranks
+        self._polled_s = 0.0
+        self._matched_s = 0.0
+
+    def __call__(self, progress: Progress) -> None:
+        if self._ranks.by_worker is None or progress.waited_s < self._polled_s + POLL_S:
+            return
+        self._polled_s = progress.waited_s
+        try:
+            job = self._worker.job(timeout=0)
+        except Timeout:
+            job = None
+        # An epoch already released keeps its membership, whatever the next one's will be.
+        if job is None or job.epoch == progress.epoch or set(job.members) == set(self._ranks.by_worker):
+            self._matched_s = progress.waited_s
+        elif progress.waited_s >= self._matched_s + MISMATCH_GRACE_S:
+            self._ranks.check(progress.epoch, job.members)
