@@ -1,0 +1,53 @@
+# `make test` needs only Rust and Python, and installs the rest.
+
+PYTHON ?= python3
+TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
+
+# PyTorch is gigabytes, so all checkouts share one copy of the tools. Each has a light environment of its
+# own that sees those, and adds the checkout's package and program.
+TOOLS := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/reshuffle/venv
+TOOLS_READY := $(TOOLS)/ready-$(firstword $(shell cksum requirements-dev.txt))
+VENV := $(TARGET)/venv
+SITE_PACKAGES := -c 'import sysconfig; print(sysconfig.get_path("purelib"))'
+
+export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
+
+.PHONY: test lint test-rust test-python develop format wheel
+
+test: lint test-rust test-python
+
+lint: $(TOOLS_READY)
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets -- -D warnings
+	$(TOOLS)/bin/ruff format --check
+	$(TOOLS)/bin/ruff check
+	$(TOOLS)/bin/mypy
+
+test-rust: $(TOOLS_READY)
+	cargo test --workspace
+
+# One file or test: make test-python PYTEST_ARGS='tests/test_client.py -k timeout'
+test-python: develop
+	$(VENV)/bin/python -m pytest $(PYTEST_ARGS)
+
+# Afterwards target/venv/bin holds `reshuffle`, and a `python` that imports this checkout's package.
+develop: $(TOOLS_READY)
+	cargo build --workspace
+	$(TOOLS)/bin/python -m venv --without-pip $(VENV)
+	{ echo $(CURDIR)/python; echo "import site; site.addsitedir('$$($(TOOLS)/bin/python $(SITE_PACKAGES))')"; } \
+		> "$$($(VENV)/bin/python $(SITE_PACKAGES))/checkout.pth"
+	install $(TARGET)/debug/libreshuffle_native.so python/reshuffle/_native.abi3.so
+	ln -sf $(TARGET)/debug/reshuffle $(VENV)/bin/reshuffle
+
+format: $(TOOLS_READY)
+	cargo fmt --all
+	$(TOOLS)/bin/ruff format
+	$(TOOLS)/bin/ruff check --fix
+
+wheel: $(TOOLS_READY)
+	$(TOOLS)/bin/python -m pip wheel --no-deps --wheel-dir dist .
+
+$(TOOLS_READY):
+	test -x $(TOOLS)/bin/pip || $(PYTHON) -m venv $(TOOLS)
+	$(TOOLS)/bin/python -m pip install --no-cache-dir --requirement requirements-dev.txt
+	touch $@

@@ -1,0 +1,131 @@
+"""A real job for tests: `reshuffle up`, driven from outside as a user would."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import reshuffle
+
+# Only bounds a hang. No test passes or fails by its speed.
+PATIENCE_S = 120
+
+
+def wait_until(condition, what):
+    """Returns the condition's first true value."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.02)
+    return value
+
+
+def in_parallel(call, items):
+    """Calls that meet at a barrier must all be in flight together."""
+    items = list(items)
+    with ThreadPoolExecutor(len(items)) as threads:
+        return list(threads.map(call, items))
+
+
+def write_corpus(folder, samples, sample_bytes=2000):
+    """Writes random files of sizes around `sample_bytes`, and returns {key: bytes}."""
+    rng = random.Random(samples)
+    corpus = {
+        f"class{number % 7}/{number}.bin": rng.randbytes(
+            rng.randint(sample_bytes // 2, sample_bytes * 3 // 2)
+        )
+        for number in range(samples)
+    }
+    for key, sample in corpus.items():
+        (folder / key).parent.mkdir(parents=True, exist_ok=True)
+        (folder / key).write_bytes(sample)
+    return corpus
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class Cluster:
+    """Nodes are named as in cluster.json: workers are w0, w1 and so on."""
+
+    def __init__(self, corpus, run, workers, *flags, program="reshuffle"):
+        self.run = Path(run)
+        self.program = str(program)
+        self.log = self.run.with_suffix(".log")
+        self._restarted = []
+        listing = self.run / "cluster.json"
+        listing.unlink(missing_ok=True)
+        self._up = self._spawn(
+            [program, "up", "--corpus", corpus, "--dir", run, "--workers", workers, *flags]
+        )
+        try:
+            wait_until(lambda: listing.exists() or self._up.poll() is not None, "the cluster is up")
+            assert self._up.poll() is None, self.log.read_text()
+            self.nodes = {node["name"]: node for node in json.loads(listing.read_text())["nodes"]}
+        except BaseException:
+            self.stop()
+            raise
+        self.workers = [name for name, node in self.nodes.items() if node["role"] == "worker"]
+
+    def socket(self, worker):
+        return self.nodes[worker]["socket"]
+
+    def connect(self, worker, **options):
+        return reshuffle.connect(self.socket(worker), **options)
+
+    def epoch(self, epoch, workers=None, **options):
+        """Asks for the epoch on these workers, by default all, and returns {worker: slice}."""
+        workers = workers or self.workers
+        parts = in_parallel(lambda name: self.connect(name).epoch(epoch, PATIENCE_S, **options), workers)
+        return dict(zip(workers, parts, strict=True))
+
+    def command(self, verb, *arguments):
+        """The output of `reshuffle VERB RUN ARGUMENTS`, which must succeed."""
+        argv = [self.program, verb, self.run, *map(str, arguments)]
+        done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def status(self):
+        return json.loads(self.command("status", "--json"))
+
+    def signal(self, name, number):
+        os.kill(self.nodes[name]["pid"], number)
+
+    def kill(self, name):
+        self.signal(name, signal.SIGKILL)
+        wait_until(lambda: not is_running(self.nodes[name]["pid"]), f"{name} is dead")
+
+    def restart(self, name):
+        """Starts a node that was killed."""
+        self._restarted.append(self._spawn(self.nodes[name]["argv"]))
+        self.nodes[name]["pid"] = self._restarted[-1].pid
+
+    def stop(self):
+        for process in self._restarted:
+            process.kill()
+            process.wait()
+        self._up.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._up.wait(10)
+        self._up.kill()
+        self._up.wait()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self.stop()
+
+    def _spawn(self, argv):
+        with self.log.open("ab") as log:
+            return subprocess.Popen(list(map(str, argv)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)

@@ -1,0 +1,29 @@
+"""Fixtures for tests on real processes. `make test-python` builds what they run and puts it on PATH."""
+
+import pytest
+
+from cluster import Cluster, write_corpus
+
+
+@pytest.fixture
+def corpus(tmp_path):
+    """{key: bytes} of the folder that `up` serves by default. The count is prime, so there is a tail."""
+    return write_corpus(tmp_path / "corpus", samples=101)
+
+
+@pytest.fixture
+def up(tmp_path, request):
+    """`up(3, "--scheme", "ring")` starts a `Cluster` that ends with the test. A failure shows its log."""
+    clusters = []
+
+    def start(workers, *flags, corpus=None, **options):
+        if corpus is None:
+            request.getfixturevalue("corpus")
+        run = tmp_path / f"run{len(clusters)}"
+        clusters.append(Cluster(corpus or tmp_path / "corpus", run, workers, *flags, **options))
+        return clusters[-1]
+
+    yield start
+    for cluster in clusters:
+        cluster.stop()
+        print(cluster.log.read_text(errors="replace")[-10_000:])
