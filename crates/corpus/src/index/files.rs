@@ -62,6 +62,7 @@ pub fn index(
     list(source, &rules, meter, &|file| files.lock().unwrap().push(file))?;
     let mut files = files.into_inner().unwrap();
     files.par_sort_unstable_by(|a, b| a.path.cmp(&b.path));
+    refuse_clashes(source, &files, &rules)?;
 
     let (mut known, expected) = match old.as_ref().map(recall).transpose() {
         Ok(Some(known)) if !options.refresh => (known.clone(), Some(known)),
@@ -109,6 +110,22 @@ fn list(
         found(file);
     })?;
     meter.report();
+    Ok(())
+}
+
+/// A bucket can hold both a shard `a.tar` and an object `a.tar/b`, whose keys might then be the same.
+fn refuse_clashes(source: &dyn Source, files: &[File], rules: &Rules) -> Result<(), CorpusError> {
+    for shard in files.iter().filter(|file| rules.is_shard(&file.path)) {
+        let folder = [&shard.path[..], b"/"].concat();
+        let next = files.get(files.partition_point(|file| file.path < folder));
+        if next.is_some_and(|file| file.path.starts_with(&folder)) {
+            return Err(CorpusError::unusable(
+                source.name(&shard.path),
+                "is both a shard and a folder",
+                "rename one",
+            ));
+        }
+    }
     Ok(())
 }
 

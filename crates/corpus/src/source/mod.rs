@@ -1,6 +1,7 @@
 //! Storage that can list files and read ranges of them. Samples, shards and manifests are built on top.
 
 mod folder;
+mod s3;
 
 pub use folder::open_without_blocking;
 use serde::{Deserialize, Serialize};
@@ -60,9 +61,7 @@ pub enum Storage<'a> {
 pub fn connect(location: &Location) -> Result<Storage<'_>, CorpusError> {
     Ok(match location {
         Location::Folder(path) => Storage::Files(Box::new(folder::Folder::new(path)?)),
-        Location::S3(_) => {
-            return Err(CorpusError::unusable(location.to_string(), "is in S3", "copy it to a folder"));
-        }
+        Location::S3(prefix) => Storage::Files(Box::new(s3::Bucket::new(prefix)?)),
         Location::Synthetic(synthetic) => Storage::Synthetic(synthetic),
     })
 }

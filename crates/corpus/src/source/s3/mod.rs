@@ -1,0 +1,179 @@
+//! A prefix in an S3-compatible bucket, or one shard there.
+
+mod client;
+mod failure;
+
+use std::time::Duration;
+
+use client::block_on;
+use failure::Failure;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::{
+    GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt,
+    aws::AmazonS3,
+    list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore},
+    path::Path,
+};
+
+use super::{File, Source, Stamp};
+use crate::{Change, CorpusError, Location, S3Prefix, index::Filter, key::printable, shard};
+
+const REQUESTS_IN_FLIGHT: usize = 32;
+/// object_store retries a listing that is refused, but not one whose body breaks off.
+const PAGE_ATTEMPTS: u32 = 3;
+
+pub struct Bucket {
+    location: Location,
+    store: AmazonS3,
+    /// `s3://bucket/`
+    url: String,
+    /// Keys are relative to this. Empty, or ends in a slash.
+    root: String,
+    /// The shard's name, if the corpus is one shard and not all of `root`.
+    only: Option<String>,
+}
+
+impl Bucket {
+    pub fn new(at: &S3Prefix) -> Result<Self, CorpusError> {
+        let location = Location::S3(at.clone());
+        let store = client::connect(&at.bucket).map_err(|cause| {
+            CorpusError::unusable(
+                location.to_string(),
+                format!("cannot be opened: {cause}"),
+                failure::SETTINGS,
+            )
+        })?;
+        let (root, only) = if shard::is_shard(at.prefix.as_bytes()) {
+            let (root, name) = at.prefix.split_at(at.prefix.rfind('/').map_or(0, |slash| slash + 1));
+            (root.into(), Some(name.into()))
+        } else {
+            (if at.prefix.is_empty() { String::new() } else { format!("{}/", at.prefix) }, None)
+        };
+        Ok(Self { location, store, url: format!("s3://{}/", at.bucket), root, only })
+    }
+
+    fn object(&self, path: &[u8]) -> Result<Path, CorpusError> {
+        let path_text =
+            str::from_utf8(path).ok().filter(|&text| self.only.as_ref().is_none_or(|only| only == text));
+        let object = path_text.and_then(|text| Path::parse(format!("{}{text}", self.root)).ok());
+        object.ok_or_else(|| self.changed(path, Change::Removed))
+    }
+
+    async fn page(&self, page_token: Option<String>) -> Result<PaginatedListResult, CorpusError> {
+        let options = PaginatedListOptions { page_token, ..Default::default() };
+        let prefix = Some(self.root.as_str()).filter(|root| !root.is_empty());
+        let mut attempt = 1;
+        loop {
+            let error = match self.store.list_paginated(prefix, options.clone()).await {
+                Ok(page) => return Ok(page),
+                Err(error) => error,
+            };
+            if attempt == PAGE_ATTEMPTS || !error.to_string().contains("response body") {
+                return Err(Failure::from(error).about(self.location.to_string()));
+            }
+            tokio::time::sleep(Duration::from_millis(100) * attempt).await;
+            attempt += 1;
+        }
+    }
+
+    /// `None` for what is not a file of the corpus.
+    async fn describe(&self, listed: ObjectMeta, filter: &Filter) -> Result<Option<File>, CorpusError> {
+        let path = listed.location.as_ref().strip_prefix(&self.root).unwrap_or_default().as_bytes();
+        if path.is_empty() || filter.excludes(path) {
+            return Ok(None);
+        }
+        if listed.size > 0 && listed.e_tag.is_some() {
+            return Ok(Some(File { path: path.into(), stamp: stamp(&listed) }));
+        }
+        // Some stores list no ETags. And the marker "folder/" that consoles create is listed as an empty
+        // object "folder"; only asking for it tells it from a real one.
+        Ok(self.head(path).await?.filter(|file| file.stamp.bytes == listed.size || listed.size > 0))
+    }
+
+    async fn head(&self, path: &[u8]) -> Result<Option<File>, CorpusError> {
+        match self.store.head(&self.object(path)?).await.map_err(Failure::from) {
+            Ok(meta) => Ok(Some(File { path: path.into(), stamp: stamp(&meta) })),
+            Err(Failure { status: Some(404), .. }) => Ok(None),
+            Err(failure) => Err(failure.about(self.name(path))),
+        }
+    }
+
+    async fn list_prefix(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
+        let mut token = None;
+        loop {
+            let page = self.page(token).await?;
+            let files = stream::iter(page.result.objects).map(|listed| self.describe(listed, filter));
+            let files: Vec<_> = files.buffer_unordered(REQUESTS_IN_FLIGHT).try_collect().await?;
+            files.into_iter().flatten().for_each(found);
+            token = page.page_token;
+            if token.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn read(&self, file: &File, offset: u64, mut into: &mut [u8]) -> Result<(), CorpusError> {
+        let failed = |error| match Failure::from(error) {
+            Failure { status: Some(404), .. } => self.changed(&file.path, Change::Removed),
+            Failure { status: Some(412), .. } => self.changed(&file.path, Change::Modified),
+            Failure { status: Some(416), .. } => self.changed(&file.path, Change::Truncated),
+            failure => failure.about(self.name(&file.path)),
+        };
+        let etag = str::from_utf8(&file.stamp.version).ok();
+        let options = GetOptions {
+            if_match: etag
+                .filter(|etag| !etag.is_empty() && !etag.contains(char::is_control))
+                .map(|etag| format!("\"{etag}\"")),
+            range: Some((offset..offset + into.len() as u64).into()),
+            ..Default::default()
+        };
+        let reply = self.store.get_opts(&self.object(&file.path)?, options).await.map_err(failed)?;
+        // Not every store honours If-Match.
+        if stamp(&reply.meta) != file.stamp {
+            return Err(self.changed(&file.path, Change::Modified));
+        }
+        let wrong_length = || CorpusError::Unavailable {
+            name: self.name(&file.path),
+            cause: "the reply had the wrong length".into(),
+        };
+        let mut body = reply.into_stream();
+        while let Some(piece) = body.try_next().await.map_err(failed)? {
+            into.split_off_mut(..piece.len()).ok_or_else(wrong_length)?.copy_from_slice(&piece);
+        }
+        if into.is_empty() { Ok(()) } else { Err(wrong_length()) }
+    }
+}
+
+/// Some stores quote an ETag in a reply's header but not in a listing.
+fn stamp(meta: &ObjectMeta) -> Stamp {
+    Stamp { bytes: meta.size, version: meta.e_tag.as_deref().unwrap_or_default().trim_matches('"').into() }
+}
+
+impl Source for Bucket {
+    fn location(&self) -> &Location {
+        &self.location
+    }
+
+    fn list(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
+        let Some(name) = &self.only else { return block_on(self.list_prefix(filter, found)) };
+        let shard = block_on(self.head(name.as_bytes()))?;
+        shard.map(found).ok_or_else(|| CorpusError::NoCorpus { corpus: self.location.to_string() })
+    }
+
+    fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+        // HTTP has no empty range.
+        if into.is_empty() { Ok(()) } else { block_on(self.read(file, offset, into)) }
+    }
+
+    fn name(&self, path: &[u8]) -> String {
+        printable(&[self.url.as_bytes(), self.root.as_bytes(), path].concat())
+    }
+
+    fn useful_concurrency(&self) -> usize {
+        REQUESTS_IN_FLIGHT
+    }
+
+    fn scan_bytes(&self) -> usize {
+        4 << 20
+    }
+}

@@ -1,0 +1,186 @@
+//! What every source of files must do. Each test runs on a folder, on S3, and on S3 that keeps failing.
+
+use std::fs;
+
+use reshuffle_corpus::IndexOptions;
+
+use crate::support::*;
+
+macro_rules! for_every_source {
+    ($($test:ident),* $(,)?) => {
+        mod folder {
+            $(#[test] fn $test() { super::in_folder(super::$test) })*
+        }
+        mod s3 {
+            $(#[test] fn $test() { super::in_s3(super::$test) })*
+        }
+        mod flaky_s3 {
+            $(#[test] fn $test() {
+                super::in_s3(|fixture| {
+                    fixture.fault(reshuffle_test_s3::Fault::Flaky);
+                    super::$test(fixture)
+                })
+            })*
+        }
+    };
+}
+
+for_every_source!(
+    files_come_back_whole,
+    shards_come_back_as_runs_of_entries,
+    one_shard_can_be_the_corpus,
+    the_digest_is_the_same_everywhere,
+    an_empty_corpus_is_refused,
+    a_change_is_named_until_a_refresh_accepts_it,
+    a_change_during_a_job_is_named,
+    a_truncated_shard_is_named,
+    indexing_resumes,
+    rules_are_remembered,
+);
+
+fn files_come_back_whole(corpus: Fixture) {
+    let long = vec!["n".repeat(20); 5].join("/");
+    let files = [
+        ("empty", vec![]),
+        ("twin/a", noise(1, 100)),
+        ("twin/b", noise(1, 100)),
+        (".hidden", noise(2, 1)),
+        ("odd/sp ace+%41&?#=\"é猫", noise(3, 9001)),
+        (&long, noise(4, 5)),
+        ("several reads", noise(5, (4 << 20) + 17)),
+    ];
+    files.iter().for_each(|(path, bytes)| corpus.put(path, bytes));
+    assert!(corpus.samples() == files.map(|(path, bytes)| (path.into(), bytes)).into());
+}
+
+fn shards_come_back_as_runs_of_entries(corpus: Fixture) {
+    let first = entries(&[("a.jpg", &noise(1, 700)), ("a.cls", b"3"), ("a.seg.png", b"")]);
+    let second = entries(&[("v1.0/b.jpg", &noise(2, 600_000)), ("v1.0/b.cls", &noise(3, 512))]);
+    corpus.put("train/0.tar", shard(&[&first, &second]));
+    corpus.put("train/1.tar", shard(&[&first]));
+    corpus.put("train/2.tar", shard(&[]));
+    corpus.put("notes", "a plain file");
+    let expected = [
+        ("train/0.tar/a", first.clone()),
+        ("train/0.tar/v1.0/b", second),
+        ("train/1.tar/a", first),
+        ("notes", "a plain file".into()),
+    ];
+    assert!(corpus.samples() == expected.map(|(key, bytes)| (key.into(), bytes)).into());
+    assert_eq!(corpus.refresh().1, 0, "nothing is hashed again, not even the empty shard");
+}
+
+fn one_shard_can_be_the_corpus(mut corpus: Fixture) {
+    corpus.put("0.tar", shard(&[&entries(&[("a.txt", b"1"), ("b.txt", b"2")])]));
+    corpus.put("0.tar.json", "not part of it");
+    let missing = corpus.name("1.tar");
+    corpus.location = corpus.name("0.tar").parse().unwrap();
+    assert_eq!(keys(&corpus.samples()), ["0.tar/a", "0.tar/b"]);
+    corpus.location = missing.parse().unwrap();
+    assert_refused(corpus.index(), &[&missing, "does not exist"]);
+}
+
+/// Pinned, because a change would give every job a new id and new slices.
+fn the_digest_is_the_same_everywhere(corpus: Fixture) {
+    ["a", "b", "c", "d/e"].iter().for_each(|path| corpus.put(path, "same size"));
+    corpus.put("f", "small");
+    let manifest = corpus.index().unwrap();
+    assert_eq!(blake3::Hash::from(manifest.digest()).to_hex()[..16], *"43c42d18328dff64");
+    fs::rename(corpus.root.join("f"), corpus.root.join("g")).unwrap();
+    assert_ne!(corpus.refresh().0.unwrap().digest(), manifest.digest());
+}
+
+fn an_empty_corpus_is_refused(corpus: Fixture) {
+    assert_refused(corpus.index(), &[&corpus.location.to_string(), "no samples"]);
+}
+
+fn a_change_is_named_until_a_refresh_accepts_it(corpus: Fixture) {
+    ["a", "b", "c"].iter().for_each(|path| corpus.put(path, "before"));
+    let mut digest = corpus.index().unwrap().digest();
+    corpus.put("a", "before");
+    assert_eq!(corpus.index().unwrap().digest(), digest, "the same bytes again are no change");
+
+    for (path, bytes, change) in [
+        ("a", Some("BEFORE"), "changed"),
+        ("b", Some("longer than before"), "changed"),
+        ("b", Some("cut"), "truncated"),
+        ("new", Some(""), "added"),
+        ("c", None, "missing"),
+    ] {
+        match bytes {
+            Some(bytes) => corpus.put(path, bytes),
+            None => fs::remove_file(corpus.root.join(path)).unwrap(),
+        }
+        let remedy = format!("`reshuffle index {}`", corpus.location);
+        for _twice in 0..2 {
+            assert_refused(corpus.index(), &[&corpus.name(path), change, &remedy]);
+        }
+        let (manifest, hashed) = corpus.refresh();
+        assert!(hashed <= 1);
+        assert_ne!(std::mem::replace(&mut digest, manifest.unwrap().digest()), digest);
+        assert_eq!(corpus.samples().get(path.as_bytes()).map(Vec::as_slice), bytes.map(str::as_bytes));
+    }
+}
+
+fn a_change_during_a_job_is_named(corpus: Fixture) {
+    let whole = shard(&[&entries(&[("a.bin", &noise(1, 2000)), ("b.bin", &noise(2, 2000))])]);
+    corpus.put("0.tar", &whole);
+    let (opened, label) = corpus.open("0.tar/b");
+    let words = [&corpus.name("0.tar"), "after the corpus was indexed"];
+
+    corpus.put("0.tar", shard(&[&entries(&[("a.bin", &noise(1, 2000)), ("b.bin", &noise(3, 2000))])]));
+    // Either the source notices, or the sender's hash does.
+    let checked = read(&*opened, &label).and_then(|bytes| {
+        if blake3::hash(&bytes) == label.hash { Ok(()) } else { Err(opened.changed(&label)) }
+    });
+    assert_refused(checked, &words);
+    for bytes in [3000, 100] {
+        corpus.put("0.tar", &whole[..bytes]);
+        assert_refused(read(&*opened, &label), &words);
+    }
+    fs::remove_file(corpus.root.join("0.tar")).unwrap();
+    assert_refused(read(&*opened, &label), &words);
+    corpus.put("0.tar", &whole);
+    assert_eq!(blake3::hash(&read(&*opened, &label).unwrap()), label.hash, "undoing the change mends it");
+}
+
+fn a_truncated_shard_is_named(corpus: Fixture) {
+    let run = entries(&[("a.bin", &noise(1, 1024)), ("b.bin", &noise(2, 1000))]);
+    // Empty, in a header, in data, between entries, in padding, and just before the end marker.
+    for bytes in [0, 100, 1000, 1536, run.len() - 1, run.len()] {
+        corpus.put("cut.tar", &run[..bytes]);
+        assert_refused(corpus.index(), &[&corpus.name("cut.tar"), "truncated"]);
+    }
+}
+
+fn indexing_resumes(corpus: Fixture) {
+    (0..40).for_each(|n| corpus.put(format!("{n:02}"), noise(n, 100)));
+    // Files are taken in path order and finished once taken, so all the others are hashed before this fails.
+    corpus.put("last.tar", "not a tar");
+    assert!(corpus.index().is_err());
+    assert!(!corpus.manifest_path().exists());
+
+    let checkpoint = corpus.manifest_path().with_extension("checkpoint");
+    let log = fs::read(&checkpoint).unwrap();
+    fs::write(&checkpoint, &log[..log.len() - 3]).unwrap();
+    corpus.put("last.tar", shard(&[&entries(&[("a", b"")])]));
+    let (manifest, hashed) = corpus.index_with(&IndexOptions::default());
+    assert_eq!(hashed, 2, "only the mended shard and the file whose record was torn");
+    assert_eq!(read_all(&corpus.location, &manifest.unwrap()).len(), 41);
+    assert!(!checkpoint.exists());
+}
+
+fn rules_are_remembered(corpus: Fixture) {
+    corpus.put("0.tar", shard(&[&entries(&[("a.txt", b"1")])]));
+    ["deep/0.json", ".git/objects/x", "val/a", "deep/val/a"].iter().for_each(|path| corpus.put(path, "x"));
+    let exclude = ["*.json", ".git", "/val/"].map(String::from).into();
+    corpus.index_with(&IndexOptions { refresh: true, plain_tars: true, exclude }).0.unwrap();
+    corpus.put("1.json", "left out, so no change");
+    assert_eq!(keys(&corpus.samples()), ["0.tar", "deep/val/a"]);
+
+    corpus.refresh().0.unwrap();
+    assert_eq!(
+        keys(&corpus.samples()),
+        [".git/objects/x", "0.tar/a", "1.json", "deep/0.json", "deep/val/a", "val/a"]
+    );
+}

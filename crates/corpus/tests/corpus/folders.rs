@@ -1,0 +1,125 @@
+//! What only a file system can throw at us, and the manifest's own file.
+
+use std::{
+    ffi::OsStr,
+    fs,
+    os::unix::{ffi::OsStrExt, fs::symlink},
+    path::Path,
+    process::Command,
+};
+
+use reshuffle_corpus::{IndexOptions, Location, index};
+
+use crate::support::*;
+
+fn make_fifo(path: &Path) {
+    assert!(Command::new("mkfifo").arg(path).status().unwrap().success());
+}
+
+#[test]
+fn keys_are_any_bytes_and_errors_stay_on_one_line() {
+    in_folder(|corpus| {
+        let long = vec!["n".repeat(250); 15].join("/");
+        let names: [&[u8]; 5] =
+            [b"line\nbreak", b"not utf-8 \xff", b"..dots", b"back\\slash", long.as_bytes()];
+        names.iter().for_each(|name| corpus.put(OsStr::from_bytes(name), name));
+        assert_eq!(corpus.samples(), names.map(|name| (name.into(), name.into())).into());
+        corpus.put("line\nbreak", "");
+        assert_refused(corpus.index(), &["line\\nbreak"]);
+    });
+}
+
+#[test]
+fn links_are_followed_but_not_round_in_circles() {
+    in_folder(|corpus| {
+        corpus.put("../farm/class/x", "x");
+        corpus.put("sub/plain", "plain");
+        for (target, link) in [("../farm/class/x", "file"), ("../farm/class", "folder"), ("..", "sub/loop")] {
+            symlink(target, corpus.root.join(link)).unwrap();
+        }
+        assert_eq!(keys(&corpus.samples()), ["file", "folder/x", "sub/plain"]);
+        fs::remove_file(corpus.scratch.join("farm/class/x")).unwrap();
+        assert_refused(corpus.refresh().0, &[&corpus.name("file"), "broken link"]);
+    });
+}
+
+#[test]
+fn a_fifo_blocks_nothing() {
+    in_folder(|corpus| {
+        corpus.put("file", "x");
+        make_fifo(&corpus.root.join("pipe"));
+        assert_eq!(keys(&corpus.samples()), ["file"]);
+        let (opened, label) = corpus.open("file");
+        fs::rename(corpus.root.join("pipe"), corpus.root.join("file")).unwrap();
+        assert_refused(read(&*opened, &label), &[corpus.name("file")]);
+        assert_refused(reshuffle_corpus::Manifest::open(&corpus.root.join("file")), &["not a manifest"]);
+    });
+}
+
+#[test]
+fn an_edit_that_keeps_size_and_time_is_noticed() {
+    in_folder(|corpus| {
+        corpus.put("file", "old");
+        corpus.index().unwrap();
+        let path = corpus.root.join("file");
+        let modified = fs::metadata(&path).unwrap().modified().unwrap();
+        corpus.put("file", "new");
+        fs::File::open(&path).unwrap().set_modified(modified).unwrap();
+        assert_refused(corpus.index(), &[&corpus.name("file"), "changed"]);
+    });
+}
+
+#[test]
+fn bad_places_are_refused_and_nothing_is_overwritten() {
+    in_folder(|corpus| {
+        corpus.put("file", "x");
+        corpus.put("../precious", "someone's file, longer than a manifest's magic");
+        let index_at = |corpus: &Path, manifest: &Path| {
+            let options = IndexOptions { refresh: true, ..IndexOptions::default() };
+            index(&Location::Folder(corpus.into()), manifest, &options, &|_| ())
+        };
+        assert_refused(
+            index_at(&corpus.root.join("nowhere"), &corpus.manifest_path()),
+            &["nowhere does not exist"],
+        );
+        assert_refused(index_at(&corpus.root.join("file"), &corpus.manifest_path()), &["neither a folder"]);
+        assert_refused(index_at(&corpus.root, &corpus.root.join("run/manifest")), &["inside the corpus"]);
+        assert_refused(index_at(&corpus.root, &corpus.scratch.join("precious")), &["not a manifest"]);
+        assert_refused(index_at(&corpus.root, &corpus.scratch.join("precious/manifest")), &["cannot write"]);
+        assert!(fs::read(corpus.scratch.join("precious")).unwrap().starts_with(b"someone's"));
+        assert_eq!(fs::read_dir(&corpus.root).unwrap().count(), 1);
+    });
+}
+
+#[test]
+fn a_damaged_manifest_is_made_again() {
+    in_folder(|corpus| {
+        corpus.put("file", "x");
+        let label = corpus.index().unwrap().label(0).unwrap();
+        let mut bytes = fs::read(corpus.manifest_path()).unwrap();
+        fs::write(corpus.manifest_path(), &bytes[..bytes.len() - 1]).unwrap();
+        assert_eq!(corpus.index().unwrap().label(0).unwrap(), label);
+
+        bytes[40] ^= 1;
+        fs::write(corpus.manifest_path(), &bytes).unwrap();
+        assert_refused(corpus.index().unwrap().label(0), &["damaged", "reshuffle index"]);
+        assert_eq!(corpus.refresh().0.unwrap().label(0).unwrap(), label);
+    });
+}
+
+/// The lock is on an open file, so it keeps threads apart just as it does processes.
+#[test]
+fn indexers_that_race_hash_each_file_once() {
+    in_folder(|corpus| {
+        (0..200).for_each(|n| corpus.put(n.to_string(), noise(n, 20_000)));
+        let results = std::thread::scope(|scope| {
+            [(); 8]
+                .map(|()| scope.spawn(|| corpus.index_with(&IndexOptions::default())))
+                .map(|racer| racer.join().unwrap())
+        });
+        assert_eq!(results.iter().map(|(_, hashed)| hashed).sum::<u64>(), 200);
+        for (manifest, _) in results {
+            assert_eq!(read_all(&corpus.location, &manifest.unwrap()).len(), 200);
+        }
+    });
+}

@@ -1,0 +1,8 @@
+//! The crate from outside. One program, so that it is linked once.
+
+mod conformance;
+mod folders;
+mod s3;
+mod shards;
+mod support;
+mod synthetic;
