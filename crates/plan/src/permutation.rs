@@ -89,6 +89,15 @@ impl Permutation {
         }
     }
 
+    /// `forward` of every value in turn, several times quicker than asking for each.
+    pub fn all(&self) -> Vec<u32> {
+        let Form::Feistel(feistel) = &self.form else {
+            return (0..self.len).map(|value| self.forward(value)).collect();
+        };
+        let grid = feistel.all();
+        (0..self.len).map(|value| self.walk(value, |value| grid[value as usize])).collect()
+    }
+
     /// The grid is up to one row too large. Following a value's cycle until it is back in range
     /// keeps the map a bijection.
     fn walk(&self, mut value: u32, step: impl Fn(u32) -> u32) -> u32 {
@@ -136,6 +145,25 @@ impl Feistel {
         row * self.columns + column
     }
 
+    /// Works back from the last round, so that each round only moves runs of known answers about.
+    fn all(&self) -> Vec<u32> {
+        let columns = self.columns as usize;
+        let mut grid: Vec<u32> = (0..self.rows * self.columns).collect();
+        let mut turned = grid.clone();
+        for pass in (0..self.passes).rev() {
+            let turns: Vec<_> =
+                (0..self.columns).map(|column| self.turn(2 * pass + 1, column, self.rows)).collect();
+            for (row, line) in (0..).zip(turned.chunks_mut(columns)) {
+                for (column, (answer, turn)) in line.iter_mut().zip(&turns).enumerate() {
+                    *answer = grid[wrap(row + turn, self.rows) as usize * columns + column];
+                }
+                line.rotate_left(self.turn(2 * pass, row, self.columns) as usize);
+            }
+            std::mem::swap(&mut grid, &mut turned);
+        }
+        grid
+    }
+
     fn turn(&self, round: u32, line: u32, line_len: u32) -> u32 {
         self.key.draw_below(u64::from(round << 16 | line), line_len)
     }
@@ -160,6 +188,14 @@ mod tests {
                 assert!(image < len);
                 assert_eq!(permutation.inverse(image), value, "{len} values");
             }
+        }
+    }
+
+    #[test]
+    fn all_agrees_with_forward() {
+        for len in (1..300).chain([65_535, 65_536, 65_537]) {
+            let permutation = Permutation::new(Key::new(len.into(), "test"), len);
+            assert!(permutation.all().into_iter().eq((0..len).map(|value| permutation.forward(value))));
         }
     }
 

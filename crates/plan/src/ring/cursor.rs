@@ -110,8 +110,8 @@ impl Seating {
 impl Sources for Seating {
     fn restart(&mut self, lane: &Lane, period: u64) {
         for (source, seats) in (0..).zip(self.seats.chunks_mut(self.lane_len)) {
-            let seating = lane.fresh_seating(period, source);
-            (0..).zip(seats).for_each(|(sample, seat)| *seat = seating.forward(sample) as Slot);
+            let fresh = lane.fresh_seating(period, source).all();
+            seats.iter_mut().zip(fresh).for_each(|(seat, fresh)| *seat = fresh as Slot);
         }
     }
 

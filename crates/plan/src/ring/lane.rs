@@ -101,8 +101,8 @@ impl Rings {
     }
 
     /// The sample at every position.
-    pub fn all_samples(&self) -> Vec<Slot> {
-        (0..self.lane_len).map(|position| self.sample(position)).collect()
+    pub fn all_samples(&self) -> Vec<u32> {
+        self.order.all()
     }
 
     pub fn around(&self, position: u32) -> Ring {
