@@ -1,0 +1,27 @@
+//! Jobs for the examples to measure.
+
+use reshuffle_plan::{JobSpec, Key, SchemeKind, SizeProfile};
+
+/// Spare 2, and log-normal sizes with a mean of 16 KB.
+pub fn spec(scheme: SchemeKind, samples: u32, sigma: f64) -> JobSpec {
+    // Enough draws for the shape of the distribution; a larger corpus repeats each of them.
+    let (key, draws) = (Key::new(0, "sizes"), samples.min(1 << 20));
+    let uniform = |index: u64| (key.draw(index) as f64 + 1.0) / u64::MAX as f64;
+    let normal = |draw: u64| {
+        (-2.0 * uniform(2 * draw).ln()).sqrt() * (std::f64::consts::TAU * uniform(2 * draw + 1)).cos()
+    };
+    let mut sizes: Vec<u64> =
+        (0..draws.into()).map(|draw| (16e3 * (sigma * (normal(draw) - sigma / 2.0)).exp()) as u64).collect();
+    sizes.sort_unstable();
+    let size = |sample: u32| sizes[(u64::from(sample) * u64::from(draws) / u64::from(samples)) as usize];
+    JobSpec { seed: 0, scheme, spare: 2.0, sizes: SizeProfile::of(samples, size), corpus: [0; 32] }
+}
+
+/// The `position`-th argument of the command line, counting from 1.
+pub fn argument<T: std::str::FromStr>(position: usize, default: T) -> T {
+    let Some(text) = std::env::args().nth(position) else { return default };
+    text.parse().unwrap_or_else(|_| {
+        eprintln!("cannot make sense of {text:?}; see the top of the example's source for its arguments");
+        std::process::exit(2)
+    })
+}

@@ -1,0 +1,187 @@
+//! How well the ring shuffle mixes, beside the independent one and two poor ones.
+//!
+//!     cargo run --release -p reshuffle-plan --example randomness -- [WORKERS] [SAMPLES] [SIGMA] [SPARE] [EPOCHS]
+//!
+//! Every figure is how often something happens over how often it would under independent uniform
+//! shuffles, so 1 is ideal. docs/randomness.md explains them. `cargo test` runs a smaller job.
+
+mod common;
+
+use common::argument;
+use reshuffle_plan::{JobSpec, Key, Membership, SampleId, SchemeKind, scheme, slice};
+
+const LAGS: usize = 16;
+const BATCH: usize = 32;
+const SHARD: u32 = 48;
+const STATISTICS: [&str; 5] = ["worker", "company", "neighbours", "batch-mates", "moves"];
+
+/// One epoch's division of the corpus into slices, or into batches.
+struct Partition {
+    parts: Vec<Vec<SampleId>>,
+    part_of: Vec<usize>,
+}
+
+impl Partition {
+    fn new(parts: Vec<Vec<SampleId>>) -> Self {
+        let mut part_of = vec![0; parts.iter().map(Vec::len).sum()];
+        for (index, part) in parts.iter().enumerate() {
+            part.iter().for_each(|&sample| part_of[sample as usize] = index);
+        }
+        Self { parts, part_of }
+    }
+
+    fn batches(&self) -> Self {
+        Self::new(self.parts.iter().flat_map(|slice| slice.chunks(BATCH)).map(<[_]>::to_vec).collect())
+    }
+
+    fn samples(&self) -> f64 {
+        self.part_of.len() as f64
+    }
+
+    fn pairs(&self) -> f64 {
+        self.parts.iter().map(|part| (part.len() * part.len().saturating_sub(1) / 2) as f64).sum()
+    }
+
+    /// That two samples drawn at random are in one part.
+    fn chance_together(&self) -> f64 {
+        2.0 * self.pairs() / (self.samples() * (self.samples() - 1.0))
+    }
+
+    fn same_part(&self, later: &Self) -> f64 {
+        let chance: f64 = self.parts.iter().map(|part| (part.len() as f64).powi(2) / self.samples()).sum();
+        self.part_of.iter().zip(&later.part_of).filter(|(a, b)| a == b).count() as f64 / chance
+    }
+
+    fn together_again(&self, later: &Self) -> f64 {
+        let (mut arrived, mut pairs) = (vec![0u64; later.parts.len()], 0);
+        for part in &self.parts {
+            for &sample in part {
+                let arrived = &mut arrived[later.part_of[sample as usize]];
+                pairs += *arrived;
+                *arrived += 1;
+            }
+            part.iter().for_each(|&sample| arrived[later.part_of[sample as usize]] = 0);
+        }
+        pairs as f64 / (self.pairs() * later.chance_together())
+    }
+
+    /// Takes ids for path order. A manifest scrambles paths among equal sizes, so this is the hard case.
+    fn neighbours(&self, distance: usize) -> f64 {
+        let together = self.part_of.iter().zip(&self.part_of[distance..]).filter(|(a, b)| a == b).count();
+        together as f64 / ((self.samples() - distance as f64) * self.chance_together())
+    }
+
+    /// How many samples go from each part to each part.
+    fn moves(&self, next: &Self) -> Vec<u32> {
+        let mut moves = vec![0; self.parts.len() * next.parts.len()];
+        self.part_of
+            .iter()
+            .zip(&next.part_of)
+            .for_each(|(from, to)| moves[from * next.parts.len() + to] += 1);
+        moves
+    }
+}
+
+fn same_moves(first: &[u32], second: &[u32]) -> f64 {
+    let overlap: f64 = first.iter().zip(second).map(|(&a, &b)| f64::from(a) * f64::from(b)).sum();
+    overlap * first.len() as f64 / f64::from(first.iter().sum::<u32>()).powi(2)
+}
+
+/// For each lag, the mean over the epochs of each of the `STATISTICS`.
+fn statistics(slices: &[Partition]) -> Vec<[f64; 5]> {
+    let batches: Vec<_> = slices.iter().map(Partition::batches).collect();
+    let moves: Vec<_> = slices.windows(2).map(|pair| pair[0].moves(&pair[1])).collect();
+    let at_lag = |lag: usize| {
+        let epochs = 0..moves.len() - lag;
+        let mean =
+            |ratio: &dyn Fn(usize) -> f64| epochs.clone().map(ratio).sum::<f64>() / epochs.len() as f64;
+        [
+            mean(&|epoch| slices[epoch].same_part(&slices[epoch + lag])),
+            mean(&|epoch| slices[epoch].together_again(&slices[epoch + lag])),
+            mean(&|epoch| slices[epoch].neighbours(lag)),
+            mean(&|epoch| batches[epoch].together_again(&batches[epoch + lag])),
+            mean(&|epoch| same_moves(&moves[epoch], &moves[epoch + lag])),
+        ]
+    };
+    (1..=LAGS).map(at_lag).collect()
+}
+
+fn planned(spec: &JobSpec, workers: u32, epochs: u64) -> Vec<Partition> {
+    let members = Membership::numbered(workers as usize).expect("a sensible number of workers");
+    let mut scheme = scheme(spec, &members);
+    let mut slices =
+        |epoch| (0..workers).map(|worker| slice(&mut *scheme, spec, &members, epoch, worker)).collect();
+    (0..epochs).map(|epoch| Partition::new(slices(epoch))).collect()
+}
+
+/// Deals shards of consecutive samples to the workers, afresh or not, and always reorders each slice.
+fn dealt(samples: u32, shard: u32, afresh: bool, workers: u32, epochs: u64) -> Vec<Partition> {
+    let key = Key::new(0, "poor shuffles");
+    let deal = |epoch: u64| {
+        let mut starts: Vec<u32> = (0..samples).step_by(shard as usize).collect();
+        key.with(if afresh { epoch } else { 0 }).shuffle(&mut starts);
+        let slice = |worker: u32| {
+            let own = starts.iter().skip(worker as usize).step_by(workers as usize);
+            let mut slice: Vec<_> = own.flat_map(|&start| start..samples.min(start + shard)).collect();
+            key.with(epoch).with(worker.into()).shuffle(&mut slice);
+            slice
+        };
+        Partition::new((0..workers).map(slice).collect())
+    };
+    (0..epochs).map(deal).collect()
+}
+
+fn main() {
+    let (workers, samples) = (argument(1, 240), argument(2, 57_600));
+    let (sigma, spare, epochs) = (argument(3, 0.0), argument(4, 2.0), argument(5, 400));
+    let spec = |scheme| JobSpec { spare, ..common::spec(scheme, samples, sigma) };
+    let ring = statistics(&planned(&spec(SchemeKind::Ring), workers, epochs));
+    let independent = statistics(&planned(&spec(SchemeKind::Uncoded), workers, epochs));
+
+    println!("| ring / independent | {} |\n|{}", STATISTICS.join(" | "), "---|".repeat(6));
+    for (lag, (ring, independent)) in (1..).zip(ring.iter().zip(&independent)) {
+        let cells: Vec<_> = ring.iter().zip(independent).map(|(a, b)| format!("{a:.3} / {b:.3}")).collect();
+        println!("| lag {lag} | {} |", cells.join(" | "));
+    }
+    for (name, shard, afresh) in [("never moves", 1, false), ("whole shards", SHARD, true)] {
+        let cells =
+            statistics(&dealt(samples, shard, afresh, workers, epochs))[0].map(|ratio| format!("{ratio:.2}"));
+        println!("| {name}, lag 1 | {} |", cells.join(" | "));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WORKERS: u32 = 48;
+    const SAMPLES: u32 = 240 * WORKERS;
+    const EPOCHS: u64 = 120;
+
+    /// The statistics that are more than 5% off at some lag. Sampling error is under 1%.
+    fn failures(slices: &[Partition]) -> Vec<&'static str> {
+        let lags = statistics(slices);
+        let fails = |index: &usize| lags.iter().any(|ratios| !(0.95..1.05).contains(&ratios[*index]));
+        (0..STATISTICS.len()).filter(fails).map(|index| STATISTICS[index]).collect()
+    }
+
+    #[test]
+    fn the_ring_shuffle_passes_beside_the_independent_one() {
+        for scheme in [SchemeKind::Ring, SchemeKind::Uncoded] {
+            let failures = failures(&planned(&common::spec(scheme, SAMPLES, 0.0), WORKERS, EPOCHS));
+            assert!(failures.is_empty(), "{scheme}: {failures:?}");
+        }
+    }
+
+    #[test]
+    fn a_shuffle_that_never_moves_samples_fails() {
+        let failures = failures(&dealt(SAMPLES, 1, false, WORKERS, EPOCHS));
+        assert!(["worker", "company", "batch-mates", "moves"].iter().all(|name| failures.contains(name)));
+    }
+
+    #[test]
+    fn a_shuffle_of_whole_shards_fails() {
+        let failures = failures(&dealt(SAMPLES, SHARD, true, WORKERS, EPOCHS));
+        assert!(["company", "neighbours", "batch-mates"].iter().all(|name| failures.contains(name)));
+    }
+}

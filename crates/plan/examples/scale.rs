@@ -1,0 +1,44 @@
+//! What the ring planner alone costs on a huge job. Linux only, for the figure of memory.
+//!
+//!     cargo run --release -p reshuffle-plan --example scale -- [WORKERS] [SAMPLES] [SIGMA] [EPOCH] [SENDERS]
+
+mod common;
+
+use std::time::Instant;
+
+use common::argument;
+use reshuffle_plan::{Membership, SEGMENTS, SchemeKind, scheme, slice};
+
+fn timed(work: impl FnOnce() -> String) {
+    let start = Instant::now();
+    let what = work();
+    let seconds = start.elapsed().as_secs_f64();
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("unknown").trim();
+    println!("{seconds:8.2} s  peak {peak:>10}  {what}");
+}
+
+fn main() {
+    let members = Membership::numbered(argument(1, 10_000)).expect("a sensible number of workers");
+    let spec = common::spec(SchemeKind::Ring, argument(2, 1_000_000_000), argument(3, 0.0));
+    let (first, senders): (u64, u32) = (argument(4, 100), argument(5, 32));
+
+    let mut planner = None;
+    for epoch in first..first + 2 {
+        timed(|| {
+            let planner = planner.get_or_insert_with(|| scheme(&spec, &members));
+            let samples = slice(&mut **planner, &spec, &members, epoch, 0).len();
+            format!("a worker's slice of epoch {epoch}: {samples} samples")
+        });
+    }
+
+    // Long enough for every lane to start a period, and then to go on from there.
+    let mut planner = scheme(&spec, &members);
+    for epoch in first..first + 8 {
+        timed(|| {
+            let mut groups = 0;
+            (0..SEGMENTS / senders).for_each(|segment| planner.groups(epoch, segment, &mut |_| groups += 1));
+            format!("1/{senders} of the step to epoch {epoch}: {groups} groups")
+        });
+    }
+}
