@@ -221,7 +221,7 @@ class Dataset(torch.utils.data.Dataset[T]):
             "job": part.job,
             "epoch": part.epoch,
             "members": list(part.members),
-            "local_ranks": self._ranks.local_ranks,
+            "local_ranks": self._ranks.counts,
             "tail": self._tail,
         }
 

@@ -36,9 +36,11 @@ class Ranks:
         return cls(int(os.environ.get("LOCAL_RANK", "0")), int(os.environ["LOCAL_WORLD_SIZE"]))
 
     @property
-    def counts(self) -> Collection[int]:
+    def counts(self) -> list[int]:
         """The ranks on each machine. Without a process group we take all machines to be like this one."""
-        return self.by_worker.values() if self.by_worker else [self.local_ranks]
+        return (
+            [count for _, count in sorted(self.by_worker.items())] if self.by_worker else [self.local_ranks]
+        )
 
     def check(self, epoch: int, members: Collection[str]) -> None:
         """Raises unless the process group reads from exactly these workers."""
