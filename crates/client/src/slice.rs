@@ -23,9 +23,6 @@ type Extent = (u64, u64);
 /// How often the worker may vouch for a copy that we then cannot read before we stop believing it.
 const MAX_LOCATES: usize = 8;
 
-/// Each piece is hashed while it is still in the processor's cache.
-const PIECE_BYTES: usize = 256 << 10;
-
 /// A release is only advice, so it never holds a trainer up for long.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -180,22 +177,22 @@ impl Slice {
         read.is_ok() && Lease::from_le_bytes(lease) == self.header.lease
     }
 
-    fn read_verified(&self, extents: &[Extent], hash: &[u8; 32], mut buffer: &mut [u8]) -> io::Result<()> {
+    fn read_verified(&self, extents: &[Extent], hash: &[u8; 32], buffer: &mut [u8]) -> io::Result<()> {
         if total_bytes(extents) != Some(buffer.len()) {
             return Err(io::Error::other("the sample has another size than the buffer"));
         }
         let file = File::open(&self.header.data_file)?;
-        let mut hasher = blake3::Hasher::new();
-        for &(mut offset, length) in extents {
-            let (extent, rest) = buffer.split_at_mut(length as usize);
-            buffer = rest;
-            for piece in extent.chunks_mut(PIECE_BYTES) {
-                file.read_exact_at(piece, offset)?;
-                hasher.update(piece);
-                offset += piece.len() as u64;
-            }
+        let mut rest = &mut *buffer;
+        for &(offset, length) in extents {
+            let (extent, after) = rest.split_at_mut(length as usize);
+            file.read_exact_at(extent, offset)?;
+            rest = after;
         }
-        if hasher.finalize() == *hash { Ok(()) } else { Err(io::Error::other("it keeps failing its hash")) }
+        if blake3::hash(buffer) == *hash {
+            Ok(())
+        } else {
+            Err(io::Error::other("it keeps failing its hash"))
+        }
     }
 
     fn repair_exchange<'a>(&'a self, position: usize, on_wait: OnWait<'a>) -> Exchange<'a> {
