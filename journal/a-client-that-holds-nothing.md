@@ -1,0 +1,31 @@
+# A client that holds nothing
+
+**The problem.** A DataLoader forks whenever it likes, and a worker may restart, on a wiped disk, under a reading
+trainer. A connection inherited by a fork interleaves two conversations. A lock inherited while another thread holds
+it is never released. A descriptor of the lease file outlives a wipe and shows the old lease for ever, and one of the
+data file keeps a whole slice of deleted bytes on the disk, outside the worker's budget.
+
+**Options.** The first plan was one connection behind a mutex, dropped when the process id changes, and descriptors
+reopened when a read fails. On paper it already failed twice: checking the id does not free the mutex, and reads from
+a deleted data file never fail. So it was not built. Instead every request dials its own connection, and every read
+opens the lease file and the data file by path. There is no state left to go stale, and a fork, a thread and a
+restart all need no code.
+
+**What that costs.** `python benchmarks/read_rate.py --rounds 25`, one 32-core AMD EPYC VM, ext4, page cache warm,
+other work running. These runs compare read paths only, so a stand-in for the worker listed the data file. Each figure
+is one run's median share of the rate of reading and hashing a plain file (4.2 to 5.3 GB/s).
+
+| reading 1 MB samples | runs |
+|---|---|
+| into a `Vec`, then copied into `bytes` | 85%, 82%, 84% |
+| straight into the new `bytes`, hashed in pieces of 256 KiB | 91%, 91%, 91%, 89%, 90%, 93% |
+| straight into the new `bytes`, hashed whole (kept) | 91%, 92%, 92% |
+
+The guess that hashing each piece while it is in the cache would pay was wrong at this size, and that code went.
+Part of what remains is probably PyO3 zeroing the `bytes` first; avoiding that takes `unsafe`, and the goal of 80% is met.
+At 16,000 bytes the share is 66%: 21 microseconds a sample against 14. That is the price of the two opens and the
+Python layer, and small beside decoding any sample.
+
+**Two rules that are easy to get wrong.** A lease file that disagrees only sends the reader to the worker, because a
+restarting worker may not have rewritten it yet; only the worker can refuse. And the hash that judges a repaired copy
+is the one from the slice's listing, not the one that comes with the repair.
