@@ -3,11 +3,10 @@
 use std::{
     fs::{self, TryLockError},
     io::{self, Read, Write},
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
-use super::{Disk, File};
+use super::{Disk, File, synced_file::SyncedFile};
 use crate::OpenError;
 
 // The prefix keeps somebody's own `data` or `index` from passing for ours.
@@ -25,13 +24,7 @@ pub struct FolderDisk {
     dir: PathBuf,
     /// The lock is on the folder itself: it needs no file, and the kernel frees it however we die.
     locked_dir: fs::File,
-    files: [OpenFile; 2],
-}
-
-#[derive(Debug)]
-struct OpenFile {
-    handle: fs::File,
-    dirty: bool,
+    files: [SyncedFile; 2],
 }
 
 impl FolderDisk {
@@ -49,12 +42,7 @@ impl FolderDisk {
         if let Some(entry) = first_foreign_entry(&dir).map_err(unusable)? {
             return Err(OpenError::ForeignFile { dir, entry });
         }
-        let open = |name| {
-            let mut options = fs::File::options();
-            let handle = options.read(true).write(true).create(true).open(dir.join(name));
-            // A worker that was killed may have left unsynced writes in the page cache.
-            handle.map(|handle| OpenFile { handle, dirty: true }).map_err(unusable)
-        };
+        let open = |name| SyncedFile::open(&dir.join(name), name == DATA).map_err(unusable);
         let files = [open(DATA)?, open(INDEX)?];
         locked_dir.sync_all().map_err(unusable)?;
         Ok(Self { dir, locked_dir, files })
@@ -64,46 +52,31 @@ impl FolderDisk {
     pub fn data_path(&self) -> PathBuf {
         self.dir.join(DATA)
     }
-
-    fn for_change(&mut self, file: File) -> &fs::File {
-        let file = &mut self.files[file as usize];
-        file.dirty = true;
-        &file.handle
-    }
 }
 
 impl Disk for FolderDisk {
     fn len(&self, file: File) -> io::Result<u64> {
-        Ok(self.files[file as usize].handle.metadata()?.len())
+        self.files[file as usize].len()
     }
 
     fn read_at(&self, file: File, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        self.files[file as usize].handle.read_exact_at(into, offset)
+        self.files[file as usize].read_at(offset, into)
     }
 
     fn write_at(&mut self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.for_change(file).write_all_at(bytes, offset)
+        self.files[file as usize].write_at(offset, bytes)
     }
 
     fn set_len(&mut self, file: File, len: u64) -> io::Result<()> {
-        self.for_change(file).set_len(len)
+        self.files[file as usize].set_len(len)
     }
 
     fn sync(&mut self, file: File) -> io::Result<()> {
-        let file = &mut self.files[file as usize];
-        if file.dirty {
-            file.handle.sync_data()?;
-            file.dirty = false;
-        }
-        Ok(())
+        self.files[file as usize].sync()
     }
 
-    #[cfg(target_os = "linux")]
     fn drop_cache(&mut self, file: File) {
-        use std::os::fd::AsRawFd;
-        let descriptor = self.files[file as usize].handle.as_raw_fd();
-        // SAFETY: the descriptor is open, and the call touches no memory of ours.
-        unsafe { libc::posix_fadvise(descriptor, 0, 0, libc::POSIX_FADV_DONTNEED) };
+        self.files[file as usize].drop_cache();
     }
 
     fn read_header(&self, limit: usize) -> io::Result<Vec<u8>> {

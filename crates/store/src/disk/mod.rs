@@ -2,6 +2,7 @@
 
 mod folder;
 mod memory;
+mod synced_file;
 
 use std::io;
 
