@@ -32,7 +32,8 @@ impl Store {
         if offset == draft.hasher.count() {
             draft.hasher.update(bytes);
         }
-        data::write(&mut *self.disk, &draft.extents, offset, bytes).inspect_err(|_| self.remove(sample))
+        let extents = draft.extents.clone();
+        self.write(&extents, offset, bytes).inspect_err(|_| self.remove(sample))
     }
 
     /// Checks the draft against its label and holds it. Either way it is a draft no more.

@@ -36,20 +36,26 @@ impl Index {
     }
 
     pub fn insert(&mut self, disk: &mut dyn Disk, record: &Record) -> io::Result<Slot> {
+        loop {
+            match self.insert_in_hole(disk, record)? {
+                Some(slot) => return Ok(slot),
+                None => self.grow(disk)?,
+            }
+        }
+    }
+
+    /// Absent if no hole is big enough.
+    pub fn insert_in_hole(&mut self, disk: &mut dyn Disk, record: &Record) -> io::Result<Option<Slot>> {
         if self.to_write.len() >= MAX_WAITING_RECORDS {
             self.flush(disk)?;
         }
         let record = record.encode()?;
-        let len = u64::from(record.cells()) * CELL_BYTES;
-        let offset = loop {
-            match self.space.take_whole(len) {
-                Some(offset) => break offset,
-                None => self.grow(disk)?,
-            }
+        let Some(offset) = self.space.take_whole(u64::from(record.cells()) * CELL_BYTES) else {
+            return Ok(None);
         };
         let slot = Slot { start: (offset / CELL_BYTES) as u32, cells: record.cells() };
         self.to_write.insert(slot, record.seal(slot));
-        Ok(slot)
+        Ok(Some(slot))
     }
 
     pub fn erase(&mut self, slot: Slot) {

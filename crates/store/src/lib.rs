@@ -2,8 +2,8 @@
 //!
 //! A [`Store`] is three files on a [`Disk`]:
 //!
-//! - The **data** file holds sample bytes and nothing else. It grows only once every hole is full, so
-//!   it is never longer than the most bytes that were held at once. Trainers read it directly.
+//! - The **data** file holds sample bytes and nothing else. Unless allowed to, it grows only once every
+//!   hole is full, so it is never longer than the most bytes held at once. Trainers read it directly.
 //! - The **index** holds one checksummed record a sample, which names it and says where it lies.
 //! - The **header** names the job, the worker and the store's identity, and carries the worker's note.
 //!

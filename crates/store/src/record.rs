@@ -75,7 +75,8 @@ impl Slot {
 }
 
 /// An encoded record that has yet to be given its place.
-pub(crate) struct Unsealed(Vec<u8>);
+#[derive(Debug)]
+pub(crate) struct Unsealed(pub Vec<u8>);
 
 impl Unsealed {
     pub fn cells(&self) -> u32 {

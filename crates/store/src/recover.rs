@@ -84,6 +84,7 @@ impl Store {
             recovery: Recovery { origin, kept: 0, dropped: damaged },
             index,
             space,
+            growth_limit: 0,
             held: Default::default(),
             drafts: Default::default(),
             next_sequence: candidates.last().map_or(0, |&(sequence, _)| sequence + 1),
@@ -125,5 +126,60 @@ impl Store {
             self.header.write(&mut *self.disk)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{
+        MemoryDisk, Snapshot,
+        record::{Record, Unsealed},
+    };
+
+    const JOB: JobId = JobId([0; 16]);
+
+    /// Random damage never gets past a checksum, so these are sealed as if they were sound.
+    fn forged_record() -> impl Strategy<Value = Unsealed> {
+        let number = || prop_oneof![4 => 0..8u64, 1 => u64::MAX - 8..=u64::MAX, 1 => any::<u64>()];
+        let extents = prop::collection::vec((number(), number()), 0..4);
+        let edits = prop::collection::vec((16..64usize, any::<u8>()), 0..3);
+        (number(), 0..4u32, extents, edits).prop_map(|(sequence, sample, extents, edits)| {
+            let size = extents.iter().map(|&(_, len)| len.min(8) as usize).sum();
+            let hash = blake3::hash(&vec![0; size]).into();
+            let record =
+                Record { job: job_tag(JOB), sequence, sample, hash, key: vec![], extents: extents.into() };
+            let mut record = record.encode().unwrap();
+            for (at, byte) in edits {
+                let len = record.0.len();
+                record.0[at.min(len - 1)] = byte;
+            }
+            record
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn forged_records_never_claim_bytes_twice_or_beyond_the_file(
+            records in prop::collection::vec(forged_record(), 0..40),
+        ) {
+            let mut files = Snapshot { data: vec![0; 12], ..Snapshot::default() };
+            for record in records {
+                let slot = Slot { start: files.index.len() as u32 / 8, cells: record.cells() };
+                files.index.extend(record.seal(slot));
+            }
+            let disk = MemoryDisk::new();
+            disk.restore(&files);
+            let store = Store::open(Box::new(disk), JOB, "w0", 1).unwrap();
+            let mut unclaimed = std::collections::BTreeSet::from_iter(0..12);
+            for (sample, _) in store.samples() {
+                for (offset, len) in store.held.get(sample).unwrap().1 {
+                    prop_assert!((offset..offset + len).all(|byte| unclaimed.remove(&byte)));
+                }
+            }
+            prop_assert_eq!(store.used_bytes(), 12 - unclaimed.len() as u64);
+        }
     }
 }

@@ -23,7 +23,7 @@ const INDEX_SLACK_BYTES: u64 = 64 << 10;
 /// A held sample's new place, which is not yet known to be durable.
 struct Move {
     sample: SampleId,
-    /// Absent if the old record is damaged. The sample keeps it, for `verify` or `locate` to report.
+    /// Absent if the sample keeps its old record. A damaged one is kept for `verify` or `locate` to report.
     slot: Option<Slot>,
     extents: Extents,
     /// The part of `extents` that the sample did not have before.
@@ -40,6 +40,7 @@ impl Store {
         if self.used_bytes() > bytes {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the store holds more than that"));
         }
+        self.growth_limit = self.growth_limit.min(bytes);
         if self.space.used_end() > bytes {
             self.vacate_data_from(bytes)?;
         }
@@ -72,9 +73,23 @@ impl Store {
         if self.index.space.end() <= limit + INDEX_SLACK_BYTES {
             return Ok(());
         }
-        let in_the_way = self.held_where(|slot, _| slot.end() > limit);
-        self.move_held(&in_the_way, u64::MAX, &mut Extents::new())?;
-        self.index.truncate(&mut *self.disk)
+        let tail = self.index.space.claim_from(limit);
+        let mut moves = Vec::new();
+        let outcome = self.copy_records_below(limit, &mut moves).and_then(|()| self.sync_moves());
+        self.index.space.release_all(&tail);
+        self.settle(moves, outcome.is_ok());
+        outcome.and_then(|()| self.index.truncate(&mut *self.disk))
+    }
+
+    fn copy_records_below(&mut self, limit: u64, moves: &mut Vec<Move>) -> io::Result<()> {
+        for sample in self.held_where(|slot, _| slot.end() > limit) {
+            let (old_slot, extents) = self.held.get(sample).expect("only held samples are moved");
+            if let Some(record) = self.record_of(sample, old_slot, &extents)? {
+                let slot = self.index.insert_in_hole(&mut *self.disk, &record)?;
+                moves.push(Move { sample, slot, extents, taken: Extents::new() });
+            }
+        }
+        Ok(())
     }
 
     fn held_where(&self, test: impl Fn(Slot, &Extents) -> bool) -> Vec<SampleId> {
@@ -99,20 +114,30 @@ impl Store {
         while samples.peek().is_some() {
             let mut moves = Vec::new();
             let outcome = self.start_batch(&mut samples, limit, &mut moves).and_then(|()| self.sync_moves());
-            for Move { sample, slot, extents, taken } in moves {
-                if outcome.is_ok() {
-                    let (old_slot, old) = self.held.remove(sample).expect("only held samples are moved");
-                    self.held.insert(sample, slot.unwrap_or(old_slot), &extents);
-                    slot.inspect(|_| self.index.erase(old_slot));
-                    vacated.extend(split_at(&old, limit).1);
-                } else {
-                    slot.inspect(|&slot| self.index.erase(slot));
-                    self.space.release_all(&taken);
-                }
-            }
+            vacated.extend(split_at(&self.settle(moves, outcome.is_ok()), limit).1);
             outcome?;
         }
         Ok(())
+    }
+
+    /// Completes the moves if they are durable, or else undoes them. Returns where the moved samples were.
+    fn settle(&mut self, moves: Vec<Move>, durable: bool) -> Extents {
+        let mut old_extents = Extents::new();
+        for Move { sample, slot, extents, taken } in moves {
+            let loser = if durable {
+                let (old_slot, old) = self.held.remove(sample).expect("only held samples are moved");
+                self.held.insert(sample, slot.unwrap_or(old_slot), &extents);
+                old_extents.extend(old);
+                slot.and(Some(old_slot))
+            } else {
+                self.space.release_all(&taken);
+                slot
+            };
+            if let Some(loser) = loser {
+                self.index.erase(loser);
+            }
+        }
+        old_extents
     }
 
     fn start_batch(

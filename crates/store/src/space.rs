@@ -71,6 +71,15 @@ impl Space {
         Some(offset)
     }
 
+    /// Grows, if that makes room for `len` bytes in one piece without passing `limit`.
+    pub fn grow_to_fit(&mut self, len: u64, limit: u64) {
+        let fits = self.by_len.last().is_some_and(|&(largest, _)| largest >= len);
+        let wanted_end = self.used_end().saturating_add(len);
+        if !fits && wanted_end <= limit {
+            self.grow(wanted_end - self.end);
+        }
+    }
+
     /// Takes `len` bytes in as few extents as the holes allow, growing by only what they lack in all.
     pub fn take(&mut self, mut len: u64) -> Extents {
         self.grow(len.saturating_sub(self.free));

@@ -27,6 +27,7 @@ pub struct Store {
     pub(crate) index: Index,
     /// Of the data file.
     pub(crate) space: Space,
+    pub(crate) growth_limit: u64,
     pub(crate) held: Holdings,
     pub(crate) drafts: BTreeMap<SampleId, Draft>,
     pub(crate) next_sequence: u64,
@@ -82,9 +83,17 @@ impl Store {
         self.held.size_of(sample)
     }
 
-    /// The bytes of held samples and open drafts. The data file never grows beyond this.
+    /// The bytes of held samples and open drafts. The data file never grows beyond this, unless
+    /// [`allow_growth_to`](Self::allow_growth_to) lets it.
     pub fn used_bytes(&self) -> u64 {
         self.space.used()
+    }
+
+    /// Lets the data file grow to this length rather than split a sample. Samples of uneven size split ever
+    /// further in a file that is always full, and stay whole if `used_bytes` keeps 1 or 2% below this.
+    /// A shrink lowers the limit, and a failed write withdraws it, since the disk may be full.
+    pub fn allow_growth_to(&mut self, bytes: u64) {
+        self.growth_limit = bytes;
     }
 
     /// Checks the bytes against the label, then writes them. A good copy that is already held stays where
@@ -100,8 +109,7 @@ impl Store {
             return Ok(());
         }
         let extents = self.make_room(label)?;
-        let written = data::write(&mut *self.disk, &extents, 0, bytes);
-        let outcome = written.and_then(|()| self.commit(label, &extents));
+        let outcome = self.write(&extents, 0, bytes).and_then(|()| self.commit(label, &extents));
         Ok(outcome.inspect_err(|_| self.give_back(&extents))?)
     }
 
@@ -168,7 +176,12 @@ impl Store {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         self.remove(label.sample);
+        self.space.grow_to_fit(label.size, self.growth_limit);
         Ok(self.space.take(label.size))
+    }
+
+    pub(crate) fn write(&mut self, extents: &[(u64, u64)], offset: u64, bytes: &[u8]) -> io::Result<()> {
+        data::write(&mut *self.disk, extents, offset, bytes).inspect_err(|_| self.growth_limit = 0)
     }
 
     /// Frees extents that may never have been written. What lies beyond the file's real end is forgotten,

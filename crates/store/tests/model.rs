@@ -26,6 +26,7 @@ enum Step {
     Finish(usize),
     Remove(SampleId),
     Sync,
+    AllowGrowth(u64),
     Shrink {
         slack_bytes: u64,
     },
@@ -48,6 +49,7 @@ fn step() -> impl Strategy<Value = Step> {
         3 => (0..8usize).prop_map(Step::Finish),
         20 => (0..SAMPLES).prop_map(Step::Remove),
         10 => Just(Step::Sync),
+        1 => (0..6000u64).prop_map(Step::AllowGrowth),
         8 => prop_oneof![Just(0), 0..200u64].prop_map(|slack_bytes| Step::Shrink { slack_bytes }),
         5 => any::<Option<u64>>().prop_map(Step::Crash),
         1 => Just(Step::FailWrites),
@@ -65,7 +67,7 @@ struct World {
     durable: BTreeSet<SampleId>,
     /// The parts that each draft has been given.
     drafts: BTreeMap<SampleId, BTreeSet<usize>>,
-    /// The most bytes that were wanted at once since the last shrink.
+    /// The most bytes that were wanted at once, or allowed, since the last shrink.
     length_allowed: u64,
     faulty: bool,
     /// A shrink failed, so the next sync may fail even on a healed disk.
@@ -108,6 +110,10 @@ impl World {
                 self.forget(id);
             }
             Step::Sync => self.sync(),
+            Step::AllowGrowth(bytes) => {
+                self.store.allow_growth_to(bytes);
+                self.length_allowed = self.length_allowed.max(bytes);
+            }
             Step::Shrink { slack_bytes } => {
                 let limit = self.store.used_bytes() + slack_bytes;
                 let passed = self.passed(|store| store.shrink_to(limit));
