@@ -1,0 +1,28 @@
+//! What the store's test files share.
+#![allow(dead_code, reason = "each test file uses its own part")]
+
+use reshuffle_plan::{JobId, SampleId};
+use reshuffle_store::{Label, MemoryDisk, Store};
+
+pub const JOB: JobId = JobId([7; 16]);
+pub const OTHER_JOB: JobId = JobId([8; 16]);
+
+/// Bytes that no other sample has, under a key of 40 bytes.
+pub fn sample(id: SampleId, size: usize) -> (Label, Vec<u8>) {
+    let mut bytes = vec![0; size];
+    blake3::Hasher::new().update(&id.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    (Label::of(id, format!("{id:040}"), &bytes), bytes)
+}
+
+pub fn put(store: &mut Store, id: SampleId, size: usize) {
+    let (label, bytes) = sample(id, size);
+    store.put(&label, &bytes).unwrap();
+}
+
+pub fn ids(store: &Store) -> Vec<SampleId> {
+    store.samples().map(|(id, _)| id).collect()
+}
+
+pub fn open(disk: &MemoryDisk) -> Store {
+    Store::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap()
+}
