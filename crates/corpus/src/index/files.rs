@@ -62,6 +62,8 @@ pub fn index(
     list(source, &rules, meter, &|file| files.lock().unwrap().push(file))?;
     let mut files = files.into_inner().unwrap();
     files.par_sort_unstable_by(|a, b| a.path.cmp(&b.path));
+    // An empty object `a` and a folder marker `a/` are listed under one name.
+    files.dedup_by(|a, b| a.path == b.path);
     refuse_clashes(source, &files, &rules)?;
 
     let (mut known, expected) = match old.as_ref().map(recall).transpose() {
