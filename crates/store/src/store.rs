@@ -27,6 +27,7 @@ pub struct Store {
     pub(crate) index: Index,
     /// Of the data file.
     pub(crate) space: Space,
+    /// See [`Store::allow_growth_to`].
     pub(crate) growth_limit: u64,
     pub(crate) held: Holdings,
     pub(crate) drafts: BTreeMap<SampleId, Draft>,
@@ -147,7 +148,8 @@ impl Store {
         }
     }
 
-    /// Makes every held sample durable, or else removes those that may not be.
+    /// Makes every held sample durable, or else removes those that may not be. Free if nothing has changed.
+    /// With tiny samples each call rewrites most of a slice's pages, so few big batches are far cheaper.
     pub fn sync(&mut self) -> Result<(), SyncError> {
         let outcome = match self.sync_failure.take() {
             Some(failure) => Err(failure),
