@@ -2,10 +2,12 @@
 //! membership and the epoch, so every process reaches the same answer without being told.
 
 mod independent;
+mod intake;
 mod job;
 mod label;
 mod lookahead;
 mod membership;
+mod needs;
 mod permutation;
 mod ring;
 mod scheme;
@@ -15,9 +17,11 @@ mod sizes;
 mod structured;
 mod uncoded;
 
+pub use intake::{Budget, Intake, Share};
 pub use job::{JobId, JobSpec, SchemeKind};
 pub use label::Label;
 pub use membership::{Membership, MembershipError};
+pub use needs::{Broadcast, Needs, StorageMap, Stream, Wanted, bits, peel};
 pub use permutation::{Key, Permutation};
 pub use scheme::{Arrival, Group, Holding, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme};
 pub use sizes::SizeProfile;

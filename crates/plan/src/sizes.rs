@@ -10,34 +10,34 @@ use crate::{SampleId, segments::first_where};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SizeProfile {
     runs: Vec<Run>,
-    largest: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Run {
     /// One past the run's last sample.
     end: SampleId,
     /// The bytes of all samples before `end`.
     bytes_to_end: u64,
+    smallest: u64,
+    largest: u64,
 }
 
 impl SizeProfile {
     /// `size` must not decrease as the id grows.
     pub fn of(samples: u32, size: impl Fn(SampleId) -> u64) -> Self {
-        let (mut runs, mut bytes, mut run_limit) = (Vec::<Run>::new(), 0, 0);
+        let (mut runs, mut bytes) = (Vec::<Run>::new(), 0);
         for sample in 0..samples {
             let size = size(sample);
             bytes += size;
-            let run = Run { end: sample + 1, bytes_to_end: bytes };
+            let run = Run { end: sample + 1, bytes_to_end: bytes, smallest: size, largest: size };
             match runs.last_mut() {
-                Some(last) if size <= run_limit => *last = run,
-                _ => {
-                    run_limit = size + size / 16;
-                    runs.push(run);
+                Some(last) if size <= last.smallest + last.smallest / 16 => {
+                    *last = Run { smallest: last.smallest, ..run }
                 }
+                _ => runs.push(run),
             }
         }
-        Self { runs, largest: samples.checked_sub(1).map_or(0, size) }
+        Self { runs }
     }
 
     pub fn samples(&self) -> u32 {
@@ -49,7 +49,13 @@ impl SizeProfile {
     }
 
     pub fn largest(&self) -> u64 {
-        self.largest
+        self.runs.last().map_or(0, |run| run.largest)
+    }
+
+    /// The least and the most that the sample's size can be.
+    pub fn bounds(&self, sample: SampleId) -> (u64, u64) {
+        let run = self.runs.get(self.runs.partition_point(|run| run.end <= sample));
+        run.map_or((0, 0), |run| (run.smallest, run.largest))
     }
 
     /// The mean size of the sample's run, which is within a sixteenth of its own.
@@ -78,7 +84,7 @@ impl SizeProfile {
     }
 
     fn run_before(&self, index: usize) -> Run {
-        index.checked_sub(1).map_or(Run { end: 0, bytes_to_end: 0 }, |index| self.runs[index])
+        index.checked_sub(1).map_or(Run::default(), |index| self.runs[index])
     }
 
     /// The mean squared size over the squared mean size: 1 for equal sizes, and more the more they vary.
@@ -103,7 +109,7 @@ impl SizeProfile {
             |pair: &[Run]| pair[0].end < pair[1].end && pair[0].bytes_to_end <= pair[1].bytes_to_end;
         self.runs.first().is_some_and(|run| run.end > 0)
             && self.runs.windows(2).all(ordered)
-            && self.largest <= self.bytes()
+            && self.runs.iter().all(|run| run.smallest <= run.largest && run.largest <= self.bytes())
             && self.bytes() < 1 << 60
     }
 }

@@ -1,0 +1,370 @@
+//! A worker's disk policy on the way to one epoch: what to ask for, what to free and when, what to give
+//! up when room is short, and how far the broadcast may run ahead of the trainer.
+//!
+//! It only keeps accounts. The caller stores and removes samples as it is told.
+
+mod room;
+mod share;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BinaryHeap;
+
+use rustc_hash::FxHashMap;
+
+pub use self::{room::Budget, share::Share};
+use crate::{Arrival, Needs, SEGMENTS, SampleId, SizeProfile, Stream, Wanted};
+
+pub struct Intake {
+    sizes: SizeProfile,
+    stream: Stream,
+    entries: FxHashMap<SampleId, Entry>,
+    /// In stream order, each with the number of its wants that are still to come.
+    arrivals: Vec<(Arrival, u32)>,
+    /// Samples still expected from the stream.
+    awaited: u32,
+    slice_missing: u32,
+    slice_samples: u32,
+    /// No longer of use, but to be freed only once what they yielded is durable.
+    spent: Vec<SampleId>,
+    /// Samples of the readable slice that the coming layout has no place for.
+    lingering: u32,
+
+    budget: Budget,
+    /// A limit below the budget, while the file system is full.
+    squeezed_to: Option<u64>,
+    used_bytes: u64,
+    outgoing_bytes: u64,
+    /// A lower bound on the coming slice, which becomes exact as its samples arrive.
+    incoming_bytes: u64,
+    /// Built the first time that room is short; entries go stale and are checked when popped.
+    victims: Option<BinaryHeap<room::Victim>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    /// Exact once seen; until then a lower bound.
+    size: u64,
+    held: bool,
+    /// The place that the coming layout has for it.
+    place: Place,
+    /// In the slice that trainers are reading now.
+    pinned: bool,
+    /// The stream offers it to this worker.
+    offered: bool,
+    /// The stream has yet to bring it, and we will take it.
+    awaited: bool,
+    /// Not in the slice, but worth asking for on our own.
+    restore: bool,
+    /// How many arrivals still need it to decode.
+    uses: u32,
+    arrival: Option<u32>,
+}
+
+/// Ordered from most to least precious.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    Slice,
+    /// Side information for the step under way.
+    Decoding,
+    DueIn(u32),
+    Lasting,
+    None,
+}
+
+impl Entry {
+    fn new(size: u64, place: Place) -> Self {
+        let (held, pinned, offered, awaited, restore) = Default::default();
+        Self { size, held, place, pinned, offered, awaited, restore, uses: 0, arrival: None }
+    }
+
+    fn worth(&self) -> Place {
+        match self {
+            Self { pinned: true, .. } => Place::Slice,
+            Self { uses: 1.., .. } => self.place.min(Place::Decoding),
+            _ => self.place,
+        }
+    }
+
+    fn lingers(&self) -> bool {
+        self.held && self.pinned && self.place == Place::None
+    }
+}
+
+impl Intake {
+    /// `held` is what the disk holds now, with sizes. `pinned` is what trainers may still read, and
+    /// `outgoing_bytes` the size of their whole slice. What has no further use is left for [`Self::take_spent`].
+    pub fn new(
+        share: Share,
+        sizes: &SizeProfile,
+        budget: Budget,
+        held: impl IntoIterator<Item = (SampleId, u64)>,
+        pinned: impl IntoIterator<Item = SampleId>,
+        outgoing_bytes: u64,
+    ) -> Self {
+        let mut entries = FxHashMap::default();
+        entries.reserve(share.holdings.len() * 3 / 2);
+        for holding in &share.holdings {
+            let place = holding
+                .due
+                .map_or(Place::Lasting, |due| if due == 0 { Place::Slice } else { Place::DueIn(due) });
+            let mut entry = Entry::new(sizes.bounds(holding.sample).0, place);
+            entry.offered = share.stream != Stream::Step;
+            entries.insert(holding.sample, entry);
+        }
+        for (sample, size) in held {
+            let entry = entries.entry(sample).or_insert(Entry::new(size, Place::None));
+            (entry.size, entry.held) = (size, true);
+        }
+        for sample in pinned {
+            entries.entry(sample).and_modify(|entry| entry.pinned = entry.held);
+        }
+
+        let slice = || entries.values().filter(|entry| entry.place == Place::Slice);
+        let mut intake = Self {
+            sizes: sizes.clone(),
+            stream: share.stream,
+            arrivals: Vec::new(),
+            awaited: 0,
+            slice_missing: slice().filter(|entry| !entry.held).count() as u32,
+            slice_samples: slice().count() as u32,
+            spent: Vec::new(),
+            lingering: entries.values().filter(|entry| entry.lingers()).count() as u32,
+            budget,
+            squeezed_to: None,
+            used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
+            outgoing_bytes,
+            incoming_bytes: slice().map(|entry| entry.size).sum(),
+            victims: None,
+            entries,
+        };
+        intake.choose_wants(share.arrivals);
+        intake.spent = intake.sorted(|entry| entry.held && entry.worth() == Place::None);
+        intake
+    }
+
+    /// Takes all that comes at no cost to the link, and of the rest what will fit.
+    fn choose_wants(&mut self, mut arrivals: Vec<Arrival>) {
+        arrivals.sort_by_key(|arrival| arrival.segment);
+        for (index, arrival) in arrivals.iter().enumerate() {
+            let costs_nothing = !arrival.uses.is_empty() && arrival.uses.iter().all(|&used| self.holds(used));
+            for sample in &arrival.wants {
+                let Some(entry) = self.entries.get_mut(sample) else { continue };
+                (entry.offered, entry.arrival) = (true, Some(index as u32));
+                entry.awaited = costs_nothing && !entry.held;
+            }
+        }
+        let mut restorable = self.slice_samples;
+        for sample in self.missing_that_would_fit() {
+            let entry = self.entry(sample);
+            entry.awaited = entry.offered;
+            // Copies with a due date are replaced by the scheme in time; lasting ones never would be.
+            if !entry.offered && entry.place == Place::Lasting && restorable > 0 {
+                entry.restore = true;
+                restorable -= 1;
+            }
+        }
+        self.awaited = self.entries.values().filter(|entry| entry.awaited).count() as u32;
+        for arrival in arrivals {
+            let to_come =
+                arrival.wants.iter().filter(|&&sample| self.is(sample, |entry| entry.awaited)).count();
+            if to_come > 0 {
+                for &used in &arrival.uses {
+                    self.entries.entry(used).or_insert(Entry::new(0, Place::None)).uses += 1;
+                }
+            }
+            self.arrivals.push((arrival, to_come as u32));
+        }
+    }
+
+    /// This worker's exceptions to the layout, as things stand.
+    pub fn needs(&self) -> Needs {
+        let offered = self.entries.values().filter(|entry| entry.offered).count() as u32;
+        let wanted = if self.awaited * 2 <= offered {
+            Wanted::Only(self.sorted(|entry| entry.awaited))
+        } else {
+            Wanted::AllBut(self.sorted(|entry| entry.offered && !entry.awaited))
+        };
+        Needs { wanted, lacks: self.sorted(|entry| entry.uses > 0 && !entry.held) }
+    }
+
+    /// What the stream will not bring and so must be fetched plain: what trainers are waiting to read,
+    /// then the coming slice, then lasting copies.
+    pub fn to_fetch(&self) -> Vec<SampleId> {
+        let mut samples = self.sorted(|entry| !entry.held && (entry.pinned || Self::is_fetched(entry)));
+        samples.sort_by_key(|sample| (!self.entries[sample].pinned, self.entries[sample].place));
+        samples
+    }
+
+    fn is_fetched(entry: &Entry) -> bool {
+        !entry.held && !entry.awaited && (entry.place == Place::Slice || entry.restore)
+    }
+
+    pub fn wants(&self, sample: SampleId) -> bool {
+        self.is(sample, |e| !e.held && (e.pinned || e.awaited || e.restore || e.place == Place::Slice))
+    }
+
+    pub fn holds(&self, sample: SampleId) -> bool {
+        self.is(sample, |entry| entry.held)
+    }
+
+    pub fn is_pinned(&self, sample: SampleId) -> bool {
+        self.is(sample, |entry| entry.pinned)
+    }
+
+    /// The stream has done all it will for this sample, so its side information may go.
+    pub fn stop_awaiting(&mut self, sample: SampleId) {
+        let Some(entry) = self.entries.get_mut(&sample) else { return };
+        entry.restore = false;
+        if !std::mem::take(&mut entry.awaited) {
+            return;
+        }
+        self.awaited -= 1;
+        let Some(index) = entry.arrival else { return };
+        let (arrival, to_come) = &mut self.arrivals[index as usize];
+        *to_come -= 1;
+        if *to_come == 0 {
+            for used in arrival.uses.clone() {
+                self.update(used, |entry| entry.uses -= 1);
+            }
+        }
+    }
+
+    /// Nothing more will come from the stream.
+    pub fn end_stream(&mut self) {
+        for sample in self.sorted(|entry| entry.awaited) {
+            self.stop_awaiting(sample);
+        }
+    }
+
+    /// The sample now takes up room, which [`Self::make_room`] found for it.
+    pub fn stored(&mut self, sample: SampleId, size: u64) {
+        self.learn_size(sample, size);
+        self.update(sample, |entry| entry.held = true);
+    }
+
+    /// The sample is off the disk, for whatever reason.
+    pub fn removed(&mut self, sample: SampleId) {
+        self.update(sample, |entry| entry.held = false);
+    }
+
+    /// Trainers want to read this sample, so it is kept, or fetched if need be.
+    pub fn pin(&mut self, sample: SampleId) {
+        self.entries.entry(sample).or_insert(Entry::new(self.sizes.bounds(sample).0, Place::None));
+        self.update(sample, |entry| entry.pinned = true);
+    }
+
+    pub fn unpin(&mut self, sample: SampleId) {
+        self.update(sample, |entry| entry.pinned = false);
+    }
+
+    pub fn pinned(&self) -> Vec<SampleId> {
+        self.sorted(|entry| entry.pinned)
+    }
+
+    pub fn has_spent(&self) -> bool {
+        !self.spent.is_empty()
+    }
+
+    /// Samples to remove now. Call it when all that was stored is durable.
+    pub fn take_spent(&mut self) -> Vec<SampleId> {
+        let mut spent = std::mem::take(&mut self.spent);
+        spent.retain(|&sample| {
+            let useless = self.is(sample, |entry| entry.held && entry.worth() == Place::None);
+            if useless {
+                self.removed(sample);
+            }
+            useless
+        });
+        spent
+    }
+
+    /// (held, all) samples of the coming slice.
+    pub fn slice_progress(&self) -> (u32, u32) {
+        (self.slice_samples - self.slice_missing, self.slice_samples)
+    }
+
+    /// The slice is whole and no side information is still on its way.
+    pub fn is_settled(&self) -> bool {
+        self.slice_missing == 0 && self.awaited == 0
+    }
+
+    pub fn awaits_stream(&self) -> bool {
+        self.awaited > 0
+    }
+
+    /// The stream's segments before this one fit on the disk without giving anything up. Once trainers
+    /// are in nobody's way, waiting would gain nothing, and it is [`SEGMENTS`].
+    pub fn horizon(&self) -> u32 {
+        if self.lingering == 0 || self.awaited == 0 {
+            return SEGMENTS;
+        }
+        let most = |sample| self.sizes.bounds(sample).1 as i128;
+        let mut room = i128::from(self.limit()) - i128::from(self.used_bytes);
+        for (&sample, entry) in &self.entries {
+            if entry.held && entry.worth() == Place::None {
+                room += i128::from(entry.size);
+            } else if Self::is_fetched(entry) || (entry.awaited && self.stream != Stream::Step) {
+                room -= most(sample);
+            }
+        }
+        if self.stream != Stream::Step {
+            return if room < 0 { 0 } else { SEGMENTS };
+        }
+        for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
+            let coming = arrival.wants.iter().filter(|&sample| self.entries[sample].awaited);
+            room -= coming.map(|&sample| most(sample)).sum::<i128>();
+            let used = arrival.uses.iter().map(|sample| &self.entries[sample]);
+            let freed = used.filter(|e| e.held && !e.pinned && e.uses == 1 && e.place == Place::None);
+            room += freed.map(|entry| i128::from(entry.size)).sum::<i128>();
+            if room < 0 {
+                return arrival.segment;
+            }
+        }
+        SEGMENTS
+    }
+
+    fn learn_size(&mut self, sample: SampleId, size: u64) {
+        let entry = self.entry(sample);
+        let (was, place) = (std::mem::replace(&mut entry.size, size), entry.place);
+        if place == Place::Slice {
+            self.incoming_bytes = self.incoming_bytes - was + size;
+        }
+    }
+
+    /// Every change that bears on the totals goes through here.
+    fn update(&mut self, sample: SampleId, change: impl FnOnce(&mut Entry)) {
+        let Some(entry) = self.entries.get_mut(&sample) else { return };
+        let before = *entry;
+        change(entry);
+        let after = *entry;
+        let bytes = |entry: Entry| if entry.held { entry.size } else { 0 };
+        let missing = |entry: Entry| u32::from(entry.place == Place::Slice && !entry.held);
+        self.used_bytes = self.used_bytes - bytes(before) + bytes(after);
+        self.slice_missing = self.slice_missing - missing(before) + missing(after);
+        self.lingering = self.lingering - u32::from(before.lingers()) + u32::from(after.lingers());
+        if after.held && (!before.held || before.worth() != after.worth()) {
+            if after.worth() == Place::None {
+                self.spent.push(sample);
+            }
+            if let Some(victims) = &mut self.victims {
+                victims.push(room::Victim::new(sample, &after));
+            }
+        }
+    }
+
+    fn entry(&mut self, sample: SampleId) -> &mut Entry {
+        self.entries.get_mut(&sample).expect("only wanted samples are admitted")
+    }
+
+    fn is(&self, sample: SampleId, test: impl FnOnce(&Entry) -> bool) -> bool {
+        self.entries.get(&sample).is_some_and(test)
+    }
+
+    fn sorted(&self, test: impl Fn(&Entry) -> bool) -> Vec<SampleId> {
+        let mut samples: Vec<_> =
+            self.entries.iter().filter(|(_, entry)| test(entry)).map(|(&s, _)| s).collect();
+        samples.sort_unstable();
+        samples
+    }
+}

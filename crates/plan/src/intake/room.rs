@@ -1,0 +1,152 @@
+//! Keeping to the budget. When room is short, what is due latest goes first: each lost copy costs one
+//! plain send whenever it is due, so the one that would take up room the longest is the worst bargain.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use super::{Entry, Intake, Place};
+use crate::{JobSpec, SampleId};
+
+/// The most sample bytes that a worker may hold at any instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Budget {
+    Fixed(u64),
+    /// The larger of the outgoing and the incoming slice, plus this much.
+    SlicePlus(u64),
+}
+
+impl Budget {
+    /// `disk` is the worker's `--disk`, if it was given one.
+    pub fn new(disk: Option<u64>, spec: &JobSpec, workers: u32) -> Self {
+        let spare_bytes = spec.spare * spec.sizes.bytes() as f64 / f64::from(workers);
+        disk.map_or(Self::SlicePlus(spare_bytes as u64), Self::Fixed)
+    }
+
+    pub fn holds_whole_corpus(disk: Option<u64>, spec: &JobSpec, workers: u32) -> bool {
+        disk.map_or(1.0 + spec.spare >= f64::from(workers), |disk| disk >= spec.sizes.bytes())
+    }
+
+    fn bytes(self, slice_bytes: u64) -> u64 {
+        match self {
+            Self::Fixed(bytes) => bytes,
+            Self::SlicePlus(spare_bytes) => slice_bytes.saturating_add(spare_bytes),
+        }
+    }
+}
+
+/// Least worth first, and among equals the smallest, so that no more is given up than must be.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Victim(Place, Reverse<SampleId>);
+
+impl Victim {
+    pub(super) fn new(sample: SampleId, entry: &Entry) -> Self {
+        Self(entry.worth(), Reverse(sample))
+    }
+}
+
+impl Intake {
+    /// The most that may be held now.
+    pub fn limit(&self) -> u64 {
+        let budget = self.budget.bytes(self.outgoing_bytes.max(self.incoming_bytes));
+        budget.min(self.squeezed_to.unwrap_or(u64::MAX))
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    /// The least that the coming slice can weigh, if that is more than the budget.
+    pub fn oversized_slice(&self) -> Option<u64> {
+        (self.incoming_bytes > self.budget.bytes(self.incoming_bytes)).then_some(self.incoming_bytes)
+    }
+
+    /// Lowers the limit while the file system has no more to give, or restores it.
+    pub fn squeeze(&mut self, bytes: Option<u64>) {
+        self.squeezed_to = bytes;
+    }
+
+    pub fn has_room(&self, bytes: u64) -> bool {
+        self.used_bytes.saturating_add(bytes) <= self.limit()
+    }
+
+    /// Whether to fetch `sample` now, with `in_flight` bytes already asked for. While trainers still
+    /// read the old slice, nothing is given up for the sake of the next.
+    pub fn may_fetch(&self, sample: SampleId, in_flight: u64) -> bool {
+        let Some(entry) = self.entries.get(&sample) else { return false };
+        let urgent = entry.pinned || (self.lingering == 0 && entry.place == Place::Slice);
+        urgent || self.has_room(in_flight + self.sizes.bounds(sample).1)
+    }
+
+    /// The samples to remove so that the wanted `sample` fits, or `None` if it is not worth them.
+    pub fn make_room(&mut self, sample: SampleId, size: u64) -> Option<Vec<SampleId>> {
+        self.learn_size(sample, size);
+        let entry = self.entries[&sample];
+        let short = self.used_bytes.saturating_add(size).saturating_sub(self.limit());
+        // A trainer's repair may push out the coming slice, which can be fetched once it has moved on.
+        let may_take = |victim: &Entry, taken: u64| match victim.worth().cmp(&entry.worth()) {
+            std::cmp::Ordering::Greater => true,
+            _ if entry.worth() == Place::Slice => entry.pinned && !victim.pinned,
+            order => order.is_eq() && taken + victim.size < size,
+        };
+        self.evict(short, may_take)
+    }
+
+    /// The samples to remove to come back under a limit that has fallen.
+    pub fn shed_excess(&mut self) -> Vec<SampleId> {
+        let excess = self.used_bytes.saturating_sub(self.limit());
+        self.evict(excess, |victim, _| !victim.pinned).unwrap_or_default()
+    }
+
+    fn evict(&mut self, bytes: u64, may_take: impl Fn(&Entry, u64) -> bool) -> Option<Vec<SampleId>> {
+        if bytes == 0 {
+            return Some(Vec::new());
+        }
+        let mut victims = self.victims.take().unwrap_or_else(|| {
+            let held = self.entries.iter().filter(|(_, entry)| entry.held);
+            held.map(|(&sample, entry)| Victim::new(sample, entry)).collect::<BinaryHeap<_>>()
+        });
+        let (mut chosen, mut spared, mut taken) = (Vec::new(), Vec::new(), 0);
+        while taken < bytes {
+            let Some(victim @ Victim(worth, Reverse(sample))) = victims.pop() else { break };
+            let entry = &self.entries[&sample];
+            if !entry.held || entry.worth() != worth || chosen.last() == Some(&victim) {
+                continue;
+            }
+            if may_take(entry, taken) {
+                taken += entry.size;
+                chosen.push(victim);
+            } else {
+                spared.push(victim);
+                if !entry.pinned {
+                    break;
+                }
+            }
+        }
+        if taken < bytes {
+            spared.append(&mut chosen);
+        }
+        victims.extend(spared);
+        self.victims = Some(victims);
+        let chosen: Vec<_> = chosen.into_iter().map(|Victim(_, Reverse(sample))| sample).collect();
+        chosen.iter().for_each(|&sample| self.removed(sample));
+        (taken >= bytes).then_some(chosen)
+    }
+
+    /// The coming layout's missing samples, as far as the budget is expected to reach.
+    pub(super) fn missing_that_would_fit(&self) -> Vec<SampleId> {
+        let placed = self.entries.iter().filter(|(_, entry)| entry.place != Place::None);
+        let size = |sample, entry: &Entry| if entry.held { entry.size } else { self.sizes.estimate(sample) };
+        let mut layout: Vec<_> =
+            placed.map(|(&s, entry)| (entry.place, !entry.held, s, size(s, entry))).collect();
+        layout.sort_unstable();
+
+        let slice_bytes =
+            layout.iter().take_while(|(place, ..)| *place == Place::Slice).map(|item| item.3).sum();
+        let (limit, mut bytes) = (self.budget.bytes(self.outgoing_bytes.max(slice_bytes)), 0);
+        let fitting = layout.into_iter().filter(|&(place, _, _, size)| {
+            let fits = place == Place::Slice || bytes + size <= limit;
+            bytes += if fits { size } else { 0 };
+            fits
+        });
+        fitting.filter(|&(_, missing, ..)| missing).map(|(_, _, sample, _)| sample).collect()
+    }
+}

@@ -1,0 +1,34 @@
+//! One worker's part in one stream.
+
+use crate::{Arrival, Epoch, Holding, Scheme, Stream, WorkerIx};
+
+#[derive(Clone, Debug)]
+pub struct Share {
+    pub stream: Stream,
+    /// What the worker should hold at the end.
+    pub holdings: Vec<Holding>,
+    /// Empty unless the stream is a step; the other streams offer every holding.
+    pub arrivals: Vec<Arrival>,
+}
+
+impl Share {
+    /// For a worker that is no member.
+    pub const NONE: Self = Self { stream: Stream::Step, holdings: Vec::new(), arrivals: Vec::new() };
+
+    pub fn new(
+        scheme: &mut dyn Scheme,
+        stream: Stream,
+        epoch: Epoch,
+        worker: WorkerIx,
+        samples: u32,
+    ) -> Self {
+        let arrivals = if stream == Stream::Step { scheme.arrivals(epoch, worker) } else { Vec::new() };
+        let mut holdings = scheme.holdings(epoch, worker);
+        if stream == Stream::Everything {
+            let mut all: Vec<_> = (0..samples).map(|sample| Holding { sample, due: None }).collect();
+            holdings.into_iter().for_each(|holding| all[holding.sample as usize] = holding);
+            holdings = all;
+        }
+        Self { stream, holdings, arrivals }
+    }
+}

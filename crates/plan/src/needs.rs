@@ -1,0 +1,238 @@
+//! The storage map: a scheme's layout plus each worker's exceptions to it, and what a sender makes of
+//! a group once it knows them.
+
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+
+use crate::{Epoch, Group, Mask, Receiver, SEGMENTS, SampleId, Scheme, SizeProfile, WorkerIx};
+
+/// What the senders broadcast to bring the workers to an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stream {
+    /// The scheme's step from the epoch before.
+    Step,
+    /// Each sample once, plain, to all its holders: for the first epoch and for jumps.
+    Fill,
+    /// Each sample once, plain, to everybody: for disks that can hold the whole corpus.
+    Everything,
+}
+
+/// How one worker departs from the layout. Without faults both lists are empty. Lists are sorted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Needs {
+    pub wanted: Wanted,
+    /// Side information that the layout credits it with and that it does not hold.
+    pub lacks: Vec<SampleId>,
+}
+
+/// Which of the samples that the stream offers it the worker will take.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wanted {
+    AllBut(Vec<SampleId>),
+    Only(Vec<SampleId>),
+}
+
+impl Needs {
+    pub const NO_EXCEPTIONS: Self = Self { wanted: Wanted::AllBut(Vec::new()), lacks: Vec::new() };
+    pub const NOTHING: Self = Self { wanted: Wanted::Only(Vec::new()), lacks: Vec::new() };
+
+    fn wants(&self, sample: SampleId) -> bool {
+        match &self.wanted {
+            Wanted::AllBut(skipped) => skipped.binary_search(&sample).is_err(),
+            Wanted::Only(wanted) => wanted.binary_search(&sample).is_ok(),
+        }
+    }
+
+    fn amend(&self, receiver: Receiver, samples: &[SampleId]) -> Receiver {
+        let keep = |mask, test: &dyn Fn(SampleId) -> bool| {
+            bits(mask).filter(|&bit| test(samples[bit])).fold(0, |kept, bit| kept | 1 << bit)
+        };
+        Receiver {
+            worker: receiver.worker,
+            holds: keep(receiver.holds, &|sample| self.lacks.binary_search(&sample).is_err()),
+            wants: keep(receiver.wants, &|sample| self.wants(sample)),
+        }
+    }
+}
+
+/// Packets ready to be sent, and who hears them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Broadcast {
+    pub samples: SmallVec<[SampleId; 4]>,
+    pub packets: SmallVec<[Mask; 4]>,
+    pub receivers: SmallVec<[WorkerIx; 8]>,
+}
+
+/// Every member's acknowledged needs. A worker that has reported nothing is sent nothing.
+#[derive(Clone, Debug)]
+pub struct StorageMap {
+    needs: Vec<Needs>,
+    sizes: SizeProfile,
+}
+
+impl StorageMap {
+    pub fn new(workers: u32, sizes: SizeProfile) -> Self {
+        Self { needs: vec![Needs::NOTHING; workers as usize], sizes }
+    }
+
+    pub fn set(&mut self, worker: WorkerIx, needs: Needs) {
+        if let Some(slot) = self.needs.get_mut(worker as usize) {
+            *slot = needs;
+        }
+    }
+
+    /// One segment of `stream`, reduced to what the workers need and can decode.
+    pub fn broadcasts(
+        &self,
+        scheme: &mut dyn Scheme,
+        stream: Stream,
+        epoch: Epoch,
+        segment: u32,
+        emit: &mut dyn FnMut(Broadcast),
+    ) {
+        let mut emit = |broadcast: Option<Broadcast>| broadcast.into_iter().for_each(&mut *emit);
+        match stream {
+            Stream::Step => scheme.groups(epoch, segment, &mut |group| emit(self.adapt(group))),
+            Stream::Fill => scheme.holders(epoch, segment, &mut |sample, holders| {
+                emit(self.plain(sample, holders.iter().copied()))
+            }),
+            Stream::Everything => {
+                let edge =
+                    |segment| u64::from(self.sizes.samples()) * u64::from(segment) / u64::from(SEGMENTS);
+                for sample in edge(segment)..edge(segment + 1) {
+                    emit(self.plain(sample as SampleId, 0..self.needs.len() as WorkerIx));
+                }
+            }
+        }
+    }
+
+    fn plain(&self, sample: SampleId, offered_to: impl Iterator<Item = WorkerIx>) -> Option<Broadcast> {
+        let receivers: SmallVec<_> =
+            offered_to.filter(|&worker| self.needs[worker as usize].wants(sample)).collect();
+        (!receivers.is_empty()).then(|| Broadcast {
+            samples: smallvec![sample],
+            packets: smallvec![1],
+            receivers,
+        })
+    }
+
+    /// The cheapest packets we can find from which every receiver gets what it still wants.
+    pub fn adapt(&self, group: &Group) -> Option<Broadcast> {
+        let amended = group.receivers.iter().map(|&r| self.needs[r.worker as usize].amend(r, &group.samples));
+        let receivers: SmallVec<[Receiver; 8]> = amended.filter(|receiver| receiver.wants != 0).collect();
+        if receivers.is_empty() {
+            return None;
+        }
+        let workers = receivers.iter().map(|receiver| receiver.worker).collect();
+        if receivers == group.receivers {
+            let (samples, packets) = (group.samples.clone(), group.packets.clone());
+            return Some(Broadcast { samples, packets, receivers: workers });
+        }
+
+        let wanted = receivers.iter().fold(0, |all, receiver| all | receiver.wants);
+        let plain = bits(wanted).map(|bit| 1 << bit).collect();
+        let coded = mend(group, &receivers);
+        let cost = |packets: &SmallVec<[Mask; 4]>| -> u64 {
+            let longest = |&packet| bits(packet).map(|bit| group.samples[bit]).max().unwrap_or(0);
+            packets.iter().map(|packet| self.sizes.estimate(longest(packet))).sum()
+        };
+        // On a tie plain wins: it depends on nobody's disk.
+        let packets = if cost(&coded) < cost(&plain) { coded } else { plain };
+
+        let used = packets.iter().fold(0, |all, packet| all | packet);
+        let renumber =
+            |packet| bits(packet).fold(0, |new, bit| new | 1 << (used & ((1 << bit) - 1)).count_ones());
+        Some(Broadcast {
+            samples: bits(used).map(|bit| group.samples[bit]).collect(),
+            packets: packets.into_iter().map(renumber).collect(),
+            receivers: workers,
+        })
+    }
+}
+
+/// Adds plain packets until everybody can decode, then drops those that nobody relies on.
+fn mend(group: &Group, receivers: &[Receiver]) -> SmallVec<[Mask; 4]> {
+    let unreached =
+        |receiver: &Receiver, packets: &[Mask]| receiver.wants & !peel(receiver.holds, packets, |_, _| {});
+    let mut packets = group.packets.clone();
+    for receiver in receivers {
+        while let Some(smallest) = bits(unreached(receiver, &packets)).min_by_key(|&bit| group.samples[bit]) {
+            packets.push(1 << smallest);
+        }
+    }
+    for index in (0..packets.len()).rev() {
+        let packet = packets.remove(index);
+        if receivers.iter().any(|receiver| unreached(receiver, &packets) != 0) {
+            packets.insert(index, packet);
+        }
+    }
+    packets
+}
+
+/// The one decoding rule: a packet with one unknown sample yields it. Calls `yields(packet, sample)`
+/// with their indices in an order that works, and returns all that is known at the end.
+pub fn peel(mut known: Mask, packets: &[Mask], mut yields: impl FnMut(usize, usize)) -> Mask {
+    while let Some(index) = packets.iter().position(|packet| (packet & !known).is_power_of_two()) {
+        let unknown = packets[index] & !known;
+        yields(index, unknown.trailing_zeros() as usize);
+        known |= unknown;
+    }
+    known
+}
+
+/// The indices of a mask's set bits, rising.
+pub fn bits(mut mask: Mask) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let bit = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
+        mask &= mask - 1;
+        Some(bit)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Samples 10, 11 and 12; worker `w` holds the `w % 3`-th and wants the other two.
+    fn ring() -> Group {
+        let receiver = |worker| Receiver { worker, holds: 1 << (worker % 3), wants: 7 ^ 1 << (worker % 3) };
+        Group {
+            samples: smallvec![10, 11, 12],
+            packets: smallvec![0b011, 0b110],
+            receivers: (0..6).map(receiver).collect(),
+        }
+    }
+
+    fn map(default: Needs) -> StorageMap {
+        let mut map = StorageMap::new(6, SizeProfile::of(20, |_| 100));
+        (0..6).for_each(|worker| map.set(worker, default.clone()));
+        map
+    }
+
+    #[test]
+    fn a_receiver_that_holds_nothing_costs_one_plain_packet() {
+        let mut map = map(Needs::NO_EXCEPTIONS);
+        assert_eq!(map.adapt(&ring()).unwrap().packets.len(), 2);
+        map.set(0, Needs { lacks: vec![10], ..Needs::NO_EXCEPTIONS });
+        let sent = map.adapt(&ring()).unwrap();
+        assert_eq!((sent.packets.len(), sent.receivers.len()), (3, 6));
+        assert_eq!(peel(0, &sent.packets, |_, _| {}), 0b111);
+    }
+
+    #[test]
+    fn a_lone_want_is_sent_plain_and_no_want_sends_nothing() {
+        let mut map = map(Needs::NOTHING);
+        assert_eq!(map.adapt(&ring()), None);
+        map.set(3, Needs { wanted: Wanted::Only(vec![12]), lacks: vec![] });
+        let plain = Broadcast { samples: smallvec![12], packets: smallvec![1], receivers: smallvec![3] };
+        assert_eq!(map.adapt(&ring()), Some(plain));
+    }
+
+    #[test]
+    fn a_silent_worker_is_left_out_and_the_rest_stay_coded() {
+        let mut map = map(Needs::NO_EXCEPTIONS);
+        map.set(4, Needs::NOTHING);
+        let sent = map.adapt(&ring()).unwrap();
+        assert_eq!((&sent.packets[..], &sent.receivers[..]), (&[0b011, 0b110][..], &[0, 1, 2, 3, 5][..]));
+    }
+}
