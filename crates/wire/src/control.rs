@@ -1,0 +1,241 @@
+//! The links that end at the master. Both sides send state, not changes of state, so a link that breaks
+//! and is made again needs no memory of the old one.
+
+use std::ops::Range;
+
+use reshuffle_plan::{Epoch, JobSpec, Membership, Needs, Stream, WorkerIx};
+use serde::{Deserialize, Serialize};
+
+use crate::{frame::Incarnation, repair::RepairMode, status::Status};
+
+/// Raised whenever any message changes shape.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// Each master that takes over has a higher one. Orders of an older term are refused.
+pub type Term = u64;
+
+/// Numbers a master's goals, so that a report on an old goal is never taken for the present one.
+pub type GoalId = u64;
+
+/// What the master decides and must not forget. Workers keep a copy, from which it can be restored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobState {
+    pub spec: JobSpec,
+    pub roster: Roster,
+    pub release: Option<Release>,
+}
+
+impl JobState {
+    /// How many releases there have been.
+    pub fn serial(&self) -> u64 {
+        self.release.as_ref().map_or(0, |release| release.serial)
+    }
+}
+
+/// The membership of epochs not yet released.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Roster {
+    pub version: u64,
+    pub members: Membership,
+    /// Former members, whose trainers are told so instead of being left to wait.
+    pub removed: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Release {
+    /// Counts from 1. Epochs may repeat or go back; this never does.
+    pub serial: u64,
+    pub epoch: Epoch,
+    pub members: Membership,
+}
+
+/// The epoch that the link is working towards, for the roster's members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Goal {
+    pub id: GoalId,
+    pub epoch: Epoch,
+    pub stream: Stream,
+}
+
+/// How the shared link behaves. Unlike the spec, this may differ from one run of a job to the next.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LinkSettings {
+    pub bits_per_second: Option<u64>,
+    pub loss: Loss,
+    pub repair: RepairMode,
+}
+
+/// Frame loss that the relays inflict, on each receiver apart.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    pub rate: f64,
+    /// The mean length of a run of lost frames; up to 1 means independent losses.
+    pub burst_frames: f64,
+    pub by_worker: Vec<(String, f64)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayAddress {
+    pub address: String,
+    pub incarnation: Incarnation,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToMaster {
+    /// The first message of every node. Its first two fields never change shape.
+    Hello {
+        version: u32,
+        term_seen: Term,
+        name: String,
+        incarnation: Incarnation,
+        role: Box<Role>,
+    },
+    Worker(WorkerReport),
+    /// Describes only what is durable.
+    Needs {
+        goal: GoalId,
+        needs: Needs,
+    },
+    Sender(SenderReport),
+    /// These segments have crossed the link.
+    Sent {
+        goal: GoalId,
+        segments: Range<u32>,
+    },
+    /// A relay's running totals, by the serial of the release that they lead up to.
+    Tallies([(u64, Tally); 2]),
+    /// Answered by `Status`.
+    AskStatus,
+    /// Answered by `Status` once the change is durable, or by `Refused`.
+    ChangeMembers {
+        add: Vec<String>,
+        remove: Vec<String>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Role {
+    Worker { disk_bytes: Option<u64>, remembered: Option<JobState> },
+    Sender { corpus: [u8; 32] },
+    Relay { address: String },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkerReport {
+    /// The release and the roster that `asking` was worked out under.
+    pub release_serial: u64,
+    pub roster_version: u64,
+    /// The epoch that all its local ranks have asked for.
+    pub asking: Option<Epoch>,
+    /// A trainer is waiting, and would like to be told for whom.
+    pub curious: bool,
+    pub progress: Option<GoalProgress>,
+    pub store_identity: u64,
+    pub disk_used_bytes: u64,
+    /// Samples that failed their hash since the worker started.
+    pub damaged_samples: u64,
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GoalProgress {
+    pub goal: GoalId,
+    /// It has room for the segments before this one.
+    pub horizon: u32,
+    pub held_samples: u32,
+    pub slice_samples: u32,
+    /// Present once the slice is verified and durable: the bytes of it that had another owner before.
+    pub ready: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SenderReport {
+    pub reaches_a_relay: bool,
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Everything, including what follows.
+    pub link_bytes: u64,
+    /// The packets of the stream and of fetches, without any header.
+    pub payload_bytes: u64,
+    /// Answers to requests for lost frames.
+    pub repair_bytes: u64,
+    /// Samples that single workers asked for plain.
+    pub fetch_bytes: u64,
+    /// Bursts that found a worker's queue full.
+    pub overflows: u64,
+}
+
+impl Tally {
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            link_bytes: self.link_bytes.saturating_add(other.link_bytes),
+            payload_bytes: self.payload_bytes.saturating_add(other.payload_bytes),
+            repair_bytes: self.repair_bytes.saturating_add(other.repair_bytes),
+            fetch_bytes: self.fetch_bytes.saturating_add(other.fetch_bytes),
+            overflows: self.overflows.saturating_add(other.overflows),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FromMaster {
+    pub term: Term,
+    pub order: Order,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    Alive,
+    /// One line with the cause and the remedy. A node that is refused exits.
+    Refused(String),
+    /// The first order to every node.
+    Welcome {
+        spec: Box<JobSpec>,
+        link: LinkSettings,
+    },
+    /// To workers and senders.
+    Relays(Vec<RelayAddress>),
+
+    /// To a worker.
+    Direct(Box<Directive>),
+    /// To a worker: the whole stream for this goal has crossed the link.
+    StreamOver {
+        goal: GoalId,
+    },
+    WaitingFor(String),
+
+    /// To a sender: forget all earlier work.
+    Pursue {
+        goal: Goal,
+        members: Membership,
+    },
+    Map {
+        worker: WorkerIx,
+        needs: Needs,
+    },
+    Send {
+        segments: Range<u32>,
+    },
+
+    /// To a relay: its share of the cap, the release that bytes now count towards, and how many workers
+    /// to expect.
+    Charge {
+        bits_per_second: Option<u64>,
+        serial: u64,
+        workers: u32,
+    },
+
+    Status(Box<Status>),
+}
+
+/// Names are the bulk of a directive, so those that this link has carried already are left out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Directive {
+    pub roster: Option<Roster>,
+    /// Serial, epoch, and the members if they are not the roster's.
+    pub release: Option<(u64, Epoch, Option<Membership>)>,
+    pub goal: Option<Goal>,
+}

@@ -1,0 +1,119 @@
+//! The links that end at a relay: from senders on one side, from workers on the other.
+
+use bytes::Bytes;
+use reshuffle_plan::{JobId, SampleId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    frame::Incarnation,
+    message::{at_most, encode_head},
+    repair::RepairRequest,
+};
+
+/// What a relay knows a worker by: a hash of its name, so no table has to be agreed on. Should two names
+/// collide, each hears the other's frames too and ignores them.
+pub type Address = u32;
+
+pub fn address_of(worker: &str) -> Address {
+    xxhash_rust::xxh3::xxh3_64(worker.as_bytes()) as Address
+}
+
+pub const MAX_FETCH_SAMPLES: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToRelay {
+    /// From a sender. Its tail is one whole [`FromRelay::Frames`] message, to be passed on as it is.
+    Burst(Envelope),
+    /// From a sender: all the bursts for this fetch have gone before.
+    Fetched {
+        ticket: u64,
+    },
+    /// Answered like a hello: to a sender by `Forwarded`, to a worker by `Probed` with number 0.
+    Ping,
+    HelloSender {
+        job: JobId,
+        incarnation: Incarnation,
+    },
+
+    /// From a worker: how many bytes of frames it has dealt with so far.
+    Consumed {
+        bytes: u64,
+    },
+    /// From a worker: answered behind all frames that are queued for it.
+    Probe {
+        number: u64,
+    },
+    Repair(RepairRequest),
+    /// From a worker: send these plain. Always answered by `Fetched`, whether or not they came.
+    Fetch {
+        number: u64,
+        #[serde(deserialize_with = "at_most::<_, _, MAX_FETCH_SAMPLES>")]
+        samples: Vec<SampleId>,
+    },
+    HelloWorker {
+        job: JobId,
+        name: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub to: Receivers,
+    pub purpose: Purpose,
+    /// How much of the burst is packets, as against headers.
+    pub payload_bytes: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Receivers {
+    These(SmallVec<[Address; 8]>),
+    Everybody,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Stream,
+    Fetch,
+    /// Goes ahead of the rest, and outside the sender's window.
+    Repair,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromRelay {
+    /// To a worker. Its tail is frames, end to end.
+    Frames,
+    Probed {
+        number: u64,
+    },
+    Fetched {
+        number: u64,
+    },
+
+    /// To a sender: the bytes of its bursts' tails that have crossed the link, repairs aside, and how
+    /// many more it may have waiting.
+    Forwarded {
+        bytes: u64,
+        window_bytes: u64,
+    },
+    Repair {
+        from: Address,
+        request: RepairRequest,
+    },
+    Fetch {
+        from: Address,
+        ticket: u64,
+        #[serde(deserialize_with = "at_most::<_, _, MAX_FETCH_SAMPLES>")]
+        samples: Vec<SampleId>,
+    },
+}
+
+/// The start of a [`FromRelay::Frames`] message, with room for the frames.
+pub fn frames_message(frame_bytes: usize) -> Vec<u8> {
+    encode_head(&FromRelay::Frames, frame_bytes, frame_bytes)
+}
+
+/// What goes before `message` to make it a burst.
+pub fn burst_head(envelope: Envelope, message: &Bytes) -> Bytes {
+    encode_head(&ToRelay::Burst(envelope), message.len(), 0).into()
+}

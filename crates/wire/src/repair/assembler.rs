@@ -1,0 +1,180 @@
+//! The receiver's side: putting blocks together from frames, and asking for what is missing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use super::RepairRequest;
+use crate::frame::{BlockId, Cut, Frame};
+
+/// Past these limits the oldest unfinished block is given up; its samples are fetched later.
+const MAX_PARTIAL_BYTES: usize = 64 << 20;
+const MAX_PARTIAL_BLOCKS: usize = 1024;
+const MAX_SILENT_REQUESTS: u32 = 6;
+const REMEMBERED_BLOCKS: usize = 1024;
+
+#[derive(Default)]
+pub struct Assembler {
+    partial: BTreeMap<BlockId, Partial>,
+    partial_bytes: usize,
+    /// Repairs meant for others must not reopen a block that is done with.
+    closed: BTreeSet<BlockId>,
+    closed_order: VecDeque<BlockId>,
+    recycled: Vec<u8>,
+}
+
+struct Partial {
+    cut: Cut,
+    /// Padded to whole shards.
+    bytes: Vec<u8>,
+    present: Vec<bool>,
+    parity: BTreeMap<u16, Vec<u8>>,
+    short_by: u16,
+    parity_from: u16,
+    opened: Duration,
+    ask_at: Duration,
+    /// Requests since the last useful frame.
+    silent_requests: u32,
+    asked_to: u16,
+}
+
+impl Assembler {
+    /// Returns the block if this frame completes it.
+    pub fn accept(&mut self, now: Duration, frame: Frame<'_>) -> Option<Vec<u8>> {
+        let cut = frame.cut;
+        if !frame.is_intact() {
+            return None;
+        }
+        if cut.originals == 1 {
+            let mut block = std::mem::take(&mut self.recycled);
+            block.clear();
+            block.extend_from_slice(&frame.content()[..cut.block_bytes]);
+            return (frame.shard == 0).then_some(block);
+        }
+        if !self.partial.contains_key(&frame.block) {
+            if frame.shard >= cut.originals || self.closed.contains(&frame.block) {
+                return None;
+            }
+            self.open(now, frame.block, cut);
+        }
+        let partial = self.partial.get_mut(&frame.block).filter(|partial| partial.cut == cut)?;
+        partial.add(frame);
+        if partial.short_by > 0 { None } else { self.close(frame.block)?.into_block() }
+    }
+
+    /// Hands a block's memory back, which spares the next one an allocation.
+    pub fn recycle(&mut self, block: Vec<u8>) {
+        self.recycled = block;
+    }
+
+    /// Requests that are due. Call it whenever the frames that came together have all been accepted.
+    /// `patience` is how long a repair may take to arrive before it is taken for lost.
+    pub fn requests(&mut self, now: Duration, patience: Duration) -> Vec<RepairRequest> {
+        let due: Vec<_> =
+            self.partial.iter().filter(|(_, p)| p.ask_at <= now).map(|(&block, _)| block).collect();
+        let mut requests = Vec::new();
+        for block in due {
+            match self.partial.get_mut(&block).filter(|partial| partial.silent_requests < MAX_SILENT_REQUESTS)
+            {
+                Some(partial) => requests.push(partial.ask(block, now, patience)),
+                None => drop(self.close(block)),
+            }
+        }
+        requests
+    }
+
+    /// Whether a block begun at or before `time` may still be completed.
+    pub fn is_repairing_since(&self, time: Duration) -> bool {
+        self.partial.values().any(|partial| partial.opened <= time)
+    }
+
+    pub fn next_request_at(&self) -> Option<Duration> {
+        self.partial.values().map(|partial| partial.ask_at).min()
+    }
+
+    fn open(&mut self, now: Duration, block: BlockId, cut: Cut) {
+        while self.partial_bytes + cut.block_bytes > MAX_PARTIAL_BYTES
+            || self.partial.len() >= MAX_PARTIAL_BLOCKS
+        {
+            let Some((&oldest, _)) = self.partial.iter().min_by_key(|(_, partial)| partial.opened) else {
+                break;
+            };
+            self.close(oldest);
+        }
+        let mut bytes = std::mem::take(&mut self.recycled);
+        bytes.resize(usize::from(cut.originals) * cut.shard_bytes, 0);
+        bytes[cut.block_bytes..].fill(0);
+        self.partial_bytes += cut.block_bytes;
+        let partial = Partial {
+            cut,
+            bytes,
+            present: vec![false; cut.originals.into()],
+            parity: BTreeMap::new(),
+            short_by: cut.originals,
+            parity_from: 0,
+            opened: now,
+            ask_at: now,
+            silent_requests: 0,
+            asked_to: 0,
+        };
+        self.partial.insert(block, partial);
+    }
+
+    fn close(&mut self, block: BlockId) -> Option<Partial> {
+        let partial = self.partial.remove(&block)?;
+        self.partial_bytes -= partial.cut.block_bytes;
+        self.closed.insert(block);
+        self.closed_order.push_back(block);
+        if self.closed_order.len() > REMEMBERED_BLOCKS {
+            self.closed.remove(&self.closed_order.pop_front()?);
+        }
+        Some(partial)
+    }
+}
+
+impl Partial {
+    fn add(&mut self, frame: Frame<'_>) {
+        let content = frame.content();
+        let is_new = match frame.shard.checked_sub(self.cut.originals) {
+            Some(index) => {
+                self.parity_from = self.parity_from.max(index + 1);
+                self.parity.insert(index, content.to_vec()).is_none()
+            }
+            None => {
+                let shard = usize::from(frame.shard);
+                self.bytes[shard * self.cut.shard_bytes..][..content.len()].copy_from_slice(content);
+                !std::mem::replace(&mut self.present[shard], true)
+            }
+        };
+        if is_new {
+            self.short_by -= 1;
+            self.silent_requests = 0;
+        }
+    }
+
+    fn ask(&mut self, block: BlockId, now: Duration, patience: Duration) -> RepairRequest {
+        let parity_from = self.parity_from.max(self.asked_to);
+        self.asked_to = parity_from.saturating_add(self.short_by);
+        self.ask_at = now + patience * (1 << (self.silent_requests / 2));
+        self.silent_requests += 1;
+        let missing = (0..self.cut.originals).filter(|&shard| !self.present[usize::from(shard)]);
+        RepairRequest { block, missing: missing.take(self.short_by.into()).collect(), parity_from }
+    }
+
+    fn into_block(mut self) -> Option<Vec<u8>> {
+        if !self.parity.is_empty() {
+            let Cut { originals, shard_bytes, .. } = self.cut;
+            let present =
+                self.bytes.chunks(shard_bytes).enumerate().filter(|(shard, _)| self.present[*shard]);
+            let parity = self.parity.iter().map(|(&index, content)| (usize::from(index), content));
+            let restored =
+                reed_solomon_simd::decode(originals.into(), self.cut.parities().into(), present, parity);
+            for (shard, content) in restored.ok()? {
+                self.bytes[shard * shard_bytes..][..shard_bytes].copy_from_slice(&content);
+            }
+        }
+        self.bytes.truncate(self.cut.block_bytes);
+        Some(self.bytes)
+    }
+}

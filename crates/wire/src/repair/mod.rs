@@ -1,0 +1,35 @@
+//! Making good lost frames. Only a block's own receivers ask, and only for that block.
+//!
+//! Receivers lose different frames, so resending pays for the sum of their losses. Any parity frame
+//! stands in for any lost one, so parity pays only for the worst receiver's.
+
+mod assembler;
+mod sent;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    assembler::Assembler,
+    sent::{Audience, SentBlock},
+};
+use crate::frame::BlockId;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RepairMode {
+    #[default]
+    Parity,
+    Resend,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairRequest {
+    pub block: BlockId,
+    /// Original shards, any of which parity can replace. As many as the receiver is short of.
+    pub missing: Vec<u16>,
+    /// Parity shards before this one have been received or given up for lost. Naming a range, not a
+    /// count, lets the sender merge the requests of several receivers without waiting for them all.
+    pub parity_from: u16,
+}

@@ -1,0 +1,80 @@
+use std::time::Duration;
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::*;
+use crate::{
+    frame::{MAX_FRAME_BYTES, frames},
+    message::{LENGTH_BYTES, decode_head},
+    relay::FromRelay,
+};
+
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// Broadcasts one block to six receivers that each lose `loss_percent` of the frames, repairs it, and
+/// returns how many frames the repair took.
+fn deliver(block_bytes: usize, loss_percent: u64, mode: RepairMode, seed: u64) -> usize {
+    let block: Vec<u8> = (0..block_bytes).map(|at| (at * 31 % 253) as u8).collect();
+    let mut sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &block);
+    let mut receivers: Vec<_> = (0..6).map(|_| (Assembler::default(), None)).collect();
+    let mut queue: Vec<(Option<usize>, Bytes)> = vec![(None, sent.message().clone())];
+    let (mut now, mut draws, mut repair_frames) = (Duration::ZERO, 0u64, 0);
+
+    while receivers.iter().any(|(_, got)| got.is_none()) {
+        assert!(now < Duration::from_secs(60), "repair never finished");
+        for (only, message) in queue.drain(..) {
+            let (_, tail) = decode_head::<FromRelay>(&message[LENGTH_BYTES..]).unwrap();
+            for frame in frames(tail).map(Result::unwrap) {
+                assert!(frame.bytes.len() <= MAX_FRAME_BYTES);
+                repair_frames += usize::from(!now.is_zero());
+                for (index, (assembler, got)) in receivers.iter_mut().enumerate() {
+                    draws += 1;
+                    // A receiver that hears nothing at all cannot ask, so the first frame is spared.
+                    let lost =
+                        frame.shard > 0 && xxh3_64_with_seed(&draws.to_le_bytes(), seed) % 100 < loss_percent;
+                    if !lost && only.is_none_or(|only| only == index) {
+                        *got = assembler.accept(now, frame).or(got.take());
+                    }
+                }
+            }
+        }
+        for (index, (assembler, _)) in receivers.iter_mut().enumerate() {
+            let answers =
+                assembler.requests(now, PATIENCE).into_iter().filter_map(|ask| sent.repair(&ask, mode));
+            queue.extend(
+                answers.map(|(audience, message)| ((audience == Audience::Asker).then_some(index), message)),
+            );
+        }
+        now += PATIENCE;
+    }
+    assert!(receivers.iter().all(|(_, got)| got.as_ref() == Some(&block)));
+    repair_frames
+}
+
+#[test]
+fn parity_costs_less_than_resending() {
+    let total = |mode| (0..20).map(|seed| deliver(2_000_000, 1, mode, seed)).sum::<usize>();
+    let (parity, resend) = (total(RepairMode::Parity), total(RepairMode::Resend));
+    assert!(parity * 2 < resend, "{parity} parity frames against {resend} resent");
+}
+
+#[test]
+fn a_damaged_frame_counts_as_lost() {
+    let sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &[5; 10_000]);
+    let mut message = sent.message().to_vec();
+    *message.last_mut().unwrap() ^= 1;
+    let (_, tail) = decode_head::<FromRelay>(&message[LENGTH_BYTES..]).unwrap();
+    let mut assembler = Assembler::default();
+    assert!(frames(tail).all(|frame| assembler.accept(Duration::ZERO, frame.unwrap()).is_none()));
+    assert_eq!(assembler.requests(Duration::ZERO, PATIENCE)[0].missing, [1]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+    #[test]
+    fn every_receiver_ends_with_the_block(bytes in 1..300_000usize, loss in 0..8u64, resend: bool, seed: u64) {
+        deliver(bytes, loss, if resend { RepairMode::Resend } else { RepairMode::Parity }, seed);
+    }
+}

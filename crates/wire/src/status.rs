@@ -1,0 +1,124 @@
+//! What the master tells operators. Field names are those of `reshuffle status --json`.
+
+use reshuffle_plan::{Epoch, JobSpec, Membership};
+use serde::{Deserialize, Serialize};
+
+use crate::control::{LinkSettings, Tally, Term};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The last epoch released.
+    pub epoch: Option<Epoch>,
+    pub term: Term,
+    /// The membership of epochs not yet released.
+    pub members: Membership,
+    /// The membership of the last epoch released.
+    pub released_members: Option<Membership>,
+    pub epochs: Vec<EpochFigures>,
+    /// Absent when no master is running.
+    pub next: Option<NextEpoch>,
+    /// Members that are holding the others up.
+    pub stragglers: Vec<String>,
+    pub workers: Vec<WorkerStatus>,
+    pub nodes: Vec<NodeStatus>,
+    pub events: Vec<JobEvent>,
+    pub spec: JobSpec,
+    pub link: LinkSettings,
+    pub corpus: CorpusPaths,
+}
+
+/// Where the master found the corpus and its manifest.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CorpusPaths {
+    pub location: String,
+    pub manifest: String,
+}
+
+/// From the release before to this epoch's own.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EpochFigures {
+    pub serial: u64,
+    pub epoch: Epoch,
+    pub workers: u32,
+    /// All that went towards the workers, control included.
+    pub link_bytes: u64,
+    pub payload_bytes: u64,
+    /// Lost frames made good, and samples sent again plain to single workers.
+    pub repair_bytes: u64,
+    /// The part of `repair_bytes` that was whole samples.
+    pub fetch_bytes: u64,
+    pub control_bytes: u64,
+    pub overflows: u64,
+    /// The samples that changed owner.
+    pub uncoded_bytes: u64,
+    pub period_s: f64,
+    pub wait_s: f64,
+    pub released_unix_s: f64,
+}
+
+impl EpochFigures {
+    pub fn gain(&self) -> f64 {
+        self.uncoded_bytes as f64 / self.link_bytes.max(1) as f64
+    }
+
+    /// Takes the relays' totals, on top of `control_bytes`.
+    pub fn set_tally(&mut self, tally: Tally) {
+        self.link_bytes = tally.link_bytes.saturating_add(self.control_bytes);
+        self.payload_bytes = tally.payload_bytes;
+        self.repair_bytes = tally.repair_bytes.saturating_add(tally.fetch_bytes);
+        self.fetch_bytes = tally.fetch_bytes;
+        self.overflows = tally.overflows;
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NextEpoch {
+    /// Absent until a trainer has asked for the first one.
+    pub epoch: Option<Epoch>,
+    /// The share of the stream that has crossed the link.
+    pub sent: f64,
+    pub link_bytes: u64,
+    pub elapsed_s: f64,
+    pub waiting_for: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub name: String,
+    pub member: bool,
+    pub presence: Presence,
+    pub asking: Option<Epoch>,
+    /// It holds its slice of the next epoch, verified and durable.
+    pub ready: bool,
+    pub held_samples: u32,
+    pub slice_samples: u32,
+    pub disk_used_bytes: u64,
+    pub damaged_samples: u64,
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub role: String,
+    pub name: String,
+    pub presence: Presence,
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Presence {
+    Live,
+    /// Connected, but not heard from lately: paused, cut off or very busy.
+    Silent,
+    Absent,
+}
+
+/// A fault or a change of membership.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobEvent {
+    pub unix_s: f64,
+    /// The serial of the release that followed it.
+    pub serial: u64,
+    pub text: String,
+}
