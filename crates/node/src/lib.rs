@@ -1,0 +1,12 @@
+//! The four kinds of node, each a [`Machine`]: messages and the time go in, messages come out. The same
+//! code runs on real sockets in `reshuffle-shell` and on simulated ones in `reshuffle-sim`.
+
+mod machine;
+pub mod master;
+mod master_link;
+pub mod relay;
+mod relay_links;
+pub mod sender;
+pub mod worker;
+
+pub use machine::{Action, Exit, Identity, LinkId, Machine, Outbox, Time};

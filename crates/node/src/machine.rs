@@ -1,0 +1,102 @@
+//! What a node is to whatever runs it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reshuffle_wire::{frame::Incarnation, message};
+use serde::Serialize;
+
+/// Time since the Unix epoch, by a clock that never steps back. Nodes never compare their clocks.
+pub type Time = Duration;
+
+/// An ordered, reliable stream of messages that may break or stall at any moment. Ids are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub name: String,
+    pub incarnation: Incarnation,
+}
+
+pub trait Machine {
+    /// A message without its length. A link that a peer opened is first heard of this way.
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox);
+
+    /// The link broke or could not be made. Not called for links that the machine itself closed.
+    fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox);
+
+    /// Called after each batch of the above, and no later than the time that it last returned.
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Messages may be sent at once; they wait for the connection.
+    Dial {
+        link: LinkId,
+        address: String,
+    },
+    /// One message, length included, in two pieces so that payload is shared and never copied.
+    Send {
+        link: LinkId,
+        head: Bytes,
+        tail: Bytes,
+    },
+    /// Nothing more is received from the link. What was sent before still goes out if it can.
+    Close(LinkId),
+    Exit(Exit),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Exit {
+    /// Restarting would not help until somebody acts.
+    #[error("{0}")]
+    Fatal(String),
+    /// A master is no longer sure that it leads, and must be elected anew.
+    #[error("{0}")]
+    Deposed(String),
+}
+
+#[derive(Debug, Default)]
+pub struct Outbox {
+    pub actions: Vec<Action>,
+    links_made: u64,
+}
+
+impl Outbox {
+    pub fn new_link(&mut self) -> LinkId {
+        self.links_made += 1;
+        LinkId(self.links_made)
+    }
+
+    pub(crate) fn dial(&mut self, address: &str) -> LinkId {
+        let link = self.new_link();
+        self.actions.push(Action::Dial { link, address: address.to_owned() });
+        link
+    }
+
+    /// Returns how many bytes that was.
+    pub(crate) fn send(&mut self, link: LinkId, value: &impl Serialize) -> u64 {
+        let message = message::encode(value);
+        let bytes = message.len() as u64;
+        self.send_parts(link, message, Bytes::new());
+        bytes
+    }
+
+    pub(crate) fn send_parts(&mut self, link: LinkId, head: Bytes, tail: Bytes) {
+        self.actions.push(Action::Send { link, head, tail });
+    }
+
+    pub(crate) fn close(&mut self, link: LinkId) {
+        self.actions.push(Action::Close(link));
+    }
+
+    pub(crate) fn fail(&mut self, line: impl ToString) {
+        self.actions.push(Action::Exit(Exit::Fatal(line.to_string())));
+    }
+}
+
+pub(crate) const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}

@@ -1,0 +1,143 @@
+//! Which epoch to work towards, and when to release it.
+
+use std::collections::BTreeMap;
+
+use reshuffle_plan::{Budget, Epoch, Stream};
+use reshuffle_wire::{
+    control::{Directive, Goal, Order, Release},
+    status::EpochFigures,
+};
+
+use super::{Master, Pursuit, sweep::Sweep};
+use crate::{Outbox, Time};
+
+impl Master {
+    /// The goal, unless the roster or the release has changed since it was set.
+    pub(super) fn goal(&self) -> Option<Goal> {
+        let state = &self.record.state;
+        let is_current = |pursuit: &&Pursuit| {
+            (pursuit.roster_version, pursuit.release_serial) == (state.roster.version, state.serial())
+        };
+        Some(self.pursuit.as_ref().filter(is_current)?.goal)
+    }
+
+    /// The barrier: every member has asked for the goal's epoch, and holds its slice.
+    pub(super) fn release_if_ready(&mut self, now: Time, out: &mut Outbox) {
+        let Some(goal) = self.goal() else { return };
+        if !self.members().all(|(_, slot)| self.ask_of(slot) == Some(goal.epoch) && slot.is_ready(goal.id)) {
+            return;
+        }
+        let asked_at = self.members().map(|(_, slot)| slot.asked_at);
+        let moved_bytes = self.members().filter_map(|(_, slot)| slot.progress(goal.id)?.ready);
+        let (serial, members) = (self.record.state.serial() + 1, self.record.state.roster.members.clone());
+        let last = self.record.epochs.last().filter(|last| last.serial + 1 == serial);
+        let began_s =
+            last.map_or(asked_at.clone().min().unwrap_or(now).as_secs_f64(), |last| last.released_unix_s);
+        let mut figures = EpochFigures {
+            serial,
+            epoch: goal.epoch,
+            workers: members.count(),
+            uncoded_bytes: moved_bytes.fold(0, u64::saturating_add),
+            period_s: (now.as_secs_f64() - began_s).max(0.0),
+            wait_s: (now - asked_at.max().unwrap_or(now)).as_secs_f64(),
+            released_unix_s: now.as_secs_f64(),
+            ..EpochFigures::default()
+        };
+        self.accounts.close(&mut figures);
+        tracing::info!(
+            epoch = goal.epoch,
+            link_bytes = figures.link_bytes,
+            period_s = figures.period_s,
+            "releasing"
+        );
+        self.record.add_epoch(figures);
+        self.record.state.release = Some(Release { serial, epoch: goal.epoch, members });
+        self.save(out);
+    }
+
+    pub(super) fn choose_goal(&mut self, out: &mut Outbox) {
+        let wanted = self.epoch_to_pursue().map(|epoch| (epoch, self.stream_to(epoch)));
+        if wanted == self.goal().map(|goal| (goal.epoch, goal.stream)) {
+            return;
+        }
+        self.workers.values_mut().for_each(|slot| slot.needs = None);
+        self.goals_set += 1;
+        let state = &self.record.state;
+        self.pursuit = wanted.map(|(epoch, stream)| Pursuit {
+            goal: Goal { id: self.goals_set, epoch, stream },
+            roster_version: state.roster.version,
+            release_serial: state.serial(),
+            sweep: Sweep::new(state.spec.sizes.bytes() / if stream == Stream::Step { 4 } else { 1 }),
+            over_at: None,
+            lagging_since: None,
+        });
+        // Relays first, so that none of the new goal's bytes is charged to the last release.
+        self.brief_nodes(out);
+    }
+
+    /// The next epoch is fetched before anyone asks. Turning to another undoes that work and the layout,
+    /// so one confused trainer cannot: it takes a majority.
+    fn epoch_to_pursue(&self) -> Option<Epoch> {
+        let mut votes = BTreeMap::new();
+        self.members()
+            .filter_map(|(_, slot)| self.ask_of(slot))
+            .for_each(|epoch| *votes.entry(epoch).or_insert(0) += 1);
+        let favourite = votes.into_iter().max_by_key(|&(_, votes)| votes);
+        let state = &self.record.state;
+        let majority = favourite.filter(|&(_, votes)| votes * 2 > state.roster.members.count());
+        let under_way = self.pursuit.as_ref().filter(|pursuit| pursuit.release_serial == state.serial());
+        let next = state.release.as_ref().and_then(|release| release.epoch.checked_add(1));
+        let epoch_of = |(epoch, _)| epoch;
+        majority
+            .map(epoch_of)
+            .or(under_way.map(|pursuit| pursuit.goal.epoch))
+            .or(next)
+            .or(favourite.map(epoch_of))
+    }
+
+    fn stream_to(&self, epoch: Epoch) -> Stream {
+        let state = &self.record.state;
+        let workers = state.roster.members.count();
+        // Redoing the current epoch is a step too: most of it is already held, and so is not sent.
+        let follows =
+            |release: &Release| epoch > 0 && matches!(epoch.checked_sub(release.epoch), Some(0 | 1));
+        if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk_bytes, &state.spec, workers)) {
+            Stream::Everything
+        } else if state.release.as_ref().is_some_and(follows) {
+            Stream::Step
+        } else {
+            Stream::Fill
+        }
+    }
+
+    pub(super) fn brief_workers(&mut self, out: &mut Outbox) {
+        let goal = self.goal();
+        let over = goal.filter(|_| self.pursuit.as_ref().is_some_and(|pursuit| pursuit.over_at.is_some()));
+        let (state, mut orders) = (&self.record.state, Vec::new());
+        let directive = (state.roster.version, state.serial(), goal.map(|goal| goal.id));
+        for slot in self.workers.values_mut() {
+            let Some(link) = slot.link else { continue };
+            orders.extend(
+                super::delivery::introductions(&mut slot.told, &self.record, Some(&self.relays))
+                    .map(|order| (link, order)),
+            );
+            let told = slot.told.directive.replace(directive);
+            if told != Some(directive) {
+                let roster = told.is_none_or(|told| told.0 != directive.0).then(|| state.roster.clone());
+                let release =
+                    state.release.as_ref().filter(|_| told.is_none_or(|told| told.1 != directive.1));
+                let release = release.map(|Release { serial, epoch, members }| {
+                    (*serial, *epoch, (*members != state.roster.members).then(|| members.clone()))
+                });
+                orders.push((link, Order::Direct(Box::new(Directive { roster, release, goal }))));
+            }
+            if let Some(goal) =
+                over.filter(|goal| !slot.is_ready(goal.id) && slot.told.stream_over != Some(goal.id))
+            {
+                slot.told.stream_over = Some(goal.id);
+                orders.push((link, Order::StreamOver { goal: goal.id }));
+            }
+        }
+        orders.into_iter().for_each(|(link, order)| self.order_worker(link, order, out));
+    }
+}

@@ -1,0 +1,136 @@
+//! Keeping the link busy: how far the stream may go, and who sends it.
+
+use std::time::Duration;
+
+use reshuffle_plan::{Needs, SEGMENTS};
+use reshuffle_wire::{
+    control::{GoalId, Order, RelayAddress},
+    status::Presence,
+};
+
+use super::{
+    Master, Record,
+    peers::{NodeKind, Told, WorkerSlot},
+};
+use crate::{Outbox, Time, machine::ms};
+
+/// Whoever is left out of the stream must later be sent its slice plain. For a few workers that is cheaper
+/// than keeping the rest waiting; for many it is not, so they are given longer.
+const WAIT_FOR_A_FEW: Duration = ms(1000);
+const WAIT_FOR_MANY: Duration = ms(10_000);
+/// Machines start at their own pace, and the first epoch fills the whole layout.
+const WAIT_AT_THE_START: Duration = ms(30_000);
+
+impl Master {
+    pub(super) fn brief_nodes(&mut self, out: &mut Outbox) {
+        let listed = self.nodes.values().filter_map(|node| match &node.kind {
+            NodeKind::Relay { address } => {
+                Some(RelayAddress { address: address.clone(), incarnation: node.incarnation })
+            }
+            NodeKind::Sender(_) => None,
+        });
+        self.relays = listed.collect();
+        let (goal, state, mut orders) = (self.goal(), &self.record.state, Vec::new());
+        let share = self.record.link.bits_per_second.map(|rate| rate / self.relays.len().max(1) as u64);
+        let charge = (share, state.serial() + 1, state.roster.members.count());
+        for (&link, node) in &mut self.nodes {
+            let (told, is_sender) = (&mut node.told, matches!(node.kind, NodeKind::Sender(_)));
+            orders.extend(
+                introductions(told, &self.record, is_sender.then_some(&self.relays))
+                    .map(|order| (link, order)),
+            );
+            if !is_sender && told.charge.replace(charge) != Some(charge) {
+                let (bits_per_second, serial, workers) = charge;
+                orders.push((link, Order::Charge { bits_per_second, serial, workers }));
+            }
+            if let Some(goal) = goal.filter(|goal| is_sender && !told.pursues(goal.id)) {
+                told.directive = Some((state.roster.version, state.serial(), Some(goal.id)));
+                orders.push((link, Order::Pursue { goal, members: state.roster.members.clone() }));
+                let map = self.workers.values().filter_map(|slot| slot.index.zip(slot.needs.clone()));
+                orders.extend(map.map(|(worker, needs)| (link, Order::Map { worker, needs })));
+            }
+        }
+        orders.into_iter().for_each(|(link, order)| _ = self.order(link, order, out));
+    }
+
+    pub(super) fn drive_stream(&mut self, now: Time, out: &mut Outbox) {
+        let Some(goal) = self.goal() else { return };
+        let horizon = self.horizon(now, goal.id);
+        let nothing_is_wanted = self.members().all(|(_, slot)| slot.needs == Some(Needs::NOTHING));
+        let Some(pursuit) = self.pursuit.as_mut().filter(|pursuit| pursuit.over_at.is_none()) else { return };
+        if nothing_is_wanted || pursuit.sweep.is_over() {
+            pursuit.over_at = Some(now);
+            return;
+        }
+
+        let mut able = Vec::new();
+        for (&link, node) in &self.nodes {
+            match &node.kind {
+                NodeKind::Sender(report) if report.reaches_a_relay && report.problem.is_none() => {
+                    able.push(link)
+                }
+                _ => {}
+            }
+        }
+        // Only where another can do better is a struggling sender's work taken away; it is told to drop it.
+        let struggling = pursuit.sweep.senders().filter(|link| !able.is_empty() && !able.contains(link));
+        for link in struggling.collect::<Vec<_>>() {
+            pursuit.sweep.take_back(link);
+            self.nodes.entry(link).and_modify(|node| node.told.directive = None);
+            self.has_news = true;
+        }
+        for (link, segments) in pursuit.sweep.hand_out(&able, horizon) {
+            self.order(link, Order::Send { segments }, out);
+        }
+    }
+
+    /// The first segment that somebody worth waiting for has no room for.
+    fn horizon(&mut self, now: Time, goal: GoalId) -> u32 {
+        let workers = self.record.state.roster.members.count() as usize;
+        let holding_back = self
+            .members()
+            .map(|(_, slot)| (slot, slot.horizon(goal)))
+            .filter(|(_, horizon)| *horizon < SEGMENTS);
+        let (live, quiet): (Vec<_>, Vec<_>) =
+            holding_back.partition(|(slot, _)| slot.presence(now) == Presence::Live);
+
+        let patience = |slot: &WorkerSlot| match slot.incarnation {
+            None if self.record.state.release.is_none() => WAIT_AT_THE_START,
+            _ if quiet.len() <= (workers / 20).max(2) => WAIT_FOR_A_FEW,
+            _ => WAIT_FOR_MANY,
+        };
+        let quiet_horizon = quiet
+            .iter()
+            .filter(|(slot, _)| now < slot.heard_at + patience(slot))
+            .map(|(_, horizon)| *horizon)
+            .min();
+        let live_horizon = live.iter().map(|(_, horizon)| *horizon).min();
+
+        // A plain slice each for one worker in 32 adds a fifth to the bytes at most, and saves the others
+        // a whole period. With few workers a single slice costs more than that, so all are waited for.
+        let few_lag = (1..=(workers + 16) / 32).contains(&live.len());
+        let Some(pursuit) = &mut self.pursuit else { return 0 };
+        pursuit.lagging_since = few_lag.then(|| pursuit.lagging_since.unwrap_or(now));
+        let waited_enough = pursuit.lagging_since.is_some_and(|since| now >= since + WAIT_FOR_A_FEW);
+        quiet_horizon.into_iter().chain(live_horizon.filter(|_| !waited_enough)).min().unwrap_or(SEGMENTS)
+    }
+}
+
+impl WorkerSlot {
+    pub(super) fn horizon(&self, goal: GoalId) -> u32 {
+        self.progress(goal).filter(|_| self.needs.is_some()).map_or(0, |progress| progress.horizon)
+    }
+}
+
+/// What a node must hear before any other order, as far as it has not.
+pub(super) fn introductions(
+    told: &mut Told,
+    record: &Record,
+    relays: Option<&Vec<RelayAddress>>,
+) -> impl Iterator<Item = Order> + use<> {
+    let welcome = (!std::mem::replace(&mut told.welcome, true))
+        .then(|| Order::Welcome { spec: Box::new(record.state.spec.clone()), link: record.link.clone() });
+    let relays = relays.filter(|&relays| told.relays.as_ref() != Some(relays));
+    let relays = relays.map(|relays| Order::Relays(told.relays.insert(relays.clone()).clone()));
+    welcome.into_iter().chain(relays)
+}

@@ -1,0 +1,214 @@
+//! Who is let in, and what a newcomer can teach the master.
+
+use std::time::Duration;
+
+use reshuffle_plan::{JobSpec, Membership};
+use reshuffle_wire::{
+    control::{JobState, Order, PROTOCOL_VERSION, Role, SenderReport, Term, ToMaster},
+    frame::Incarnation,
+    message,
+};
+
+use super::{
+    GATHER_FOR, Master,
+    peers::{NODE_GONE_AFTER, Node, NodeKind, Peer, Told, WorkerSlot, clipped},
+};
+use crate::{LinkId, Outbox, Time, machine::ms};
+
+/// A worker heard this long after its namesake arrived is not just the echo of a dead process.
+const ECHO: Duration = ms(1000);
+
+pub struct Applicant {
+    name: String,
+    incarnation: Incarnation,
+    disk_bytes: Option<u64>,
+    since: Time,
+}
+
+impl Master {
+    pub(super) fn hear_stranger(&mut self, now: Time, link: LinkId, message: ToMaster, out: &mut Outbox) {
+        let outcome = match message {
+            ToMaster::Hello { version, term_seen, name, incarnation, role }
+                if version == PROTOCOL_VERSION =>
+            {
+                self.hear_hello(now, link, term_seen, name, incarnation, *role, out)
+            }
+            ToMaster::Hello { version, .. } => Err(other_version(version)),
+            request @ ToMaster::ChangeMembers { .. } if self.gathering_until.is_some() => {
+                self.deferred.retain(|(asker, _)| *asker != link);
+                return self.deferred.push((link, request));
+            }
+            ToMaster::ChangeMembers { add, remove } => self
+                .change_members(now, &add, &remove, "an operator", out)
+                .map(|()| self.send_status(now, link, out)),
+            ToMaster::AskStatus => return self.send_status(now, link, out),
+            _ => return out.close(link),
+        };
+        if let Err(line) = outcome {
+            self.refuse(now, link, line, out);
+        }
+    }
+
+    /// A node of another version may not even say hello as we expect, but it is owed a reason.
+    pub(super) fn turn_away_garbage(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
+        match message::decode_head::<(u32, u32)>(body) {
+            Ok(((0, version), _)) if version != PROTOCOL_VERSION => {
+                self.refuse(now, link, other_version(version), out)
+            }
+            _ => self.hang_up(now, link, out),
+        }
+    }
+
+    fn refuse(&mut self, now: Time, link: LinkId, line: String, out: &mut Outbox) {
+        self.order(link, Order::Refused(line), out);
+        self.hang_up(now, link, out);
+    }
+
+    #[allow(clippy::too_many_arguments, reason = "they are the fields of one message")]
+    fn hear_hello(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        term_seen: Term,
+        name: String,
+        incarnation: Incarnation,
+        role: Role,
+        out: &mut Outbox,
+    ) -> Result<(), String> {
+        Membership::check_name(&name).map_err(|error| error.to_string())?;
+        let spec = &self.record.state.spec;
+        let kind = match role {
+            Role::Sender { corpus } if corpus != spec.corpus => {
+                return Err(format!(
+                    "sender {name} reads another corpus than the job's; give it the master's --corpus"
+                ));
+            }
+            Role::Worker { remembered: Some(state), .. } if state.spec.id() != spec.id() => {
+                let difference = difference(&state.spec, spec);
+                return Err(format!(
+                    "the folder of worker {name} belongs to another job ({difference}); empty it, or give it another --dir"
+                ));
+            }
+            Role::Worker { disk_bytes, remembered } => {
+                self.catch_up(now, term_seen, remembered, out);
+                self.consider(now, link, Applicant { name, incarnation, disk_bytes, since: now }, out);
+                return Ok(());
+            }
+            Role::Sender { .. } => NodeKind::Sender(SenderReport::default()),
+            Role::Relay { address } => NodeKind::Relay { address: clipped(address) },
+        };
+        self.catch_up(now, term_seen, None, out);
+        let old_links =
+            self.nodes.iter().filter(|(_, node)| node.incarnation == incarnation && node.name == name);
+        for old in old_links.map(|(&old, _)| old).collect::<Vec<_>>() {
+            self.hang_up(now, old, out);
+        }
+        self.peers.insert(link, Peer::Node);
+        self.nodes.insert(link, Node { name, incarnation, kind, heard_at: now, told: Told::default() });
+        Ok(())
+    }
+
+    /// A node can know more than the record only if the record was lost or put back from a copy, or if
+    /// this master has been replaced. In the last case the save fails.
+    fn catch_up(&mut self, now: Time, term_seen: Term, remembered: Option<JobState>, out: &mut Outbox) {
+        let state = &mut self.record.state;
+        let mut restored = false;
+        if let Some(JobState { roster, release, .. }) = remembered {
+            if release
+                .as_ref()
+                .is_some_and(|release| (state.serial() + 1..u64::MAX / 2).contains(&release.serial))
+            {
+                (state.release, restored) = (release, true);
+            }
+            // Two first rosters can differ, and the one under which an epoch was released is the job's.
+            let supersedes =
+                roster.version > state.roster.version || (restored && roster.version == state.roster.version);
+            if supersedes && roster.version < u64::MAX / 2 {
+                (state.roster, restored) = (roster, true);
+            }
+        }
+        // While gathering we have welcomed nobody, so even our own term must be another master's.
+        let outdated =
+            term_seen > self.record.term || (term_seen == self.record.term && self.gathering_until.is_some());
+        if !(restored || outdated && term_seen < u64::MAX / 2) {
+            return;
+        }
+        if outdated {
+            self.record.term = term_seen.min(u64::MAX / 2) + 1;
+        }
+        if restored {
+            self.record.note(now, "restored the job record from a worker".into());
+            self.seat_members(now);
+        }
+        self.save(out);
+        self.start_afresh(now, out);
+    }
+
+    /// Those welcomed under the old term or state must say hello again.
+    fn start_afresh(&mut self, now: Time, out: &mut Outbox) {
+        self.pursuit = None;
+        if self.gathering_until.replace(now + GATHER_FOR).is_none() {
+            for link in self.peers.keys().copied().collect::<Vec<_>>() {
+                self.hang_up(now, link, out);
+            }
+        }
+    }
+
+    fn consider(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
+        let slot = self.workers.get(&applicant.name);
+        if slot.is_some_and(|slot| slot.link.is_some() && slot.incarnation != Some(applicant.incarnation)) {
+            self.peers.insert(link, Peer::Challenger(Box::new(applicant)));
+        } else {
+            self.admit(now, link, applicant, out);
+        }
+    }
+
+    fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
+        let Applicant { name, incarnation, disk_bytes, .. } = applicant;
+        if let Some(old) = self.workers.get(&name).and_then(|slot| slot.link) {
+            self.hang_up(now, old, out);
+        }
+        let slot = self.workers.entry(name.clone()).or_insert_with(|| WorkerSlot::new(now));
+        if slot.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
+            self.record.note(now, format!("worker {name} restarted"));
+        }
+        (slot.link, slot.disk_bytes, slot.heard_at) = (Some(link), disk_bytes, now);
+        self.peers.insert(link, Peer::Worker(name));
+    }
+
+    /// Two processes claim one name. If the first still speaks, the second is a mistake; if it has
+    /// fallen silent, the second is its replacement.
+    pub(super) fn judge_challengers(&mut self, now: Time, out: &mut Outbox) {
+        let challengers = self.peers.iter().filter(|(_, peer)| matches!(peer, Peer::Challenger(_)));
+        for link in challengers.map(|(&link, _)| link).collect::<Vec<_>>() {
+            let Some(Peer::Challenger(applicant)) = self.peers.get(&link) else { continue };
+            let holder = self.workers.get(&applicant.name).filter(|slot| slot.link.is_some());
+            if holder.is_some_and(|holder| holder.heard_at >= applicant.since + ECHO) {
+                let line = format!(
+                    "a worker named {} is already running; give this one another --name",
+                    applicant.name
+                );
+                self.refuse(now, link, line, out);
+            } else if holder.is_none_or(|holder| now >= holder.heard_at + NODE_GONE_AFTER)
+                && let Some(Peer::Challenger(applicant)) = self.peers.remove(&link)
+            {
+                self.admit(now, link, *applicant, out);
+            }
+        }
+    }
+}
+
+fn other_version(version: u32) -> String {
+    format!(
+        "this node speaks protocol {version} and the master {PROTOCOL_VERSION}; install one version everywhere"
+    )
+}
+
+/// How a job that was found differs from the one that is wanted.
+pub fn difference(found: &JobSpec, wanted: &JobSpec) -> String {
+    if found.corpus != wanted.corpus {
+        "its corpus is another, or has changed".into()
+    } else {
+        format!("it has --seed {} --scheme {} --spare {}", found.seed, found.scheme, found.spare)
+    }
+}

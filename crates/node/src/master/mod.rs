@@ -1,0 +1,214 @@
+//! The master decides, and touches no payload: who the members are, which epoch the link works towards,
+//! which sender takes which segments, and when an epoch is released. Every decision that a trainer can
+//! see is in the ledger before anyone is told of it; all else is rebuilt from the nodes' reports.
+
+mod accounts;
+mod barrier;
+mod delivery;
+mod door;
+mod peers;
+mod record;
+mod roster;
+mod status;
+mod sweep;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use reshuffle_plan::{JobSpec, Membership};
+use reshuffle_wire::{
+    control::{FromMaster, Goal, JobState, LinkSettings, Order, RelayAddress, Roster, ToMaster},
+    message,
+    status::CorpusPaths,
+};
+
+pub use self::record::{Ledger, Record};
+pub(crate) use self::status::some_of;
+use self::{
+    accounts::Accounts,
+    peers::{Node, Peer, WorkerSlot},
+    sweep::Sweep,
+};
+use crate::{Action, Exit, LinkId, Machine, Outbox, Time, machine::ms};
+
+/// Deciding takes time in proportion to the workers, so it is not done for every single report.
+const DECIDE_EVERY: Duration = ms(2);
+const IDLE_TICK: Duration = ms(100);
+const SPEAK_EVERY: Duration = ms(500);
+/// How long a new master listens for workers before it acts on what it knows.
+const GATHER_FOR: Duration = ms(2000);
+
+pub struct MasterConfig {
+    pub spec: JobSpec,
+    /// The first membership. A job that has a record, or workers that remember one, ignores it.
+    pub members: Membership,
+    pub link: LinkSettings,
+    pub corpus: CorpusPaths,
+    pub evict_after: Duration,
+}
+
+pub struct Master {
+    record: Record,
+    ledger: Box<dyn Ledger>,
+    evict_after: Duration,
+    peers: BTreeMap<LinkId, Peer>,
+    workers: BTreeMap<String, WorkerSlot>,
+    /// Senders and relays.
+    nodes: BTreeMap<LinkId, Node>,
+    relays: Vec<RelayAddress>,
+    pursuit: Option<Pursuit>,
+    goals_set: u64,
+    accounts: Accounts,
+    /// Until then, or until every member has reported, no node is welcomed: one of them may know of a
+    /// later term, release or roster than the record does.
+    gathering_until: Option<Time>,
+    /// Operators' changes that came while gathering.
+    deferred: Vec<(LinkId, ToMaster)>,
+    deposed: bool,
+    has_news: bool,
+    decided_at: Time,
+    speak_at: Time,
+}
+
+/// The work towards one goal.
+struct Pursuit {
+    goal: Goal,
+    roster_version: u64,
+    release_serial: u64,
+    sweep: Sweep,
+    over_at: Option<Time>,
+    /// Since when the stream has been held up by only a few.
+    lagging_since: Option<Time>,
+}
+
+impl Master {
+    /// For the winner of an election. `found` is the record that the ledger held, if it held one.
+    pub fn take_over(
+        config: MasterConfig,
+        found: Option<Record>,
+        mut ledger: Box<dyn Ledger>,
+        now: Time,
+    ) -> Result<Self, Exit> {
+        let MasterConfig { spec, members, link, corpus, evict_after } = config;
+        let (term, state, epochs, events) = match found {
+            Some(record) if record.state.spec.id() != spec.id() => {
+                let line = format!(
+                    "the job record belongs to another job ({}); give the same settings, or a new --dir",
+                    door::difference(&record.state.spec, &spec)
+                );
+                return Err(Exit::Fatal(line));
+            }
+            Some(record) => (record.term, record.state, record.epochs, record.events),
+            None => {
+                let roster = Roster { version: 1, members, removed: Vec::new() };
+                (0, JobState { spec, roster, release: None }, Vec::new(), Vec::new())
+            }
+        };
+        let mut record = Record { term: term.saturating_add(1), state, link, corpus, epochs, events };
+        if term > 0 {
+            record.note(now, format!("a master took over in term {}", record.term));
+        }
+        ledger.save(&record).map_err(Exit::Deposed)?;
+        let mut master = Self {
+            record,
+            ledger,
+            evict_after,
+            peers: BTreeMap::new(),
+            workers: BTreeMap::new(),
+            nodes: BTreeMap::new(),
+            relays: Vec::new(),
+            pursuit: None,
+            goals_set: 0,
+            accounts: Accounts::default(),
+            gathering_until: Some(now + GATHER_FOR),
+            deferred: Vec::new(),
+            deposed: false,
+            has_news: true,
+            decided_at: now,
+            speak_at: now,
+        };
+        master.seat_members(now);
+        Ok(master)
+    }
+
+    /// On failure the master falls silent for good, so nobody hears of what was not saved.
+    fn save(&mut self, out: &mut Outbox) -> bool {
+        if let (false, Err(cause)) = (self.deposed, self.ledger.save(&self.record)) {
+            self.deposed = true;
+            out.actions.push(Action::Exit(Exit::Deposed(cause)));
+        }
+        !self.deposed
+    }
+
+    fn order(&self, link: LinkId, order: Order, out: &mut Outbox) -> u64 {
+        if self.deposed { 0 } else { out.send(link, &FromMaster { term: self.record.term, order }) }
+    }
+
+    /// Orders to workers cross the shared link too, and are counted.
+    fn order_worker(&mut self, link: LinkId, order: Order, out: &mut Outbox) {
+        self.accounts.control_bytes += self.order(link, order, out);
+    }
+
+    fn members(&self) -> impl Iterator<Item = (&String, &WorkerSlot)> + Clone {
+        self.workers.iter().filter(|(_, slot)| slot.index.is_some())
+    }
+
+    fn decide(&mut self, now: Time, out: &mut Outbox) {
+        // A master that was itself paused must not blame the silence on everybody else.
+        if now > self.decided_at + peers::SILENT_AFTER {
+            self.forgive_silence(now);
+        }
+        (self.decided_at, self.has_news) = (now, false);
+        self.watch_peers(now, out);
+        if self
+            .gathering_until
+            .is_some_and(|until| now >= until || self.members().all(|(_, slot)| slot.report.is_some()))
+        {
+            self.gathering_until = None;
+            for (link, request) in std::mem::take(&mut self.deferred) {
+                self.hear_stranger(now, link, request, out);
+            }
+        }
+        if self.gathering_until.is_none() {
+            self.evict(now, out);
+            self.release_if_ready(now, out);
+            self.choose_goal(out);
+            self.brief_nodes(out);
+            self.drive_stream(now, out);
+            self.brief_workers(out);
+        }
+        if now >= self.speak_at {
+            self.speak_at = now + SPEAK_EVERY;
+            self.reassure(now, out);
+        }
+    }
+}
+
+impl Machine for Master {
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        if self.deposed {
+            return;
+        }
+        self.has_news = true;
+        match (message::decode(&body), self.peers.get(&link)) {
+            (Ok(message), None) => self.hear_stranger(now, link, message, out),
+            (Ok(message), Some(Peer::Worker(name))) => self.hear_worker(now, &name.clone(), message, out),
+            (Ok(message), Some(Peer::Node)) => self.hear_node(now, link, message),
+            (Ok(_), Some(Peer::Challenger(_))) => {}
+            (Err(_), _) => self.turn_away_garbage(now, link, &body, out),
+        }
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
+        self.has_news = true;
+        self.forget(now, link);
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let due = |master: &Self| master.decided_at + if master.has_news { DECIDE_EVERY } else { IDLE_TICK };
+        if !self.deposed && now >= due(self) {
+            self.decide(now, out);
+        }
+        due(self).max(now + ms(1))
+    }
+}

@@ -1,0 +1,64 @@
+//! The job record: all that a master keeps on stable storage. It grows with workers, never with samples.
+
+use reshuffle_wire::{
+    control::{JobState, LinkSettings, Term},
+    status::{CorpusPaths, EpochFigures, JobEvent, Status},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+
+/// The record is rewritten whole, and etcd takes values of up to 1.5 MB.
+const KEPT_EPOCHS: usize = 2000;
+const KEPT_EVENTS: usize = 200;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub term: Term,
+    pub state: JobState,
+    pub link: LinkSettings,
+    pub corpus: CorpusPaths,
+    pub epochs: Vec<EpochFigures>,
+    pub events: Vec<JobEvent>,
+}
+
+/// Where the record is kept. Only one master may write at a time, and this is what enforces it.
+pub trait Ledger {
+    /// Succeeds only if the record is durable and no other master has been elected since this one.
+    /// After an error the master steps down, so it does not matter whether the write took effect.
+    fn save(&mut self, record: &Record) -> Result<(), String>;
+}
+
+impl Record {
+    pub(super) fn add_epoch(&mut self, figures: EpochFigures) {
+        self.epochs.push(figures);
+        self.epochs.drain(..self.epochs.len().saturating_sub(KEPT_EPOCHS));
+    }
+
+    /// Reaches stable storage with the next save.
+    pub(super) fn note(&mut self, now: Time, text: String) {
+        tracing::info!("{text}");
+        self.events.push(JobEvent { unix_s: now.as_secs_f64(), serial: self.state.serial() + 1, text });
+        self.events.drain(..self.events.len().saturating_sub(KEPT_EVENTS));
+    }
+
+    /// The job as far as the record alone can tell.
+    pub fn status(&self) -> Status {
+        let release = self.state.release.as_ref();
+        Status {
+            epoch: release.map(|release| release.epoch),
+            term: self.term,
+            members: self.state.roster.members.clone(),
+            released_members: release.map(|release| release.members.clone()),
+            epochs: self.epochs.clone(),
+            next: None,
+            stragglers: Vec::new(),
+            workers: Vec::new(),
+            nodes: Vec::new(),
+            events: self.events.clone(),
+            spec: self.state.spec.clone(),
+            link: self.link.clone(),
+            corpus: self.corpus.clone(),
+        }
+    }
+}

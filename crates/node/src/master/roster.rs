@@ -1,0 +1,82 @@
+//! Joining, leaving and eviction. A change touches only epochs that are not yet released.
+
+use std::collections::BTreeSet;
+
+use reshuffle_plan::Membership;
+use reshuffle_wire::status::Presence;
+
+use super::{Master, peers::WorkerSlot};
+use crate::{Outbox, Time};
+
+const REMEMBERED_REMOVALS: usize = 1024;
+
+impl Master {
+    /// Asking for what is already so succeeds, so that a request can be repeated.
+    pub(super) fn change_members(
+        &mut self,
+        now: Time,
+        add: &[String],
+        remove: &[String],
+        by: &str,
+        out: &mut Outbox,
+    ) -> Result<(), String> {
+        let roster = &mut self.record.state.roster;
+        add.iter()
+            .chain(remove)
+            .try_for_each(|name| Membership::check_name(name))
+            .map_err(|error| error.to_string())?;
+        if let Some(name) =
+            remove.iter().find(|name| !roster.members.contains(name) && !roster.removed.contains(name))
+        {
+            return Err(format!("{name} is not a member; `reshuffle status` lists those that are"));
+        }
+        let mut names: BTreeSet<_> = roster.members.names().iter().chain(add).collect();
+        remove.iter().for_each(|name| _ = names.remove(name));
+        let members = Membership::new(names).map_err(|error| error.to_string())?;
+        if members == roster.members {
+            return Ok(());
+        }
+
+        let only_in = |these: &Membership, those: &Membership| -> Vec<String> {
+            these.names().iter().filter(|name| !those.contains(name)).cloned().collect()
+        };
+        let (joined, left) = (only_in(&members, &roster.members), only_in(&roster.members, &members));
+        roster.removed.retain(|name| !members.contains(name));
+        roster.removed.extend(left.iter().cloned());
+        roster.removed.drain(..roster.removed.len().saturating_sub(REMEMBERED_REMOVALS));
+        (roster.members, roster.version) = (members, roster.version + 1);
+        for (verb, names) in [("added", joined), ("removed", left)] {
+            if !names.is_empty() {
+                self.record.note(now, format!("{by} {verb} {}", super::status::some_of(names.iter())));
+            }
+        }
+        self.seat_members(now);
+        self.save(out);
+        Ok(())
+    }
+
+    /// Brings the slots in line with the roster.
+    pub(super) fn seat_members(&mut self, now: Time) {
+        let members = &self.record.state.roster.members;
+        for name in members.names() {
+            self.workers.entry(name.clone()).or_insert_with(|| WorkerSlot::new(now));
+        }
+        self.workers.retain(|name, slot| {
+            (slot.index, slot.needs) = (members.index_of(name), None);
+            slot.index.is_some() || slot.link.is_some()
+        });
+        // Needs are addressed by place in the roster, so none of the old goal's may be passed on.
+        self.nodes.values_mut().for_each(|node| node.told.directive = None);
+    }
+
+    /// A master that hears nobody is more likely cut off itself, and evicts nobody.
+    pub(super) fn evict(&mut self, now: Time, out: &mut Outbox) {
+        let lost = self.members().filter(|(_, slot)| slot.presence(now) != Presence::Live);
+        let lost = lost.filter(|(_, slot)| now.saturating_sub(slot.heard_at) >= self.evict_after);
+        let lost: Vec<_> = lost.map(|(name, _)| name.clone()).collect();
+        if !lost.is_empty() && self.members().any(|(_, slot)| slot.presence(now) == Presence::Live) {
+            let evicted = self.change_members(now, &[], &lost, "--evict-after", out);
+            debug_assert!(evicted.is_ok(), "a live member remains");
+        }
+    }
+}

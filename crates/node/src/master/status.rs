@@ -1,0 +1,147 @@
+//! Telling operators and waiting trainers how things stand.
+
+use std::time::Duration;
+
+use reshuffle_plan::SEGMENTS;
+use reshuffle_wire::{
+    control::Order,
+    status::{NextEpoch, NodeStatus, Presence, WorkerStatus},
+};
+
+use super::{
+    Master,
+    peers::{NodeKind, Peer, SILENT_AFTER, WorkerSlot},
+};
+use crate::{LinkId, Outbox, Time, machine::ms};
+
+/// A worker that still lacks its slice this long after the stream ended is a straggler.
+const STRAGGLING_AFTER: Duration = ms(500);
+
+impl Master {
+    pub(super) fn send_status(&self, now: Time, link: LinkId, out: &mut Outbox) {
+        let mut status = self.record.status();
+        let (goal, pursuit) = (self.goal(), self.pursuit.as_ref());
+        status.next = Some(NextEpoch {
+            epoch: goal.map(|goal| goal.epoch),
+            sent: pursuit.map_or(0.0, |pursuit| pursuit.over_at.map_or(pursuit.sweep.share_sent(), |_| 1.0)),
+            link_bytes: self
+                .accounts
+                .total(self.record.state.serial() + 1)
+                .link_bytes
+                .saturating_add(self.accounts.control_bytes),
+            elapsed_s: status
+                .epochs
+                .last()
+                .map_or(0.0, |last| (now.as_secs_f64() - last.released_unix_s).max(0.0)),
+            waiting_for: self.waiting_for(now),
+        });
+        let stragglers = self.members().filter(|(_, slot)| self.is_straggling(now, slot));
+        status.stragglers = stragglers.map(|(name, _)| name.clone()).collect();
+        for (name, slot) in &self.workers {
+            let (report, progress) =
+                (slot.report.clone().unwrap_or_default(), goal.and_then(|goal| slot.progress(goal.id)));
+            status.workers.push(WorkerStatus {
+                name: name.clone(),
+                member: slot.index.is_some(),
+                presence: slot.presence(now),
+                asking: self.ask_of(slot),
+                ready: goal.is_some_and(|goal| slot.is_ready(goal.id)),
+                held_samples: progress.map_or(0, |progress| progress.held_samples),
+                slice_samples: progress.map_or(0, |progress| progress.slice_samples),
+                disk_used_bytes: report.disk_used_bytes,
+                damaged_samples: report.damaged_samples,
+                problem: report.problem,
+            });
+        }
+        status.nodes.extend(self.nodes.values().map(|node| NodeStatus {
+            role: node.kind.role().into(),
+            name: node.name.clone(),
+            presence: if now < node.heard_at + SILENT_AFTER { Presence::Live } else { Presence::Silent },
+            problem: if let NodeKind::Sender(report) = &node.kind { report.problem.clone() } else { None },
+        }));
+        self.order(link, Order::Status(Box::new(status)), out);
+    }
+
+    fn is_straggling(&self, now: Time, slot: &WorkerSlot) -> bool {
+        let is_behind = self.pursuit.as_ref().is_some_and(|pursuit| {
+            let since = pursuit
+                .over_at
+                .or(pursuit.lagging_since.filter(|_| slot.horizon(pursuit.goal.id) < SEGMENTS));
+            since.is_some_and(|since| now >= since + STRAGGLING_AFTER) && !slot.is_ready(pursuit.goal.id)
+        });
+        is_behind
+            || slot.presence(now) != Presence::Live
+            || slot.report.as_ref().is_some_and(|report| report.problem.is_some())
+    }
+
+    /// Everything that stands between now and the next release, most alarming first.
+    fn waiting_for(&self, now: Time) -> String {
+        let mut reasons = Vec::new();
+        let senders = self.nodes.values().filter_map(|node| match &node.kind {
+            NodeKind::Sender(report) => Some((&node.name, report)),
+            NodeKind::Relay { .. } => None,
+        });
+        reasons.extend(senders.clone().next().is_none().then(|| "a sender to start".to_owned()));
+        reasons.extend(self.relays.is_empty().then(|| "a relay to start".to_owned()));
+        reasons.extend(
+            senders
+                .filter_map(|(name, report)| Some(format!("sender {name} ({})", report.problem.as_ref()?)))
+                .take(1),
+        );
+        let problem = |(name, slot): (_, &WorkerSlot)| {
+            Some(format!("{name} ({})", slot.report.as_ref()?.problem.as_ref()?))
+        };
+        reasons.extend(self.members().find_map(problem));
+
+        let goal = self.goal();
+        let mut name = |what: &str, test: &dyn Fn(&WorkerSlot) -> bool| {
+            let names = self.members().filter(|(_, slot)| test(slot)).map(|(name, _)| name);
+            reasons.extend(names.clone().next().map(|_| format!("{} {what}", some_of(names))));
+        };
+        let is_live = |slot: &WorkerSlot| slot.presence(now) == Presence::Live;
+        name("to be heard from", &|slot| !is_live(slot));
+        if let Some(goal) = goal {
+            let has_asked = |slot: &WorkerSlot| self.ask_of(slot) == Some(goal.epoch);
+            name(&format!("to ask for epoch {}", goal.epoch), &|slot| is_live(slot) && !has_asked(slot));
+            name("to get their slices", &|slot| is_live(slot) && has_asked(slot) && !slot.is_ready(goal.id));
+        } else {
+            name("to ask for an epoch", &|slot| is_live(slot) && self.ask_of(slot).is_none());
+        }
+        reasons.join("; ")
+    }
+
+    /// Keeps every link from timing out, and tells waiting trainers whom they wait for.
+    pub(super) fn reassure(&mut self, now: Time, out: &mut Outbox) {
+        let (waiting_for, mut orders) = (self.waiting_for(now), Vec::new());
+        for slot in self.workers.values_mut() {
+            let (Some(link), told) = (slot.link, &mut slot.told) else { continue };
+            let is_curious = told.welcome && slot.report.as_ref().is_some_and(|report| report.curious);
+            told.reassured = !told.reassured;
+            if is_curious
+                && told.waiting_for != waiting_for
+                && (told.reassured || told.waiting_for.is_empty())
+            {
+                told.waiting_for.clone_from(&waiting_for);
+                orders.push((link, Order::WaitingFor(waiting_for.clone())));
+            } else if told.reassured {
+                orders.push((link, Order::Alive));
+            }
+            if !is_curious {
+                told.waiting_for.clear();
+            }
+        }
+        orders.into_iter().for_each(|(link, order)| self.order_worker(link, order, out));
+        for (&link, _) in self.peers.iter().filter(|(_, peer)| !matches!(peer, Peer::Worker(_))) {
+            self.order(link, Order::Alive, out);
+        }
+    }
+}
+
+/// "w0, w1, w2, w3, w4, w5 and 234 more"
+pub(crate) fn some_of<'a>(mut names: impl Iterator<Item = &'a String>) -> String {
+    let first = names.by_ref().take(6).map(String::as_str).collect::<Vec<_>>().join(", ");
+    match names.count() {
+        0 => first,
+        more => format!("{first} and {more} more"),
+    }
+}

@@ -1,0 +1,126 @@
+//! A node's link to whichever master leads, and the fence against those that no longer do.
+
+use std::time::Duration;
+
+use reshuffle_wire::{
+    control::{FromMaster, Order, PROTOCOL_VERSION, Role, Term, ToMaster},
+    message,
+};
+
+use crate::{Identity, LinkId, Outbox, Time, machine::ms};
+
+/// How often a node reports even when nothing has changed.
+pub(crate) const HEARTBEAT: Duration = ms(200);
+const REDIAL_AFTER: Duration = ms(100);
+/// Longer than an election takes, so that the next master tried is likely to be the leader.
+const GIVE_UP_AFTER: Duration = ms(4000);
+
+pub(crate) struct MasterLink {
+    identity: Identity,
+    addresses: Vec<String>,
+    dials: usize,
+    link: Option<LinkId>,
+    welcomed: bool,
+    term: Term,
+    /// When to dial if there is no link, or to give the link up if there is.
+    deadline: Time,
+    heartbeat_at: Time,
+}
+
+impl MasterLink {
+    pub fn new(identity: Identity, addresses: Vec<String>, term: Term) -> Self {
+        assert!(!addresses.is_empty(), "a node needs a master's address");
+        let (deadline, heartbeat_at) = (Time::ZERO, Time::ZERO);
+        Self { identity, addresses, dials: 0, link: None, welcomed: false, term, deadline, heartbeat_at }
+    }
+
+    pub fn is(&self, link: LinkId) -> bool {
+        self.link == Some(link)
+    }
+
+    pub fn is_welcomed(&self) -> bool {
+        self.welcomed
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub fn addresses(&self) -> String {
+        self.addresses.join(", ")
+    }
+
+    /// Keeps the link up, and returns when to be polled again.
+    pub fn poll(&mut self, now: Time, out: &mut Outbox, role: impl FnOnce() -> Role) -> Time {
+        if now >= self.deadline {
+            self.drop_link(now, out);
+            let link = out.dial(&self.addresses[self.dials % self.addresses.len()]);
+            self.dials += 1;
+            let Identity { name, incarnation } = self.identity.clone();
+            let (version, term_seen, role) = (PROTOCOL_VERSION, self.term, Box::new(role()));
+            out.send(link, &ToMaster::Hello { version, term_seen, name, incarnation, role });
+            (self.link, self.deadline, self.heartbeat_at) = (Some(link), now + GIVE_UP_AFTER, now);
+        }
+        if self.link.is_some() {
+            self.deadline.min(self.heartbeat_at.max(now + ms(1)))
+        } else {
+            self.deadline
+        }
+    }
+
+    /// Returns the order if it is one to act on.
+    pub fn receive(&mut self, now: Time, body: &[u8], out: &mut Outbox) -> Option<Order> {
+        let Ok(FromMaster { term, order }) = message::decode(body) else {
+            self.drop_link(now, out);
+            return None;
+        };
+        let acceptable = match &order {
+            // Terms of different jobs say nothing about each other, and a refusal orders nothing.
+            Order::Refused(line) => {
+                out.fail(line);
+                return None;
+            }
+            Order::Alive => true,
+            _ if term < self.term => false,
+            Order::Welcome { spec, .. } => spec.is_valid(),
+            _ => self.welcomed,
+        };
+        if !acceptable {
+            tracing::warn!(term, newest = self.term, "refused an order");
+            self.drop_link(now, out);
+            return None;
+        }
+        self.deadline = now + GIVE_UP_AFTER;
+        if let Order::Welcome { .. } = order {
+            (self.term, self.welcomed) = (term, true);
+        }
+        Some(order)
+    }
+
+    pub fn closed(&mut self, now: Time) {
+        (self.link, self.welcomed, self.deadline) = (None, false, now + REDIAL_AFTER);
+    }
+
+    pub fn drop_link(&mut self, now: Time, out: &mut Outbox) {
+        if let Some(link) = self.link {
+            out.close(link);
+        }
+        self.closed(now);
+    }
+
+    pub fn heartbeat_is_due(&self, now: Time) -> bool {
+        self.link.is_some() && now >= self.heartbeat_at
+    }
+
+    /// Sends the node's state, which doubles as its heartbeat.
+    pub fn report(&mut self, now: Time, report: &ToMaster, out: &mut Outbox) {
+        self.heartbeat_at = now + HEARTBEAT;
+        self.send(report, out);
+    }
+
+    pub fn send(&self, message: &ToMaster, out: &mut Outbox) {
+        if let Some(link) = self.link {
+            out.send(link, message);
+        }
+    }
+}

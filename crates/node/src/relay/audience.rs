@@ -1,0 +1,146 @@
+//! The workers behind a relay, each with its own queue.
+//!
+//! A full queue drops, so one slow worker never stalls the others. But when many queues are long it is
+//! the link that is too fast, and dropping would only send the same bytes twice; then the relay waits.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reshuffle_wire::{
+    control::Loss,
+    message::LENGTH_BYTES,
+    relay::{Address, Receivers, address_of},
+};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::loss::LossyPath;
+use crate::{LinkId, Outbox, Time, machine::ms};
+
+/// A worker that takes nothing in for this long is not waited for, and one that is sent nothing for this
+/// long has no say in whether the link is too fast.
+const PATIENCE: Duration = ms(1000);
+
+pub struct Audience {
+    workers: FxHashMap<LinkId, Listener>,
+    by_address: FxHashMap<Address, SmallVec<[LinkId; 1]>>,
+    loss: Loss,
+    seed: u64,
+    swamped: bool,
+    judge_at: Time,
+}
+
+struct Listener {
+    name: String,
+    address: Address,
+    path: LossyPath,
+    sent_bytes: u64,
+    consumed_bytes: u64,
+    sent_at: Time,
+    /// When its queue last got shorter, or was empty.
+    moved_at: Time,
+}
+
+impl Listener {
+    fn backlog(&self) -> u64 {
+        self.sent_bytes - self.consumed_bytes
+    }
+}
+
+impl Audience {
+    pub fn new(seed: u64) -> Self {
+        let (workers, by_address, loss) = Default::default();
+        Self { workers, by_address, loss, seed, swamped: false, judge_at: Time::ZERO }
+    }
+
+    pub fn len(&self) -> usize {
+        self.workers.len()
+    }
+
+    pub fn set_loss(&mut self, loss: Loss) {
+        self.loss = loss;
+        self.workers.values_mut().for_each(|worker| worker.path.configure(&self.loss, &worker.name));
+    }
+
+    pub fn attach(&mut self, now: Time, link: LinkId, name: String) {
+        let (address, mut path) = (address_of(&name), LossyPath::new(self.seed << 32 ^ link.0));
+        path.configure(&self.loss, &name);
+        self.by_address.entry(address).or_default().push(link);
+        let (sent_bytes, consumed_bytes, sent_at) = (0, 0, Time::ZERO);
+        self.workers.insert(
+            link,
+            Listener { name, address, path, sent_bytes, consumed_bytes, sent_at, moved_at: now },
+        );
+    }
+
+    pub fn detach(&mut self, link: LinkId) {
+        let Some(Listener { address, .. }) = self.workers.remove(&link) else { return };
+        let links = self.by_address.entry(address).or_default();
+        links.retain(|other| *other != link);
+        if links.is_empty() {
+            self.by_address.remove(&address);
+        }
+    }
+
+    pub fn address_of(&self, link: LinkId) -> Option<Address> {
+        Some(self.workers.get(&link)?.address)
+    }
+
+    pub fn link_of(&self, name: &str) -> Option<LinkId> {
+        self.by_address.get(&address_of(name))?.iter().copied().find(|link| self.workers[link].name == name)
+    }
+
+    pub fn consumed(&mut self, now: Time, link: LinkId, bytes: u64) {
+        if let Some(worker) = self.workers.get_mut(&link).filter(|worker| bytes > worker.consumed_bytes) {
+            (worker.consumed_bytes, worker.moved_at) = (bytes.min(worker.sent_bytes), now);
+        }
+    }
+
+    /// Returns how many of the receivers had a full queue.
+    pub fn deliver(&mut self, now: Time, to: &Receivers, message: &Bytes, out: &mut Outbox) -> u64 {
+        let (full_at, mut overflows) = (8 * self.long_queue_bytes(), 0);
+        let mut deliver = |link: LinkId, worker: &mut Listener| {
+            worker.sent_at = now;
+            if worker.backlog() >= full_at {
+                overflows += 1;
+            } else if let Some(message) = worker.path.carry(message) {
+                if worker.backlog() == 0 {
+                    worker.moved_at = now;
+                }
+                worker.sent_bytes += (message.len() - LENGTH_BYTES) as u64;
+                out.send_parts(link, message, Bytes::new());
+            }
+        };
+        match to {
+            Receivers::Everybody => self.workers.iter_mut().for_each(|(&link, worker)| deliver(link, worker)),
+            Receivers::These(addresses) => {
+                for link in addresses.iter().filter_map(|address| self.by_address.get(address)).flatten() {
+                    self.workers.get_mut(link).into_iter().for_each(|worker| deliver(*link, worker));
+                }
+            }
+        }
+        overflows
+    }
+
+    /// Whether the workers at large, and not just a few, are falling behind.
+    pub fn is_swamped(&mut self, now: Time) -> bool {
+        if now >= self.judge_at {
+            self.judge_at = now + ms(1);
+            let (long, mut busy, mut behind) = (self.long_queue_bytes(), 0, 0);
+            for worker in self.workers.values() {
+                if worker.backlog() <= long {
+                    busy += usize::from(now < worker.sent_at + PATIENCE);
+                } else if now < worker.moved_at + PATIENCE {
+                    busy += 1;
+                    behind += 1;
+                }
+            }
+            self.swamped = behind > (busy / 4).max(1) || (behind == busy && busy > 0);
+        }
+        self.swamped
+    }
+
+    fn long_queue_bytes(&self) -> u64 {
+        ((1 << 30) / self.workers.len().max(1) as u64).clamp(1 << 20, 8 << 20)
+    }
+}

@@ -1,0 +1,306 @@
+//! The relay stands for the shared link and the broadcast fabric behind it. It paces bursts to the cap,
+//! charges each once, and copies it to its receivers. It keeps nothing that matters if it dies.
+
+mod audience;
+mod loss;
+mod wire;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use reshuffle_plan::{JobId, SampleId};
+use reshuffle_wire::{
+    control::{Order, Role, ToMaster},
+    frame::Incarnation,
+    message::{self, Malformed},
+    relay::{Address, Envelope, FromRelay, Purpose, ToRelay},
+};
+
+use self::{
+    audience::Audience,
+    wire::{Cargo, Parcel, Wire},
+};
+use crate::{Identity, LinkId, Machine, Outbox, Time, machine::ms, master_link::MasterLink};
+
+/// Senders ping twice a second, so one this quiet is paused or cut off.
+const SENDER_GONE_AFTER: Duration = ms(3000);
+const MAX_FETCHES_A_WORKER: usize = 8;
+/// How long a relay that has just appeared holds the stream for workers that have yet to find it.
+const GATHER_FOR: Duration = ms(1000);
+const TALLY_EVERY: Duration = ms(20);
+
+pub struct RelayConfig {
+    pub identity: Identity,
+    pub masters: Vec<String>,
+    /// Where senders and workers can reach this relay.
+    pub address: String,
+}
+
+pub struct Relay {
+    master: MasterLink,
+    address: String,
+    job: Option<JobId>,
+    senders: BTreeMap<LinkId, Feeder>,
+    audience: Audience,
+    wire: Wire,
+    /// By ticket.
+    fetches: BTreeMap<u64, Fetch>,
+    tickets: u64,
+    expected_workers: usize,
+    gather_until: Time,
+    tally_at: Time,
+}
+
+struct Feeder {
+    incarnation: Incarnation,
+    heard_at: Time,
+    received_bytes: u64,
+    forwarded_bytes: u64,
+    ack_is_due: bool,
+}
+
+struct Fetch {
+    worker: LinkId,
+    number: u64,
+    sender: LinkId,
+}
+
+impl Relay {
+    pub fn new(config: RelayConfig) -> Self {
+        Self {
+            audience: Audience::new(config.identity.incarnation.into()),
+            master: MasterLink::new(config.identity, config.masters, 0),
+            address: config.address,
+            job: None,
+            senders: BTreeMap::new(),
+            wire: Wire::default(),
+            fetches: BTreeMap::new(),
+            tickets: 0,
+            expected_workers: 0,
+            gather_until: Time::ZERO,
+            tally_at: Time::ZERO,
+        }
+    }
+
+    fn obey(&mut self, order: Order, out: &mut Outbox) {
+        match order {
+            Order::Welcome { spec, link } => {
+                if self.job.replace(spec.id()).is_some_and(|job| job != spec.id()) {
+                    out.fail("the master now runs another job; restart this relay");
+                }
+                self.audience.set_loss(link.loss);
+            }
+            Order::Charge { bits_per_second, serial, workers } => {
+                self.wire.charge(bits_per_second, serial);
+                self.expected_workers = workers as usize;
+            }
+            _ => {}
+        }
+    }
+
+    fn hear_stranger(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        hello: ToRelay,
+        out: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        match hello {
+            ToRelay::HelloSender { job, incarnation } if Some(job) == self.job => {
+                if self.audience.len() * 2 <= self.expected_workers && self.senders.is_empty() {
+                    self.gather_until = now + GATHER_FOR;
+                }
+                let (received_bytes, forwarded_bytes) = (0, 0);
+                let feeder =
+                    Feeder { incarnation, heard_at: now, received_bytes, forwarded_bytes, ack_is_due: true };
+                self.senders.insert(link, feeder);
+            }
+            ToRelay::HelloWorker { job, name } if Some(job) == self.job => {
+                if let Some(old) = self.audience.link_of(&name) {
+                    self.hang_up(old, out);
+                }
+                self.audience.attach(now, link, name);
+                self.tell_worker(link, &FromRelay::Probed { number: 0 }, out);
+            }
+            _ => return Err(Malformed("hello")),
+        }
+        Ok(())
+    }
+
+    fn hear_sender(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        message: ToRelay,
+        tail: Bytes,
+    ) -> Result<(), Malformed> {
+        let Some(feeder) = self.senders.get_mut(&link) else { return Ok(()) };
+        feeder.heard_at = now;
+        let cargo = match message {
+            ToRelay::Ping => {
+                feeder.ack_is_due = true;
+                return Ok(());
+            }
+            ToRelay::Fetched { ticket } => Cargo::Fetched { ticket },
+            ToRelay::Burst(envelope) => {
+                if feeder.received_bytes - feeder.forwarded_bytes > wire::MAX_WINDOW_BYTES {
+                    return Err(Malformed("burst beyond the window"));
+                }
+                if envelope.purpose != Purpose::Repair {
+                    feeder.received_bytes += tail.len() as u64;
+                }
+                Cargo::burst(envelope, tail)?
+            }
+            _ => return Err(Malformed("message from a sender")),
+        };
+        self.wire.load(Parcel { sender: link, arrived: now, cargo });
+        Ok(())
+    }
+
+    fn hear_worker(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        from: Address,
+        message: ToRelay,
+        out: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        match message {
+            ToRelay::Consumed { bytes } => self.audience.consumed(now, link, bytes),
+            ToRelay::Ping => self.tell_worker(link, &FromRelay::Probed { number: 0 }, out),
+            ToRelay::Probe { number } => self.tell_worker(link, &FromRelay::Probed { number }, out),
+            ToRelay::Repair(request) => {
+                let origin =
+                    self.senders.iter().find(|(_, feeder)| feeder.incarnation == request.block.sender);
+                if let Some((&sender, _)) = origin {
+                    out.send(sender, &FromRelay::Repair { from, request });
+                }
+            }
+            ToRelay::Fetch { number, samples } => self.pass_on_fetch(link, from, number, samples, out),
+            _ => return Err(Malformed("message from a worker")),
+        }
+        Ok(())
+    }
+
+    fn pass_on_fetch(
+        &mut self,
+        worker: LinkId,
+        from: Address,
+        number: u64,
+        samples: Vec<SampleId>,
+        out: &mut Outbox,
+    ) {
+        self.tickets += 1;
+        let open = self.fetches.values().filter(|fetch| fetch.worker == worker).count();
+        match self.senders.keys().nth(self.tickets as usize % self.senders.len().max(1)) {
+            Some(&sender) if open < MAX_FETCHES_A_WORKER => {
+                self.fetches.insert(self.tickets, Fetch { worker, number, sender });
+                out.send(sender, &FromRelay::Fetch { from, ticket: self.tickets, samples });
+            }
+            _ => self.tell_worker(worker, &FromRelay::Fetched { number }, out),
+        }
+    }
+
+    fn tell_worker(&mut self, link: LinkId, message: &FromRelay, out: &mut Outbox) {
+        self.wire.tally().link_bytes += out.send(link, message);
+    }
+
+    fn hang_up(&mut self, link: LinkId, out: &mut Outbox) {
+        out.close(link);
+        self.forget(link, out);
+    }
+
+    fn forget(&mut self, link: LinkId, out: &mut Outbox) {
+        self.audience.detach(link);
+        if self.senders.remove(&link).is_some() {
+            self.wire.unload(link);
+        }
+        let ended = self.fetches.extract_if(.., |_, fetch| fetch.sender == link || fetch.worker == link);
+        for (_, fetch) in ended.filter(|(_, fetch)| fetch.sender == link).collect::<Vec<_>>() {
+            self.tell_worker(fetch.worker, &FromRelay::Fetched { number: fetch.number }, out);
+        }
+    }
+
+    /// Delivers what has crossed the link by now, and returns when the next parcel will have.
+    fn forward(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
+        let gathering = now < self.gather_until && self.audience.len() < self.expected_workers;
+        let held = gathering || self.audience.is_swamped(now);
+        while let Some(Parcel { sender, cargo, .. }) = self.wire.take_crossed(now, held) {
+            match cargo {
+                Cargo::Burst { envelope: Envelope { to, purpose, .. }, message } => {
+                    if let Some(feeder) = self.senders.get_mut(&sender).filter(|_| purpose != Purpose::Repair)
+                    {
+                        feeder.forwarded_bytes += message.len() as u64;
+                        feeder.ack_is_due = true;
+                    }
+                    self.wire.tally().overflows += self.audience.deliver(now, &to, &message, out);
+                }
+                Cargo::Fetched { ticket } => {
+                    if let Some(Fetch { worker, number, .. }) = self.fetches.remove(&ticket) {
+                        self.tell_worker(worker, &FromRelay::Fetched { number }, out);
+                    }
+                }
+            }
+        }
+        self.wire.next_crossing().map(|at| if held { now + ms(2) } else { at })
+    }
+}
+
+impl Machine for Relay {
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        if self.master.is(link) {
+            if let Some(order) = self.master.receive(now, &body, out) {
+                self.obey(order, out);
+            }
+            return;
+        }
+        let heard = message::decode_head(&body).and_then(|(message, tail)| {
+            if self.senders.contains_key(&link) {
+                self.hear_sender(now, link, message, body.slice_ref(tail))
+            } else if let Some(address) = self.audience.address_of(link) {
+                self.hear_worker(now, link, address, message, out)
+            } else {
+                self.hear_stranger(now, link, message, out)
+            }
+        });
+        if let Err(error) = heard {
+            tracing::debug!(%error, "hung up on a peer");
+            self.hang_up(link, out);
+        }
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
+        if self.master.is(link) { self.master.closed(now) } else { self.forget(link, out) }
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let gone = self.senders.iter().filter(|(_, feeder)| now >= feeder.heard_at + SENDER_GONE_AFTER);
+        for link in gone.map(|(&link, _)| link).collect::<Vec<_>>() {
+            self.hang_up(link, out);
+        }
+        let next_crossing = self.forward(now, out);
+        for (&link, feeder) in &mut self.senders {
+            if std::mem::take(&mut feeder.ack_is_due) {
+                out.send(
+                    link,
+                    &FromRelay::Forwarded {
+                        bytes: feeder.forwarded_bytes,
+                        window_bytes: self.wire.window_bytes(),
+                    },
+                );
+            }
+        }
+
+        let mut wake = self.master.poll(now, out, || Role::Relay { address: self.address.clone() });
+        // An idle link is tallied at once, so that an epoch's figures are whole by its release.
+        let tally_is_due = self.wire.has_news() && (now >= self.tally_at || next_crossing.is_none());
+        if tally_is_due || self.master.heartbeat_is_due(now) {
+            self.master.report(now, &ToMaster::Tallies(self.wire.take_tallies()), out);
+            self.tally_at = now + TALLY_EVERY;
+        }
+        if self.wire.has_news() {
+            wake = wake.min(self.tally_at);
+        }
+        next_crossing.map_or(wake, |at| at.min(wake))
+    }
+}

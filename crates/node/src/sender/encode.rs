@@ -1,0 +1,137 @@
+//! Turning broadcasts into framed blocks: read, check against the manifest, XOR. This is nearly all of a
+//! sender's work, so it comes in self-contained batches that any thread can take.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+};
+
+use reshuffle_corpus::{Corpus, CorpusError};
+use reshuffle_plan::{Mask, SampleId};
+use reshuffle_wire::{
+    block::{self, Header, MAX_PAYLOAD_BYTES},
+    frame::{BlockId, Incarnation},
+    relay::Receivers,
+    repair::SentBlock,
+};
+use smallvec::SmallVec;
+
+use super::Errand;
+
+/// Runs [`Encoder::advance`] on batches, somewhere and in any order.
+pub trait Encoders {
+    /// How many batches are worth having under way.
+    fn width(&self) -> usize;
+    fn submit(&mut self, batch: Batch);
+    fn finished(&mut self) -> Option<Batch>;
+}
+
+pub(super) struct Item {
+    pub samples: SmallVec<[SampleId; 4]>,
+    pub packets: SmallVec<[Mask; 4]>,
+    pub to: Receivers,
+}
+
+pub struct Batch {
+    pub(super) errand: Errand,
+    pub(super) items: VecDeque<Item>,
+    pub(super) encoded: Vec<Encoded>,
+    pub(super) error: Option<CorpusError>,
+    /// The first item, if only some of its stripes are done.
+    partway: Option<Partway>,
+}
+
+pub(super) struct Encoded {
+    pub block: SentBlock,
+    pub to: Receivers,
+    pub payload_bytes: u32,
+}
+
+struct Partway {
+    header: Header,
+    hashers: Vec<blake3::Hasher>,
+}
+
+impl Batch {
+    pub(super) fn new(errand: Errand, items: VecDeque<Item>) -> Self {
+        Self { errand, items, encoded: Vec::new(), error: None, partway: None }
+    }
+}
+
+/// Clone it for each thread.
+#[derive(Clone)]
+pub struct Encoder {
+    corpus: Arc<dyn Corpus>,
+    sender: Incarnation,
+    blocks_made: Arc<AtomicU32>,
+    block: Vec<u8>,
+    scratch: Vec<u8>,
+}
+
+impl Encoder {
+    pub fn new(corpus: Arc<dyn Corpus>, sender: Incarnation) -> Self {
+        Self { corpus, sender, blocks_made: Arc::default(), block: Vec::new(), scratch: Vec::new() }
+    }
+
+    /// Encodes a few megabytes at most, so that a huge sample never sits in memory whole. After an
+    /// error the batch can be tried again from where it stopped.
+    pub fn advance(&mut self, batch: &mut Batch) {
+        let mut bytes = 0;
+        while bytes < MAX_PAYLOAD_BYTES / 2 && !batch.items.is_empty() {
+            match self.next_block(batch) {
+                Ok(encoded) => {
+                    bytes += encoded.block.message().len() as u64;
+                    batch.encoded.push(encoded);
+                }
+                Err(error) => {
+                    batch.error = Some(error);
+                    return;
+                }
+            }
+        }
+    }
+
+    fn next_block(&mut self, batch: &mut Batch) -> Result<Encoded, CorpusError> {
+        let (corpus, item) = (&*self.corpus, &batch.items[0]);
+        let partway = match &mut batch.partway {
+            Some(partway) => partway,
+            empty => {
+                let labels =
+                    item.samples.iter().map(|&sample| corpus.label(sample)).collect::<Result<_, _>>()?;
+                let header = Header { labels, packets: item.packets.clone(), stripe: 0 };
+                let hashers = if header.stripes() > 1 { item.samples.len() } else { 0 };
+                empty.insert(Partway { header, hashers: vec![blake3::Hasher::new(); hashers] })
+            }
+        };
+
+        let Partway { header, hashers } = partway;
+        block::encode(header, &mut self.block, &mut self.scratch, |sample, offset, into| {
+            let label = &header.labels[sample];
+            corpus.read_at(label, offset, into)?;
+            let intact = match hashers.get_mut(sample) {
+                None => label.matches(into),
+                Some(hasher) => {
+                    // A stripe that is read again after an error must not be hashed again.
+                    if hasher.count() == offset {
+                        hasher.update(into);
+                    }
+                    hasher.count() < label.size || hasher.finalize() == label.hash
+                }
+            };
+            if intact { Ok(()) } else { Err(corpus.changed(label)) }
+        })?;
+
+        let id = BlockId { sender: self.sender, number: self.blocks_made.fetch_add(1, Ordering::Relaxed) };
+        let (block, payload_bytes) = (SentBlock::new(id, &self.block), header.payload_bytes() as u32);
+        let encoded = Encoded { block, to: item.to.clone(), payload_bytes };
+        header.stripe += 1;
+        if header.stripe == header.stripes() {
+            batch.partway = None;
+            batch.items.pop_front();
+        }
+        Ok(encoded)
+    }
+}

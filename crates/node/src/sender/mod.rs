@@ -1,0 +1,388 @@
+//! A sender broadcasts its share of the stream, serves single workers' fetches, and repairs what it sent.
+//! It holds nothing that another sender could not work out.
+
+mod encode;
+mod recent;
+mod share;
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use reshuffle_plan::{JobSpec, SampleId, Stream};
+use reshuffle_wire::{
+    control::{Order, Role, SenderReport, ToMaster},
+    frame::Incarnation,
+    message,
+    relay::{Address, Envelope, FromRelay, Purpose, Receivers, ToRelay, burst_head},
+    repair::RepairMode,
+};
+use smallvec::smallvec;
+
+pub use self::encode::{Batch, Encoder, Encoders};
+use self::{
+    encode::{Encoded, Item},
+    recent::RecentBlocks,
+    share::Share,
+};
+use crate::{
+    Identity, LinkId, Machine, Outbox, Time, machine::ms, master_link::MasterLink, relay_links::RelayLinks,
+};
+
+/// Encoding pauses while this much is waiting for the link, in each queue.
+const READY_BYTES: usize = 16 << 20;
+const MAX_WAITING_FETCHES: usize = 1 << 16;
+const RETRY_CORPUS_AFTER: Duration = ms(1000);
+/// While both want the link, fetches get one byte for this many of the stream's. So a worker that is
+/// catching up hardly delays the rest, and a trainer's repair does not wait for the stream to end.
+const STREAM_BYTES_PER_FETCH_BYTE: i64 = 16;
+
+pub struct SenderConfig {
+    pub identity: Identity,
+    pub masters: Vec<String>,
+    /// The digest of the manifest that the encoders read by.
+    pub corpus: [u8; 32],
+}
+
+pub struct Sender {
+    master: MasterLink,
+    incarnation: Incarnation,
+    corpus: [u8; 32],
+    spec: Option<JobSpec>,
+    repair_mode: RepairMode,
+    relays: RelayLinks<Outlet>,
+    encoders: Box<dyn Encoders>,
+    share: Option<Share>,
+    chunks_taken: u64,
+    stream: Queue,
+    fetches: Queue,
+    /// Fetches go next while this is positive.
+    fetch_credit: i64,
+    recent: RecentBlocks,
+    read_again_at: Time,
+    report: SenderReport,
+    problem: Option<String>,
+}
+
+/// Why a batch is being sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Errand {
+    Chunk(u64),
+    /// The answer goes back through the relay that asked, so that "done" cannot overtake the samples.
+    Fetch {
+        relay: LinkId,
+        ticket: u64,
+    },
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<Batch>,
+    encoding: usize,
+    ready: VecDeque<Outgoing>,
+    ready_bytes: usize,
+}
+
+struct Outgoing {
+    errand: Errand,
+    head: Bytes,
+    tail: Bytes,
+}
+
+/// What has been given to one relay.
+#[derive(Default)]
+struct Outlet {
+    sent_bytes: u64,
+    forwarded_bytes: u64,
+    window_bytes: u64,
+    /// Stream bursts that have yet to cross, each with `sent_bytes` as it stood after it.
+    unconfirmed: VecDeque<(u64, Outgoing)>,
+}
+
+impl Outlet {
+    fn room(&self) -> u64 {
+        self.window_bytes.saturating_sub(self.sent_bytes - self.forwarded_bytes)
+    }
+}
+
+impl Queue {
+    fn push(&mut self, outgoing: Outgoing) {
+        self.ready_bytes += outgoing.tail.len();
+        self.ready.push_back(outgoing);
+    }
+
+    fn pop(&mut self) -> Option<Outgoing> {
+        self.ready.pop_front().inspect(|outgoing| self.ready_bytes -= outgoing.tail.len())
+    }
+
+    fn has_room(&self, encoders: &dyn Encoders) -> bool {
+        self.ready_bytes < READY_BYTES && self.encoding < encoders.width()
+    }
+}
+
+impl Sender {
+    pub fn new(config: SenderConfig, encoders: Box<dyn Encoders>) -> Self {
+        Self {
+            incarnation: config.identity.incarnation,
+            master: MasterLink::new(config.identity, config.masters, 0),
+            corpus: config.corpus,
+            spec: None,
+            repair_mode: RepairMode::default(),
+            relays: RelayLinks::new(),
+            encoders,
+            share: None,
+            chunks_taken: 0,
+            stream: Queue::default(),
+            fetches: Queue::default(),
+            fetch_credit: 0,
+            recent: RecentBlocks::default(),
+            read_again_at: Time::ZERO,
+            report: SenderReport::default(),
+            problem: None,
+        }
+    }
+
+    fn obey(&mut self, order: Order, out: &mut Outbox) {
+        match (order, &self.spec, &mut self.share) {
+            (Order::Welcome { spec, link }, known, _) => {
+                if spec.corpus != self.corpus || known.as_ref().is_some_and(|known| *known != *spec) {
+                    return out.fail("the master now runs another job; restart this sender");
+                }
+                (self.spec, self.repair_mode) = (Some(*spec), link.repair);
+                self.abandon_stream();
+            }
+            (Order::Relays(listed), ..) => self.relays.list(listed, out),
+            (Order::Pursue { goal, members }, Some(spec), last)
+                if goal.epoch > 0 || goal.stream != Stream::Step =>
+            {
+                self.share = Some(Share::new(goal, members, spec, last.take()));
+                self.abandon_stream();
+            }
+            (Order::Map { worker, needs }, _, Some(share)) => share.map(worker, needs),
+            (Order::Send { segments }, _, Some(share)) => {
+                self.chunks_taken += 1;
+                share.assign(self.chunks_taken, segments);
+            }
+            _ => {}
+        }
+    }
+
+    fn abandon_stream(&mut self) {
+        self.share.iter_mut().for_each(Share::abandon);
+        self.stream = Queue { encoding: self.stream.encoding, ..Queue::default() };
+    }
+
+    fn hear_relay(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
+        let Some(outlet) = self.relays.heard(now, link) else { return };
+        match message::decode(body) {
+            Ok(FromRelay::Forwarded { bytes, window_bytes }) => {
+                (outlet.forwarded_bytes, outlet.window_bytes) = (bytes.min(outlet.sent_bytes), window_bytes);
+                while let Some((_, outgoing)) = outlet.unconfirmed.pop_front_if(|(end, _)| *end <= bytes) {
+                    if let (Errand::Chunk(chunk), Some(share)) = (outgoing.errand, &mut self.share) {
+                        share.settle(chunk);
+                    }
+                }
+            }
+            Ok(FromRelay::Repair { from, request }) => {
+                if let Some((to, message)) = self.recent.repair(from, &request, self.repair_mode) {
+                    let envelope = Envelope { to, purpose: Purpose::Repair, payload_bytes: 0 };
+                    out.send_parts(link, burst_head(envelope, &message), message);
+                }
+            }
+            Ok(FromRelay::Fetch { from, ticket, samples }) => {
+                self.take_fetch(link, from, ticket, samples, out)
+            }
+            _ => {
+                out.close(link);
+                self.relays.closed(now, link);
+            }
+        }
+    }
+
+    fn take_fetch(
+        &mut self,
+        relay: LinkId,
+        from: Address,
+        ticket: u64,
+        samples: Vec<SampleId>,
+        out: &mut Outbox,
+    ) {
+        if self.fetches.waiting.len() >= MAX_WAITING_FETCHES {
+            out.send(relay, &ToRelay::Fetched { ticket });
+            return;
+        }
+        let known = self.spec.as_ref().map_or(0, |spec| spec.sizes.samples());
+        let plain = |sample| Item {
+            samples: smallvec![sample],
+            packets: smallvec![1],
+            to: Receivers::These(smallvec![from]),
+        };
+        let items = samples.into_iter().filter(|&sample| sample < known).map(plain).collect();
+        self.fetches.waiting.push_back(Batch::new(Errand::Fetch { relay, ticket }, items));
+    }
+
+    fn is_still_wanted(&mut self, errand: Errand) -> bool {
+        match errand {
+            Errand::Chunk(chunk) => self.share.as_ref().is_some_and(|share| share.has(chunk)),
+            Errand::Fetch { relay, .. } => self.relays.confirmed().any(|link| link.id == relay),
+        }
+    }
+
+    fn collect(&mut self, now: Time, mut batch: Batch, out: &mut Outbox) {
+        let (errand, wanted) = (batch.errand, self.is_still_wanted(batch.errand));
+        let (queue, purpose) = match errand {
+            Errand::Chunk(_) => (&mut self.stream, Purpose::Stream),
+            Errand::Fetch { .. } => (&mut self.fetches, Purpose::Fetch),
+        };
+        queue.encoding -= 1;
+        match batch.error.take() {
+            Some(error) if !error.is_transient() => return out.fail(error),
+            Some(error) => {
+                tracing::warn!(%error, "will read again");
+                (self.problem, self.read_again_at) = (Some(error.to_string()), now + RETRY_CORPUS_AFTER);
+            }
+            None if now >= self.read_again_at => self.problem = None,
+            None => {}
+        }
+        if !wanted {
+            return;
+        }
+        let bursts = batch.encoded.len();
+        for Encoded { block, to, payload_bytes } in batch.encoded.drain(..) {
+            let tail = block.message().clone();
+            self.recent.keep(block, &to);
+            queue.push(Outgoing {
+                errand,
+                head: burst_head(Envelope { to, purpose, payload_bytes }, &tail),
+                tail,
+            });
+        }
+        match (errand, &mut self.share) {
+            (Errand::Chunk(chunk), Some(share)) => {
+                share.owe(chunk, bursts);
+                if batch.items.is_empty() {
+                    share.settle(chunk);
+                }
+            }
+            (Errand::Fetch { ticket, .. }, _) if batch.items.is_empty() => {
+                queue.push(Outgoing {
+                    errand,
+                    head: message::encode(&ToRelay::Fetched { ticket }),
+                    tail: Bytes::new(),
+                });
+            }
+            _ => {}
+        }
+        if !batch.items.is_empty() {
+            queue.waiting.push_front(batch);
+        }
+    }
+
+    fn feed_encoders(&mut self) {
+        while self.stream.waiting.is_empty() && self.stream.has_room(&*self.encoders) {
+            let Some(batches) = self.share.as_mut().and_then(Share::plan) else { break };
+            self.stream.waiting.extend(batches);
+            self.submit_waiting();
+        }
+        self.submit_waiting();
+    }
+
+    fn submit_waiting(&mut self) {
+        for queue in [&mut self.fetches, &mut self.stream] {
+            while queue.has_room(&*self.encoders) {
+                let Some(batch) = queue.waiting.pop_front() else { break };
+                queue.encoding += 1;
+                self.encoders.submit(batch);
+            }
+        }
+    }
+
+    fn feed_relays(&mut self, out: &mut Outbox) {
+        loop {
+            let fetch_first = self.fetch_credit >= 0 || self.stream.ready.is_empty();
+            if !(fetch_first && self.send_fetched(out) || self.send_stream(out)) {
+                return;
+            }
+        }
+    }
+
+    fn send_fetched(&mut self, out: &mut Outbox) -> bool {
+        let Some(Errand::Fetch { relay, .. }) = self.fetches.ready.front().map(|first| first.errand) else {
+            return false;
+        };
+        let link = self.relays.confirmed().find(|link| link.id == relay);
+        if link.as_ref().is_some_and(|link| link.state.room() == 0) {
+            return false;
+        }
+        if let (Some(Outgoing { head, tail, .. }), Some(link)) = (self.fetches.pop(), link) {
+            link.state.sent_bytes += tail.len() as u64;
+            self.fetch_credit = self.fetch_credit.max(0) - tail.len() as i64 * STREAM_BYTES_PER_FETCH_BYTE;
+            out.send_parts(relay, head, tail);
+        }
+        true
+    }
+
+    fn send_stream(&mut self, out: &mut Outbox) -> bool {
+        let roomiest = self.relays.confirmed().max_by_key(|link| link.state.room());
+        let Some(link) = roomiest.filter(|link| link.state.room() > 0) else { return false };
+        let Some(outgoing) = self.stream.pop() else { return false };
+        link.state.sent_bytes += outgoing.tail.len() as u64;
+        self.fetch_credit = (self.fetch_credit + outgoing.tail.len() as i64).min(0);
+        out.send_parts(link.id, outgoing.head.clone(), outgoing.tail.clone());
+        link.state.unconfirmed.push_back((link.state.sent_bytes, outgoing));
+        true
+    }
+}
+
+impl Machine for Sender {
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        if !self.master.is(link) {
+            self.hear_relay(now, link, &body, out);
+        } else if let Some(order) = self.master.receive(now, &body, out) {
+            self.obey(order, out);
+        }
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
+        if self.master.is(link) {
+            self.master.closed(now);
+        } else {
+            self.relays.closed(now, link);
+        }
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let wake = self.master.poll(now, out, || Role::Sender { corpus: self.corpus });
+        if let Some(spec) = &self.spec {
+            let hello = || ToRelay::HelloSender { job: spec.id(), incarnation: self.incarnation };
+            self.relays.poll(now, out, hello, |_| true);
+        }
+        for (_, outgoing) in self.relays.take_lost().into_iter().flat_map(|outlet| outlet.unconfirmed) {
+            if self.is_still_wanted(outgoing.errand) {
+                self.stream.push(outgoing);
+            }
+        }
+
+        while let Some(batch) = self.encoders.finished() {
+            self.collect(now, batch, out);
+        }
+        self.feed_relays(out);
+        if now >= self.read_again_at {
+            self.feed_encoders();
+        }
+
+        if let Some(share) = &mut self.share {
+            for segments in share.take_sent() {
+                self.master.send(&ToMaster::Sent { goal: share.goal.id, segments }, out);
+            }
+        }
+        let report = SenderReport {
+            reaches_a_relay: self.relays.confirmed().next().is_some(),
+            problem: self.problem.clone(),
+        };
+        if report != self.report || self.master.heartbeat_is_due(now) {
+            self.master.report(now, &ToMaster::Sender(report.clone()), out);
+            self.report = report;
+        }
+        wake.min(now + ms(50))
+    }
+}

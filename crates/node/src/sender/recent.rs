@@ -1,0 +1,47 @@
+//! The blocks sent lately, kept so that lost frames can be made good without reading the corpus again.
+//! A request for an older block goes unanswered, and its receiver fetches the samples instead.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use reshuffle_wire::{
+    relay::{Address, Receivers},
+    repair::{Audience, RepairMode, RepairRequest, SentBlock},
+};
+use rustc_hash::FxHashMap;
+
+const KEPT_BYTES: usize = 128 << 20;
+
+#[derive(Default)]
+pub struct RecentBlocks {
+    blocks: FxHashMap<u32, (SentBlock, Receivers)>,
+    order: VecDeque<u32>,
+    bytes: usize,
+}
+
+impl RecentBlocks {
+    pub fn keep(&mut self, block: SentBlock, to: &Receivers) {
+        if !block.is_repairable() {
+            return;
+        }
+        self.bytes += block.message().len();
+        self.order.push_back(block.id.number);
+        self.blocks.insert(block.id.number, (block, to.clone()));
+        while self.bytes > KEPT_BYTES {
+            let Some(oldest) = self.order.pop_front() else { break };
+            self.bytes -= self.blocks.remove(&oldest).map_or(0, |(block, _)| block.message().len());
+        }
+    }
+
+    pub fn repair(
+        &mut self,
+        asker: Address,
+        request: &RepairRequest,
+        mode: RepairMode,
+    ) -> Option<(Receivers, Bytes)> {
+        let (block, to) = self.blocks.get_mut(&request.block.number)?;
+        let (audience, message) = block.repair(request, mode)?;
+        let to = if audience == Audience::Asker { Receivers::These([asker][..].into()) } else { to.clone() };
+        Some((to, message))
+    }
+}

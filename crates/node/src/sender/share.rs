@@ -1,0 +1,119 @@
+//! A sender's share of one goal's stream: the segments that the master has handed it, planned as late as
+//! possible so that they are coded against the newest map.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
+
+use reshuffle_plan::{
+    Broadcast, JobSpec, Membership, Needs, SEGMENTS, Scheme, SizeProfile, StorageMap, WorkerIx,
+};
+use reshuffle_wire::{
+    control::Goal,
+    relay::{Address, Receivers, address_of},
+};
+
+use super::{
+    Errand,
+    encode::{Batch, Item},
+};
+
+/// Small enough to keep many readers busy, large enough to make a thread's wake-up worth while.
+const BATCH_BYTES: u64 = 512 << 10;
+const BATCH_ITEMS: usize = 512;
+/// Above this, naming every member costs more than letting a non-member overhear.
+const LISTED_RECEIVERS: usize = 8;
+
+pub struct Share {
+    pub goal: Goal,
+    members: Membership,
+    addresses: Vec<Address>,
+    scheme: Box<dyn Scheme>,
+    sizes: SizeProfile,
+    map: StorageMap,
+    /// Chunk numbers, with the segments that each has left to plan.
+    unplanned: VecDeque<(u64, Range<u32>)>,
+    /// Each with a count of the batches and bursts that it is still waiting for, plus one until planned.
+    chunks: BTreeMap<u64, (Range<u32>, usize)>,
+}
+
+impl Share {
+    /// Keeps the last share's scheme if it can, for the sake of its caches.
+    pub fn new(goal: Goal, members: Membership, spec: &JobSpec, last: Option<Share>) -> Self {
+        let kept = last.filter(|last| last.members == members).map(|last| last.scheme);
+        Self {
+            goal,
+            addresses: members.names().iter().map(|name| address_of(name)).collect(),
+            scheme: kept.unwrap_or_else(|| reshuffle_plan::scheme(spec, &members)),
+            sizes: spec.sizes.clone(),
+            map: StorageMap::new(members.count(), spec.sizes.clone()),
+            members,
+            unplanned: VecDeque::new(),
+            chunks: BTreeMap::new(),
+        }
+    }
+
+    pub fn map(&mut self, worker: WorkerIx, needs: Needs) {
+        self.map.set(worker, needs);
+    }
+
+    pub fn assign(&mut self, chunk: u64, segments: Range<u32>) {
+        if !segments.is_empty() && segments.end <= SEGMENTS && self.chunks.len() < SEGMENTS as usize {
+            self.unplanned.push_back((chunk, segments.clone()));
+            self.chunks.insert(chunk, (segments, 1));
+        }
+    }
+
+    /// Stops work that the master will have given to others.
+    pub fn abandon(&mut self) {
+        self.unplanned.clear();
+        self.chunks.clear();
+    }
+
+    /// Plans one more segment, if there is one.
+    pub fn plan(&mut self) -> Option<Vec<Batch>> {
+        let (chunk, segments) = self.unplanned.front_mut()?;
+        let (chunk, segment) = (*chunk, segments.next()?);
+        if Range::is_empty(segments) {
+            self.unplanned.pop_front();
+            self.settle(chunk);
+        }
+        let (mut batches, mut items, mut bytes) = (Vec::new(), VecDeque::new(), 0);
+        let Goal { stream, epoch, .. } = self.goal;
+        self.map.broadcasts(&mut *self.scheme, stream, epoch, segment, &mut |broadcast| {
+            let Broadcast { samples, packets, receivers } = broadcast;
+            bytes += samples.iter().map(|&sample| self.sizes.bounds(sample).1).sum::<u64>();
+            let to = if receivers.len() == self.addresses.len() && receivers.len() > LISTED_RECEIVERS {
+                Receivers::Everybody
+            } else {
+                Receivers::These(receivers.iter().map(|&worker| self.addresses[worker as usize]).collect())
+            };
+            items.push_back(Item { samples, packets, to });
+            if bytes >= BATCH_BYTES || items.len() >= BATCH_ITEMS {
+                batches.push(Batch::new(Errand::Chunk(chunk), std::mem::take(&mut items)));
+                bytes = 0;
+            }
+        });
+        batches.extend((!items.is_empty()).then(|| Batch::new(Errand::Chunk(chunk), items)));
+        self.owe(chunk, batches.len());
+        Some(batches)
+    }
+
+    pub fn has(&self, chunk: u64) -> bool {
+        self.chunks.contains_key(&chunk)
+    }
+
+    pub fn owe(&mut self, chunk: u64, pieces: usize) {
+        self.chunks.entry(chunk).and_modify(|(_, owed)| *owed += pieces);
+    }
+
+    pub fn settle(&mut self, chunk: u64) {
+        self.chunks.entry(chunk).and_modify(|(_, owed)| *owed -= 1);
+    }
+
+    /// Chunks that have wholly crossed the link.
+    pub fn take_sent(&mut self) -> Vec<Range<u32>> {
+        self.chunks.extract_if(.., |_, (_, owed)| *owed == 0).map(|(_, (segments, _))| segments).collect()
+    }
+}

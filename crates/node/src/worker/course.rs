@@ -1,0 +1,150 @@
+//! What the master's word means for this worker: which slice trainers may read, and which comes next.
+
+use reshuffle_plan::{Budget, Epoch, Membership, SampleId, Scheme, Share, Stream};
+use reshuffle_wire::{
+    control::{Directive, Goal, JobState, Release},
+    local::{Lease, NO_LEASE},
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::shelf::Shelf;
+use crate::Time;
+
+pub struct Course {
+    name: String,
+    disk_bytes: Option<u64>,
+    pub state: JobState,
+    /// Absent while a new master has yet to set one.
+    pub goal: Option<Goal>,
+    /// What the shelf is aimed at. A new master that sets the same goal again disturbs nothing.
+    aim: Option<Aim>,
+    scheme: Option<(Membership, Box<dyn Scheme>)>,
+    /// Our slice of the last release, if we were part of it.
+    pub readable: Option<Readable>,
+    /// The samples of the coming slice that were not ours before.
+    newcomers: Vec<SampleId>,
+}
+
+#[derive(PartialEq)]
+struct Aim {
+    release: Option<Release>,
+    members: Membership,
+    goal: Option<(Epoch, Stream)>,
+}
+
+pub struct Readable {
+    pub release: Release,
+    pub lease: Lease,
+    /// In training order.
+    pub samples: Vec<SampleId>,
+    bytes: u64,
+}
+
+impl Course {
+    pub fn new(name: String, disk_bytes: Option<u64>, state: JobState) -> Self {
+        Self {
+            name,
+            disk_bytes,
+            state,
+            goal: None,
+            aim: None,
+            scheme: None,
+            readable: None,
+            newcomers: Vec::new(),
+        }
+    }
+
+    /// Until a master has spoken, what the disk remembers may be long out of date.
+    pub fn is_directed(&self) -> bool {
+        self.aim.is_some()
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.state.roster.members.contains(&self.name)
+    }
+
+    pub fn follow(&mut self, now: Time, directive: Directive, shelf: &mut Shelf) {
+        let Directive { roster, release, goal } = directive;
+        if let Some(roster) = roster {
+            self.state.roster = roster;
+        }
+        if let Some((serial, epoch, members)) = release {
+            let members = members.unwrap_or_else(|| self.state.roster.members.clone());
+            self.state.release = Some(Release { serial, epoch, members });
+        }
+        self.goal = goal.filter(|goal| goal.epoch > 0 || goal.stream != Stream::Step);
+
+        let aim = Aim {
+            release: self.state.release.clone(),
+            members: self.state.roster.members.clone(),
+            goal: self.goal.map(|goal| (goal.epoch, goal.stream)),
+        };
+        let is_new_release = self.aim.as_ref().is_none_or(|old| old.release != aim.release);
+        if self.aim.as_ref() == Some(&aim) || (aim.goal.is_none() && !is_new_release) {
+            return;
+        }
+        let demanded =
+            if is_new_release || self.readable.is_none() { Vec::new() } else { shelf.intake.pinned() };
+        if is_new_release {
+            self.readable = aim.release.clone().and_then(|release| self.slice_of(release, shelf));
+        }
+        // With no goal and no release there is nothing to go by yet, and all that is held is kept.
+        if aim.goal.is_some() || aim.release.is_some() {
+            let share = self.share_of(&aim);
+            let readable = self.readable.as_ref();
+            let pinned = readable.filter(|_| is_new_release).map_or(&demanded, |readable| &readable.samples);
+            let budget = Budget::new(self.disk_bytes, &self.state.spec, aim.members.count());
+            shelf.aim(now, share, budget, pinned, readable.map_or(0, |readable| readable.bytes));
+        }
+        demanded.into_iter().for_each(|sample| shelf.intake.pin(sample));
+        self.aim = Some(aim);
+    }
+
+    fn slice_of(&mut self, release: Release, shelf: &Shelf) -> Option<Readable> {
+        let worker = release.members.index_of(&self.name)?;
+        let spec = self.state.spec.clone();
+        let samples = reshuffle_plan::slice(
+            self.scheme_for(&release.members),
+            &spec,
+            &release.members,
+            release.epoch,
+            worker,
+        );
+        let size = |&sample: &SampleId| shelf.size_of(sample).unwrap_or_else(|| spec.sizes.bounds(sample).0);
+        let named =
+            postcard::to_stdvec(&(spec.id(), &release, &self.name)).expect("writing to a Vec cannot fail");
+        Some(Readable {
+            lease: xxh3_64(&named).max(NO_LEASE + 1),
+            bytes: samples.iter().map(size).sum(),
+            release,
+            samples,
+        })
+    }
+
+    fn share_of(&mut self, aim: &Aim) -> Share {
+        let samples = self.state.spec.sizes.samples();
+        let share = match (aim.goal, aim.members.index_of(&self.name)) {
+            (Some((epoch, stream)), Some(worker)) => {
+                Share::new(self.scheme_for(&aim.members), stream, epoch, worker, samples)
+            }
+            _ => Share::NONE,
+        };
+        let mut ours = self.readable.as_ref().map_or(Vec::new(), |readable| readable.samples.clone());
+        ours.sort_unstable();
+        let slice =
+            share.holdings.iter().filter(|holding| holding.due == Some(0)).map(|holding| holding.sample);
+        self.newcomers = slice.filter(|sample| ours.binary_search(sample).is_err()).collect();
+        share
+    }
+
+    fn scheme_for(&mut self, members: &Membership) -> &mut dyn Scheme {
+        self.scheme.take_if(|(built_for, _)| built_for != members);
+        let build = || (members.clone(), reshuffle_plan::scheme(&self.state.spec, members));
+        &mut *self.scheme.get_or_insert_with(build).1
+    }
+
+    /// What uncoded delivery would have sent us.
+    pub fn moved_bytes(&self, shelf: &Shelf) -> u64 {
+        self.newcomers.iter().filter_map(|&sample| shelf.size_of(sample)).sum()
+    }
+}

@@ -1,0 +1,271 @@
+//! The worker's side of the barrier, and its answers to local trainers.
+
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+
+use reshuffle_plan::{Epoch, Membership, SampleId};
+use reshuffle_wire::local::{
+    Entry, Lease, LocalRank, NO_LEASE, Progress, Refusal, Request, Response, SliceHeader,
+};
+
+use super::{
+    course::{Course, Readable},
+    shelf::Shelf,
+};
+use crate::{LinkId, Outbox, Time, machine::ms};
+
+const REASSURE_EVERY: Duration = ms(250);
+const ENTRIES_A_MESSAGE: usize = 2048;
+
+/// Where trainers find samples, and the lease that says whether they still may.
+pub struct Counter {
+    pub data_file: PathBuf,
+    pub lease_file: PathBuf,
+    /// Writes the lease file.
+    pub post_lease: Box<dyn FnMut(Lease)>,
+}
+
+pub struct Desk {
+    name: String,
+    counter: Counter,
+    posted: Option<Lease>,
+    local_ranks: u16,
+    /// What each local rank wants, where that is not the readable slice.
+    asks: BTreeMap<u16, Ask>,
+    waiters: BTreeMap<LinkId, Waiter>,
+    /// The lease that the asks were last held against.
+    known_lease: Option<Lease>,
+    /// The slice was given up, and its samples no longer need keeping.
+    let_go: bool,
+}
+
+#[derive(Clone, PartialEq)]
+struct Ask {
+    epoch: Epoch,
+    members: Option<Membership>,
+}
+
+struct Waiter {
+    request: Request,
+    /// Whether the samples that it needs have been checked and sent for.
+    attended: bool,
+    /// How many of the slice's samples are known to be held, so that waiting does not count them again.
+    found: usize,
+    reassure_at: Time,
+}
+
+impl Ask {
+    fn is_met_by(&self, readable: &Readable) -> bool {
+        self.epoch == readable.release.epoch
+            && self.members.as_ref().is_none_or(|named| *named == readable.release.members)
+    }
+}
+
+impl Desk {
+    pub fn new(name: String, counter: Counter) -> Self {
+        let (asks, waiters) = Default::default();
+        Self { name, counter, posted: None, local_ranks: 1, asks, waiters, known_lease: None, let_go: false }
+    }
+
+    /// For the requests that may have to wait.
+    pub fn take(&mut self, now: Time, link: LinkId, request: Request, out: &mut Outbox) {
+        if let Request::Epoch { epoch, members, rank: LocalRank { index, of } } = &request {
+            if index >= of {
+                let line = format!("local rank {index} of {of} does not exist; count ranks from 0");
+                out.send(link, &Response::Refused(Refusal::Invalid(line)));
+                return;
+            }
+            if std::mem::replace(&mut self.local_ranks, *of) != *of {
+                self.asks.clear();
+            }
+            self.asks.insert(*index, Ask { epoch: *epoch, members: members.clone() });
+        }
+        self.waiters
+            .insert(link, Waiter { request, attended: false, found: 0, reassure_at: now + REASSURE_EVERY });
+    }
+
+    pub fn release(&mut self, lease: Lease, positions: &[u32], course: &Course, shelf: &mut Shelf) {
+        let Some(readable) = course.readable.as_ref().filter(|readable| readable.lease == lease) else {
+            return;
+        };
+        positions
+            .iter()
+            .filter_map(|&position| readable.samples.get(position as usize))
+            .for_each(|&sample| shelf.intake.unpin(sample));
+        shelf.has_changed = true;
+    }
+
+    pub fn hung_up(&mut self, link: LinkId) {
+        self.waiters.remove(&link);
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+
+    /// The epoch that all local ranks have asked for, under a membership that they can accept.
+    pub fn asking(&self, roster: &Membership) -> Option<Epoch> {
+        let epoch = self.asks.values().next().filter(|_| self.all_have_asked())?.epoch;
+        let agrees =
+            |ask: &Ask| ask.epoch == epoch && ask.members.as_ref().is_none_or(|named| named == roster);
+        self.asks.values().all(agrees).then_some(epoch)
+    }
+
+    fn all_have_asked(&self) -> bool {
+        self.asks.len() == usize::from(self.local_ranks)
+    }
+
+    /// Answers whoever can be answered.
+    pub fn serve(&mut self, now: Time, course: &Course, shelf: &mut Shelf, out: &mut Outbox) {
+        let readable = course.readable.as_ref();
+        if std::mem::replace(&mut self.known_lease, readable.map(|readable| readable.lease))
+            != self.known_lease
+        {
+            self.let_go = false;
+            for waiter in self.waiters.values_mut() {
+                (waiter.attended, waiter.found) = (false, 0);
+                // It was waiting for the slice before this one, which now takes a release of its own.
+                if let Request::Epoch { epoch, members, rank } = &waiter.request
+                    && rank.of == self.local_ranks
+                {
+                    self.asks.entry(rank.index).or_insert(Ask { epoch: *epoch, members: members.clone() });
+                }
+            }
+        }
+        let is_removed = course.state.roster.removed.contains(&self.name);
+        self.asks.retain(|_, ask| !is_removed && !readable.is_some_and(|readable| ask.is_met_by(readable)));
+
+        let open = readable.filter(|_| !self.all_have_asked());
+        let lease = open.map_or(NO_LEASE, |readable| readable.lease);
+        if self.posted.replace(lease) != Some(lease) {
+            (self.counter.post_lease)(lease);
+        }
+        // Until the link turns to the epoch asked for, room made here would be filled with the wrong one.
+        let asked = self.asking(&course.state.roster.members);
+        let may_let_go = asked.is_some() && asked == course.goal.map(|goal| goal.epoch);
+        if may_let_go && !self.let_go {
+            shelf.intake.pinned().into_iter().for_each(|sample| shelf.intake.unpin(sample));
+            (shelf.has_changed, shelf.lacks_more) = (true, true);
+        }
+        self.let_go = may_let_go;
+
+        let mut waiters = std::mem::take(&mut self.waiters);
+        waiters.retain(|&link, waiter| {
+            let answer = self.answer(now, waiter, open, is_removed, course, shelf);
+            answer.iter().flatten().for_each(|response| _ = out.send(link, response));
+            answer.is_none()
+        });
+        self.waiters = waiters;
+    }
+
+    fn answer(
+        &self,
+        now: Time,
+        waiter: &mut Waiter,
+        open: Option<&Readable>,
+        is_removed: bool,
+        course: &Course,
+        shelf: &mut Shelf,
+    ) -> Option<Vec<Response>> {
+        let refuse = |refusal| Some(vec![Response::Refused(refusal)]);
+        let leased = |lease: &Lease| open.filter(|readable| readable.lease == *lease);
+        let first_time = !std::mem::replace(&mut waiter.attended, true);
+        match &waiter.request {
+            Request::Epoch { epoch, members, .. } => {
+                let ask = Ask { epoch: *epoch, members: members.clone() };
+                let Some(readable) = open.filter(|readable| ask.is_met_by(readable)) else {
+                    waiter.attended = false;
+                    return refuse(Refusal::Removed(self.name.clone())).filter(|_| is_removed);
+                };
+                if first_time {
+                    readable.samples.iter().for_each(|&sample| demand(shelf, sample));
+                }
+                let unchecked = &readable.samples[waiter.found..];
+                waiter.found +=
+                    unchecked.iter().take_while(|&&sample| shelf.size_of(sample).is_some()).count();
+                if let Some(&missing) = readable.samples.get(waiter.found) {
+                    demand(shelf, missing);
+                    return None;
+                }
+                shelf.sync(now);
+                let entries: Option<Vec<_>> =
+                    readable.samples.iter().map(|&sample| shelf.entry(sample)).collect();
+                waiter.found = 0;
+                Some(self.hand_over(readable, entries?, course))
+            }
+            Request::Reopen { lease } => {
+                let Some(readable) = leased(lease) else { return refuse(Refusal::Expired) };
+                let absent = || Entry { key: Vec::new(), hash: [0; 32], extents: None };
+                let entries =
+                    readable.samples.iter().map(|&sample| shelf.entry(sample).unwrap_or_else(absent));
+                Some(self.hand_over(readable, entries.collect(), course))
+            }
+            Request::Locate { lease, position } => {
+                let Some(readable) = leased(lease) else { return refuse(Refusal::Expired) };
+                let Some(&sample) = readable.samples.get(*position as usize) else {
+                    return refuse(Refusal::Invalid(format!("the slice has no position {position}")));
+                };
+                if first_time {
+                    shelf.verify(sample);
+                }
+                demand(shelf, sample);
+                shelf.size_of(sample)?;
+                shelf.sync(now);
+                Some(vec![Response::Located(shelf.entry(sample)?)])
+            }
+            Request::Release { .. } | Request::Identify => Some(Vec::new()),
+        }
+    }
+
+    fn hand_over(&self, readable: &Readable, entries: Vec<Entry>, course: &Course) -> Vec<Response> {
+        let header = SliceHeader {
+            lease: readable.lease,
+            job: course.state.spec.id(),
+            epoch: readable.release.epoch,
+            members: readable.release.members.clone(),
+            worker: self.name.clone(),
+            count: entries.len() as u32,
+            corpus_samples: course.state.spec.sizes.samples(),
+            data_file: self.counter.data_file.clone(),
+            lease_file: self.counter.lease_file.clone(),
+        };
+        let pages = entries.chunks(ENTRIES_A_MESSAGE).map(|page| Response::Entries(page.to_vec()));
+        std::iter::once(Response::Slice(header)).chain(pages).collect()
+    }
+
+    /// What only this worker knows to be in the way.
+    pub fn obstacle(&self, course: &Course) -> Option<String> {
+        let (name, roster) = (&self.name, &course.state.roster.members);
+        let first = self.asks.values().next()?;
+        let silent_ranks = (0..self.local_ranks)
+            .filter(|rank| self.asks.get(rank).is_none_or(|ask| ask.epoch != first.epoch));
+        let silent_ranks: Vec<_> = silent_ranks.take(16).map(|rank| rank.to_string()).collect();
+        if !course.is_member() {
+            Some(format!("{name} to become a member (`reshuffle members RUN add {name}`)"))
+        } else if !silent_ranks.is_empty() {
+            Some(format!("local rank {} of {name} to ask for epoch {}", silent_ranks.join(", "), first.epoch))
+        } else {
+            let members = crate::master::some_of(roster.names().iter());
+            self.asking(roster)
+                .is_none()
+                .then(|| format!("the membership to become the one asked for (it is {members})"))
+        }
+    }
+
+    pub fn reassure(&mut self, now: Time, progress: impl Fn(&Self) -> Progress, out: &mut Outbox) {
+        if self.waiters.values().all(|waiter| now < waiter.reassure_at) {
+            return;
+        }
+        let response = Response::Waiting(progress(self));
+        for (&link, waiter) in &mut self.waiters {
+            waiter.reassure_at = now + REASSURE_EVERY;
+            out.send(link, &response);
+        }
+    }
+}
+
+fn demand(shelf: &mut Shelf, sample: SampleId) {
+    if !shelf.intake.is_pinned(sample) {
+        shelf.intake.pin(sample);
+        (shelf.lacks_more, shelf.has_changed) = (true, true);
+    }
+}

@@ -1,0 +1,258 @@
+//! A worker's side of the relays: taking in frames, asking for lost ones, finding out when the stream has
+//! truly ended, and fetching plain what it did not bring.
+//!
+//! Nothing here guesses by a timer that data is lost. A relay answers probes and fetches behind whatever
+//! it has queued for us, so once the answer is in, what is missing will not come.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use reshuffle_plan::{JobSpec, SampleId};
+use reshuffle_wire::{
+    control::{LinkSettings, RelayAddress},
+    frame::frames,
+    message::{self, Malformed},
+    relay::{FromRelay, MAX_FETCH_SAMPLES, ToRelay},
+    repair::Assembler,
+};
+
+use super::shelf::Shelf;
+use crate::{LinkId, Outbox, Time, machine::ms, relay_links::RelayLinks};
+
+const ACK_BYTES: u64 = 256 << 10;
+const FETCH_BYTES: u64 = 1 << 20;
+const FETCHES_AT_ONCE: usize = 4;
+const LIST_LACKS_EVERY: Duration = ms(10);
+const MIN_REPAIR_PATIENCE: Duration = ms(80);
+
+pub struct Inlet {
+    relays: RelayLinks<Feed>,
+    repair_patience: Duration,
+    /// Probes and fetches share one series of numbers.
+    questions: u64,
+    end_of_stream: EndOfStream,
+    to_fetch: VecDeque<SampleId>,
+    list_lacks_at: Time,
+    fetching: BTreeSet<SampleId>,
+    /// Fetches in a row that brought nothing. A deaf worker or a broken disk must not fill the link.
+    fruitless: u32,
+    fetch_at: Time,
+}
+
+#[derive(Default)]
+struct Feed {
+    assembler: Assembler,
+    consumed_bytes: u64,
+    acked_bytes: u64,
+    probe: Option<Question>,
+    fetches: Vec<(Question, Vec<SampleId>)>,
+}
+
+#[derive(Clone, Copy)]
+struct Question {
+    number: u64,
+    answered_at: Option<Time>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum EndOfStream {
+    NotAnnounced,
+    Announced,
+    Probing,
+}
+
+impl Question {
+    fn is_settled(self, assembler: &Assembler) -> bool {
+        self.answered_at.is_some_and(|at| !assembler.is_repairing_since(at))
+    }
+}
+
+impl Inlet {
+    pub fn new() -> Self {
+        Self {
+            relays: RelayLinks::new(),
+            repair_patience: MIN_REPAIR_PATIENCE,
+            questions: 0,
+            end_of_stream: EndOfStream::NotAnnounced,
+            to_fetch: VecDeque::new(),
+            list_lacks_at: Time::ZERO,
+            fetching: BTreeSet::new(),
+            fruitless: 0,
+            fetch_at: Time::ZERO,
+        }
+    }
+
+    /// On a slow link a repair may wait for a whole block to cross.
+    pub fn suit(&mut self, spec: &JobSpec, link: &LinkSettings) {
+        let block_bits = spec.sizes.largest().saturating_mul(3).min(4 << 20) as f64 * 8.0;
+        let crossing_s = link.bits_per_second.map_or(0.0, |rate| block_bits / rate.max(1) as f64);
+        self.repair_patience = MIN_REPAIR_PATIENCE + Duration::from_secs_f64(2.0 * crossing_s);
+    }
+
+    pub fn list(&mut self, relays: Vec<RelayAddress>, out: &mut Outbox) {
+        self.relays.list(relays, out);
+    }
+
+    pub fn hears_all_relays(&mut self) -> bool {
+        self.relays.all_confirmed()
+    }
+
+    pub fn closed(&mut self, now: Time, link: LinkId) -> bool {
+        self.relays.closed(now, link)
+    }
+
+    /// A stream has begun, or begun again under a new master.
+    pub fn expect_stream(&mut self) {
+        self.end_of_stream = EndOfStream::NotAnnounced;
+    }
+
+    pub fn stream_is_over(&mut self) {
+        self.end_of_stream = EndOfStream::Announced;
+    }
+
+    /// Whether the link was a relay's.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        body: &[u8],
+        shelf: &mut Shelf,
+        out: &mut Outbox,
+    ) -> bool {
+        let Some(feed) = self.relays.heard(now, link) else { return false };
+        if let Err(error) = feed.receive(now, body, shelf) {
+            tracing::warn!(%error, "hung up on a relay");
+            out.close(link);
+            self.relays.closed(now, link);
+        } else if feed.consumed_bytes >= feed.acked_bytes + ACK_BYTES {
+            feed.acked_bytes = feed.consumed_bytes;
+            out.send(link, &ToRelay::Consumed { bytes: feed.consumed_bytes });
+        }
+        true
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Time,
+        hello: impl Fn() -> ToRelay,
+        shelf: &mut Shelf,
+        out: &mut Outbox,
+    ) -> Option<Time> {
+        self.relays.poll(now, out, hello, |feed| feed.probe.is_some() || !feed.fetches.is_empty());
+        let mut ended: Vec<_> = self.relays.take_lost().into_iter().flat_map(|feed| feed.fetches).collect();
+        let mut wake = None;
+        for link in self.relays.confirmed() {
+            let Feed { assembler, fetches, probe, .. } = &mut link.state;
+            for request in assembler.requests(now, self.repair_patience) {
+                out.send(link.id, &ToRelay::Repair(request));
+            }
+            ended.extend(fetches.extract_if(.., |(question, _)| question.is_settled(assembler)));
+            probe.take_if(|question| question.is_settled(assembler));
+            wake = wake.into_iter().chain(assembler.next_request_at()).min();
+        }
+        ended.into_iter().for_each(|(_, samples)| self.end_fetch(now, &samples, shelf));
+        self.watch_end_of_stream(shelf, out);
+        self.fetch(now, shelf, out);
+        let list_at = shelf.lacks_more.then_some(self.list_lacks_at);
+        wake.into_iter().chain(list_at).chain(Some(self.fetch_at).filter(|&at| at > now)).min()
+    }
+
+    fn watch_end_of_stream(&mut self, shelf: &mut Shelf, out: &mut Outbox) {
+        if self.end_of_stream == EndOfStream::Announced {
+            self.end_of_stream = EndOfStream::Probing;
+            self.questions += 1;
+            for link in self.relays.confirmed().filter(|_| shelf.intake.awaits_stream()) {
+                link.state.probe = Some(Question { number: self.questions, answered_at: None });
+                out.send(link.id, &ToRelay::Probe { number: self.questions });
+            }
+        }
+        if self.end_of_stream == EndOfStream::Probing
+            && self.relays.confirmed().all(|link| link.state.probe.is_none())
+        {
+            self.end_of_stream = EndOfStream::NotAnnounced;
+            shelf.drop_drafts(|sample| !self.fetching.contains(&sample));
+            shelf.intake.end_stream();
+            (shelf.lacks_more, shelf.has_changed) = (true, true);
+        }
+    }
+
+    fn end_fetch(&mut self, now: Time, samples: &[SampleId], shelf: &mut Shelf) {
+        samples.iter().for_each(|sample| _ = self.fetching.remove(sample));
+        shelf.drop_drafts(|sample| samples.contains(&sample));
+        let missing = samples.iter().filter(|&&sample| shelf.intake.wants(sample)).count();
+        shelf.lacks_more |= missing > 0;
+        self.fruitless = if missing == samples.len() { self.fruitless.saturating_add(1) } else { 0 };
+        self.fetch_at =
+            now + if self.fruitless > 0 { ms(10 << self.fruitless.min(7)) } else { Duration::ZERO };
+    }
+
+    fn fetch(&mut self, now: Time, shelf: &mut Shelf, out: &mut Outbox) {
+        if shelf.lacks_more && now >= self.list_lacks_at {
+            self.to_fetch = shelf.intake.to_fetch().into();
+            (shelf.lacks_more, self.list_lacks_at) = (false, now + LIST_LACKS_EVERY);
+        }
+        let (at_once, batch_samples) =
+            if self.fruitless > 1 { (1, 1) } else { (FETCHES_AT_ONCE, MAX_FETCH_SAMPLES) };
+        while now >= self.fetch_at && !self.to_fetch.is_empty() {
+            let mut links: Vec<_> = self.relays.confirmed().collect();
+            if links.is_empty() || links.iter().map(|link| link.state.fetches.len()).sum::<usize>() >= at_once
+            {
+                return;
+            }
+            let in_flight: u64 = self.fetching.iter().map(|&sample| shelf.most_bytes(sample)).sum();
+            let (mut samples, mut bytes) = (Vec::new(), 0);
+            while let Some(&sample) =
+                self.to_fetch.front().filter(|_| bytes < FETCH_BYTES && samples.len() < batch_samples)
+            {
+                if shelf.intake.wants(sample) && !self.fetching.contains(&sample) {
+                    if !shelf.intake.may_fetch(sample, in_flight + bytes) {
+                        break;
+                    }
+                    bytes += shelf.most_bytes(sample);
+                    samples.push(sample);
+                }
+                self.to_fetch.pop_front();
+            }
+            if samples.is_empty() {
+                return;
+            }
+            self.questions += 1;
+            let (number, turn) = (self.questions, self.questions as usize % links.len());
+            self.fetching.extend(&samples);
+            out.send(links[turn].id, &ToRelay::Fetch { number, samples: samples.clone() });
+            links[turn].state.fetches.push((Question { number, answered_at: None }, samples));
+        }
+    }
+}
+
+impl Feed {
+    fn receive(&mut self, now: Time, body: &[u8], shelf: &mut Shelf) -> Result<(), Malformed> {
+        let (question, number) = match message::decode_head(body)? {
+            (FromRelay::Frames, tail) => {
+                self.consumed_bytes += body.len() as u64;
+                for frame in frames(tail) {
+                    if let Some(mut block) = self.assembler.accept(now, frame?) {
+                        shelf.receive(now, &mut block)?;
+                        self.assembler.recycle(block);
+                    }
+                }
+                return Ok(());
+            }
+            (FromRelay::Probed { number }, _) => (self.probe.as_mut(), number),
+            (FromRelay::Fetched { number }, _) => (
+                self.fetches
+                    .iter_mut()
+                    .map(|(question, _)| question)
+                    .find(|question| question.number == number),
+                number,
+            ),
+            _ => return Err(Malformed("message from a relay")),
+        };
+        if let Some(question) = question.filter(|question| question.number == number) {
+            question.answered_at = Some(now);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,300 @@
+//! A worker works out its own slice, takes from the broadcast what it needs, checks that it has it all,
+//! and hands it to the trainers on its machine. It trusts nothing that it has not hashed.
+
+mod course;
+mod desk;
+mod inlet;
+mod shelf;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reshuffle_plan::JobSpec;
+use reshuffle_store::{Disk, OpenError, Store};
+use reshuffle_wire::{
+    control::{GoalId, GoalProgress, JobState, Order, Role, Term, ToMaster, WorkerReport},
+    local::{JobSummary, Progress, Request, Response},
+    message,
+    relay::ToRelay,
+};
+use serde::{Deserialize, Serialize};
+
+pub use self::desk::Counter;
+use self::{course::Course, desk::Desk, inlet::Inlet, shelf::Shelf};
+use crate::{Identity, LinkId, Machine, Outbox, Time, machine::ms, master_link::MasterLink};
+
+const TICK: Duration = ms(100);
+const HORIZON_EVERY: Duration = ms(20);
+/// Frames sent before a relay knows us would be missed, so needs wait for the relays, but not for ever.
+const WAIT_FOR_RELAYS: Duration = ms(500);
+/// The note can wait until the trainers have been served and the stream is under way.
+const NOTE_AFTER: Duration = ms(50);
+
+pub struct WorkerConfig {
+    pub identity: Identity,
+    pub masters: Vec<String>,
+    pub disk_bytes: Option<u64>,
+    /// Random, and not zero. It becomes the store's identity if the disk is not this worker's own.
+    pub fresh_store_identity: u64,
+    pub counter: Counter,
+}
+
+/// What a worker keeps beside its samples, from which a lost job record is restored.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    term: Term,
+    state: JobState,
+}
+
+pub struct Worker {
+    name: String,
+    disk_bytes: Option<u64>,
+    fresh_store_identity: u64,
+    master: MasterLink,
+    /// Until the job is known, and the store can be opened on it.
+    disk: Option<Box<dyn Disk>>,
+    spec: Option<JobSpec>,
+    shelf: Option<Shelf>,
+    course: Option<Course>,
+    inlet: Inlet,
+    desk: Desk,
+    /// When the needs for the present goal must be sent at the latest.
+    needs_due: Option<Time>,
+    needs_sent_for: Option<GoalId>,
+    note_due: Option<Time>,
+    horizon: (u32, Time),
+    report: WorkerReport,
+    waiting_for: String,
+}
+
+impl Worker {
+    /// Hashes all that the disk holds before it returns, so nothing is ever reported that is not there.
+    pub fn new(config: WorkerConfig, mut disk: Box<dyn Disk>) -> Result<Self, OpenError> {
+        let note = Store::peek_note(&mut *disk)?.and_then(|(job, note)| {
+            let note = postcard::from_bytes::<Note>(&note).ok()?;
+            (note.state.spec.is_valid() && note.state.spec.id() == job).then_some(note)
+        });
+        let name = config.identity.name.clone();
+        let mut worker = Self {
+            disk_bytes: config.disk_bytes,
+            fresh_store_identity: config.fresh_store_identity,
+            master: MasterLink::new(
+                config.identity,
+                config.masters,
+                note.as_ref().map_or(0, |note| note.term),
+            ),
+            disk: Some(disk),
+            spec: None,
+            shelf: None,
+            course: None,
+            inlet: Inlet::new(),
+            desk: Desk::new(name.clone(), config.counter),
+            needs_due: None,
+            needs_sent_for: None,
+            note_due: None,
+            horizon: (0, Time::ZERO),
+            report: WorkerReport::default(),
+            waiting_for: String::new(),
+            name,
+        };
+        if let Some(Note { state, .. }) = note {
+            worker.join(&state.spec)?;
+            worker.course = Some(Course::new(worker.name.clone(), worker.disk_bytes, state));
+        }
+        Ok(worker)
+    }
+
+    fn join(&mut self, spec: &JobSpec) -> Result<(), OpenError> {
+        let Some(disk) = self.disk.take() else {
+            return if self.spec.as_ref() == Some(spec) { Ok(()) } else { Err(OpenError::OtherJob) };
+        };
+        let store = Store::open(disk, spec.id(), &self.name, self.fresh_store_identity)?;
+        tracing::info!(recovery = ?store.recovery(), "opened the store");
+        (self.shelf, self.spec) = (Some(Shelf::new(store, spec.sizes.clone())), Some(spec.clone()));
+        Ok(())
+    }
+
+    fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
+        match order {
+            Order::Welcome { spec, link } => {
+                self.inlet.suit(&spec, &link);
+                // Goal ids are this master's own, and what the last one was told it has not been.
+                self.course.iter_mut().for_each(|course| course.goal = None);
+                (self.needs_due, self.needs_sent_for) = (None, None);
+                self.join(&spec).unwrap_or_else(|error| out.fail(error));
+            }
+            Order::Relays(relays) => self.inlet.list(relays, out),
+            Order::Direct(directive) => {
+                let (Some(spec), Some(shelf)) = (&self.spec, &mut self.shelf) else { return };
+                if let (None, Some(roster)) = (&self.course, &directive.roster) {
+                    let state = JobState { spec: spec.clone(), roster: roster.clone(), release: None };
+                    self.course = Some(Course::new(self.name.clone(), self.disk_bytes, state));
+                }
+                let Some(course) = &mut self.course else { return };
+                if directive.roster.is_some() || directive.release.is_some() {
+                    self.note_due = self.note_due.or(Some(now + NOTE_AFTER));
+                }
+                course.follow(now, *directive, shelf);
+                self.inlet.expect_stream();
+                self.needs_due = course.goal.filter(|_| course.is_member()).map(|_| now + WAIT_FOR_RELAYS);
+                (self.horizon, shelf.has_changed) = ((0, now), true);
+                self.waiting_for.clear();
+            }
+            Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.inlet.stream_is_over(),
+            Order::WaitingFor(line) => self.waiting_for = line,
+            _ => {}
+        }
+    }
+
+    fn goal_id(&self) -> Option<GoalId> {
+        Some(self.course.as_ref()?.goal?.id)
+    }
+
+    fn hear_trainer(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
+        let course = self.course.as_ref().filter(|course| course.is_directed());
+        match message::decode(body) {
+            Ok(Request::Identify) => {
+                let job = course.map(|Course { state, .. }| JobSummary {
+                    id: state.spec.id(),
+                    corpus_samples: state.spec.sizes.samples(),
+                    members: state.roster.members.clone(),
+                    epoch: state.release.as_ref().map(|release| release.epoch),
+                });
+                out.send(link, &Response::Identity { name: self.name.clone(), job });
+            }
+            Ok(Request::Release { lease, positions }) => {
+                if let (Some(course), Some(shelf)) = (course, &mut self.shelf) {
+                    self.desk.release(lease, &positions, course, shelf);
+                }
+            }
+            Ok(request) => self.desk.take(now, link, request, out),
+            Err(_) => {
+                out.close(link);
+                self.desk.hung_up(link);
+            }
+        }
+    }
+
+    /// Returns when to be polled again.
+    fn work(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
+        let course = self.course.as_ref().filter(|course| course.is_directed())?;
+        let shelf = self.shelf.as_mut()?;
+        self.desk.serve(now, course, shelf, out);
+        let hello = || ToRelay::HelloWorker { job: course.state.spec.id(), name: self.name.clone() };
+        let wake = self.inlet.poll(now, hello, shelf, out);
+        shelf.poll(now);
+
+        if let Some(bytes) = shelf.intake.oversized_slice() {
+            let (name, disk) = (&self.name, self.disk_bytes.unwrap_or_default());
+            out.fail(format!(
+                "the slice of worker {name} needs {bytes} bytes or more, but its --disk is {disk}; raise it"
+            ));
+        }
+        if let Some(goal) = course.goal
+            && self.needs_due.take_if(|due| now >= *due || self.inlet.hears_all_relays()).is_some()
+        {
+            shelf.sync(now);
+            self.master.send(&ToMaster::Needs { goal: goal.id, needs: shelf.intake.needs() }, out);
+            self.needs_sent_for = Some(goal.id);
+        }
+        if shelf.has_changed && now >= self.horizon.1 {
+            (self.horizon, shelf.has_changed) = ((shelf.intake.horizon(), now + HORIZON_EVERY), false);
+        }
+        if self.note_due.take_if(|due| now >= *due).is_some() {
+            let note = Note { term: self.master.term(), state: course.state.clone() };
+            if let Err(error) =
+                shelf.set_note(&postcard::to_stdvec(&note).expect("writing to a Vec cannot fail"))
+            {
+                tracing::warn!(%error, "cannot save this worker's copy of the job record");
+                self.note_due = Some(now + ms(5000));
+            }
+        }
+        [wake, self.note_due, shelf.has_changed.then_some(self.horizon.1)].into_iter().flatten().min()
+    }
+
+    fn report(&mut self, now: Time, out: &mut Outbox) {
+        let mut report = WorkerReport { curious: self.desk.has_waiters(), ..WorkerReport::default() };
+        if let (Some(course), Some(shelf)) = (&self.course, &self.shelf) {
+            let (held_samples, slice_samples) = shelf.intake.slice_progress();
+            let last = self.report.progress.filter(|last| Some(last.goal) == self.needs_sent_for);
+            report = WorkerReport {
+                release_serial: course.state.serial(),
+                roster_version: course.state.roster.version,
+                asking: self.desk.asking(&course.state.roster.members).filter(|_| course.is_directed()),
+                progress: self
+                    .goal_id()
+                    .filter(|&goal| self.needs_sent_for == Some(goal) && self.master.is_welcomed())
+                    .map(|goal| {
+                        let moved_bytes =
+                            || last.and_then(|last| last.ready).unwrap_or_else(|| course.moved_bytes(shelf));
+                        GoalProgress {
+                            goal,
+                            horizon: self.horizon.0,
+                            held_samples,
+                            slice_samples,
+                            ready: shelf.is_ready().then(moved_bytes),
+                        }
+                    }),
+                store_identity: shelf.store_identity(),
+                disk_used_bytes: shelf.intake.used_bytes(),
+                damaged_samples: shelf.damaged_samples,
+                problem: shelf.problem(),
+                ..report
+            };
+        }
+        // Counters ride along with the heartbeat; what the master acts on goes at once.
+        let decisive = |report: &WorkerReport| {
+            let progress = report.progress.map(|progress| (progress.goal, progress.horizon, progress.ready));
+            (report.release_serial, report.roster_version, report.asking, progress)
+        };
+        if decisive(&report) != decisive(&self.report) || self.master.heartbeat_is_due(now) {
+            self.master.report(now, &ToMaster::Worker(report.clone()), out);
+            self.report = report;
+        }
+    }
+
+    fn reassure_trainers(&mut self, now: Time, out: &mut Outbox) {
+        let (held_samples, slice_samples) =
+            self.shelf.as_ref().map_or((0, 0), |shelf| shelf.intake.slice_progress());
+        let waiting_for = |desk: &Desk| match self.course.as_ref().filter(|_| self.master.is_welcomed()) {
+            None => format!("the master at {}", self.master.addresses()),
+            Some(course) => desk.obstacle(course).unwrap_or_else(|| self.waiting_for.clone()),
+        };
+        self.desk.reassure(
+            now,
+            |desk| Progress { held_samples, slice_samples, waiting_for: waiting_for(desk) },
+            out,
+        );
+    }
+}
+
+impl Machine for Worker {
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        if self.master.is(link) {
+            if let Some(order) = self.master.receive(now, &body, out) {
+                self.obey(now, order, out);
+            }
+        } else if !self.shelf.as_mut().is_some_and(|shelf| self.inlet.receive(now, link, &body, shelf, out)) {
+            self.hear_trainer(now, link, &body, out);
+        }
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
+        if self.master.is(link) {
+            self.master.closed(now);
+        } else if !self.inlet.closed(now, link) {
+            self.desk.hung_up(link);
+        }
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let remembered = || self.course.as_ref().map(|course| course.state.clone());
+        let wake = self
+            .master
+            .poll(now, out, || Role::Worker { disk_bytes: self.disk_bytes, remembered: remembered() });
+        let work_at = self.work(now, out);
+        self.report(now, out);
+        self.reassure_trainers(now, out);
+        wake.min(work_at.unwrap_or(Time::MAX)).min(now + TICK)
+    }
+}

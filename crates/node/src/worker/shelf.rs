@@ -1,0 +1,298 @@
+//! The store and the policy that runs it, kept in step: decode, verify, write, sync, and only then free.
+
+use std::{collections::BTreeMap, io, ops::Range, time::Duration};
+
+use reshuffle_plan::{Budget, Intake, Label, Mask, SampleId, Share, SizeProfile, bits};
+use reshuffle_store::{PutError, Store};
+use reshuffle_wire::{block::Block, local::Entry, message::Malformed};
+
+use crate::{Time, machine::ms};
+
+/// Bounds what a crash costs, and how long the epoch's last sync takes.
+const SYNC_EVERY: Duration = ms(1000);
+const RETRY_DISK_AFTER: Duration = ms(1000);
+
+pub struct Shelf {
+    store: Store,
+    pub intake: Intake,
+    sizes: SizeProfile,
+    /// Samples that come in stripes, with the byte ranges that are still to come.
+    drafts: BTreeMap<SampleId, Vec<Range<u64>>>,
+    /// When the oldest write that is not yet durable was made.
+    unsynced_since: Option<Time>,
+    /// Something has happened that may call for a fetch.
+    pub lacks_more: bool,
+    /// The horizon may have moved.
+    pub has_changed: bool,
+    pub damaged_samples: u64,
+    trouble: Option<Trouble>,
+    scratch: Vec<u8>,
+}
+
+struct Trouble {
+    what: String,
+    retry_at: Time,
+    /// A write has succeeded since, so a good sync ends it.
+    easing: bool,
+}
+
+impl Shelf {
+    /// Keeps all that the store holds until [`Self::aim`] says what is needed.
+    pub fn new(store: Store, sizes: SizeProfile) -> Self {
+        let held = || store.samples();
+        let intake = Intake::new(
+            Share::NONE,
+            &sizes,
+            Budget::Fixed(u64::MAX),
+            held(),
+            held().map(|(sample, _)| sample),
+            0,
+        );
+        Self {
+            damaged_samples: store.recovery().dropped as u64,
+            store,
+            intake,
+            sizes,
+            drafts: BTreeMap::new(),
+            unsynced_since: None,
+            lacks_more: false,
+            has_changed: false,
+            trouble: None,
+            scratch: Vec::new(),
+        }
+    }
+
+    /// Turns to a new share of the layout. Of `pinned`, only what is held stays pinned.
+    pub fn aim(&mut self, now: Time, share: Share, budget: Budget, pinned: &[SampleId], outgoing_bytes: u64) {
+        self.drop_drafts(|_| true);
+        self.sync(now);
+        self.intake = Intake::new(
+            share,
+            &self.sizes,
+            budget,
+            self.store.samples(),
+            pinned.iter().copied(),
+            outgoing_bytes,
+        );
+        self.free_spent();
+        self.intake.shed_excess().into_iter().for_each(|sample| self.store.remove(sample));
+        if let Err(error) = self.store.shrink_to(self.intake.limit().max(self.store.used_bytes())) {
+            self.complain(now, &error);
+            // Moving samples syncs, and a failure there is held over for the next sync to report.
+            self.unsynced_since = Some(now);
+        }
+        (self.lacks_more, self.has_changed) = (true, true);
+    }
+
+    pub fn receive(&mut self, now: Time, bytes: &mut [u8]) -> Result<(), Malformed> {
+        let mut block = Block::parse(bytes)?;
+        let (mut holds, mut wants) = (0 as Mask, 0 as Mask);
+        for (index, label) in block.header.labels.iter().enumerate() {
+            let (least, most) = self.sizes.bounds(label.sample);
+            if !(least..=most).contains(&label.size) {
+                return Err(Malformed("label"));
+            }
+            holds |= Mask::from(self.store.size_of(label.sample) == Some(label.size)) << index;
+            wants |= Mask::from(self.wants(label.sample)) << index;
+        }
+        let mut used = Vec::new();
+        let decoding = block.decode(holds, wants, &mut self.scratch, |label, offset, into| {
+            used.push(label.sample);
+            self.store.read_at(label.sample, offset, into)
+        });
+
+        let (labels, is_whole) = (&block.header.labels, block.header.stripes() == 1);
+        if is_whole {
+            // All of it is in memory now, so if room is short the side information can make way.
+            bits(wants).for_each(|index| self.intake.stop_awaiting(labels[index].sample));
+        }
+        let mut suspect = decoding.is_err();
+        for index in bits(wants) {
+            let label = &labels[index];
+            let outcome = match block.decoded(index) {
+                _ if !self.wants(label.sample) => Ok(true),
+                Some(bytes) if is_whole => self.put(now, label, bytes),
+                Some(bytes) => self.put_stripe(now, label, block.header.span(index), bytes),
+                None => Ok(false),
+            };
+            match &outcome {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(PutError::WrongHash) => suspect = true,
+                Err(PutError::Io(error)) => self.complain(now, error),
+            }
+            self.discard(label.sample);
+            self.intake.stop_awaiting(label.sample);
+        }
+        if suspect {
+            used.into_iter().for_each(|sample| _ = self.verify(sample));
+        }
+        self.has_changed = true;
+        Ok(())
+    }
+
+    fn wants(&self, sample: SampleId) -> bool {
+        self.intake.wants(sample) || self.drafts.contains_key(&sample)
+    }
+
+    /// Whether there was room.
+    fn put(&mut self, now: Time, label: &Label, bytes: &[u8]) -> Result<bool, PutError> {
+        if !self.make_room(now, label) {
+            return Ok(false);
+        }
+        self.store.put(label, bytes)?;
+        self.intake.stored(label.sample, label.size);
+        self.wrote(now);
+        Ok(true)
+    }
+
+    fn put_stripe(
+        &mut self,
+        now: Time,
+        label: &Label,
+        span: Range<u64>,
+        bytes: &[u8],
+    ) -> Result<bool, PutError> {
+        if !self.drafts.contains_key(&label.sample) {
+            if !self.make_room(now, label) {
+                return Ok(false);
+            }
+            self.store.begin(label)?;
+            self.intake.stored(label.sample, label.size);
+        }
+        let to_come =
+            self.drafts.entry(label.sample).or_insert_with(|| std::iter::once(0..label.size).collect());
+        let around =
+            |gap: &Range<u64>| [gap.start..gap.end.min(span.start), gap.start.max(span.end)..gap.end];
+        *to_come = to_come.iter().flat_map(around).filter(|gap| !gap.is_empty()).collect();
+        let is_last = to_come.is_empty();
+        if !bytes.is_empty() {
+            self.store.write_part(label.sample, span.start, bytes)?;
+        }
+        if is_last {
+            self.drafts.remove(&label.sample);
+            self.store.finish(label.sample)?;
+            self.intake.stop_awaiting(label.sample);
+        }
+        self.wrote(now);
+        Ok(true)
+    }
+
+    fn make_room(&mut self, now: Time, label: &Label) -> bool {
+        if !self.intake.has_room(label.size) && self.intake.has_spent() {
+            self.sync(now);
+        }
+        let Some(victims) = self.intake.make_room(label.sample, label.size) else { return false };
+        victims.into_iter().for_each(|victim| self.discard(victim));
+        true
+    }
+
+    fn wrote(&mut self, now: Time) {
+        self.unsynced_since.get_or_insert(now);
+        self.trouble.iter_mut().for_each(|trouble| trouble.easing = now >= trouble.retry_at);
+    }
+
+    fn discard(&mut self, sample: SampleId) {
+        self.store.remove(sample);
+        self.drafts.remove(&sample);
+        self.intake.removed(sample);
+        self.lacks_more = true;
+    }
+
+    /// Gives up half-received samples whose other stripes will not come.
+    pub fn drop_drafts(&mut self, is_over: impl Fn(SampleId) -> bool) {
+        for sample in self.drafts.keys().copied().filter(|&sample| is_over(sample)).collect::<Vec<_>>() {
+            self.discard(sample);
+        }
+    }
+
+    /// Makes what was written durable, or forgets it, and then frees what it was decoded from.
+    pub fn sync(&mut self, now: Time) {
+        if self.unsynced_since.take().is_some() {
+            match self.store.sync() {
+                Ok(()) => self.trouble = self.trouble.take().filter(|trouble| !trouble.easing),
+                Err(error) => {
+                    self.complain(now, &error.source);
+                    error.lost.into_iter().for_each(|sample| self.discard(sample));
+                }
+            }
+        }
+        self.free_spent();
+    }
+
+    fn free_spent(&mut self) {
+        self.intake.take_spent().into_iter().for_each(|sample| self.store.remove(sample));
+    }
+
+    pub fn poll(&mut self, now: Time) {
+        if self.trouble.as_ref().is_some_and(|trouble| now >= trouble.retry_at) {
+            self.intake.squeeze(None);
+        }
+        if self.unsynced_since.is_none_or(|since| now >= since + SYNC_EVERY || self.intake.is_settled()) {
+            self.sync(now);
+        }
+    }
+
+    pub fn complain(&mut self, now: Time, error: &io::Error) {
+        let is_full = matches!(
+            error.kind(),
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge
+        );
+        let what = format!(
+            "cannot write to its disk: {error}; {}",
+            if is_full { "make room on it" } else { "check the disk" }
+        );
+        if self.trouble.is_none() {
+            tracing::warn!("this worker {what}");
+        }
+        // The data file cannot grow, but side information inside it can still make way for the slice.
+        self.intake.squeeze(is_full.then(|| self.store.used_bytes()));
+        self.trouble = Some(Trouble { what, retry_at: now + RETRY_DISK_AFTER, easing: false });
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        self.trouble.as_ref().map(|trouble| trouble.what.clone())
+    }
+
+    /// The coming slice is verified and durable, and nothing else is on its way.
+    pub fn is_ready(&self) -> bool {
+        self.intake.is_settled() && self.drafts.is_empty() && self.unsynced_since.is_none()
+    }
+
+    pub fn size_of(&self, sample: SampleId) -> Option<u64> {
+        self.store.size_of(sample)
+    }
+
+    pub fn most_bytes(&self, sample: SampleId) -> u64 {
+        self.sizes.bounds(sample).1
+    }
+
+    /// Hashes the sample again, and drops it if it has gone bad.
+    pub fn verify(&mut self, sample: SampleId) -> bool {
+        let (is_held, is_intact) = (self.store.size_of(sample).is_some(), self.store.verify(sample));
+        if is_held && !is_intact {
+            self.condemn(sample);
+        }
+        is_intact
+    }
+
+    /// Where trainers find the sample. Drops it if its record has gone bad.
+    pub fn entry(&mut self, sample: SampleId) -> Option<Entry> {
+        let location = self.store.locate(sample).inspect_err(|_| self.condemn(sample)).ok()??;
+        Some(Entry { key: location.key, hash: location.hash, extents: Some(location.extents) })
+    }
+
+    fn condemn(&mut self, sample: SampleId) {
+        tracing::warn!(sample, "a sample on this disk is damaged; dropped it");
+        self.damaged_samples += 1;
+        self.discard(sample);
+    }
+
+    pub fn store_identity(&self) -> u64 {
+        self.store.identity()
+    }
+
+    pub fn set_note(&mut self, note: &[u8]) -> io::Result<()> {
+        self.store.set_note(note)
+    }
+}
