@@ -22,10 +22,9 @@ impl Independent {
         self.seats.worker(self.seating(epoch).forward(sample))
     }
 
-    /// Deals the samples to the workers as evenly and as stably as an epoch does, but by any key.
-    pub fn deal(&self, key: Key) -> impl Fn(SampleId) -> WorkerIx {
-        let seating = Permutation::new(key, self.samples);
-        move |sample| self.seats.worker(seating.forward(sample))
+    /// The worker in each seat. With it, a table of the whole corpus takes one lookup a sample.
+    pub fn seat_table(&self) -> Vec<u16> {
+        (0..self.samples).map(|seat| self.seats.worker(seat) as u16).collect()
     }
 
     /// The worker's slice, in no particular order.
@@ -34,7 +33,8 @@ impl Independent {
         self.seats.of(worker).map(move |seat| seating.inverse(seat))
     }
 
-    fn seating(&self, epoch: Epoch) -> Permutation {
+    /// From samples to seats.
+    pub fn seating(&self, epoch: Epoch) -> Permutation {
         Permutation::new(self.key.with(epoch), self.samples)
     }
 }

@@ -3,11 +3,23 @@
 use super::{cliques, cycles, layout::Layout};
 use crate::{Group, MAX_GROUP_SAMPLES, Mask, Receiver, SampleId, SizeProfile, WorkerIx};
 
-/// A sample that exactly one more worker needs.
+/// A sample on its way to one more worker.
 #[derive(Clone, Copy)]
 pub(super) struct Transfer {
     pub sample: SampleId,
-    pub to: WorkerIx,
+    to: u16,
+    /// The old owner, if it drops the sample; otherwise the same as `to`.
+    dropped_by: u16,
+}
+
+impl Transfer {
+    pub fn to(self) -> WorkerIx {
+        self.to.into()
+    }
+
+    pub fn is_dropped_by(self, worker: WorkerIx) -> bool {
+        worker == self.dropped_by.into()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -28,10 +40,24 @@ pub(super) struct Entry {
     shape: Shape,
 }
 
+impl Entry {
+    fn all(self) -> Mask {
+        Mask::MAX >> (Mask::BITS - u32::from(self.len))
+    }
+
+    /// What the receiver of the `index`-th transfer decodes with.
+    pub fn holds(self, index: usize) -> Mask {
+        match self.shape {
+            Shape::Clique | Shape::Plain => self.all() & !(1 << index),
+            Shape::Cycle => 1 << ((index + 1) % usize::from(self.len)),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Cover {
     pub entries: Vec<Entry>,
-    samples: Vec<SampleId>,
+    transfers: Vec<Transfer>,
 }
 
 impl Cover {
@@ -41,62 +67,66 @@ impl Cover {
         // Every search below keeps this order, and so matches samples of like size.
         for sample in (0..after.samples()).rev() {
             let mut newcomers = after.newcomers(before, sample);
-            match (newcomers.next(), newcomers.next()) {
-                (Some(to), None) => transfers.push(Transfer { sample, to }),
-                (Some(_), Some(_)) => broadcasts.push(sample),
-                (None, _) => {}
-            }
+            let Some(to) = newcomers.next() else { continue };
+            let dropped_by = Some(before.owner(sample)).filter(|&owner| !after.holds(owner, sample));
+            let transfer = Transfer { sample, to: to as u16, dropped_by: dropped_by.unwrap_or(to) as u16 };
+            // Only the first epoch of an era has samples that go to several workers.
+            if newcomers.next().is_some() { &mut broadcasts } else { &mut transfers }.push(transfer);
         }
         let most_holders = transfers.iter().map(|transfer| before.holders(transfer.sample).len()).max();
         for size in (2..=MAX_GROUP_SAMPLES.min(1 + most_holders.unwrap_or(0))).rev() {
-            cliques::take(size, before, &mut transfers, |samples| cover.push(Shape::Clique, samples));
+            cliques::take(size, before, &mut transfers, |clique| cover.push(Shape::Clique, clique));
         }
         // Any cycle saves one packet, so the short ones make the most of the transfers.
         for longest in [3, 4, MAX_GROUP_SAMPLES] {
-            cycles::take(longest, before, &mut transfers, |samples| cover.push(Shape::Cycle, samples));
+            cycles::take(longest, before, &mut transfers, |cycle| cover.push(Shape::Cycle, cycle));
         }
-        for sample in transfers.iter().map(|transfer| transfer.sample).chain(broadcasts) {
-            cover.push(Shape::Plain, &[sample]);
+        for transfer in transfers.into_iter().chain(broadcasts) {
+            cover.push(Shape::Plain, [transfer]);
         }
         cover
     }
 
-    fn push(&mut self, shape: Shape, samples: &[SampleId]) {
-        self.entries.push(Entry { start: self.samples.len() as u32, len: samples.len() as u8, shape });
-        self.samples.extend_from_slice(samples);
+    fn push(&mut self, shape: Shape, transfers: impl IntoIterator<Item = Transfer>) {
+        let start = self.transfers.len();
+        self.transfers.extend(transfers);
+        self.entries.push(Entry { start: start as u32, len: (self.transfers.len() - start) as u8, shape });
     }
 
-    pub fn samples(&self, entry: Entry) -> &[SampleId] {
-        &self.samples[entry.start as usize..][..entry.len.into()]
+    pub fn transfers(&self, entry: Entry) -> &[Transfer] {
+        &self.transfers[entry.start as usize..][..entry.len.into()]
     }
 
     pub fn packet_bytes(&self, entry: Entry, sizes: &SizeProfile) -> u64 {
-        let bytes = || self.samples(entry).iter().map(|&sample| sizes.estimate(sample));
+        let samples = || self.transfers(entry).iter().map(|transfer| transfer.sample);
+        let size = |sample: Option<SampleId>| sample.map_or(0, |sample| sizes.estimate(sample));
         match entry.shape {
-            Shape::Clique | Shape::Plain => bytes().max().unwrap_or(0),
-            Shape::Cycle => bytes().sum::<u64>() - bytes().min().unwrap_or(0),
+            Shape::Clique | Shape::Plain => size(samples().max()),
+            Shape::Cycle => samples().map(|sample| sizes.estimate(sample)).sum::<u64>() - size(samples().min()),
         }
     }
 
     pub fn group(&self, entry: Entry, before: &Layout, after: &Layout) -> Group {
-        let samples = self.samples(entry);
-        let mut group = Group { samples: samples.into(), ..Group::default() };
-        let all = Mask::MAX >> (MAX_GROUP_SAMPLES - samples.len());
-        for (index, &sample) in samples.iter().enumerate() {
-            let wants = 1 << index;
-            let holds = match entry.shape {
-                Shape::Clique | Shape::Plain => all & !wants,
-                Shape::Cycle => 1 << ((index + 1) % samples.len()),
-            };
-            let receivers = after.newcomers(before, sample).map(|worker| Receiver { worker, holds, wants });
-            group.receivers.extend(receivers);
+        let transfers = self.transfers(entry);
+        if let Shape::Plain = entry.shape {
+            return Group::plain(transfers[0].sample, after.newcomers(before, transfers[0].sample));
         }
+        let receiver = |(index, transfer): (usize, &Transfer)| Receiver {
+            worker: transfer.to(),
+            holds: entry.holds(index),
+            wants: 1 << index,
+        };
+        let mut group = Group {
+            samples: transfers.iter().map(|transfer| transfer.sample).collect(),
+            receivers: transfers.iter().enumerate().map(receiver).collect(),
+            ..Group::default()
+        };
         match entry.shape {
-            Shape::Clique | Shape::Plain => group.packets.push(all),
+            Shape::Clique | Shape::Plain => group.packets.push(entry.all()),
             // Any one sample unlocks a chain in any order. Size order pads the least.
             Shape::Cycle => {
-                let mut by_size: Vec<usize> = (0..samples.len()).collect();
-                by_size.sort_unstable_by_key(|&index| samples[index]);
+                let mut by_size: Vec<usize> = (0..transfers.len()).collect();
+                by_size.sort_unstable_by_key(|&index| transfers[index].sample);
                 group.packets.extend(by_size.windows(2).map(|pair| (1 << pair[0]) | (1 << pair[1])));
             }
         }

@@ -4,7 +4,7 @@
 
 use super::cover::{Transfer, remove_taken};
 use super::layout::Layout;
-use crate::{SampleId, WorkerIx};
+use crate::WorkerIx;
 
 /// One search looks at no more waiting transfers than this, which keeps a step linear in the corpus.
 const MAX_VISITS: usize = 512;
@@ -14,7 +14,7 @@ pub(super) fn take(
     longest: usize,
     layout: &Layout,
     transfers: &mut Vec<Transfer>,
-    mut found: impl FnMut(&[SampleId]),
+    mut found: impl FnMut(&mut dyn Iterator<Item = Transfer>),
 ) {
     let workers = layout.workers() as usize;
     let mut search = Search { held: vec![Vec::new(); workers], seen: vec![0; workers], tree: Vec::new() };
@@ -33,7 +33,7 @@ pub(super) fn take(
                 }
             }
         }
-        found(&cycle.iter().map(|&member| transfers[member].sample).collect::<Vec<_>>());
+        found(&mut cycle.iter().map(|&member| transfers[member]));
     }
     remove_taken(transfers, &taken);
 }
@@ -65,15 +65,15 @@ impl Search {
         let closes = |worker: WorkerIx| layout.holds(worker, transfers[start].sample);
         self.tree.clear();
         self.tree.push(Node { transfer: start, parent: 0, length: 1 });
-        self.seen[transfers[start].to as usize] = start + 1;
+        self.seen[transfers[start].to() as usize] = start + 1;
         let (mut parent, mut visits) = (0, 0);
         while let Some(&node) = self.tree.get(parent).filter(|node| node.length < longest) {
-            for &transfer in self.held[transfers[node.transfer].to as usize].iter().rev() {
+            for &transfer in self.held[transfers[node.transfer].to() as usize].iter().rev() {
                 visits += 1;
                 if visits > MAX_VISITS {
                     return None;
                 }
-                let to = transfers[transfer].to;
+                let to = transfers[transfer].to();
                 if std::mem::replace(&mut self.seen[to as usize], start + 1) != start + 1 {
                     self.tree.push(Node { transfer, parent, length: node.length + 1 });
                     if closes(to) {

@@ -1,6 +1,6 @@
 //! Who holds each sample: its owner and a few helpers, and how that changes from epoch to epoch.
 
-use crate::{Epoch, JobSpec, Key, Membership, SampleId, SizeProfile, WorkerIx, independent::Independent};
+use crate::{Epoch, JobSpec, Key, Membership, Permutation, SampleId, SizeProfile, WorkerIx, independent::Independent};
 
 /// Each layout follows from the one before, so reaching an epoch means replaying the updates. Helpers
 /// are dealt afresh this often, which bounds the replay and costs that one epoch up to a pass.
@@ -14,6 +14,7 @@ const VACANT: u16 = u16::MAX;
 /// What is the same in all of a job's layouts.
 pub(super) struct Rules {
     shuffle: Independent,
+    worker_in_seat: Vec<u16>,
     helper_key: Key,
     pub sizes: SizeProfile,
     pub workers: u32,
@@ -32,8 +33,10 @@ impl Rules {
         let others = f64::from(workers - 1);
         let mean_bytes = spec.sizes.bytes() / u64::from(spec.sizes.samples().max(1));
         let margin = (MARGIN_SAMPLES * mean_bytes).min(spare_bytes / 32);
+        let shuffle = Independent::new(spec, members);
         Self {
-            shuffle: Independent::new(spec, members),
+            worker_in_seat: shuffle.seat_table(),
+            shuffle,
             helper_key: Key::new(spec.seed, "helpers"),
             sizes: spec.sizes.clone(),
             workers,
@@ -42,6 +45,19 @@ impl Rules {
             quota_bytes: if spec.spare >= others { spare_bytes } else { spare_bytes - margin },
             helpers: spec.spare.min(others),
         }
+    }
+
+    fn owners(&self, epoch: Epoch) -> Vec<u16> {
+        self.deal(self.shuffle.seating(epoch))
+    }
+
+    /// Each sample's `rank`-th choice of helper. Every rank shares the corpus evenly among the workers.
+    fn helper_choices(&self, rank: usize) -> Vec<u16> {
+        self.deal(Permutation::new(self.helper_key.with(rank as u64), self.sizes.samples()))
+    }
+
+    fn deal(&self, seating: Permutation) -> Vec<u16> {
+        seating.all().into_iter().map(|seat| self.worker_in_seat[seat as usize]).collect()
     }
 
     /// A fraction of a helper is spread evenly over the ids, and so over the sizes.
@@ -70,19 +86,19 @@ impl Layout {
         let (samples, width) = (rules.sizes.samples(), 1 + rules.helpers.ceil() as usize);
         let rows = vec![VACANT; samples as usize * width];
         let mut layout = Self { epoch, rows, width, helper_bytes: vec![0; rules.workers as usize] };
-        (0..samples).for_each(|sample| layout.row_mut(sample)[0] = rules.shuffle.owner(epoch, sample) as u16);
+        (0..).zip(rules.owners(epoch)).for_each(|(sample, owner)| layout.row_mut(sample)[0] = owner);
 
         // Everyone's first choices come before any second choice, since they alone are balanced.
         for place in 1..width {
-            let choice = rules.shuffle.deal(rules.helper_key.with(place as u64));
+            let choices = rules.helper_choices(place);
             for sample in (0..samples).rev().filter(|&sample| place <= rules.helpers_of(sample)) {
-                layout.offer(rules, sample, choice(sample));
+                layout.offer(rules, sample, choices[sample as usize].into());
             }
         }
-        let choice = rules.shuffle.deal(rules.helper_key.with(0));
+        let choices = rules.helper_choices(0);
         for sample in (0..samples).rev() {
             if layout.lacks_helper(rules, sample) {
-                let first = choice(sample);
+                let first = u32::from(choices[sample as usize]);
                 for next in 0..rules.workers.min(4 * width as u32) {
                     layout.offer(rules, sample, (first + next) % rules.workers);
                 }
@@ -97,8 +113,7 @@ impl Layout {
     pub fn advance(&mut self, rules: &Rules) {
         self.epoch += 1;
         let mut candidates = Vec::new();
-        for sample in 0..rules.sizes.samples() {
-            let owner = rules.shuffle.owner(self.epoch, sample) as u16;
+        for (sample, owner) in (0..).zip(rules.owners(self.epoch)) {
             let row = self.row_mut(sample);
             let old_owner = std::mem::replace(&mut row[0], owner);
             if let Some(place) = (1..row.len()).find(|&place| row[place] == owner) {

@@ -8,13 +8,15 @@ mod cliques;
 mod cover;
 mod cycles;
 mod layout;
+mod queues;
 mod step;
 
 use std::{collections::VecDeque, sync::Arc};
 
+use self::cover::Transfer;
 use self::layout::{ERA_EPOCHS, Layout, Rules};
-use self::step::{Step, picked};
-use crate::{Arrival, Epoch, Group, Holding, JobSpec, Membership, SEGMENTS, SampleId, Scheme, WorkerIx};
+use self::step::Step;
+use crate::{Arrival, Epoch, Group, Holding, JobSpec, Membership, SEGMENTS, SampleId, Scheme, WorkerIx, bits};
 
 /// Enough for the epoch in training, the one being delivered and the one being fetched early.
 const CACHED_LAYOUTS: usize = 4;
@@ -68,17 +70,18 @@ impl Scheme for Structured {
     fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Arrival> {
         let step = self.step(epoch);
         let wanted =
-            |&sample: &SampleId| step.after.holds(worker, sample) && !step.before.holds(worker, sample);
+            |&Transfer { sample, .. }: &Transfer| step.after.holds(worker, sample) && !step.before.holds(worker, sample);
         let mut arrivals = Vec::new();
         for segment in 0..SEGMENTS {
             for &entry in step.segment(segment) {
-                if step.cover.samples(entry).iter().any(wanted) {
+                if step.cover.transfers(entry).iter().any(wanted) {
                     let group = step.group(entry);
+                    let pick = |mask| bits(mask).map(|bit| group.samples[bit]).collect();
                     let own = group.receivers.iter().filter(|receiver| receiver.worker == worker);
                     arrivals.extend(own.map(|receiver| Arrival {
                         segment,
-                        wants: picked(&group, receiver.wants).collect(),
-                        uses: picked(&group, receiver.holds).collect(),
+                        wants: pick(receiver.wants),
+                        uses: pick(receiver.holds),
                     }));
                 }
             }

@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
-use smallvec::SmallVec;
-
-use super::cover::{Cover, Entry};
+use super::cover::{Cover, Entry, Transfer};
 use super::layout::{Layout, Rules};
-use crate::{Group, Mask, Receiver, SEGMENTS, SampleId, SizeProfile};
+use crate::{Group, SEGMENTS, SizeProfile, bits};
 
 /// Groups that still do not fit after this many rounds go last, and cost their receivers a helper copy.
 const MAX_ROUNDS: usize = 32;
@@ -41,24 +39,17 @@ impl Step {
         let mut room = self.room_without_groups(rules);
         // An outgoing sample stays for as long as its group has yet to use it.
         for &entry in &self.cover.entries {
-            let group = self.group(entry);
-            for receiver in &group.receivers {
-                room[receiver.worker as usize] -= self.freed(&rules.sizes, &group, receiver);
-            }
+            self.turnover(entry, &rules.sizes).for_each(|(worker, _, freed)| room[worker] -= freed);
         }
         let mut ordered = Vec::with_capacity(self.cover.entries.len());
-        let mut waiting = self.cover.entries.clone();
+        let (mut waiting, mut turnover) = (self.cover.entries.clone(), Vec::new());
         for _ in 0..MAX_ROUNDS {
             waiting.retain(|&entry| {
-                let group = self.group(entry);
-                let growth = group.receivers.iter().map(|receiver| {
-                    let taken: u64 = picked(&group, receiver.wants).map(|id| rules.sizes.estimate(id)).sum();
-                    (receiver.worker as usize, taken as i64 - self.freed(&rules.sizes, &group, receiver))
-                });
-                let growth: SmallVec<[_; 8]> = growth.collect();
-                let fits = growth.iter().all(|&(worker, bytes)| bytes <= room[worker].max(0));
+                turnover.clear();
+                turnover.extend(self.turnover(entry, &rules.sizes));
+                let fits = turnover.iter().all(|&(worker, taken, freed)| taken - freed <= room[worker].max(0));
                 if fits {
-                    growth.iter().for_each(|&(worker, bytes)| room[worker] -= bytes);
+                    turnover.iter().for_each(|&(worker, taken, freed)| room[worker] += freed - taken);
                     ordered.push(entry);
                 }
                 !fits
@@ -82,9 +73,15 @@ impl Step {
         (0..kept.len()).map(|worker| outgoing[worker].max(incoming[worker]) + spare - kept[worker]).collect()
     }
 
-    fn freed(&self, sizes: &SizeProfile, group: &Group, receiver: &Receiver) -> i64 {
-        let outgoing = picked(group, receiver.holds).filter(|&id| !self.after.holds(receiver.worker, id));
-        outgoing.map(|sample| sizes.estimate(sample) as i64).sum()
+    /// Each of a group's receivers, with the bytes that it takes in and those that it can then free.
+    fn turnover(&self, entry: Entry, sizes: &SizeProfile) -> impl Iterator<Item = (usize, i64, i64)> {
+        let transfers = self.cover.transfers(entry);
+        let bytes = |transfer: &Transfer| sizes.estimate(transfer.sample) as i64;
+        transfers.iter().enumerate().map(move |(index, transfer)| {
+            let used = bits(entry.holds(index)).map(|bit| &transfers[bit]);
+            let freed = used.filter(|used| used.is_dropped_by(transfer.to())).map(bytes).sum();
+            (transfer.to() as usize, bytes(transfer), freed)
+        })
     }
 
     fn cut_by_bytes(&self, sizes: &SizeProfile) -> Vec<usize> {
@@ -99,8 +96,4 @@ impl Step {
         bounds.resize(1 + SEGMENTS as usize, self.cover.entries.len());
         bounds
     }
-}
-
-pub(super) fn picked(group: &Group, mask: Mask) -> impl Iterator<Item = SampleId> {
-    group.samples.iter().enumerate().filter(move |(bit, _)| mask >> bit & 1 == 1).map(|(_, &sample)| sample)
 }
