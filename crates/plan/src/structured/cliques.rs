@@ -29,9 +29,12 @@ pub(super) fn take(
     if expected_yield(size, layout, transfers) < MIN_YIELD {
         return;
     }
-    let mut finder = TeamFinder::new(size, layout.workers(), (MAX_JOINS / transfers.len() as f64).clamp(3.0, MAX_TEAMS));
-    let most_joins: usize = transfers.iter().map(|transfer| finder.picks(layout.holders(transfer.sample).len()).len()).sum();
-    let mut queues = Queues::new(queue_count(size, layout).min(most_joins as f64) as usize, transfers.len());
+    let mut finder =
+        TeamFinder::new(size, layout.workers(), (MAX_JOINS / transfers.len() as f64).clamp(3.0, MAX_TEAMS));
+    let most_joins: usize =
+        transfers.iter().map(|transfer| finder.picks(layout.holders(transfer.sample).len()).len()).sum();
+    let mut queues =
+        Queues::new((2.0 * queue_count(size, layout)).min(most_joins as f64) as usize, transfers.len());
     let (mut teams, mut clique) = (Vec::new(), Vec::new());
     for first in (0..transfers.len()).step_by(BATCH) {
         teams.clear();

@@ -97,12 +97,20 @@ impl Cover {
         &self.transfers[entry.start as usize..][..entry.len.into()]
     }
 
+    /// A quick test before building the group. A plain send's one transfer may not name all its receivers.
+    pub fn may_concern(&self, entry: Entry, worker: WorkerIx) -> bool {
+        matches!(entry.shape, Shape::Plain)
+            || self.transfers(entry).iter().any(|transfer| transfer.to() == worker)
+    }
+
     pub fn packet_bytes(&self, entry: Entry, sizes: &SizeProfile) -> u64 {
         let samples = || self.transfers(entry).iter().map(|transfer| transfer.sample);
         let size = |sample: Option<SampleId>| sample.map_or(0, |sample| sizes.estimate(sample));
         match entry.shape {
             Shape::Clique | Shape::Plain => size(samples().max()),
-            Shape::Cycle => samples().map(|sample| sizes.estimate(sample)).sum::<u64>() - size(samples().min()),
+            Shape::Cycle => {
+                samples().map(|sample| sizes.estimate(sample)).sum::<u64>() - size(samples().min())
+            }
         }
     }
 

@@ -1,6 +1,9 @@
 //! Who holds each sample: its owner and a few helpers, and how that changes from epoch to epoch.
 
-use crate::{Epoch, JobSpec, Key, Membership, Permutation, SampleId, SizeProfile, WorkerIx, independent::Independent};
+use crate::{
+    Epoch, Holding, JobSpec, Key, Membership, Permutation, SampleId, SizeProfile, WorkerIx,
+    independent::Independent,
+};
 
 /// Each layout follows from the one before, so reaching an epoch means replaying the updates. Helpers
 /// are dealt afresh this often, which bounds the replay and costs that one epoch up to a pass.
@@ -57,7 +60,9 @@ impl Rules {
     }
 
     fn deal(&self, seating: Permutation) -> Vec<u16> {
-        seating.all().into_iter().map(|seat| self.worker_in_seat[seat as usize]).collect()
+        // Two passes, so that the second's scattered reads overlap.
+        let seats: Vec<_> = (0..self.sizes.samples()).map(|sample| seating.forward(sample)).collect();
+        seats.into_iter().map(|seat| self.worker_in_seat[seat as usize]).collect()
     }
 
     /// A fraction of a helper is spread evenly over the ids, and so over the sizes.
@@ -176,7 +181,16 @@ impl Layout {
     }
 
     pub fn holds(&self, worker: WorkerIx, sample: SampleId) -> bool {
-        self.row(sample).contains(&(worker as u16))
+        self.row(sample).iter().fold(false, |held, &holder| held | (holder == worker as u16))
+    }
+
+    pub fn holdings(&self, worker: WorkerIx) -> Vec<Holding> {
+        let places = self.rows.iter().enumerate().filter(|&(_, &holder)| holder == worker as u16);
+        let holding = |place: usize| Holding {
+            sample: (place / self.width) as SampleId,
+            due: place.is_multiple_of(self.width).then_some(0),
+        };
+        places.map(|(place, _)| holding(place)).collect()
     }
 
     /// The workers that hold `sample` here and did not in `before`.

@@ -13,10 +13,11 @@ mod step;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use self::cover::Transfer;
 use self::layout::{ERA_EPOCHS, Layout, Rules};
 use self::step::Step;
-use crate::{Arrival, Epoch, Group, Holding, JobSpec, Membership, SEGMENTS, SampleId, Scheme, WorkerIx, bits};
+use crate::{
+    Arrival, Epoch, Group, Holding, JobSpec, Membership, SEGMENTS, SampleId, Scheme, WorkerIx, bits,
+};
 
 /// Enough for the epoch in training, the one being delivered and the one being fetched early.
 const CACHED_LAYOUTS: usize = 4;
@@ -62,19 +63,15 @@ impl Structured {
 
 impl Scheme for Structured {
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
-        let layout = self.layout(epoch);
-        let held = (0..layout.samples()).filter(|&sample| layout.holds(worker, sample));
-        held.map(|sample| Holding { sample, due: (layout.owner(sample) == worker).then_some(0) }).collect()
+        self.layout(epoch).holdings(worker)
     }
 
     fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Arrival> {
         let step = self.step(epoch);
-        let wanted =
-            |&Transfer { sample, .. }: &Transfer| step.after.holds(worker, sample) && !step.before.holds(worker, sample);
         let mut arrivals = Vec::new();
         for segment in 0..SEGMENTS {
             for &entry in step.segment(segment) {
-                if step.cover.transfers(entry).iter().any(wanted) {
+                if step.cover.may_concern(entry, worker) {
                     let group = step.group(entry);
                     let pick = |mask| bits(mask).map(|bit| group.samples[bit]).collect();
                     let own = group.receivers.iter().filter(|receiver| receiver.worker == worker);

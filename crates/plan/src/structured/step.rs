@@ -47,7 +47,8 @@ impl Step {
             waiting.retain(|&entry| {
                 turnover.clear();
                 turnover.extend(self.turnover(entry, &rules.sizes));
-                let fits = turnover.iter().all(|&(worker, taken, freed)| taken - freed <= room[worker].max(0));
+                let fits =
+                    turnover.iter().all(|&(worker, taken, freed)| taken - freed <= room[worker].max(0));
                 if fits {
                     turnover.iter().for_each(|&(worker, taken, freed)| room[worker] += freed - taken);
                     ordered.push(entry);
