@@ -73,7 +73,7 @@ impl SizeProfile {
     }
 
     /// The runs that overlap `within`, cut to fit, each with its mean size.
-    pub(crate) fn runs(&self, within: Range<SampleId>) -> impl Iterator<Item = (Range<SampleId>, f64)> {
+    pub fn runs(&self, within: Range<SampleId>) -> impl Iterator<Item = (Range<SampleId>, f64)> {
         let first = self.runs.partition_point(|run| run.end <= within.start);
         (first..self.runs.len()).map_while(move |index| {
             let (before, run) = (self.run_before(index), self.runs[index]);

@@ -1,0 +1,136 @@
+//! One worker's disk with no bytes on it, run by the worker's own policy.
+//!
+//! The stream brings a worker all that it says it needs, so each disk can be followed apart from the rest.
+
+use reshuffle_plan::{Arrival, Budget, Intake, Needs, SampleId, Share, Stream, Wanted};
+use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
+
+use crate::{DiskTooSmall, Job};
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    held: Vec<SampleId>,
+    /// Sorted.
+    slice: Vec<SampleId>,
+    slice_bytes: u64,
+}
+
+/// What one epoch did to one disk.
+pub(crate) struct Turn {
+    pub needs: Needs,
+    /// What the stream did not bring, and the worker asked for on its own.
+    pub fetched: Vec<SampleId>,
+    /// How many samples it missed, lacked or fetched.
+    pub exceptions: usize,
+    pub peak_bytes: u64,
+    pub slice_bytes: u64,
+    /// The part of the slice that had another owner before.
+    pub moved_bytes: u64,
+}
+
+impl Disk {
+    /// Trainers take no time, so they have let go of the old slice before the stream starts.
+    pub fn turn(&mut self, job: &Job, share: Share) -> Result<Turn, DiskTooSmall> {
+        let layout: Vec<_> = share.holdings.iter().map(|holding| holding.sample).collect();
+        let owned = share.holdings.iter().filter(|holding| holding.due == Some(0));
+        let mut slice: Vec<_> = owned.map(|holding| holding.sample).collect();
+        slice.sort_unstable();
+        let slice_bytes = slice.iter().map(|&sample| job.size(sample)).sum();
+        if let Some(disk_bytes) = job.disk.filter(|&disk_bytes| disk_bytes < slice_bytes) {
+            return Err(DiskTooSmall { disk_bytes, slice_bytes });
+        }
+        let moved = slice.iter().filter(|sample| self.slice.binary_search(sample).is_err());
+        let moved_bytes = moved.map(|&sample| job.size(sample)).sum();
+
+        let arrivals = in_stream_order(&share);
+        let budget = Budget::new(job.disk, &job.spec, job.members.count());
+        let held = self.held.iter().map(|&sample| (sample, job.size(sample)));
+        let intake = Intake::new(share, &job.spec.sizes, budget, held, [], self.slice_bytes);
+        let mut run = Run { job, needs: intake.needs(), peak_bytes: intake.used_bytes(), intake };
+        let missed = run.hear(arrivals);
+        let fetched = run.fetch();
+        let exceptions = missed + run.needs.lacks.len() + fetched.len();
+
+        let held = layout.into_iter().filter(|&sample| run.intake.holds(sample)).collect();
+        *self = Self { held, slice, slice_bytes };
+        Ok(Turn {
+            needs: run.needs,
+            fetched,
+            exceptions,
+            peak_bytes: run.peak_bytes,
+            slice_bytes,
+            moved_bytes,
+        })
+    }
+}
+
+fn in_stream_order(share: &Share) -> Vec<Arrival> {
+    if share.stream == Stream::Step {
+        let mut arrivals = share.arrivals.clone();
+        arrivals.sort_by_key(|arrival| arrival.segment);
+        return arrivals;
+    }
+    let mut samples: Vec<_> = share.holdings.iter().map(|holding| holding.sample).collect();
+    samples.sort_unstable();
+    let plain =
+        |sample| Arrival { segment: 0, wants: [sample].into_iter().collect(), uses: Default::default() };
+    samples.into_iter().rev().map(plain).collect()
+}
+
+struct Run<'a> {
+    job: &'a Job<'a>,
+    intake: Intake,
+    needs: Needs,
+    peak_bytes: u64,
+}
+
+impl Run<'_> {
+    /// Returns how many of the samples on offer the worker did not take.
+    fn hear(&mut self, arrivals: Vec<Arrival>) -> usize {
+        self.intake.take_spent();
+        self.intake.shed_excess();
+        let mut missed = 0;
+        let awaited = |wanted: &Wanted, sample: &SampleId| match wanted {
+            Wanted::AllBut(skipped) => skipped.binary_search(sample).is_err(),
+            Wanted::Only(wanted) => wanted.binary_search(sample).is_ok(),
+        };
+        for Arrival { mut wants, uses, .. } in arrivals {
+            let offered = wants.len();
+            wants.retain(|sample| awaited(&self.needs.wanted, sample));
+            missed += offered - wants.len();
+            // Senders make up for what the worker lacked at the start, but never hear of what it gave up since.
+            let is_known =
+                |used: &SampleId| self.intake.holds(*used) || self.needs.lacks.binary_search(used).is_ok();
+            let decodes = uses.iter().all(is_known);
+            // Side information can make way for what it yields, unless that comes stripe by stripe.
+            let is_whole =
+                |&sample: &SampleId| self.job.size(sample) * wants.len() as u64 <= MAX_PAYLOAD_BYTES;
+            if wants.iter().chain(&uses).all(is_whole) {
+                wants.iter().for_each(|&sample| self.intake.stop_awaiting(sample));
+            }
+            for sample in wants {
+                missed += usize::from(!(decodes && self.store(sample)));
+                self.intake.stop_awaiting(sample);
+            }
+            self.intake.take_spent();
+        }
+        missed
+    }
+
+    fn fetch(&mut self) -> Vec<SampleId> {
+        let mut samples = self.intake.to_fetch();
+        samples.retain(|&sample| self.intake.may_fetch(sample, 0) && self.store(sample));
+        samples
+    }
+
+    /// Whether there was room.
+    fn store(&mut self, sample: SampleId) -> bool {
+        let size = self.job.size(sample);
+        let fits = self.intake.make_room(sample, size).is_some();
+        if fits {
+            self.intake.stored(sample, size);
+            self.peak_bytes = self.peak_bytes.max(self.intake.used_bytes());
+        }
+        fits
+    }
+}

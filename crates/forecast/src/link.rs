@@ -1,0 +1,147 @@
+//! What a broadcast weighs on the link: its packets, labels and frames, and the repair that it can expect.
+
+use std::{iter::Sum, ops::Add};
+
+use reshuffle_plan::{Broadcast, Label, Mask, SampleId};
+use reshuffle_wire::{
+    block::Header,
+    frame::{Cut, HEADER_BYTES},
+    relay::{Address, frames_message},
+};
+use rustc_hash::FxHashMap;
+
+use crate::Job;
+
+/// Bytes, as expected values.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Traffic {
+    pub link: f64,
+    pub payload: f64,
+    pub repair: f64,
+}
+
+impl Traffic {
+    pub fn times(self, factor: f64) -> Self {
+        Self { link: self.link * factor, payload: self.payload * factor, repair: self.repair * factor }
+    }
+}
+
+impl Add for Traffic {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let (link, payload) = (self.link + other.link, self.payload + other.payload);
+        Self { link, payload, repair: self.repair + other.repair }
+    }
+}
+
+impl Sum for Traffic {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), Add::add)
+    }
+}
+
+pub(crate) struct Scales<'a> {
+    job: &'a Job<'a>,
+    /// A real header, reused. Its keys are empty, and are weighed by their mean length instead.
+    header: Header,
+    message_head_bytes: usize,
+    /// By a block's frames and receivers.
+    repair_frames: FxHashMap<(u16, usize), f64>,
+}
+
+impl<'a> Scales<'a> {
+    pub fn new(job: &'a Job<'a>) -> Self {
+        let header = Header { labels: Vec::new(), packets: Default::default(), stripe: 0 };
+        Self { job, header, message_head_bytes: frames_message(0).len(), repair_frames: FxHashMap::default() }
+    }
+
+    /// `addressed` is false for a stream that goes to everybody, and so names no receivers.
+    pub fn broadcast(&mut self, broadcast: &Broadcast, addressed: bool) -> Traffic {
+        let receivers = broadcast.receivers.len();
+        self.weigh(&broadcast.samples, &broadcast.packets, receivers, if addressed { receivers } else { 0 })
+    }
+
+    pub fn fetch(&mut self, sample: SampleId) -> Traffic {
+        let traffic = self.weigh(&[sample], &[1], 1, 1);
+        Traffic { repair: traffic.link, ..traffic }
+    }
+
+    fn weigh(
+        &mut self,
+        samples: &[SampleId],
+        packets: &[Mask],
+        receivers: usize,
+        addresses: usize,
+    ) -> Traffic {
+        let label = |&sample| Label { sample, size: self.job.size(sample), hash: [0; 32], key: Vec::new() };
+        self.header.labels.clear();
+        self.header.labels.extend(samples.iter().map(label));
+        self.header.packets = packets.into();
+        let envelope_bytes = self.message_head_bytes + addresses * size_of::<Address>();
+        (0..self.header.stripes()).map(|stripe| self.weigh_stripe(stripe, receivers, envelope_bytes)).sum()
+    }
+
+    fn weigh_stripe(&mut self, stripe: u32, receivers: usize, envelope_bytes: usize) -> Traffic {
+        self.header.stripe = stripe;
+        let header_bytes = postcard::experimental::serialized_size(&self.header)
+            .expect("counting cannot fail")
+            + self.header.labels.len() * self.job.key_bytes;
+        let payload = self.header.payload_bytes();
+        let cut = Cut::of(header_bytes + payload);
+        let sent = (envelope_bytes + cut.framed_bytes()) as f64;
+        let loss = self.job.loss;
+        let mut repair = 0.0;
+        if loss > 0.0 {
+            let frames = self.repair_frames.entry((cut.originals, receivers));
+            let frames = *frames.or_insert_with(|| repair_frames(cut, receivers, loss));
+            // A receiver that loses every frame never hears of the block, and later asks for its samples.
+            let unheard = loss.powi(cut.originals.into());
+            repair = frames * (envelope_bytes + HEADER_BYTES + cut.shard_bytes) as f64
+                + receivers as f64 * unheard / (1.0 - unheard) * sent;
+        }
+        Traffic { link: sent + repair, payload: payload as f64, repair }
+    }
+}
+
+/// The frames that a block can expect to need beyond its own. Any parity frame stands in for any lost
+/// one, so parity pays for the unluckiest receiver alone. Once it runs out, each is served by itself.
+fn repair_frames(cut: Cut, receivers: usize, loss: f64) -> f64 {
+    if cut.originals == 1 {
+        return 0.0;
+    }
+    // The frames that one receiver loses before it has enough follow a negative binomial law.
+    let (needed, receivers) = (f64::from(cut.originals), receivers as f64);
+    let (mut exactly, mut at_most) = ((1.0 - loss).powf(needed), 0.0);
+    let (mut parity, mut left_to_each) = (0.0, needed * loss / (1.0 - loss));
+    for lost in (0..cut.parities()).map(f64::from) {
+        at_most += exactly;
+        parity += 1.0 - f64::powf(at_most, receivers);
+        left_to_each -= 1.0 - at_most;
+        exactly *= loss * (needed + lost) / (lost + 1.0);
+    }
+    parity + receivers * left_to_each.max(0.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::Key;
+
+    use super::*;
+
+    #[test]
+    fn expected_repair_matches_drawn_losses() {
+        for (block_bytes, receivers, percent) in [(250_000, 6, 1), (2_000_000, 6, 1), (125_000, 1, 5)] {
+            let (cut, key, mut draws) = (Cut::of(block_bytes), Key::new(0, "loss"), 0..);
+            let mut lost_before_enough = || {
+                let heard = draws.by_ref().map(|draw| key.draw_below(draw, 100) >= percent);
+                let last = heard.enumerate().filter(|(_, heard)| *heard).nth(usize::from(cut.originals) - 1);
+                last.unwrap().0 + 1 - usize::from(cut.originals)
+            };
+            let drawn: usize =
+                (0..20_000).map(|_| (0..receivers).map(|_| lost_before_enough()).max().unwrap()).sum();
+            let expected = repair_frames(cut, receivers, f64::from(percent) / 100.0);
+            assert!((drawn as f64 / 20_000.0 / expected - 1.0).abs() < 0.02, "{drawn} against {expected}");
+        }
+    }
+}

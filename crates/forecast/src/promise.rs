@@ -1,0 +1,47 @@
+//! Says up front when a job cannot count on sending at most half the bytes of uncoded delivery.
+
+use reshuffle_plan::{Budget, JobSpec, SchemeKind};
+
+/// Why a job that has the default scheme and two slices of spare may still save less than half.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Caveat {
+    #[error(
+        "samples of {mean_bytes} bytes weigh too little beside their hashes and keys, so an epoch may cost \
+         more than half of uncoded delivery; pack several into each sample"
+    )]
+    TinySamples { mean_bytes: u64 },
+    #[error(
+        "{percent:.0}% of the bytes are in samples above a quarter of a slice, too big for the spare, so an \
+         epoch may cost more than half of uncoded delivery; split them, use fewer workers or raise --disk"
+    )]
+    HugeSamples { percent: f64 },
+}
+
+/// What a sample costs besides its bytes whenever it is sent: its label, with a key of usual length, and
+/// its share of a frame's header and addresses.
+const OVERHEAD_BYTES: f64 = 90.0;
+
+/// With two slices of spare, each sample is sent every fourth epoch, and packets with their padding
+/// come to at most this share of the corpus.
+const SENT_SHARE: f64 = 0.25;
+const PAYLOAD_SHARE: f64 = 0.25;
+
+/// Costs a few binary searches. `None` for the schemes and spares of which nothing is promised.
+pub fn caveat(spec: &JobSpec, workers: u32) -> Option<Caveat> {
+    if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || Budget::holds_whole_corpus(None, spec, workers)
+    {
+        return None;
+    }
+    let sizes = &spec.sizes;
+    let (bytes, workers) = (sizes.bytes() as f64, f64::from(workers));
+    let mean_bytes = bytes / f64::from(sizes.samples());
+    let allowed = mean_bytes * (1.0 - 1.0 / workers) / 2.0;
+    if mean_bytes * PAYLOAD_SHARE + OVERHEAD_BYTES * SENT_SHARE > allowed {
+        return Some(Caveat::TinySamples { mean_bytes: mean_bytes as u64 });
+    }
+    let quarter_slice = bytes / workers / 4.0;
+    let huge =
+        sizes.runs(0..sizes.samples()).filter(|(run, _)| sizes.bounds(run.start).1 as f64 > quarter_slice);
+    let huge_bytes: u64 = huge.map(|(run, _)| sizes.estimate_range(run)).sum();
+    (huge_bytes > 0).then(|| Caveat::HugeSamples { percent: 100.0 * huge_bytes as f64 / bytes })
+}

@@ -1,0 +1,148 @@
+//! A job's epochs, one after another: the workers say what they need, and the senders' stream is weighed.
+
+use rayon::prelude::*;
+use reshuffle_plan::{Budget, Epoch, Needs, SEGMENTS, SchemeKind, Share, StorageMap, Stream, WorkerIx};
+
+use crate::disk::{Disk, Turn};
+use crate::link::{Scales, Traffic};
+use crate::planners::Planners;
+use crate::{DiskTooSmall, Figures, Forecast, Job};
+
+/// Following a disk costs several times as much as planning its stream. So only the disks of about this
+/// many samples are followed at first, and of at least this many workers.
+const FOLLOWED_SAMPLES: u64 = 500_000;
+const FOLLOWED_WORKERS: u64 = 8;
+
+/// While few samples are exceptions, each costs the same whatever other workers do, and the followed
+/// workers' cost can be scaled up. Past this share of a slice, every disk is followed.
+const MAX_SCALED_EXCEPTIONS: f64 = 0.02;
+
+/// Enough epochs for a steady figure. A large job needs fewer, since its epochs differ less.
+pub fn usual_epochs(job: &Job) -> u32 {
+    let samples = job.spec.sizes.samples();
+    match job.spec.scheme {
+        SchemeKind::Uncoded | SchemeKind::Structured => (1_000_000 / samples).clamp(1, 12),
+        // A disk that is too small takes a few epochs to show its full cost.
+        SchemeKind::Lookahead | SchemeKind::Ring => (12_000_000 / samples).clamp(4, 12),
+    }
+}
+
+/// Plans epoch 0 and so many `epochs` after it, at least one.
+pub fn forecast(job: &Job, epochs: u32) -> Result<Forecast, DiskTooSmall> {
+    let planners = Planners::new(&job.spec, &job.members);
+    let workers = u64::from(job.members.count());
+    let few = (workers * FOLLOWED_SAMPLES / u64::from(job.spec.sizes.samples())).max(FOLLOWED_WORKERS);
+    let follow = |count: u64| {
+        let disks = (0..count).map(|index| ((index * workers / count) as WorkerIx, Disk::default()));
+        Run { job, planners: &planners, disks: disks.collect() }.forecast(epochs.max(1))
+    };
+    match follow(few.min(workers))? {
+        Some(forecast) => Ok(forecast),
+        None => Ok(follow(workers)?.expect("nobody is left to stand for")),
+    }
+}
+
+struct Run<'a> {
+    job: &'a Job<'a>,
+    planners: &'a Planners,
+    disks: Vec<(WorkerIx, Disk)>,
+}
+
+impl Run<'_> {
+    /// `None` if the followed disks cannot stand for the others.
+    fn forecast(mut self, epochs_planned: u32) -> Result<Option<Forecast>, DiskTooSmall> {
+        let mut epochs = Vec::new();
+        for epoch in 0..=epochs_planned.into() {
+            let turns = self.turn_disks(epoch)?;
+            let Some(traffic) = self.traffic(epoch, &turns) else { return Ok(None) };
+            epochs.push(self.figures(traffic, &turns));
+        }
+        let later = &epochs[1..];
+        let mean = |bytes: fn(&Figures) -> u64| {
+            (later.iter().map(|epoch| u128::from(bytes(epoch))).sum::<u128>() / later.len() as u128) as u64
+        };
+        let steady = Figures {
+            link_bytes: mean(|epoch| epoch.link_bytes),
+            payload_bytes: mean(|epoch| epoch.payload_bytes),
+            repair_bytes: mean(|epoch| epoch.repair_bytes),
+            uncoded_bytes: mean(|epoch| epoch.uncoded_bytes),
+            period_s: later.iter().map(|epoch| epoch.period_s).sum::<f64>() / later.len() as f64,
+            peak_disk_slices: later.iter().map(|epoch| epoch.peak_disk_slices).fold(0.0, f64::max),
+        };
+        let worst_epoch = *later.iter().min_by(|a, b| a.gain().total_cmp(&b.gain())).expect("at least one");
+        let workers_followed = self.disks.len() as u32;
+        Ok(Some(Forecast { steady, worst_epoch, first_epoch: epochs[0], epochs_planned, workers_followed }))
+    }
+
+    fn stream(&self, epoch: Epoch) -> Stream {
+        if Budget::holds_whole_corpus(self.job.disk, &self.job.spec, self.job.members.count()) {
+            Stream::Everything
+        } else if epoch == 0 {
+            Stream::Fill
+        } else {
+            Stream::Step
+        }
+    }
+
+    fn turn_disks(&mut self, epoch: Epoch) -> Result<Vec<Turn>, DiskTooSmall> {
+        let (job, planners, stream) = (self.job, self.planners, self.stream(epoch));
+        let (workers, samples) = (job.members.count(), job.spec.sizes.samples());
+        let turn = |(worker, disk): &mut (WorkerIx, Disk)| {
+            let share =
+                planners.with(*worker, workers, |scheme| Share::new(scheme, stream, epoch, *worker, samples));
+            disk.turn(job, share)
+        };
+        self.disks.par_iter_mut().map(turn).collect()
+    }
+
+    fn traffic(&self, epoch: Epoch, turns: &[Turn]) -> Option<Traffic> {
+        let (job, workers) = (self.job, self.job.members.count());
+        let mut scales = Scales::new(job);
+        let fetched = turns.iter().flat_map(|turn| &turn.fetched).map(|&sample| scales.fetch(sample)).sum();
+        if self.stream(epoch) == Stream::Everything && epoch > 0 {
+            return Some(fetched);
+        }
+        let mut map = StorageMap::new(workers, job.spec.sizes.clone());
+        (0..workers).for_each(|worker| map.set(worker, Needs::NO_EXCEPTIONS));
+        let exceptions: usize = turns.iter().map(|turn| turn.exceptions).sum();
+        let scale = f64::from(workers) / turns.len() as f64;
+        let mut on_layout = None;
+        if scale > 1.0 && exceptions > 0 {
+            if exceptions as f64 * scale > MAX_SCALED_EXCEPTIONS * f64::from(job.spec.sizes.samples()) {
+                return None;
+            }
+            on_layout = Some(self.weigh_stream(epoch, &map));
+        }
+        self.disks.iter().zip(turns).for_each(|((worker, _), turn)| map.set(*worker, turn.needs.clone()));
+        let traffic = self.weigh_stream(epoch, &map) + fetched;
+        Some(on_layout.map_or(traffic, |on_layout| traffic.times(scale) + on_layout.times(1.0 - scale)))
+    }
+
+    fn weigh_stream(&self, epoch: Epoch, map: &StorageMap) -> Traffic {
+        let stream = self.stream(epoch);
+        let parts = self.planners.split(SEGMENTS, |scheme, segments| {
+            let (mut scales, mut traffic) = (Scales::new(self.job), Traffic::default());
+            for segment in segments {
+                map.broadcasts(scheme, stream, epoch, segment, &mut |broadcast| {
+                    traffic = traffic + scales.broadcast(&broadcast, stream != Stream::Everything);
+                });
+            }
+            traffic
+        });
+        parts.into_iter().sum()
+    }
+
+    fn figures(&self, traffic: Traffic, turns: &[Turn]) -> Figures {
+        let total = |bytes: fn(&Turn) -> u64| turns.iter().map(|turn| u128::from(bytes(turn))).sum::<u128>();
+        let moved = total(|turn| turn.moved_bytes) * u128::from(self.job.spec.sizes.bytes());
+        let peak_bytes = turns.iter().map(|turn| turn.peak_bytes).max().unwrap_or(0);
+        Figures {
+            link_bytes: traffic.link.round() as u64,
+            payload_bytes: traffic.payload.round() as u64,
+            repair_bytes: traffic.repair.round() as u64,
+            uncoded_bytes: (moved / total(|turn| turn.slice_bytes).max(1)) as u64,
+            period_s: self.job.seconds(traffic.link),
+            peak_disk_slices: peak_bytes as f64 / self.job.slice_bytes().max(1.0),
+        }
+    }
+}

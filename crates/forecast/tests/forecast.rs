@@ -1,0 +1,158 @@
+//! Forecasts against what arithmetic and the schemes' design say they must be.
+
+use reshuffle_corpus::Synthetic;
+use reshuffle_forecast::{Caveat, DiskTooSmall, Forecast, Job, caveat, forecast, least_passes};
+use reshuffle_plan::{JobSpec, Membership, SchemeKind};
+
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    scheme: SchemeKind,
+    workers: u32,
+    samples_each: u32,
+    mean_bytes: u64,
+    sigma: f64,
+    spare: f64,
+    disk_slices: Option<f64>,
+    loss: f64,
+}
+
+const USUAL: Case = Case {
+    scheme: SchemeKind::Ring,
+    workers: 40,
+    samples_each: 240,
+    mean_bytes: 16_000,
+    sigma: 0.0,
+    spare: 2.0,
+    disk_slices: None,
+    loss: 0.0,
+};
+
+impl Case {
+    fn corpus(self) -> Synthetic {
+        let samples = self.workers * self.samples_each;
+        Synthetic { samples, mean_bytes: self.mean_bytes, sigma: self.sigma, seed: 0 }
+    }
+
+    fn spec(self) -> JobSpec {
+        JobSpec {
+            seed: 0,
+            scheme: self.scheme,
+            spare: self.spare,
+            sizes: self.corpus().sizes(),
+            corpus: [0; 32],
+        }
+    }
+
+    fn try_plan(self, epochs: u32) -> Result<Forecast, DiskTooSmall> {
+        let (corpus, slice_bytes) = (self.corpus(), f64::from(self.samples_each) * self.mean_bytes as f64);
+        let job = Job {
+            spec: self.spec(),
+            members: Membership::numbered(self.workers as usize).unwrap(),
+            sizes: &|sample| corpus.size(sample),
+            key_bytes: 5,
+            disk: self.disk_slices.map(|slices| (slices * slice_bytes) as u64),
+            bits_per_second: 800_000_000,
+            loss: self.loss,
+        };
+        forecast(&job, epochs)
+    }
+
+    fn plan(self) -> Forecast {
+        self.try_plan(12).unwrap()
+    }
+}
+
+#[test]
+fn uncoded_delivery_sends_what_changed_owner_plus_headers() {
+    let Forecast { steady, first_epoch, .. } = Case { scheme: SchemeKind::Uncoded, ..USUAL }.plan();
+    assert_eq!((steady.payload_bytes, first_epoch.payload_bytes), (steady.uncoded_bytes, 9_600 * 16_000));
+    // Two frames, a label, a message's head and one address come to about 90 bytes a sample.
+    assert!((1.005..1.006).contains(&(1.0 / steady.gain())), "{steady:?}");
+    assert!((steady.period_s - steady.link_bytes as f64 / 1e8).abs() < 1e-6);
+    assert_eq!(steady.peak_disk_slices, 1.0);
+}
+
+#[test]
+fn the_scaled_job_meets_its_targets_and_stays_under_the_limit() {
+    let scaled = Case { workers: 240, mean_bytes: 125_000, ..USUAL };
+    let least_gains = [0.99, 1.75, 4.5, 6.15];
+    for (scheme, least_gain) in SchemeKind::ALL.into_iter().zip(least_gains) {
+        let Forecast { steady, worst_epoch, first_epoch, .. } =
+            Case { scheme, ..scaled }.try_plan(6).unwrap();
+        assert!(
+            least_gain < worst_epoch.gain() && steady.gain() < 1.0 / least_passes(3.0),
+            "{scheme}: {steady:?}"
+        );
+        assert!(steady.peak_disk_slices <= 3.0 && (72.0..72.5).contains(&first_epoch.period_s), "{scheme}");
+    }
+}
+
+#[test]
+fn a_smaller_disk_costs_more_and_is_never_exceeded() {
+    for scheme in [SchemeKind::Structured, SchemeKind::Lookahead, SchemeKind::Ring] {
+        let gains = [1.0, 2.0, 2.6, 3.5].map(|slices| {
+            let steady = Case { scheme, disk_slices: Some(slices), ..USUAL }.plan().steady;
+            assert!(steady.peak_disk_slices <= slices);
+            steady.gain()
+        });
+        assert!(gains[0] > 0.95 && gains.is_sorted_by(|less, more| less < more), "{scheme}: {gains:?}");
+    }
+    let too_small = Case { disk_slices: Some(0.5), ..USUAL }.try_plan(1);
+    assert_eq!(too_small, Err(DiskTooSmall { disk_bytes: 120 * 16_000, slice_bytes: 240 * 16_000 }));
+}
+
+#[test]
+fn disks_that_hold_the_corpus_need_nothing_after_the_first_epoch() {
+    for case in [Case { workers: 3, ..USUAL }, Case { disk_slices: Some(40.0), ..USUAL }] {
+        let Forecast { steady, first_epoch, .. } = case.try_plan(2).unwrap();
+        assert_eq!((steady.link_bytes, first_epoch.payload_bytes), (0, case.spec().sizes.bytes()));
+    }
+}
+
+#[test]
+fn loss_adds_repair_and_nothing_else() {
+    let large = Case { mean_bytes: 1_000_000, ..USUAL };
+    let (clean, lossy) = (large.plan().steady, Case { loss: 0.01, ..large }.plan().steady);
+    assert!((lossy.link_bytes - lossy.repair_bytes).abs_diff(clean.link_bytes - clean.repair_bytes) < 10);
+    assert!((1.015..1.025).contains(&(lossy.link_bytes as f64 / clean.link_bytes as f64)), "{lossy:?}");
+}
+
+#[test]
+fn a_few_disks_stand_for_the_rest_only_while_the_layout_fits() {
+    let large = Case { workers: 200, samples_each: 3_000, ..USUAL };
+    assert!(large.try_plan(1).unwrap().workers_followed < 200);
+    assert_eq!(Case { disk_slices: Some(2.0), ..large }.try_plan(1).unwrap().workers_followed, 200);
+}
+
+/// `benchmarks/sweep.py` runs the whole grid.
+#[test]
+fn every_epoch_sends_at_most_half_unless_a_caveat_says_so() {
+    let mut promised = 0;
+    for workers in [2, 4, 5, 9, 40] {
+        for (samples_each, sigma) in
+            [10, 40, 300].into_iter().flat_map(|n| [0.0, 0.5, 1.0, 2.0].map(|s| (n, s)))
+        {
+            let case = Case { workers, samples_each, sigma, ..USUAL };
+            let sizes = case.spec().sizes;
+            let has_huge_sample = sizes.largest() * 4 * u64::from(workers) > sizes.bytes();
+            assert_eq!(caveat(&case.spec(), workers).is_some(), has_huge_sample && workers > 3, "{case:?}");
+            if !has_huge_sample {
+                promised += 1;
+                assert!(case.plan().worst_epoch.gain() >= 2.0, "{case:?}");
+            }
+        }
+    }
+    assert!(promised > 30);
+}
+
+#[test]
+fn the_caveat_on_tiny_samples_comes_before_the_promise_fails() {
+    for workers in [4, 40] {
+        for mean_bytes in [8, 20, 40, 60, 90, 120, 200, 400] {
+            let case = Case { workers, mean_bytes, ..USUAL };
+            let (warning, gain) = (caveat(&case.spec(), workers), case.plan().worst_epoch.gain());
+            assert!(gain >= 2.0 || warning == Some(Caveat::TinySamples { mean_bytes }), "{case:?}: {gain}");
+            assert!(gain < 3.5 || warning.is_none(), "{case:?}: {gain}");
+        }
+    }
+}
