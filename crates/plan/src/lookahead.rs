@@ -62,7 +62,7 @@ impl Lookahead {
 fn usable_spare(spec: &JobSpec, members: &Membership) -> f64 {
     let slice_samples = f64::from(spec.sizes.samples()) / f64::from(members.count());
     let deviation = (spec.spare * spec.sizes.unevenness() / slice_samples).sqrt();
-    spec.spare - (0.9 * deviation).min(spec.spare / 4.0)
+    spec.spare - (0.6 * deviation).min(spec.spare / 4.0)
 }
 
 impl Scheme for Lookahead {

@@ -16,6 +16,10 @@ use crate::{
     segments::{Segments, link_bytes},
 };
 
+/// Workers' holdings are not exactly equal, and a copy that does not fit costs a whole plain send.
+/// What is left over also lets a worker write a few samples before it frees those that decoded them.
+const USABLE_SPARE: f64 = 0.975;
+
 /// A sample only ever visits the seats of its lane, so no saving may make a lane thinner than this.
 const THIN_LANE: u32 = 64;
 
@@ -47,7 +51,7 @@ struct Block {
 
 impl Lanes {
     pub fn new(spec: &JobSpec) -> Self {
-        let parts = mix_shapes(&spec.sizes, 1.0 + usable_spare(spec));
+        let parts = mix_shapes(&spec.sizes, 1.0 + USABLE_SPARE * spec.spare);
         let ranges: Vec<_> = parts.iter().map(|part| part.samples.clone()).collect();
         let min_band = THIN_LANE * parts[0].shape.period();
         let cuts = bands::cuts(&spec.sizes, &ranges, min_band, most_cuts(spec.sizes.samples()));
@@ -118,12 +122,6 @@ impl Lanes {
         let phase = first % stride * shape.period() / stride;
         Lane { key: self.key.with(first.into()), first, stride, len, phase, shape: *shape, route }
     }
-}
-
-/// Workers' holdings are not exactly equal, and a copy that does not fit costs a whole plain send.
-fn usable_spare(spec: &JobSpec) -> f64 {
-    let spread = (1.0 - 1.0 / spec.sizes.unevenness()).sqrt();
-    spec.spare * (0.975 - 0.04 * spread)
 }
 
 /// The one or two shapes that fill `disk` slices. The smallest samples get the shape with more copies:
