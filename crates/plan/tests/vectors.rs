@@ -1,0 +1,91 @@
+//! Pins what a seed means. If one of these fails, resumed jobs would get other slices than they had,
+//! and nodes of different versions would disagree: undo the change, or make it a new kind of job.
+
+use reshuffle_plan::{Epoch, JobSpec, Key, Membership, Permutation, SchemeKind, SizeProfile, scheme, slice};
+
+fn spec(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> JobSpec {
+    JobSpec { seed: 42, scheme, spare, sizes, corpus: [0; 32] }
+}
+
+fn slices(spec: &JobSpec, members: &Membership, epoch: Epoch) -> Vec<Vec<u32>> {
+    let mut scheme = scheme(spec, members);
+    (0..members.count()).map(|worker| slice(&mut *scheme, spec, members, epoch, worker)).collect()
+}
+
+/// Of all slices of a few near and far epochs.
+fn digest(spec: &JobSpec) -> String {
+    let members = Membership::numbered(17).unwrap();
+    let all = [0, 1, 7, 3_000, Epoch::MAX].map(|epoch| slices(spec, &members, epoch));
+    blake3::hash(format!("{all:?}").as_bytes()).to_hex()[..16].to_owned()
+}
+
+fn equal(samples: u32) -> SizeProfile {
+    SizeProfile::of(samples, |_| 1_000)
+}
+
+fn uneven(samples: u32) -> SizeProfile {
+    SizeProfile::of(samples, |sample| 10_000_000 / u64::from(samples + 10 - sample))
+}
+
+#[test]
+fn permutations() {
+    let first =
+        |len| [0, 1, 2, 3, 4].map(|value| Permutation::new(Key::new(42, "vector"), len).forward(value));
+    assert_eq!(
+        [5, 16, 17, 65_537, u32::MAX].map(first),
+        [
+            [4, 1, 2, 3, 0],
+            [12, 13, 2, 8, 7],
+            [10, 13, 0, 11, 8],
+            [26594, 47014, 39544, 20243, 418],
+            [1803999404, 2231934160, 2153891598, 2066357823, 4024978475]
+        ]
+    );
+}
+
+#[test]
+fn slices_of_a_tiny_job() {
+    let members = Membership::new(["ada", "bo", "cy"]).unwrap();
+    for kind in [SchemeKind::Uncoded, SchemeKind::Structured, SchemeKind::Lookahead] {
+        assert_eq!(
+            slices(&spec(kind, 2.0, equal(12)), &members, 5),
+            [[10, 6, 9, 0], [5, 4, 3, 8], [11, 7, 1, 2]]
+        );
+    }
+    assert_eq!(
+        slices(&spec(SchemeKind::Ring, 2.0, equal(12)), &members, 5),
+        [[7, 2, 3, 1], [6, 5, 4, 11], [10, 9, 0, 8]]
+    );
+}
+
+#[test]
+fn slices_of_the_independent_shuffle() {
+    // The larger job has more seats than there are cells.
+    let digests = [1_000, 70_001].map(|samples| digest(&spec(SchemeKind::Uncoded, 2.0, equal(samples))));
+    assert_eq!(digests, ["b0af101191db2bc7", "fd20c4789bccd2ec"]);
+}
+
+#[test]
+fn slices_of_the_ring_shuffle() {
+    let digests = |sizes: SizeProfile| {
+        [0.0, 0.7, 2.0, 5.0].map(|spare| digest(&spec(SchemeKind::Ring, spare, sizes.clone())))
+    };
+    assert_eq!(
+        digests(equal(5_000)),
+        ["44ec73a3b2bdefb2", "1a68b5f031e63f3c", "c31908434957e3c3", "35282779cfb2d0a3"]
+    );
+    assert_eq!(
+        digests(uneven(5_000)),
+        ["7504c1df67ad14a5", "8714c030bbdad406", "58182e73824e5f41", "3a2e08eab2817fb3"]
+    );
+}
+
+#[test]
+fn slices_of_a_ring_job_with_many_blocks() {
+    let (spec, members) =
+        (spec(SchemeKind::Ring, 2.0, uneven(2_000_000)), Membership::numbered(1_000).unwrap());
+    assert_eq!(
+        slice(&mut *scheme(&spec, &members), &spec, &members, 100, 7)[..6],
+        [1929576, 625121, 203409, 1652767, 1056217, 1107634]
+    );
+}
