@@ -112,3 +112,20 @@ fn one_worker_leaving_moves_under_two_percent() {
         }
     }
 }
+
+#[test]
+fn a_copy_is_due_when_it_is_next_trained_on_or_decoded_with() {
+    for kind in [SchemeKind::Ring, SchemeKind::Lookahead] {
+        let mut planner = planner(&spec(kind, 2.0, equal()));
+        let mut needed = |epoch| -> Vec<u32> {
+            let owned = planner.holdings(epoch, 0).into_iter().filter(|held| held.due == Some(0));
+            let used = planner.arrivals(epoch, 0).into_iter().flat_map(|arrival| arrival.uses);
+            owned.map(|held| held.sample).chain(used).collect()
+        };
+        let later: Vec<_> = (6..14).map(&mut needed).collect();
+        for held in planner.holdings(5, 0).into_iter().filter(|held| held.due != Some(0)) {
+            let next = (1..).zip(&later).find(|(_, needed)| needed.contains(&held.sample));
+            assert_eq!(held.due, next.map(|(due, _)| due), "{kind}");
+        }
+    }
+}
