@@ -38,6 +38,7 @@ const SPEAK_EVERY: Duration = ms(500);
 /// How long a new master listens for workers before it acts on what it knows.
 const GATHER_FOR: Duration = ms(2000);
 
+#[derive(Clone)]
 pub struct MasterConfig {
     pub spec: JobSpec,
     /// The first membership. A job that has a record, or workers that remember one, ignores it.

@@ -36,6 +36,8 @@ pub struct Desk {
     known_lease: Option<Lease>,
     /// The slice was given up, and its samples no longer need keeping.
     let_go: bool,
+    /// The names of samples that trainers have released, for loaders that list the slice after that.
+    released: BTreeMap<SampleId, Entry>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -62,8 +64,18 @@ impl Ask {
 
 impl Desk {
     pub fn new(name: String, counter: Counter) -> Self {
-        let (asks, waiters) = Default::default();
-        Self { name, counter, posted: None, local_ranks: 1, asks, waiters, known_lease: None, let_go: false }
+        let (asks, waiters, released) = Default::default();
+        Self {
+            name,
+            counter,
+            posted: None,
+            local_ranks: 1,
+            asks,
+            waiters,
+            known_lease: None,
+            let_go: false,
+            released,
+        }
     }
 
     /// For the requests that may have to wait.
@@ -87,10 +99,10 @@ impl Desk {
         let Some(readable) = course.readable.as_ref().filter(|readable| readable.lease == lease) else {
             return;
         };
-        positions
-            .iter()
-            .filter_map(|&position| readable.samples.get(position as usize))
-            .for_each(|&sample| shelf.intake.unpin(sample));
+        for &sample in positions.iter().filter_map(|&position| readable.samples.get(position as usize)) {
+            self.released.extend(shelf.entry(sample).map(|entry| (sample, Entry { extents: None, ..entry })));
+            shelf.intake.unpin(sample);
+        }
         shelf.has_changed = true;
     }
 
@@ -121,6 +133,7 @@ impl Desk {
             != self.known_lease
         {
             self.let_go = false;
+            self.released.clear();
             for waiter in self.waiters.values_mut() {
                 (waiter.attended, waiter.found) = (false, 0);
                 // It was waiting for the slice before this one, which now takes a release of its own.
@@ -194,10 +207,19 @@ impl Desk {
             }
             Request::Reopen { lease } => {
                 let Some(readable) = leased(lease) else { return refuse(Refusal::Expired) };
-                let absent = || Entry { key: Vec::new(), hash: [0; 32], extents: None };
-                let entries =
-                    readable.samples.iter().map(|&sample| shelf.entry(sample).unwrap_or_else(absent));
-                Some(self.hand_over(readable, entries.collect(), course))
+                // A sample's key comes with its bytes, so one that we never listed has to be fetched.
+                let unknown = |&&sample: &&SampleId| {
+                    shelf.size_of(sample).is_none() && !self.released.contains_key(&sample)
+                };
+                let unknown: Vec<_> = readable.samples.iter().filter(unknown).collect();
+                if !unknown.is_empty() {
+                    unknown.into_iter().for_each(|&sample| demand(shelf, sample));
+                    return None;
+                }
+                let entry =
+                    |sample: &SampleId| shelf.entry(*sample).or_else(|| self.released.get(sample).cloned());
+                let entries: Option<Vec<_>> = readable.samples.iter().map(entry).collect();
+                Some(self.hand_over(readable, entries?, course))
             }
             Request::Locate { lease, position } => {
                 let Some(readable) = leased(lease) else { return refuse(Refusal::Expired) };

@@ -81,6 +81,7 @@ impl Shelf {
             // Moving samples syncs, and a failure there is held over for the next sync to report.
             self.unsynced_since = Some(now);
         }
+        self.store.allow_growth_to(self.intake.limit());
         (self.lacks_more, self.has_changed) = (true, true);
     }
 
@@ -110,7 +111,7 @@ impl Shelf {
         for index in bits(wants) {
             let label = &labels[index];
             let outcome = match block.decoded(index) {
-                _ if !self.wants(label.sample) => Ok(true),
+                _ if self.store.size_of(label.sample).is_some() => Ok(true),
                 Some(bytes) if is_whole => self.put(now, label, bytes),
                 Some(bytes) => self.put_stripe(now, label, block.header.span(index), bytes),
                 None => Ok(false),
