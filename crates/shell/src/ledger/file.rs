@@ -1,0 +1,98 @@
+//! The default ledger: a file in the master's folder. Holding the folder's lock is the election.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use reshuffle_node::master::{Ledger, Record};
+
+const RECORD: &str = "job.json";
+const NEXT_RECORD: &str = "job.json.next";
+const DAMAGED_RECORD: &str = "job.json.damaged";
+const ADDRESS: &str = "master.address";
+const OWN_FILES: [&str; 5] = [RECORD, NEXT_RECORD, DAMAGED_RECORD, ADDRESS, "lost+found"];
+
+#[derive(Clone)]
+pub struct FileLedger {
+    dir: PathBuf,
+    locked_dir: Arc<File>,
+}
+
+impl FileLedger {
+    /// Refuses, touching nothing, a folder that is in use or holds someone's files.
+    pub fn lock(dir: &Path) -> Result<Self, String> {
+        let shown = dir.display();
+        let unusable = |error| {
+            format!("cannot use {shown} as the master's folder: {error}; give --dir one you can write to")
+        };
+        fs::create_dir_all(dir).map_err(unusable)?;
+        let locked_dir = File::open(dir).map_err(unusable)?;
+        locked_dir.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => {
+                format!("another master is running in {shown}; stop it first, or use --etcd for standbys")
+            }
+            TryLockError::Error(error) => unusable(error),
+        })?;
+        let mut names = fs::read_dir(dir).map_err(unusable)?.flatten().map(|entry| entry.file_name());
+        match names.find(|name| OWN_FILES.iter().all(|own| name != own)) {
+            Some(name) => Err(format!(
+                "{shown} holds {name:?}, which is not a master's file; give --dir an empty folder"
+            )),
+            None => Ok(Self { dir: dir.into(), locked_dir: Arc::new(locked_dir) }),
+        }
+    }
+
+    /// A damaged record is set aside and counts as lost, since the workers can restore it.
+    pub fn load(&self) -> io::Result<Option<Record>> {
+        match Self::read(&self.dir) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(%error, "the job record is damaged; restoring it from the workers");
+                fs::rename(self.dir.join(RECORD), self.dir.join(DAMAGED_RECORD)).map(|()| None)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Takes no lock: the record is only ever replaced whole.
+    pub fn read(dir: &Path) -> io::Result<Option<Record>> {
+        let text = match fs::read(dir.join(RECORD)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            text => text?,
+        };
+        let invalid = |cause: String| io::Error::new(io::ErrorKind::InvalidData, cause);
+        let record: Record = serde_json::from_slice(&text).map_err(|error| invalid(error.to_string()))?;
+        if record.state.spec.is_valid() {
+            Ok(Some(record))
+        } else {
+            Err(invalid("its settings are impossible".into()))
+        }
+    }
+
+    /// Lets commands that are given the folder find its master.
+    pub fn post_address(&self, address: &str) -> io::Result<()> {
+        fs::write(self.dir.join(ADDRESS), address)
+    }
+
+    pub fn posted_address(dir: &Path) -> Option<String> {
+        fs::read_to_string(dir.join(ADDRESS)).ok()
+    }
+
+    fn replace(&self, record: &Record) -> io::Result<()> {
+        let mut next = File::create(self.dir.join(NEXT_RECORD))?;
+        next.write_all(&serde_json::to_vec(record)?)?;
+        next.sync_all()?;
+        fs::rename(self.dir.join(NEXT_RECORD), self.dir.join(RECORD))?;
+        self.locked_dir.sync_all()
+    }
+}
+
+impl Ledger for FileLedger {
+    fn save(&mut self, record: &Record) -> Result<(), String> {
+        let failed =
+            |error| format!("cannot save the job record in {}: {error}; check that disk", self.dir.display());
+        self.replace(record).map_err(failed)
+    }
+}

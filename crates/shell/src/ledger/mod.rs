@@ -1,0 +1,5 @@
+//! Electing a master, and keeping its record.
+
+mod file;
+
+pub use file::FileLedger;

@@ -1,0 +1,11 @@
+//! The thin shell around each node: sockets, threads, the clock and the ledger. It decides nothing.
+
+mod connection;
+mod encoders;
+pub mod ledger;
+mod network;
+pub mod operator;
+mod socket;
+
+pub use encoders::EncoderThreads;
+pub use network::Network;

@@ -1,0 +1,210 @@
+//! One thread, one poll loop: it feeds a machine what arrives and carries out what it asks.
+
+use std::{
+    collections::BTreeSet,
+    io,
+    net::SocketAddr,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use mio::{Events, Interest, Poll, Token, Waker};
+use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    connection::Connection,
+    socket::{self, Listener, Stream},
+};
+
+const WAKER: Token = Token(usize::MAX);
+const LISTENER: Token = Token(usize::MAX - 1);
+/// What one link may bring in before the others, and the machine's timers, have their turn.
+const READ_BYTES_A_TURN: usize = 512 << 10;
+
+pub struct Network {
+    poll: Poll,
+    waker: Arc<Waker>,
+    listener: Option<Listener>,
+    connections: FxHashMap<LinkId, Connection>,
+    readable: BTreeSet<LinkId>,
+    unflushed: BTreeSet<LinkId>,
+    broken: Vec<LinkId>,
+    out: Outbox,
+    started: (Instant, Time),
+}
+
+impl Network {
+    pub fn new() -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+        let started = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        let (connections, readable, unflushed, broken, out) = Default::default();
+        Ok(Self { poll, waker, listener: None, connections, readable, unflushed, broken, out, started })
+    }
+
+    pub fn listen(&mut self, address: &str) -> io::Result<SocketAddr> {
+        let (listener, address) = Listener::tcp(address)?;
+        self.adopt_listener(listener).map(|()| address)
+    }
+
+    pub fn listen_locally(&mut self, path: &Path) -> io::Result<()> {
+        self.adopt_listener(Listener::unix(path)?)
+    }
+
+    fn adopt_listener(&mut self, listener: Listener) -> io::Result<()> {
+        let listener = self.listener.insert(listener);
+        self.poll.registry().register(listener.source(), LISTENER, Interest::READABLE)
+    }
+
+    /// Makes the loop poll its machine.
+    pub fn waker(&self) -> Arc<Waker> {
+        self.waker.clone()
+    }
+
+    pub fn now(&self) -> Time {
+        self.started.1 + self.started.0.elapsed()
+    }
+
+    /// Runs until the machine exits. Its links are then closed; the listener stays.
+    pub fn run(&mut self, machine: &mut dyn Machine) -> io::Result<Exit> {
+        let (mut events, mut scratch) = (Events::with_capacity(4096), vec![0; 64 << 10]);
+        let mut wake = Time::ZERO;
+        loop {
+            let is_idle = self.readable.is_empty() && self.broken.is_empty();
+            self.wait(&mut events, if is_idle { wake.saturating_sub(self.now()) } else { Duration::ZERO })?;
+            // The time from before the reads: if they take long, that is not the peers' silence.
+            let now = self.now();
+            let exit = self.take_in(machine, now, &mut scratch).or_else(|| {
+                wake = machine.poll(now, &mut self.out);
+                self.carry_out()
+            });
+            self.flush();
+            if let Some(exit) = exit {
+                self.connections.clear();
+                (self.readable, self.broken) = Default::default();
+                return Ok(exit);
+            }
+        }
+    }
+
+    fn wait(&mut self, events: &mut Events, timeout: Duration) -> io::Result<()> {
+        match self.poll.poll(events, Some(timeout)) {
+            // A process that was stopped and continued must see what came meanwhile before its timers do.
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {
+                return self.wait(events, Duration::ZERO);
+            }
+            outcome => outcome?,
+        }
+        for event in events.iter() {
+            let link = LinkId(event.token().0 as u64);
+            if event.token() == LISTENER {
+                self.accept();
+            } else if let Some(connection) = self.connections.get_mut(&link) {
+                if event.is_readable() || event.is_read_closed() || event.is_error() {
+                    self.readable.insert(link);
+                }
+                if event.is_writable() && std::mem::take(&mut connection.blocked) {
+                    self.unflushed.insert(link);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self) {
+        while let Some(accepted) = self.listener.as_ref().map(Listener::accept) {
+            match accepted {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(error) => return tracing::warn!(%error, "cannot accept a connection"),
+                stream => {
+                    let link = self.out.new_link();
+                    self.adopt(link, stream);
+                }
+            }
+        }
+    }
+
+    fn adopt(&mut self, link: LinkId, stream: io::Result<Box<dyn Stream>>) {
+        let (token, interest) = (Token(link.0 as usize), Interest::READABLE | Interest::WRITABLE);
+        match stream.and_then(|mut stream| {
+            self.poll.registry().register(&mut *stream, token, interest).map(|()| stream)
+        }) {
+            Ok(stream) => drop(self.connections.insert(link, Connection::new(stream))),
+            Err(error) => self.break_link(link, &error),
+        }
+    }
+
+    fn take_in(&mut self, machine: &mut dyn Machine, now: Time, scratch: &mut [u8]) -> Option<Exit> {
+        let mut messages = Vec::new();
+        for link in std::mem::take(&mut self.readable) {
+            let Some(connection) = self.connections.get_mut(&link) else { continue };
+            let outcome = connection.read(READ_BYTES_A_TURN, scratch, &mut messages);
+            for body in messages.drain(..) {
+                if self.connections.contains_key(&link) {
+                    machine.receive(now, link, body, &mut self.out);
+                }
+                if let Some(exit) = self.carry_out() {
+                    return Some(exit);
+                }
+            }
+            match outcome {
+                Ok(has_more) => self.readable.extend(has_more.then_some(link)),
+                Err(error) if self.connections.contains_key(&link) => self.break_link(link, &error),
+                Err(_) => {}
+            }
+        }
+        while let Some(link) = self.broken.pop() {
+            machine.closed(now, link, &mut self.out);
+        }
+        None
+    }
+
+    fn carry_out(&mut self) -> Option<Exit> {
+        let (mut actions, mut exit) = (std::mem::take(&mut self.out.actions), None);
+        for action in actions.drain(..) {
+            match action {
+                Action::Dial { link, address } => self.adopt(link, socket::dial(&address)),
+                Action::Send { link, head, tail } => {
+                    if let Some(connection) = self.connections.get_mut(&link) {
+                        connection.queue(head);
+                        connection.queue(tail);
+                        self.unflushed.insert(link);
+                    }
+                }
+                Action::Close(link) => {
+                    self.broken.retain(|&broken| broken != link);
+                    self.connections
+                        .remove(&link)
+                        .into_iter()
+                        .for_each(|mut connection| _ = connection.flush());
+                }
+                Action::Exit(why) => exit = exit.or(Some(why)),
+            }
+        }
+        self.out.actions = actions;
+        exit
+    }
+
+    fn flush(&mut self) {
+        for link in std::mem::take(&mut self.unflushed) {
+            if let Some(Err(error)) = self.connections.get_mut(&link).map(Connection::flush) {
+                match error.kind() {
+                    // The peer's last words, such as a refusal, may still be there to read.
+                    io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset => {
+                        self.readable.insert(link);
+                    }
+                    _ => self.break_link(link, &error),
+                }
+            }
+        }
+    }
+
+    fn break_link(&mut self, link: LinkId, error: &io::Error) {
+        tracing::debug!(%error, link = link.0, "link closed");
+        self.connections.remove(&link);
+        self.broken.push(link);
+    }
+}

@@ -1,0 +1,82 @@
+//! The kinds of socket that a node listens on and dials.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read, Write},
+    net::{SocketAddr, ToSocketAddrs},
+    os::fd::AsRawFd,
+    path::Path,
+    time::Duration,
+};
+
+use mio::{
+    event::Source,
+    net::{TcpListener, TcpStream, UnixListener},
+};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+
+/// A thousand workers may find a new master at the same instant.
+const BACKLOG: i32 = 4096;
+
+pub trait Stream: Read + Write + Source {}
+impl<S: Read + Write + Source> Stream for S {}
+
+pub enum Listener {
+    Tcp(TcpListener),
+    Unix(UnixListener),
+}
+
+impl Listener {
+    pub fn tcp(address: &str) -> io::Result<(Self, SocketAddr)> {
+        let address = resolve(address)?;
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(BACKLOG)?;
+        let listener = TcpListener::from_std(socket.into());
+        listener.local_addr().map(|address| (Self::Tcp(listener), address))
+    }
+
+    /// The caller must own the folder, since a socket that an earlier process left there is replaced.
+    pub fn unix(path: &Path) -> io::Result<Self> {
+        let (folder, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
+        _ = fs::remove_file(path);
+        // An address holds only 107 bytes, so the folder is named by a descriptor.
+        let folder = File::open(folder)?;
+        let short = Path::new("/proc/self/fd").join(folder.as_raw_fd().to_string()).join(name);
+        UnixListener::bind(short).map(Self::Unix)
+    }
+
+    pub fn source(&mut self) -> &mut dyn Source {
+        match self {
+            Self::Tcp(listener) => listener,
+            Self::Unix(listener) => listener,
+        }
+    }
+
+    pub fn accept(&self) -> io::Result<Box<dyn Stream>> {
+        match self {
+            Self::Tcp(listener) => tuned(listener.accept()?.0),
+            Self::Unix(listener) => Ok(Box::new(listener.accept()?.0)),
+        }
+    }
+}
+
+pub fn dial(address: &str) -> io::Result<Box<dyn Stream>> {
+    tuned(TcpStream::connect(resolve(address)?)?)
+}
+
+/// Prefers IPv4, so that `localhost` means the same to a listener and to those who dial it.
+pub fn resolve(address: &str) -> io::Result<SocketAddr> {
+    let found = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+    found.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "the name has no address"))
+}
+
+fn tuned(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
+    stream.set_nodelay(true)?;
+    // Frees the links of machines that vanished, on which neither side has reason to speak.
+    let keepalive =
+        TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
+    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+    Ok(Box::new(stream))
+}
