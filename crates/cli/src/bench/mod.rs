@@ -1,0 +1,173 @@
+//! Running a real cluster under stand-in trainers, checking all that they get, and measuring it.
+
+mod trainer;
+mod usage;
+
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering},
+    thread::{self, ScopedJoinHandle},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use reshuffle_corpus::Location;
+use reshuffle_wire::status::{EpochFigures, Status};
+use serde::Serialize;
+
+pub use self::trainer::Training;
+use self::{
+    trainer::Receipt,
+    usage::{Footprint, Usage},
+};
+use crate::{
+    cluster::Cluster,
+    flags::{JobFlags, NodeFlags},
+    indexing::progress_bar,
+    units::show_bytes,
+};
+
+const WATCH_EVERY: Duration = Duration::from_millis(100);
+
+/// What `bench --json` prints: the job's status, and what only a watcher can know.
+#[derive(Serialize)]
+pub struct Outcome {
+    #[serde(flatten)]
+    pub status: Status,
+    pub steady: Option<Steady>,
+    pub samples_checked: u64,
+    /// From nothing to all nodes listening, indexing included.
+    pub up_s: f64,
+    /// The most that any worker's folder was seen to hold, bookkeeping included.
+    pub peak_disk_slices: f64,
+    pub files_per_worker: usize,
+    pub usage: BTreeMap<&'static str, Usage>,
+}
+
+/// Over all epochs after the first.
+#[derive(Serialize)]
+pub struct Steady {
+    pub gain: f64,
+    pub worst_gain: f64,
+    pub mean_link_bytes: u64,
+    pub median_period_s: f64,
+    pub worst_period_s: f64,
+    pub worst_wait_s: f64,
+}
+
+impl Steady {
+    fn of(epochs: &[EpochFigures]) -> Option<Self> {
+        let mut periods: Vec<_> = epochs.iter().map(|epoch| epoch.period_s).collect();
+        periods.sort_by(f64::total_cmp);
+        let link_bytes: u64 = epochs.iter().map(|epoch| epoch.link_bytes).sum();
+        Some(Self {
+            worst_period_s: *periods.last()?,
+            median_period_s: periods[periods.len() / 2],
+            gain: epochs.iter().map(|epoch| epoch.uncoded_bytes).sum::<u64>() as f64
+                / link_bytes.max(1) as f64,
+            worst_gain: epochs.iter().map(EpochFigures::gain).fold(f64::MAX, f64::min),
+            mean_link_bytes: link_bytes / epochs.len() as u64,
+            worst_wait_s: epochs.iter().map(|epoch| epoch.wait_s).fold(0.0, f64::max),
+        })
+    }
+}
+
+pub fn measure(
+    dir: Option<&Path>,
+    corpus: &Location,
+    job: &JobFlags,
+    nodes: &NodeFlags,
+    training: &Training,
+) -> Result<Outcome> {
+    let temporary = tempfile::Builder::new().prefix("reshuffle-bench-").tempdir();
+    let temporary = temporary.context("cannot make a temporary folder; set TMPDIR")?;
+    let began = Instant::now();
+    let mut cluster = Cluster::start(dir.unwrap_or(temporary.path()), corpus, job, nodes)?;
+    let up_s = began.elapsed().as_secs_f64();
+    let is_fresh = cluster.status().is_some_and(|status| status.epoch.is_none());
+    ensure!(
+        is_fresh,
+        "{} has run before, so its disks are not empty; give a new --dir",
+        cluster.folder.path.display()
+    );
+
+    let sockets: Vec<_> = cluster.nodes().filter_map(|node| node.socket.clone()).collect();
+    let (manifest, stop) = (cluster.manifest.clone(), AtomicBool::new(false));
+    let (peak, receipts, whole) = thread::scope(|scope| {
+        let train = |socket| trainer::train(socket, training, &stop);
+        let trainers: Vec<_> = sockets.iter().map(|socket| scope.spawn(move || train(socket))).collect();
+        let whole = scope.spawn(|| Receipt::of_corpus(&manifest));
+        let watched = watch(&mut cluster, trainers, training);
+        stop.store(true, Ordering::Relaxed);
+        let (peak, receipts) = watched?;
+        anyhow::Ok((peak, receipts, whole.join().expect("summing does not panic")?))
+    })?;
+
+    for (index, epoch) in training.epochs.clone().enumerate() {
+        let slices = receipts.iter().map(|receipts| receipts[index]);
+        ensure!(
+            slices.clone().fold(Receipt::default(), Receipt::plus) == whole,
+            "epoch {epoch}: the slices are not the corpus"
+        );
+        let fewest = whole.samples / sockets.len() as u64;
+        ensure!(
+            slices.clone().all(|slice| (fewest..=fewest + 1).contains(&slice.samples)),
+            "epoch {epoch}: the slices are uneven"
+        );
+    }
+    let status = cluster.status().context("the master does not answer")?;
+    let slice_bytes = manifest.sizes().bytes().max(1) as f64 / sockets.len() as f64;
+    Ok(Outcome {
+        steady: status.epochs.get(1..).and_then(Steady::of),
+        samples_checked: receipts.iter().flatten().map(|receipt| receipt.samples).sum(),
+        up_s,
+        peak_disk_slices: peak.bytes as f64 / slice_bytes,
+        files_per_worker: peak.files,
+        usage: usage::by_role(cluster.nodes()),
+        status,
+    })
+}
+
+type Trainer<'scope> = ScopedJoinHandle<'scope, Result<Vec<Receipt>>>;
+
+/// Shows progress until all trainers are done. Returns the most files and bytes seen in a worker's folder.
+fn watch(
+    cluster: &mut Cluster,
+    mut trainers: Vec<Trainer>,
+    training: &Training,
+) -> Result<(Footprint, Vec<Vec<Receipt>>)> {
+    let (bar, mut peak, mut receipts, mut shown) = (progress_bar(), Footprint::default(), Vec::new(), 0);
+    bar.set_length(1000);
+    while !trainers.is_empty() {
+        thread::sleep(WATCH_EVERY);
+        ensure!(!cluster.is_interrupted(), "interrupted");
+        if let Some(ending) = cluster.ended_nodes()?.first() {
+            bail!("{ending}");
+        }
+        for trainer in trainers.extract_if(.., |trainer| trainer.is_finished()) {
+            receipts.push(trainer.join().expect("trainers do not panic")?);
+        }
+        for dir in cluster.nodes().filter(|node| node.role == "worker").filter_map(|node| node.dir.as_ref()) {
+            peak.cover(dir);
+        }
+        let Some(Status { epochs, next: Some(next), .. }) = cluster.status() else { continue };
+        for figures in epochs.iter().filter(|figures| figures.serial > shown) {
+            let EpochFigures { epoch, link_bytes, period_s, .. } = *figures;
+            bar.suspend(|| {
+                eprintln!(
+                    "  epoch {epoch}: {} in {period_s:.2} s, gain {:.2}",
+                    show_bytes(link_bytes),
+                    figures.gain()
+                )
+            });
+        }
+        shown = epochs.last().map_or(0, |last| last.serial);
+        if let Some(epoch) = next.epoch.filter(|epoch| training.epochs.contains(epoch)) {
+            bar.set_position((next.sent * 1000.0) as u64);
+            bar.set_message(format!("epoch {epoch}: {} sent", show_bytes(next.link_bytes)));
+        }
+    }
+    bar.finish_and_clear();
+    Ok((peak, receipts))
+}

@@ -1,0 +1,84 @@
+//! A stand-in for a trainer: it asks for each epoch through the real client and reads all of its slice.
+
+use std::{
+    ops::{ControlFlow, Range},
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use reshuffle_client::Worker;
+use reshuffle_corpus::Manifest;
+use reshuffle_plan::Epoch;
+
+use crate::commands::node::random;
+
+/// A trainer that keeps pace sleeps, and releases what it has read, about this often.
+const STEP: Duration = Duration::from_millis(20);
+
+pub struct Training {
+    pub epochs: Range<Epoch>,
+    pub time: Duration,
+    pub spread: f64,
+    pub release: bool,
+}
+
+/// Sums up a set of (key, hash) pairs in any order. Slices whose receipts add up to the manifest's hold
+/// each sample exactly once, and no table of the corpus is needed to see it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Receipt {
+    pub samples: u64,
+    sum: u128,
+}
+
+impl Receipt {
+    fn of(key: &[u8], hash: &[u8; 32]) -> Self {
+        let digest = blake3::keyed_hash(hash, key);
+        Self {
+            samples: 1,
+            sum: u128::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes")),
+        }
+    }
+
+    pub fn of_corpus(manifest: &Manifest) -> Result<Self> {
+        let mut labels = (0..manifest.sizes().samples()).map(|sample| manifest.label(sample));
+        labels.try_fold(Self::default(), |sum, label| {
+            Ok(label.map(|label| sum.plus(Self::of(&label.key, &label.hash)))?)
+        })
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        Self { samples: self.samples + other.samples, sum: self.sum.wrapping_add(other.sum) }
+    }
+}
+
+/// Returns a receipt for each epoch. The client hashes every byte that it reads.
+pub fn train(socket: &Path, training: &Training, stop: &AtomicBool) -> Result<Vec<Receipt>> {
+    let is_stopped = || stop.load(Ordering::Relaxed);
+    let on_wait = &mut |_: &_| if is_stopped() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    let (worker, mut receipts, mut sample) = (Worker::at(socket.into()), Vec::new(), Vec::new());
+    for epoch in training.epochs.clone() {
+        let slice = worker.epoch(epoch, None, None, on_wait)?;
+        let time = training.time.mul_f64(1.0 - training.spread * random() as f64 / u64::MAX as f64);
+        let (began, mut receipt, mut released) = (Instant::now(), Receipt::default(), 0);
+        for position in 0..slice.len() {
+            ensure!(!is_stopped(), "interrupted");
+            sample.resize(slice.size(position, on_wait)?, 0);
+            slice.read_into(position, &mut sample, on_wait)?;
+            receipt = receipt.plus(Receipt::of(slice.key(position), slice.hash(position)));
+            let ahead =
+                time.mul_f64((position + 1) as f64 / slice.len() as f64).saturating_sub(began.elapsed());
+            if ahead >= STEP {
+                if training.release {
+                    slice.release(std::mem::replace(&mut released, position + 1)..position + 1)?;
+                }
+                thread::sleep(ahead);
+            }
+        }
+        thread::sleep(time.saturating_sub(began.elapsed()));
+        receipts.push(receipt);
+    }
+    Ok(receipts)
+}

@@ -1,0 +1,104 @@
+//! The folder of a job that runs on one machine.
+//!
+//! ```text
+//! RUN/cluster.json  manifest  logs/NAME.log  masters/m0/job.json  workers/w0/
+//! ```
+
+use std::{
+    fs::{self, File, TryLockError},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, anyhow, bail};
+use reshuffle_corpus::{IndexOptions, Location, Manifest, default_manifest_path};
+
+use crate::indexing;
+
+/// Marks the folder as a job's, and names the corpus that it was started on.
+const MARKER: &str = "reshuffle.run";
+
+pub struct RunFolder {
+    pub path: PathBuf,
+    _lock: File,
+}
+
+impl RunFolder {
+    /// Refuses, touching nothing, a folder that is in use or holds someone's files.
+    pub fn claim(path: &Path) -> Result<Self> {
+        let shown = path.display();
+        let unusable = |error| {
+            anyhow!("cannot use {shown} as the job's folder: {error}; give --dir one you can write to")
+        };
+        fs::create_dir_all(path).map_err(unusable)?;
+        let lock = File::open(path).map_err(unusable)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => {
+                anyhow!("a job is already running in {shown}; stop it, or give another --dir")
+            }
+            TryLockError::Error(error) => unusable(error),
+        })?;
+        if !path.join(MARKER).exists() {
+            let mut names = fs::read_dir(path).map_err(unusable)?.flatten().map(|entry| entry.file_name());
+            if let Some(name) = names.find(|name| name != "lost+found") {
+                bail!("{shown} holds {name:?}, which is not a job's file; give --dir an empty folder");
+            }
+        }
+        Ok(Self { path: path.canonicalize().map_err(unusable)?, _lock: lock })
+    }
+
+    /// The job keeps a manifest of its own, which a later `reshuffle index` cannot change under it.
+    pub fn index(&self, corpus: &Location) -> Result<Manifest> {
+        let (own, ahead_of_time, options) =
+            (self.manifest(), default_manifest_path(corpus), IndexOptions::default());
+        if let Location::Folder(folder) = corpus
+            && self.path.starts_with(folder)
+        {
+            bail!("{} is inside the corpus; give --dir a folder elsewhere", self.path.display());
+        }
+        let first_corpus = fs::read_to_string(self.path.join(MARKER)).ok().filter(|_| own.exists());
+        let Some(first_corpus) = first_corpus else {
+            fs::write(self.path.join(MARKER), corpus.to_string())
+                .context("cannot write in the job's folder")?;
+            if !ahead_of_time.exists() {
+                return Ok(indexing::index(corpus, &own, &options)?);
+            }
+            indexing::index(corpus, &ahead_of_time, &options)?;
+            let copy = own.with_extension("copy");
+            fs::copy(&ahead_of_time, &copy)
+                .and_then(|_| File::open(&copy)?.sync_all())
+                .and_then(|()| fs::rename(&copy, &own))
+                .context("cannot copy the manifest into the job's folder")?;
+            return Ok(Manifest::open(&own)?);
+        };
+        indexing::index(corpus, &own, &options).map_err(|error| {
+            if first_corpus == corpus.to_string() {
+                return error.into();
+            }
+            anyhow!(
+                "{} belongs to another job, on the corpus {first_corpus}; give another --dir",
+                self.path.display()
+            )
+        })
+    }
+
+    pub fn manifest(&self) -> PathBuf {
+        self.path.join("manifest")
+    }
+
+    pub fn description(&self) -> PathBuf {
+        self.path.join("cluster.json")
+    }
+
+    pub fn log(&self, node: &str) -> PathBuf {
+        self.path.join("logs").join(format!("{node}.log"))
+    }
+
+    pub fn node_dir(&self, role: &str, node: &str) -> PathBuf {
+        self.path.join(format!("{role}s")).join(node)
+    }
+
+    pub fn master_dirs(run: &Path) -> Vec<PathBuf> {
+        let entries = fs::read_dir(run.join("masters")).into_iter().flatten().flatten();
+        entries.map(|entry| entry.path()).collect()
+    }
+}

@@ -1,0 +1,207 @@
+//! A whole job on this machine, each node a process of its own. `up`, `bench` and `demo` all use it.
+
+mod folder;
+mod process;
+
+use std::{
+    fs,
+    net::TcpListener,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use reshuffle_corpus::{Location, Manifest};
+use reshuffle_shell::operator;
+use reshuffle_wire::{
+    control::ToMaster,
+    status::{Presence, Status},
+};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use self::process::Process;
+pub use self::{folder::RunFolder, process::Description};
+use crate::{
+    commands::{node, worker},
+    flags::{JobFlags, NodeFlags},
+};
+
+const CHECK_EVERY: Duration = Duration::from_millis(20);
+
+pub struct Cluster {
+    processes: Vec<Process>,
+    pub folder: RunFolder,
+    pub manifest: Manifest,
+    masters: Vec<String>,
+    interrupted: Arc<AtomicBool>,
+}
+
+impl Cluster {
+    /// Returns once every node has reached the master, and `cluster.json` is written.
+    pub fn start(dir: &Path, corpus: &Location, job: &JobFlags, nodes: &NodeFlags) -> Result<Self> {
+        node::allow_many_files();
+        let folder = RunFolder::claim(dir)?;
+        let manifest = folder.index(corpus)?;
+        check_disk(&manifest, nodes)?;
+        let port = nodes.port.map_or_else(free_port, Ok)?;
+        let masters = vec![format!("127.0.0.1:{port}")];
+        let mut cluster =
+            Self { processes: Vec::new(), folder, manifest, masters, interrupted: Arc::default() };
+        for signal in [SIGINT, SIGTERM, SIGHUP] {
+            signal_hook::flag::register(signal, cluster.interrupted.clone())?;
+        }
+        let workers_before = cluster.workers_of_last_run();
+        _ = fs::remove_file(cluster.folder.description());
+
+        let corpus_args =
+            ["--corpus".into(), corpus.to_string(), "--manifest".into(), text(&cluster.folder.manifest())?];
+        let first_members = ["--workers".to_owned(), nodes.workers.count().to_string()];
+        let listen = ["--listen".to_owned(), cluster.masters[0].clone()];
+        cluster.launch(
+            "master",
+            "m0",
+            [&corpus_args[..], &listen, &first_members, &job.to_args()].concat(),
+        )?;
+        // The master goes first, so that a job that it refuses has touched no worker's folder.
+        let spec = job.spec(&cluster.manifest);
+        cluster.await_status(|status| status.spec == spec)?;
+
+        let master_args = ["--master".to_owned(), cluster.masters.join(",")];
+        for relay in 0..nodes.relays {
+            cluster.launch("relay", &format!("r{relay}"), master_args.to_vec())?;
+        }
+        for sender in 0..nodes.senders {
+            cluster.launch("sender", &format!("s{sender}"), [&master_args[..], &corpus_args].concat())?;
+        }
+        let disk = nodes.disk.map_or(Vec::new(), |bytes| vec!["--disk".to_owned(), bytes.to_string()]);
+        let names: Vec<_> = (0..nodes.workers.count()).map(|number| format!("w{number}")).collect();
+        for name in &names {
+            cluster.launch("worker", name, [&master_args[..], &disk].concat())?;
+        }
+        let status = cluster.await_status(|status| {
+            let present = status.workers.iter().filter(|worker| worker.presence != Presence::Absent);
+            present.filter(|worker| nodes.workers.contains(&worker.name)).count() == names.len()
+                && status.nodes.len() >= usize::from(nodes.senders) + usize::from(nodes.relays)
+        })?;
+
+        // The same --workers leaves the membership as operators made it; another number asks for a new one.
+        if workers_before != Some(names.len()) && status.members != nodes.workers {
+            let remove =
+                status.members.names().iter().filter(|name| !nodes.workers.contains(name)).cloned().collect();
+            cluster
+                .ask(&ToMaster::ChangeMembers { add: names, remove })
+                .context("cannot change the membership")?;
+        }
+        cluster.describe()?;
+        Ok(cluster)
+    }
+
+    fn launch(&mut self, role: &'static str, name: &str, args: Vec<String>) -> Result<()> {
+        let dir = matches!(role, "master" | "worker").then(|| self.folder.node_dir(role, name));
+        let mut argv = vec![text(&std::env::current_exe()?)?, role.into(), "--name".into(), name.into()];
+        if let Some(dir) = &dir {
+            argv.extend(["--dir".into(), text(dir)?]);
+        }
+        let address = args.iter().skip_while(|arg| *arg != "--listen").nth(1).cloned();
+        argv.extend(args);
+        let socket = dir.as_ref().filter(|_| role == "worker").map(|dir| dir.join(worker::SOCKET));
+        let description = Description {
+            role,
+            name: name.into(),
+            pid: 0,
+            argv,
+            dir,
+            socket,
+            address,
+            log: self.folder.log(name),
+        };
+        self.processes.push(Process::start(description)?);
+        Ok(())
+    }
+
+    fn await_status(&mut self, is_up: impl Fn(&Status) -> bool) -> Result<Status> {
+        loop {
+            thread::sleep(CHECK_EVERY);
+            ensure!(!self.is_interrupted(), "interrupted while starting");
+            if let Some(ending) = self.ended_nodes()?.first() {
+                bail!("{ending}");
+            }
+            if let Some(status) = self.status().filter(&is_up) {
+                return Ok(status);
+            }
+        }
+    }
+
+    fn ask(&self, request: &ToMaster) -> Option<Status> {
+        self.masters.iter().find_map(|master| operator::ask(master, request, Duration::from_secs(5)).ok())
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        self.ask(&ToMaster::AskStatus)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Description> {
+        self.processes.iter().map(|process| &process.description)
+    }
+
+    /// A line for each node that has ended since the last call. Fails if one refused its input.
+    pub fn ended_nodes(&mut self) -> Result<Vec<String>> {
+        self.processes.iter_mut().filter_map(|process| process.check().transpose()).collect()
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.interrupted.load(Ordering::Relaxed)
+    }
+
+    /// Written whole under another name first, so that whoever polls for it never reads half.
+    fn describe(&self) -> Result<()> {
+        let description = serde_json::json!({ "nodes": self.nodes().collect::<Vec<_>>() });
+        let (path, next) = (self.folder.description(), self.folder.description().with_extension("next"));
+        fs::write(&next, serde_json::to_vec_pretty(&description)?)
+            .and_then(|()| fs::rename(&next, &path))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn workers_of_last_run(&self) -> Option<usize> {
+        let last: serde_json::Value =
+            serde_json::from_slice(&fs::read(self.folder.description()).ok()?).ok()?;
+        Some(last["nodes"].as_array()?.iter().filter(|node| node["role"] == "worker").count())
+    }
+}
+
+impl Drop for Cluster {
+    /// All are killed before any is waited for, since a thousand exits in a row would take long.
+    fn drop(&mut self) {
+        self.processes.iter_mut().for_each(Process::kill);
+    }
+}
+
+fn check_disk(manifest: &Manifest, nodes: &NodeFlags) -> Result<()> {
+    let sizes = manifest.sizes();
+    let workers = nodes.workers.count();
+    let fullest = sizes.bounds(0).0 * u64::from(sizes.samples().div_ceil(workers));
+    let least = sizes.bytes().div_ceil(workers.into()).max(sizes.largest()).max(fullest);
+    match nodes.disk {
+        Some(disk) if disk < least => bail!(
+            "--disk {disk} is too small for a slice, which needs {least} bytes or more; raise it, or add workers"
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// From below the range that outgoing connections use, so that none takes it while the master is down.
+fn free_port() -> Result<u16> {
+    let mut candidates = (0..200).map(|_| 10_000 + (node::random() % 22_000) as u16);
+    candidates
+        .find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok())
+        .context("found no free port; give --port")
+}
+
+fn text(path: &Path) -> Result<String> {
+    path.to_str().map(str::to_owned).with_context(|| format!("{path:?} is not UTF-8; use a plainer path"))
+}

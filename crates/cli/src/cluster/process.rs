@@ -1,0 +1,84 @@
+//! One node as a child process that cannot outlive us.
+
+use std::{
+    fs::{self, File},
+    os::unix::process::CommandExt,
+    path::PathBuf,
+    process::{Child, Command, Stdio},
+};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use serde::Serialize;
+
+use crate::REFUSED;
+
+/// A node's entry in `cluster.json`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Description {
+    pub role: &'static str,
+    pub name: String,
+    pub pid: u32,
+    /// Running this again restarts the node.
+    pub argv: Vec<String>,
+    pub dir: Option<PathBuf>,
+    pub socket: Option<PathBuf>,
+    pub address: Option<String>,
+    pub log: PathBuf,
+}
+
+pub struct Process {
+    pub description: Description,
+    child: Child,
+    ended: bool,
+}
+
+impl Process {
+    /// Call it from the main thread: the kernel ties the child's life to the thread that made it.
+    pub fn start(mut description: Description) -> Result<Self> {
+        let Description { name, argv, log, .. } = &description;
+        let log = fs::create_dir_all(log.parent().unwrap_or(log))
+            .and_then(|()| File::options().create(true).append(true).open(log))
+            .with_context(|| format!("cannot write {}", log.display()))?;
+        let mut command = Command::new(&argv[0]);
+        // In a group of its own, so that Ctrl-C reaches us alone and the nodes are stopped in good order.
+        command.args(&argv[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0);
+        let parent = getpid();
+        let die_with_parent = move || {
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+            if getppid() == Some(parent) { Ok(()) } else { Err(std::io::ErrorKind::Interrupted.into()) }
+        };
+        // SAFETY: the closure makes two system calls and allocates nothing, as is required after a fork.
+        let child = unsafe { command.pre_exec(die_with_parent) }.spawn();
+        let child = child
+            .with_context(|| format!("cannot start {name}; raise the limits on processes and open files"))?;
+        description.pid = child.id();
+        Ok(Self { description, child, ended: false })
+    }
+
+    /// Returns how the node ended, once, if it has. A node that refused its input fails with its own line.
+    pub fn check(&mut self) -> Result<Option<String>> {
+        let Some(status) = self.child.try_wait()?.filter(|_| !self.ended) else { return Ok(None) };
+        self.ended = true;
+        let Description { role, name, log, .. } = &self.description;
+        if status.code() == Some(REFUSED.into()) {
+            let text = fs::read_to_string(log).unwrap_or_default();
+            if let Some(line) = text.lines().rev().find_map(|line| line.strip_prefix("error: ")) {
+                bail!("{line}");
+            }
+        }
+        Ok(Some(format!("{role} {name} ended ({status}); see {}", log.display())))
+    }
+
+    /// Nodes are built to be killed, so there is no gentler way to stop one.
+    pub fn kill(&mut self) {
+        _ = self.child.kill();
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+        _ = self.child.wait();
+    }
+}

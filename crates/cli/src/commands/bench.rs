@@ -1,0 +1,90 @@
+use std::{
+    io::{Write, stdout},
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::Result;
+
+use super::status::write_epochs;
+use crate::{
+    bench::{self, Training},
+    flags::{CorpusFlags, JobFlags, NodeFlags},
+    units::{self, show_bytes},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many epochs to run, counting the first, which starts from empty disks
+    #[arg(long, value_name = "E", value_parser = clap::value_parser!(u64).range(1..))]
+    epochs: u64,
+    #[arg(long, value_name = "T", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..1 << 62))]
+    first_epoch: u64,
+    /// Seconds that each trainer spends on an epoch, reading its slice at an even pace
+    #[arg(long, value_name = "S", default_value = "0", value_parser = units::duration, allow_hyphen_values = true)]
+    train_s: Duration,
+    /// Make each trainer's epoch shorter by a random share of up to this, so that speeds are uneven
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    train_spread: f64,
+    /// Trainers release each sample once they have read it
+    #[arg(long)]
+    release: bool,
+    /// Keep the job's folder here [default: a temporary one]
+    #[arg(long, value_name = "RUN")]
+    dir: Option<PathBuf>,
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    nodes: NodeFlags,
+    #[command(flatten)]
+    corpus: CorpusFlags,
+    #[command(flatten)]
+    job: JobFlags,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    anyhow::ensure!(
+        (0.0..=1.0).contains(&args.train_spread),
+        "--train-spread is a share; write one from 0 to 1"
+    );
+    let training = Training {
+        epochs: args.first_epoch..args.first_epoch.saturating_add(args.epochs),
+        time: args.train_s,
+        spread: args.train_spread,
+        release: args.release,
+    };
+    let corpus = args.corpus.location(args.job.seed)?;
+    let outcome = bench::measure(args.dir.as_deref(), &corpus, &args.job, &args.nodes, &training)?;
+
+    let out = &mut stdout().lock();
+    if args.json {
+        return Ok(writeln!(out, "{}", serde_json::to_string(&outcome)?)?);
+    }
+    write_epochs(out, &outcome.status.epochs)?;
+    writeln!(out, "\nchecked {} samples; up in {:.1} s", outcome.samples_checked, outcome.up_s)?;
+    writeln!(
+        out,
+        "fullest disk {:.3} slices, in {} files",
+        outcome.peak_disk_slices, outcome.files_per_worker
+    )?;
+    for (role, usage) in &outcome.usage {
+        writeln!(
+            out,
+            "{role}s: {:.1} s of CPU in all, {} resident at most",
+            usage.cpu_s,
+            show_bytes(usage.peak_resident_bytes)
+        )?;
+    }
+    if let Some(steady) = &outcome.steady {
+        writeln!(
+            out,
+            "after the first epoch: gain {:.3} (worst {:.3}), period {:.2} s (worst {:.2}), worst wait {:.2} s",
+            steady.gain,
+            steady.worst_gain,
+            steady.median_period_s,
+            steady.worst_period_s,
+            steady.worst_wait_s
+        )?;
+    }
+    Ok(())
+}

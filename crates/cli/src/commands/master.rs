@@ -1,0 +1,74 @@
+use std::{path::PathBuf, thread, time::Duration};
+
+use anyhow::{Context, Result, anyhow};
+use reshuffle_corpus::{IndexOptions, Manifest};
+use reshuffle_node::{
+    Exit,
+    master::{Master, MasterConfig},
+};
+use reshuffle_plan::Membership;
+use reshuffle_shell::ledger::FileLedger;
+use reshuffle_wire::status::CorpusPaths;
+
+use super::node;
+use crate::{flags, flags::JobFlags, indexing};
+
+const STAND_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long, default_value = "m0", value_parser = flags::node_name)]
+    name: String,
+    /// Where the job record is kept
+    #[arg(long)]
+    dir: PathBuf,
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400", value_parser = flags::address)]
+    listen: String,
+    /// The first members are w0, w1 and so on
+    #[arg(long, value_name = "K", value_parser = flags::numbered_workers, required_unless_present = "members")]
+    workers: Option<Membership>,
+    /// The first members by name, separated by commas
+    #[arg(long, value_name = "NAMES", value_parser = flags::named_workers, conflicts_with = "workers")]
+    members: Option<Membership>,
+    #[command(flatten)]
+    corpus: node::CorpusFlags,
+    #[command(flatten)]
+    job: JobFlags,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (_, mut network) = node::begin(args.name)?;
+    let address = node::listen(&mut network, &args.listen)?;
+    let ledger = FileLedger::lock(&args.dir).map_err(|line| anyhow!(line))?;
+    let unreadable = || format!("cannot use the job record in {}", args.dir.display());
+    let (corpus, manifest_path) = args.corpus.resolve()?;
+
+    // A replacement is in a hurry, and need not list the corpus again: senders hash all that they read.
+    let recorded = ledger.load().with_context(unreadable)?.map(|record| record.state.spec.corpus);
+    let manifest = match Manifest::open(&manifest_path) {
+        Ok(manifest) if recorded == Some(manifest.digest()) => manifest,
+        _ => indexing::index(&corpus, &manifest_path, &IndexOptions::default())?,
+    };
+    let members = args.workers.or(args.members).context("give --workers or --members")?;
+    let config = MasterConfig {
+        spec: args.job.spec(&manifest),
+        members,
+        link: args.job.link(),
+        corpus: CorpusPaths { location: corpus.to_string(), manifest: manifest_path.display().to_string() },
+        evict_after: args.job.evict_after,
+    };
+    ledger.post_address(&address.to_string()).with_context(unreadable)?;
+
+    loop {
+        let found = ledger.load().with_context(unreadable)?;
+        let exit = match Master::take_over(config.clone(), found, Box::new(ledger.clone()), network.now()) {
+            Ok(mut master) => network.run(&mut master)?,
+            Err(exit) => exit,
+        };
+        match exit {
+            Exit::Fatal(line) => return Err(anyhow!(line)),
+            Exit::Deposed(cause) => tracing::warn!("stepped down: {cause}"),
+        }
+        thread::sleep(STAND_AGAIN_AFTER);
+    }
+}

@@ -1,0 +1,28 @@
+use anyhow::Result;
+use reshuffle_wire::control::ToMaster;
+
+use crate::{flags, run::Run};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The job's folder, or a master's address
+    run: Run,
+    change: Change,
+    #[arg(value_name = "NAME", required = true, value_parser = flags::node_name)]
+    names: Vec<String>,
+}
+
+#[derive(clap::ValueEnum, Clone, Copy)]
+enum Change {
+    Add,
+    Remove,
+}
+
+pub fn run(Args { run, change, names }: Args) -> Result<()> {
+    let status = run.ask(&match change {
+        Change::Add => ToMaster::ChangeMembers { add: names, remove: Vec::new() },
+        Change::Remove => ToMaster::ChangeMembers { add: Vec::new(), remove: names },
+    })?;
+    println!("{}", status.members.names().join(","));
+    Ok(())
+}

@@ -1,0 +1,14 @@
+//! One module for each subcommand, with its flags and its `run`.
+
+pub mod bench;
+pub mod demo;
+pub mod index;
+pub mod master;
+pub mod members;
+pub mod node;
+pub mod relay;
+pub mod sender;
+pub mod slice;
+pub mod status;
+pub mod up;
+pub mod worker;

@@ -1,0 +1,89 @@
+//! What the four node commands have in common.
+
+use std::{io, net::SocketAddr, path::PathBuf, thread, time::Duration};
+
+use anyhow::{Result, anyhow};
+use reshuffle_corpus::{Location, default_manifest_path};
+use reshuffle_node::{Identity, Machine};
+use reshuffle_shell::Network;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::flags;
+
+#[derive(clap::Args)]
+pub struct MasterFlag {
+    /// The master's address; with standbys, all of them, separated by commas
+    #[arg(long = "master", value_name = "HOST:PORT", required = true, value_delimiter = ',', value_parser = flags::address)]
+    pub masters: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct CorpusFlags {
+    /// A folder, a tar shard or s3://bucket/prefix
+    #[arg(long, value_parser = flags::location())]
+    corpus: Location,
+    /// Where the corpus's manifest is, or is to be made [default: where `reshuffle index` puts it]
+    #[arg(long, value_name = "PATH")]
+    manifest: Option<PathBuf>,
+}
+
+impl CorpusFlags {
+    pub fn resolve(&self) -> Result<(Location, PathBuf)> {
+        let corpus = self.corpus.absolute();
+        let manifest =
+            self.manifest.as_ref().map_or_else(|| Ok(default_manifest_path(&corpus)), std::path::absolute)?;
+        Ok((corpus, manifest))
+    }
+}
+
+/// Sets up logging and the process's limits.
+pub fn begin(name: String) -> Result<(Identity, Network)> {
+    let level = std::env::var("RESHUFFLE_LOG").ok().and_then(|level| level.parse().ok());
+    tracing_subscriber::fmt()
+        .with_writer(io::stderr)
+        .with_target(false)
+        .with_max_level(level.unwrap_or(tracing::Level::INFO))
+        .init();
+    allow_many_files();
+    Ok((Identity { name, incarnation: random() as u32 }, Network::new()?))
+}
+
+pub fn listen(network: &mut Network, address: &str) -> Result<SocketAddr> {
+    let bound =
+        outlast_predecessor(|| network.listen(address), |error| error.kind() == io::ErrorKind::AddrInUse);
+    bound.map_err(|error| match error.kind() {
+        io::ErrorKind::AddrInUse => {
+            anyhow!("the port of {address} is in use; stop what is using it, or choose another")
+        }
+        _ => anyhow!("cannot listen on {address}: {error}; give --listen an address of this machine"),
+    })
+}
+
+/// A node that was killed a moment ago may not yet have let go of its port and its folder.
+pub fn outlast_predecessor<T, E>(
+    mut attempt: impl FnMut() -> Result<T, E>,
+    is_busy: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    for _ in 0..100 {
+        match attempt() {
+            Err(error) if is_busy(&error) => thread::sleep(Duration::from_millis(20)),
+            outcome => return outcome,
+        }
+    }
+    attempt()
+}
+
+/// Returns only if the node cannot go on.
+pub fn serve(mut network: Network, machine: &mut dyn Machine) -> Result<()> {
+    Err(network.run(machine)?.into())
+}
+
+/// A thousand workers need more sockets than the usual soft limit allows.
+pub fn allow_many_files() {
+    let limit = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+pub fn random() -> u64 {
+    getrandom::u64().expect("the kernel supplies random numbers")
+}

@@ -1,0 +1,32 @@
+use anyhow::{Result, bail};
+use reshuffle_node::relay::{Relay, RelayConfig};
+
+use super::node;
+use crate::flags;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long, default_value = "r0", value_parser = flags::node_name)]
+    name: String,
+    #[command(flatten)]
+    master: node::MasterFlag,
+    /// Port 0 takes a free one; the master tells everybody which
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0", value_parser = flags::address)]
+    listen: String,
+    /// The host name by which senders and workers reach this relay [default: the one it listens on]
+    #[arg(long, value_name = "HOST")]
+    advertise: Option<String>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (identity, mut network) = node::begin(args.name)?;
+    let bound = node::listen(&mut network, &args.listen)?;
+    let address = match args.advertise {
+        Some(host) => format!("{host}:{}", bound.port()),
+        None if bound.ip().is_unspecified() => {
+            bail!("others cannot dial {bound}; give --advertise this machine's name")
+        }
+        None => bound.to_string(),
+    };
+    node::serve(network, &mut Relay::new(RelayConfig { identity, masters: args.master.masters, address }))
+}

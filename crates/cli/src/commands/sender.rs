@@ -1,0 +1,37 @@
+use std::num::NonZeroU16;
+
+use anyhow::Result;
+use reshuffle_corpus::{IndexOptions, Manifest};
+use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
+use reshuffle_shell::EncoderThreads;
+
+use super::node;
+use crate::{flags, indexing};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long, default_value = "s0", value_parser = flags::node_name)]
+    name: String,
+    #[command(flatten)]
+    master: node::MasterFlag,
+    #[command(flatten)]
+    corpus: node::CorpusFlags,
+    /// Threads that read, hash and encode [default: what suits the corpus]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroU16>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (identity, network) = node::begin(args.name)?;
+    let (location, manifest) = args.corpus.resolve()?;
+    // Every sample is hashed as it is read, so a manifest that exists needs no checking now.
+    let manifest = Manifest::open(&manifest)
+        .or_else(|_| indexing::index(&location, &manifest, &IndexOptions::default()))?;
+    let corpus = reshuffle_corpus::open(&location, manifest)?;
+
+    let threads = args.threads.map_or(corpus.useful_concurrency(), |threads| threads.get().into());
+    let config = SenderConfig { masters: args.master.masters, corpus: corpus.digest(), identity };
+    let encoders =
+        EncoderThreads::start(&Encoder::new(corpus, config.identity.incarnation), threads, &network.waker());
+    node::serve(network, &mut Sender::new(config, Box::new(encoders)))
+}

@@ -1,0 +1,67 @@
+use std::{
+    io::{BufWriter, Write, stdout},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, ensure};
+use reshuffle_corpus::Manifest;
+use reshuffle_plan::{Epoch, Membership};
+
+use crate::{flags, run::Run};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The job's folder, or a master's address
+    run: Run,
+    #[arg(long, value_name = "T", allow_negative_numbers = true)]
+    epoch: Epoch,
+    #[arg(long, value_name = "NAME")]
+    worker: String,
+    /// The membership, separated by commas [default: the job's]
+    #[arg(long, value_name = "NAMES", value_parser = flags::named_workers)]
+    members: Option<Membership>,
+    /// The corpus's manifest [default: where the master has it]
+    #[arg(long, value_name = "PATH")]
+    manifest: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let status = args.run.recorded_status().map_or_else(|| args.run.status(), Ok)?;
+    let path = args.manifest.unwrap_or_else(|| status.corpus.manifest.into());
+    let manifest = Manifest::open(&path)?;
+    ensure!(
+        manifest.digest() == status.spec.corpus,
+        "{} is not this job's manifest; give --manifest",
+        path.display()
+    );
+
+    let members = args.members.unwrap_or(status.members);
+    let worker = members.index_of(&args.worker);
+    let worker =
+        worker.with_context(|| format!("{} is not a member; name one, or give --members", args.worker))?;
+    let mut scheme = reshuffle_plan::scheme(&status.spec, &members);
+    let mut out = BufWriter::new(stdout().lock());
+    for sample in reshuffle_plan::slice(&mut *scheme, &status.spec, &members, args.epoch, worker) {
+        writeln!(out, "{}", json_string(&manifest.label(sample)?.key))?;
+    }
+    Ok(out.flush()?)
+}
+
+/// Bytes that are not UTF-8 become lone surrogates, so a key reads the same here as in Python.
+fn json_string(key: &[u8]) -> String {
+    let mut text = String::from('"');
+    for chunk in key.utf8_chunks() {
+        let quoted = serde_json::Value::from(chunk.valid()).to_string();
+        text.push_str(&quoted[1..quoted.len() - 1]);
+        text.extend(chunk.invalid().iter().map(|byte| format!("\\udc{byte:02x}")));
+    }
+    text + "\""
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn odd_keys_stay_on_one_line() {
+        assert_eq!(super::json_string(b"a\n\"b\xff"), r#""a\n\"b\udcff""#);
+    }
+}

@@ -1,0 +1,43 @@
+use std::{path::PathBuf, thread, time::Duration};
+
+use anyhow::Result;
+use reshuffle_corpus::Location;
+
+use crate::{
+    cluster::Cluster,
+    flags::{self, JobFlags, NodeFlags},
+    units::show_bytes,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A folder, a tar shard or s3://bucket/prefix
+    #[arg(long, value_parser = flags::location())]
+    corpus: Location,
+    /// The job's folder: new, empty, or this job's own from an earlier run
+    #[arg(long, value_name = "RUN")]
+    dir: PathBuf,
+    #[command(flatten)]
+    nodes: NodeFlags,
+    #[command(flatten)]
+    job: JobFlags,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let mut cluster = Cluster::start(&args.dir, &args.corpus.absolute(), &args.job, &args.nodes)?;
+    let (sizes, dir) = (cluster.manifest.sizes(), args.dir.display());
+    eprintln!(
+        "up: {} workers, {} samples, {}",
+        args.nodes.workers.count(),
+        sizes.samples(),
+        show_bytes(sizes.bytes())
+    );
+    eprintln!(
+        "trainers connect to {dir}/workers/NAME/worker.sock; `reshuffle status {dir}` shows progress; Ctrl-C stops"
+    );
+    while !cluster.is_interrupted() {
+        cluster.ended_nodes()?.iter().for_each(|ending| eprintln!("{ending}"));
+        thread::sleep(Duration::from_millis(100));
+    }
+    Ok(())
+}

@@ -1,0 +1,174 @@
+//! Flags that several commands share.
+
+use std::{ffi::OsString, time::Duration};
+
+use anyhow::{Result, anyhow};
+use clap::builder::{OsStringValueParser, TypedValueParser};
+use reshuffle_corpus::{Location, Manifest, Synthetic};
+use reshuffle_plan::{JobSpec, Membership, SchemeKind};
+use reshuffle_wire::{
+    control::{LinkSettings, Loss},
+    repair::RepairMode,
+};
+
+use crate::units;
+
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "Job")]
+pub struct JobFlags {
+    /// Fixes every epoch's shuffle
+    #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
+    pub seed: u64,
+    /// ring, lookahead, structured or uncoded
+    #[arg(long, default_value = "ring")]
+    pub scheme: SchemeKind,
+    /// Disk beyond its slice that each worker gives to the layout, in slices
+    #[arg(long, default_value_t = 2.0, value_parser = spare, allow_negative_numbers = true)]
+    pub spare: f64,
+    /// Cap on the shared link, such as 800Mbit [default: none]
+    #[arg(long, value_parser = units::bits_per_second, allow_hyphen_values = true)]
+    pub rate: Option<u64>,
+    /// Share of frames that the relay drops, for each receiver apart
+    #[arg(long, default_value_t = 0.0, value_parser = loss, allow_negative_numbers = true)]
+    pub loss: f64,
+    /// Mean length of a run of dropped frames; 1 drops them independently
+    #[arg(long, value_name = "FRAMES", default_value_t = 1)]
+    pub loss_burst: u32,
+    /// One worker's own loss, such as w3=0.2, or w3=1 for a deaf one; may be repeated
+    #[arg(long, value_name = "NAME=LOSS", value_parser = worker_loss)]
+    pub loss_for: Vec<(String, f64)>,
+    /// How lost frames are made good: parity or resend
+    #[arg(long, default_value = "parity", value_parser = repair)]
+    pub repair: RepairMode,
+    /// Remove a worker from the membership once it has been silent this long
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = units::duration, allow_hyphen_values = true)]
+    pub evict_after: Duration,
+}
+
+impl JobFlags {
+    pub fn spec(&self, manifest: &Manifest) -> JobSpec {
+        let (sizes, corpus) = (manifest.sizes().clone(), manifest.digest());
+        JobSpec { seed: self.seed, scheme: self.scheme, spare: self.spare, sizes, corpus }
+    }
+
+    pub fn link(&self) -> LinkSettings {
+        let loss =
+            Loss { rate: self.loss, burst_frames: self.loss_burst.into(), by_worker: self.loss_for.clone() };
+        LinkSettings { bits_per_second: self.rate, loss, repair: self.repair }
+    }
+
+    /// The same flags again, for a master's command line.
+    pub fn to_args(&self) -> Vec<String> {
+        let mut flags = vec![
+            ("--seed", self.seed.to_string()),
+            ("--scheme", self.scheme.to_string()),
+            ("--spare", self.spare.to_string()),
+            ("--loss", self.loss.to_string()),
+            ("--loss-burst", self.loss_burst.to_string()),
+            ("--repair", format!("{:?}", self.repair).to_lowercase()),
+            ("--evict-after", self.evict_after.as_secs_f64().to_string()),
+        ];
+        flags.extend(self.rate.map(|rate| ("--rate", rate.to_string())));
+        flags.extend(self.loss_for.iter().map(|(name, loss)| ("--loss-for", format!("{name}={loss}"))));
+        flags.into_iter().flat_map(|(flag, value)| [flag.to_owned(), value]).collect()
+    }
+}
+
+/// A real corpus, or a generated one.
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "Corpus")]
+pub struct CorpusFlags {
+    /// A folder, a tar shard or s3://bucket/prefix
+    #[arg(long, value_parser = location(), required_unless_present = "samples", conflicts_with_all = ["samples", "sample_size", "sigma"])]
+    pub corpus: Option<Location>,
+    /// Generate this many samples of incompressible content
+    #[arg(long, requires = "sample_size")]
+    pub samples: Option<u32>,
+    /// Their mean size
+    #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
+    pub sample_size: Option<u64>,
+    /// The spread of their log-normal sizes [default: 0, all equal]
+    #[arg(long, allow_negative_numbers = true)]
+    pub sigma: Option<f64>,
+}
+
+impl CorpusFlags {
+    pub fn location(&self, seed: u64) -> Result<Location> {
+        if let Some(corpus) = &self.corpus {
+            return Ok(corpus.absolute());
+        }
+        let (samples, mean_bytes) = (self.samples.unwrap_or(0), self.sample_size.unwrap_or(0));
+        let synthetic = Synthetic { samples, mean_bytes, sigma: self.sigma.unwrap_or(0.0), seed };
+        synthetic.check().map(|()| Location::Synthetic(synthetic)).map_err(|line| anyhow!(line))
+    }
+}
+
+/// How many nodes of each kind to start on this machine.
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "Nodes")]
+pub struct NodeFlags {
+    /// How many workers; they are named w0, w1 and so on
+    #[arg(long, value_name = "K", value_parser = numbered_workers, allow_negative_numbers = true)]
+    pub workers: Membership,
+    /// Each worker's budget for samples [default: its slice plus the spare]
+    #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
+    pub disk: Option<u64>,
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub senders: u8,
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub relays: u8,
+    /// The master's port [default: a free one]
+    #[arg(long)]
+    pub port: Option<u16>,
+}
+
+pub fn location() -> impl TypedValueParser<Value = Location> {
+    OsStringValueParser::new().try_map(|text: OsString| Location::from_os_str(&text))
+}
+
+pub fn numbered_workers(text: &str) -> Result<Membership, String> {
+    let count = text.parse().map_err(|_| "write a whole number of workers")?;
+    Membership::numbered(count).map_err(|error| error.to_string())
+}
+
+pub fn named_workers(text: &str) -> Result<Membership, String> {
+    Membership::new(text.split(',')).map_err(|error| error.to_string())
+}
+
+pub fn node_name(text: &str) -> Result<String, String> {
+    Membership::check_name(text).map(|()| text.to_owned()).map_err(|error| error.to_string())
+}
+
+pub fn address(text: &str) -> Result<String, &'static str> {
+    let has_port =
+        text.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+    has_port.then(|| text.to_owned()).ok_or("write an address as HOST:PORT")
+}
+
+fn spare(text: &str) -> Result<f64, &'static str> {
+    let spare = text.parse::<f64>().ok().filter(|spare| (0.0..=JobSpec::MAX_SPARE).contains(spare));
+    spare.map(f64::abs).ok_or("write a number of slices from 0 up, such as 2 or 1.5")
+}
+
+fn loss(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|loss| (0.0..1.0).contains(loss))
+        .ok_or("write a share from 0 to below 1, such as 0.01")
+}
+
+fn worker_loss(text: &str) -> Result<(String, f64), &'static str> {
+    let parsed =
+        text.split_once('=').and_then(|(name, loss)| Some((node_name(name).ok()?, loss.parse().ok()?)));
+    parsed
+        .filter(|(_, loss)| (0.0..=1.0).contains(loss))
+        .ok_or("write a worker's name and a share, such as w3=0.2")
+}
+
+fn repair(text: &str) -> Result<RepairMode, &'static str> {
+    match text {
+        "parity" => Ok(RepairMode::Parity),
+        "resend" => Ok(RepairMode::Resend),
+        _ => Err("use parity or resend"),
+    }
+}

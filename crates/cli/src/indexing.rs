@@ -1,0 +1,55 @@
+//! Indexing, with progress for whoever is watching.
+
+use std::{
+    io::{IsTerminal, stderr},
+    path::Path,
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+use indicatif::{ProgressBar, ProgressStyle};
+use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest};
+
+use crate::units::show_bytes;
+
+/// A log gets a line this often, where a terminal gets a bar.
+const LOG_EVERY: Duration = Duration::from_secs(5);
+
+pub fn index(location: &Location, manifest: &Path, options: &IndexOptions) -> Result<Manifest, CorpusError> {
+    let bar = progress_bar();
+    let logged_at = Mutex::new(Instant::now());
+    let outcome = reshuffle_corpus::index(location, manifest, options, &|progress| {
+        let text = describe(progress);
+        if stderr().is_terminal() {
+            bar.set_length(progress.total_bytes.max(1));
+            bar.set_position(progress.bytes.min(progress.total_bytes));
+            bar.set_message(text);
+        } else if let Some(mut logged_at) = logged_at.lock().ok().filter(|at| at.elapsed() >= LOG_EVERY) {
+            *logged_at = Instant::now();
+            eprintln!("{text}");
+        }
+    });
+    bar.finish_and_clear();
+    outcome
+}
+
+/// Draws only on a terminal.
+pub fn progress_bar() -> ProgressBar {
+    let style = ProgressStyle::with_template("{bar:30} {wide_msg}").expect("the template is valid");
+    ProgressBar::new(1).with_style(style)
+}
+
+fn describe(IndexProgress { stage, files, total_files, bytes, total_bytes }: IndexProgress) -> String {
+    match stage {
+        IndexStage::Waiting => "waiting for another process to finish indexing".into(),
+        IndexStage::Listing => format!("listing the corpus: {files} files"),
+        IndexStage::Hashing => {
+            format!(
+                "hashing: {files} of {total_files} files, {} of {}",
+                show_bytes(bytes),
+                show_bytes(total_bytes)
+            )
+        }
+        IndexStage::Writing => "writing the manifest".into(),
+    }
+}

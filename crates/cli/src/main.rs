@@ -1,0 +1,98 @@
+//! The `reshuffle` program. Each subcommand has a module in [`commands`].
+
+mod bench;
+mod cluster;
+mod commands;
+mod flags;
+mod indexing;
+mod run;
+mod units;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand, error::ErrorKind};
+use commands::{demo, index, master, members, relay, sender, slice, status, up, worker};
+
+/// The exit code for bad input, which restarting would not cure.
+const REFUSED: u8 = 2;
+
+/// Hands every training worker a fresh, random, disjoint slice of a dataset each epoch, while sending
+/// about a sixth of the bytes.
+#[derive(Parser)]
+#[command(name = "reshuffle", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole job on a generated corpus, coded and uncoded, and compare the two
+    Demo(demo::Args),
+    /// Start every node of a job on this machine, and stay in the foreground
+    Up(up::Args),
+    /// Show the job now, and each past epoch
+    Status(status::Args),
+    /// Change the membership of epochs not yet released
+    Members(members::Args),
+    /// Print a slice's keys in training order, with no node running
+    Slice(slice::Args),
+    /// Build a corpus's manifest ahead of time, or bring it up to date
+    Index(index::Args),
+    /// Run a real cluster, check every sample delivered, and report what it cost
+    Bench(commands::bench::Args),
+    /// Run one master
+    Master(master::Args),
+    /// Run one sender
+    Sender(sender::Args),
+    /// Run one relay
+    Relay(relay::Args),
+    /// Run one worker
+    Worker(worker::Args),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Cli::try_parse() {
+        Ok(cli) => dispatch(cli.command),
+        Err(error) => Err(flag_error(&error)),
+    };
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    // The reader of a pipe has seen enough, as with `| head`.
+    if error
+        .downcast_ref::<std::io::Error>()
+        .is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
+    {
+        return ExitCode::SUCCESS;
+    }
+    eprintln!("error: {error:#}");
+    ExitCode::from(REFUSED)
+}
+
+fn dispatch(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Demo(args) => demo::run(args),
+        Command::Up(args) => up::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Members(args) => members::run(args),
+        Command::Slice(args) => slice::run(args),
+        Command::Index(args) => index::run(args),
+        Command::Bench(args) => commands::bench::run(args),
+        Command::Master(args) => master::run(args),
+        Command::Sender(args) => sender::run(args),
+        Command::Relay(args) => relay::run(args),
+        Command::Worker(args) => worker::run(args),
+    }
+}
+
+/// Help is printed whole; a mistake gets one line like any other.
+fn flag_error(error: &clap::Error) -> anyhow::Error {
+    if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+        error.exit();
+    }
+    let text = error.to_string();
+    let paragraphs =
+        text.split("\n\n").filter(|text| !text.starts_with("Usage:") && !text.starts_with("For more"));
+    let line =
+        paragraphs.map(|text| text.split_whitespace().collect::<Vec<_>>().join(" ")).collect::<Vec<_>>();
+    anyhow::anyhow!("{}; see --help", line.join("; ").trim_start_matches("error: "))
+}
