@@ -86,6 +86,6 @@ fn slices_of_a_ring_job_with_many_blocks() {
         (spec(SchemeKind::Ring, 2.0, uneven(2_000_000)), Membership::numbered(1_000).unwrap());
     assert_eq!(
         slice(&mut *scheme(&spec, &members), &spec, &members, 100, 7)[..6],
-        [1929576, 625121, 203409, 1652767, 1056217, 1107634]
+        [1932966, 623448, 199337, 1667506, 1050534, 1095142]
     );
 }

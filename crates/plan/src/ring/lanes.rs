@@ -146,7 +146,7 @@ fn mix_shapes(sizes: &SizeProfile, disk: f64) -> Vec<Part> {
 
 /// More bands mean less padding but thinner lanes; a larger corpus can improve on both.
 fn most_cuts(samples: u32) -> usize {
-    (samples.isqrt() as usize / 40).max(STRATUM_CUTS)
+    (samples.isqrt() as usize / 64).max(STRATUM_CUTS)
 }
 
 /// The pieces into which those of `cuts` that fall inside it divide `range`.
