@@ -49,25 +49,15 @@ fn every_fraction_of_spare_helps() {
 }
 
 #[test]
-fn no_disk_overflows_at_the_end_of_any_segment() {
-    for (workers, spare) in [(4, 0), (4, 1), (4, 2), (8, 2), (30, 2)] {
-        let mut scheme = structured(workers, workers as u32 * 1_000, f64::from(spare));
-        for (epoch, worker) in (1..12).flat_map(|epoch| (0..4).map(move |worker| (epoch, worker))) {
-            let (before, after) = (disk(&mut *scheme, epoch - 1, worker), disk(&mut *scheme, epoch, worker));
-            let mut growth = vec![0; SEGMENTS as usize];
-            let mut held = before.intersection(&after).count() as i32;
-            for arrival in scheme.arrivals(epoch, worker) {
-                let outgoing = arrival.uses.iter().filter(|sample| !after.contains(sample)).count() as i32;
-                held += outgoing;
-                growth[arrival.segment as usize] += arrival.wants.len() as i32 - outgoing;
-            }
-            for growth in growth {
-                held += growth;
-                assert!(
-                    held <= 1_000 * (1 + spare),
-                    "{workers} workers, spare {spare}, epoch {epoch}: {held}"
-                );
-            }
+fn helper_copies_fill_the_spare_and_never_exceed_it() {
+    for (workers, spare) in [(4, 1.0), (4, 2.0), (8, 0.5), (30, 2.0)] {
+        let mut scheme = structured(workers as usize, workers * 1_000, spare);
+        for epoch in (0..12).chain([1_023, 1_024]) {
+            let shares = (0..workers)
+                .map(|worker| (disk(&mut *scheme, epoch, worker).len() - 1_000) as f64 / (1_000.0 * spare));
+            let shares: Vec<f64> = shares.collect();
+            assert!(shares.iter().all(|&share| share <= 1.0), "epoch {epoch}: {shares:?}");
+            assert!(shares.iter().sum::<f64>() > 0.97 * f64::from(workers), "epoch {epoch}: {shares:?}");
         }
     }
 }

@@ -110,7 +110,7 @@ impl TeamFinder {
     }
 
     fn add_teams(&mut self, index: u32, transfer: Transfer, layout: &Layout, teams: &mut Vec<Team>) {
-        let to = transfer.to();
+        let to = transfer.to;
         self.shortlist.clear();
         self.shortlist.extend(layout.holders(transfer.sample));
         if self.shortlist.len() > self.shortlist_len {

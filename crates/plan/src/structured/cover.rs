@@ -7,23 +7,11 @@ use crate::{Group, MAX_GROUP_SAMPLES, Mask, Receiver, SampleId, SizeProfile, Wor
 #[derive(Clone, Copy)]
 pub(super) struct Transfer {
     pub sample: SampleId,
-    to: u16,
-    /// The old owner, if it drops the sample; otherwise the same as `to`.
-    dropped_by: u16,
-}
-
-impl Transfer {
-    pub fn to(self) -> WorkerIx {
-        self.to.into()
-    }
-
-    pub fn is_dropped_by(self, worker: WorkerIx) -> bool {
-        worker == self.dropped_by.into()
-    }
+    pub to: WorkerIx,
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Shape {
+enum Shape {
     /// Each sample's receiver holds all the others, so one packet serves them all.
     Clique,
     /// Each sample's receiver holds the next, and the last one's holds the first.
@@ -46,7 +34,7 @@ impl Entry {
     }
 
     /// What the receiver of the `index`-th transfer decodes with.
-    pub fn holds(self, index: usize) -> Mask {
+    fn holds(self, index: usize) -> Mask {
         match self.shape {
             Shape::Clique | Shape::Plain => self.all() & !(1 << index),
             Shape::Cycle => 1 << ((index + 1) % usize::from(self.len)),
@@ -68,10 +56,9 @@ impl Cover {
         for sample in (0..after.samples()).rev() {
             let mut newcomers = after.newcomers(before, sample);
             let Some(to) = newcomers.next() else { continue };
-            let dropped_by = Some(before.owner(sample)).filter(|&owner| !after.holds(owner, sample));
-            let transfer = Transfer { sample, to: to as u16, dropped_by: dropped_by.unwrap_or(to) as u16 };
             // Only the first epoch of an era has samples that go to several workers.
-            if newcomers.next().is_some() { &mut broadcasts } else { &mut transfers }.push(transfer);
+            if newcomers.next().is_some() { &mut broadcasts } else { &mut transfers }
+                .push(Transfer { sample, to });
         }
         let most_holders = transfers.iter().map(|transfer| before.holders(transfer.sample).len()).max();
         for size in (2..=MAX_GROUP_SAMPLES.min(1 + most_holders.unwrap_or(0))).rev() {
@@ -93,14 +80,14 @@ impl Cover {
         self.entries.push(Entry { start: start as u32, len: (self.transfers.len() - start) as u8, shape });
     }
 
-    pub fn transfers(&self, entry: Entry) -> &[Transfer] {
+    fn transfers(&self, entry: Entry) -> &[Transfer] {
         &self.transfers[entry.start as usize..][..entry.len.into()]
     }
 
     /// A quick test before building the group. A plain send's one transfer may not name all its receivers.
     pub fn may_concern(&self, entry: Entry, worker: WorkerIx) -> bool {
         matches!(entry.shape, Shape::Plain)
-            || self.transfers(entry).iter().any(|transfer| transfer.to() == worker)
+            || self.transfers(entry).iter().any(|transfer| transfer.to == worker)
     }
 
     pub fn packet_bytes(&self, entry: Entry, sizes: &SizeProfile) -> u64 {
@@ -120,7 +107,7 @@ impl Cover {
             return Group::plain(transfers[0].sample, after.newcomers(before, transfers[0].sample));
         }
         let receiver = |(index, transfer): (usize, &Transfer)| Receiver {
-            worker: transfer.to(),
+            worker: transfer.to,
             holds: entry.holds(index),
             wants: 1 << index,
         };

@@ -65,15 +65,15 @@ impl Search {
         let closes = |worker: WorkerIx| layout.holds(worker, transfers[start].sample);
         self.tree.clear();
         self.tree.push(Node { transfer: start, parent: 0, length: 1 });
-        self.seen[transfers[start].to() as usize] = start + 1;
+        self.seen[transfers[start].to as usize] = start + 1;
         let (mut parent, mut visits) = (0, 0);
         while let Some(&node) = self.tree.get(parent).filter(|node| node.length < longest) {
-            for &transfer in self.held[transfers[node.transfer].to() as usize].iter().rev() {
+            for &transfer in self.held[transfers[node.transfer].to as usize].iter().rev() {
                 visits += 1;
                 if visits > MAX_VISITS {
                     return None;
                 }
-                let to = transfers[transfer].to();
+                let to = transfers[transfer].to;
                 if std::mem::replace(&mut self.seen[to as usize], start + 1) != start + 1 {
                     self.tree.push(Node { transfer, parent, length: node.length + 1 });
                     if closes(to) {

@@ -9,9 +9,6 @@ use crate::{
 /// are dealt afresh this often, which bounds the replay and costs that one epoch up to a pass.
 pub(super) const ERA_EPOCHS: Epoch = 1024;
 
-/// Room left unused on each disk, in mean samples, so that a worker can take in a little before it frees.
-const MARGIN_SAMPLES: u64 = 4;
-
 const VACANT: u16 = u16::MAX;
 
 /// What is the same in all of a job's layouts.
@@ -20,11 +17,9 @@ pub(super) struct Rules {
     worker_in_seat: Vec<u16>,
     helper_key: Key,
     pub sizes: SizeProfile,
-    pub workers: u32,
-    /// The disk beyond a slice that each worker has.
-    pub spare_bytes: u64,
-    /// The part of it that helper copies may fill.
-    quota_bytes: u64,
+    workers: u32,
+    /// What each worker's helper copies may weigh.
+    spare_bytes: u64,
     /// Helpers a sample, on average.
     helpers: f64,
 }
@@ -33,9 +28,6 @@ impl Rules {
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
         let workers = members.count();
         let spare_bytes = (spec.spare * spec.sizes.bytes() as f64 / f64::from(workers)) as u64;
-        let others = f64::from(workers - 1);
-        let mean_bytes = spec.sizes.bytes() / u64::from(spec.sizes.samples().max(1));
-        let margin = (MARGIN_SAMPLES * mean_bytes).min(spare_bytes / 32);
         let shuffle = Independent::new(spec, members);
         Self {
             worker_in_seat: shuffle.seat_table(),
@@ -44,9 +36,7 @@ impl Rules {
             sizes: spec.sizes.clone(),
             workers,
             spare_bytes,
-            // When everyone holds everything, nothing is ever taken in.
-            quota_bytes: if spec.spare >= others { spare_bytes } else { spare_bytes - margin },
-            helpers: spec.spare.min(others),
+            helpers: spec.spare.min(f64::from(workers - 1)),
         }
     }
 
@@ -146,7 +136,7 @@ impl Layout {
             return;
         }
         let bytes = self.helper_bytes[worker as usize] + rules.sizes.estimate(sample);
-        if bytes <= rules.quota_bytes {
+        if bytes <= rules.spare_bytes {
             self.helper_bytes[worker as usize] = bytes;
             let place = self.holders(sample).len();
             self.row_mut(sample)[place] = worker as u16;
@@ -167,10 +157,6 @@ impl Layout {
 
     pub fn workers(&self) -> u32 {
         self.helper_bytes.len() as u32
-    }
-
-    pub fn owner(&self, sample: SampleId) -> WorkerIx {
-        self.row(sample)[0].into()
     }
 
     /// The owner comes first.

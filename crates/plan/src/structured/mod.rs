@@ -55,7 +55,7 @@ impl Structured {
         if cached.is_none() {
             self.steps.truncate(CACHED_STEPS - 1);
             let (before, after) = (self.layout(epoch.saturating_sub(1)), self.layout(epoch));
-            self.steps.push_front(Step::new(&self.rules, before, after));
+            self.steps.push_front(Step::new(&self.rules.sizes, before, after));
         }
         &self.steps[cached.unwrap_or(0)]
     }
