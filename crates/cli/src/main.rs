@@ -11,7 +11,7 @@ mod units;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand, error::ErrorKind};
-use commands::{demo, index, master, members, relay, sender, slice, status, up, worker};
+use commands::{demo, index, master, members, plan, relay, sender, slice, status, up, worker};
 
 /// The exit code for bad input, which restarting would not cure.
 const REFUSED: u8 = 2;
@@ -39,6 +39,8 @@ enum Command {
     Slice(slice::Args),
     /// Build a corpus's manifest ahead of time, or bring it up to date
     Index(index::Args),
+    /// Forecast a job's bytes, disk and period, by running the real planner with no payload
+    Plan(plan::Args),
     /// Run a real cluster, check every sample delivered, and report what it cost
     Bench(commands::bench::Args),
     /// Run one master
@@ -76,6 +78,7 @@ fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Members(args) => members::run(args),
         Command::Slice(args) => slice::run(args),
         Command::Index(args) => index::run(args),
+        Command::Plan(args) => plan::run(args),
         Command::Bench(args) => commands::bench::run(args),
         Command::Master(args) => master::run(args),
         Command::Sender(args) => sender::run(args),

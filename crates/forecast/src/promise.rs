@@ -26,9 +26,9 @@ const OVERHEAD_BYTES: f64 = 90.0;
 const SENT_SHARE: f64 = 0.25;
 const PAYLOAD_SHARE: f64 = 0.25;
 
-/// Costs a few binary searches. `None` for the schemes and spares of which nothing is promised.
-pub fn caveat(spec: &JobSpec, workers: u32) -> Option<Caveat> {
-    if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || Budget::holds_whole_corpus(None, spec, workers)
+/// Needs no planning, so a job can ask as it starts. `None` for the schemes and spares of which nothing is promised.
+pub fn caveat(spec: &JobSpec, workers: u32, disk: Option<u64>) -> Option<Caveat> {
+    if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || Budget::holds_whole_corpus(disk, spec, workers)
     {
         return None;
     }

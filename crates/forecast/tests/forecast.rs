@@ -135,7 +135,11 @@ fn every_epoch_sends_at_most_half_unless_a_caveat_says_so() {
             let case = Case { workers, samples_each, sigma, ..USUAL };
             let sizes = case.spec().sizes;
             let has_huge_sample = sizes.largest() * 4 * u64::from(workers) > sizes.bytes();
-            assert_eq!(caveat(&case.spec(), workers).is_some(), has_huge_sample && workers > 3, "{case:?}");
+            assert_eq!(
+                caveat(&case.spec(), workers, None).is_some(),
+                has_huge_sample && workers > 3,
+                "{case:?}"
+            );
             if !has_huge_sample {
                 promised += 1;
                 assert!(case.plan().worst_epoch.gain() >= 2.0, "{case:?}");
@@ -150,7 +154,7 @@ fn the_caveat_on_tiny_samples_comes_before_the_promise_fails() {
     for workers in [4, 40] {
         for mean_bytes in [8, 20, 40, 60, 90, 120, 200, 400] {
             let case = Case { workers, mean_bytes, ..USUAL };
-            let (warning, gain) = (caveat(&case.spec(), workers), case.plan().worst_epoch.gain());
+            let (warning, gain) = (caveat(&case.spec(), workers, None), case.plan().worst_epoch.gain());
             assert!(gain >= 2.0 || warning == Some(Caveat::TinySamples { mean_bytes }), "{case:?}: {gain}");
             assert!(gain < 3.5 || warning.is_none(), "{case:?}: {gain}");
         }

@@ -17,6 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{Location, Manifest};
+use reshuffle_forecast::caveat;
 use reshuffle_shell::operator;
 use reshuffle_wire::{
     control::ToMaster,
@@ -48,6 +49,9 @@ impl Cluster {
         let folder = RunFolder::claim(dir)?;
         let manifest = folder.index(corpus)?;
         check_disk(&manifest, nodes)?;
+        if let Some(caveat) = caveat(&job.spec(&manifest), nodes.workers.count(), nodes.disk) {
+            eprintln!("warning: {caveat}");
+        }
         let port = nodes.port.map_or_else(free_port, Ok)?;
         let masters = vec![format!("127.0.0.1:{port}")];
         let mut cluster =

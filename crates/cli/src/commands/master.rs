@@ -2,6 +2,7 @@ use std::{path::PathBuf, thread, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use reshuffle_corpus::{IndexOptions, Manifest};
+use reshuffle_forecast::caveat;
 use reshuffle_node::{
     Exit,
     master::{Master, MasterConfig},
@@ -57,6 +58,9 @@ pub fn run(args: Args) -> Result<()> {
         corpus: CorpusPaths { location: corpus.to_string(), manifest: manifest_path.display().to_string() },
         evict_after: args.job.evict_after,
     };
+    if let Some(caveat) = caveat(&config.spec, config.members.count(), None) {
+        tracing::warn!("{caveat}");
+    }
     ledger.post_address(&address.to_string()).with_context(unreadable)?;
 
     loop {

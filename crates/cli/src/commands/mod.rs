@@ -6,6 +6,7 @@ pub mod index;
 pub mod master;
 pub mod members;
 pub mod node;
+pub mod plan;
 pub mod relay;
 pub mod sender;
 pub mod slice;

@@ -1,0 +1,204 @@
+//! What will a job cost? The forecast itself is [`reshuffle_forecast`]; this asks the questions.
+
+mod chart;
+mod table;
+
+use std::{
+    fs,
+    io::{Write, stdout},
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use reshuffle_corpus::{IndexOptions, Location, default_manifest_path};
+use reshuffle_forecast::{Forecast, Job, caveat, forecast, least_passes, least_spare, usual_epochs};
+use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
+use reshuffle_wire::repair::RepairMode;
+use serde::Serialize;
+
+use crate::{
+    flags::{self, CorpusFlags, JobFlags},
+    indexing, units,
+};
+
+/// Without `--rate` a job has no cap, but a forecast needs some rate to turn bytes into time.
+const ASSUMED_BITS_PER_SECOND: u64 = 10_000_000_000;
+
+/// So many keys are read to find their mean length.
+const KEYS_MEASURED: u32 = 500;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many workers
+    #[arg(long, value_name = "K", value_parser = flags::numbered_workers, allow_negative_numbers = true)]
+    workers: Membership,
+    /// Each worker's budget for samples [default: its slice plus the spare]
+    #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
+    disk: Option<u64>,
+    /// Say how much spare this period needs
+    #[arg(long, value_name = "TIME", value_parser = units::duration, allow_hyphen_values = true)]
+    target_period: Option<Duration>,
+    /// Draw period against spare, for every scheme, into this file
+    #[arg(long, value_name = "PATH")]
+    svg: Option<PathBuf>,
+    /// How many epochs to plan after the first [default: 12, or fewer for a large job]
+    #[arg(long, value_name = "E", value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    epochs: Option<u32>,
+    /// Print the figures of --scheme as JSON, instead of a table of all schemes
+    #[arg(long)]
+    json: bool,
+    /// With --json, add the figures of every scheme
+    #[arg(long, requires = "json")]
+    compare: bool,
+    #[command(flatten)]
+    corpus: CorpusFlags,
+    #[command(flatten)]
+    job: JobFlags,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    chosen: Row,
+    bits_per_second: u64,
+    pass_s: f64,
+    /// No scheme has a shorter period on this much disk, if workers are many.
+    limit_period_s: f64,
+    /// Why the job may send more than half the bytes of uncoded delivery.
+    caveat: Option<String>,
+    /// Null if no spare that was searched is enough.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    spare_for_target: Option<Option<f64>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    schemes: Vec<Row>,
+}
+
+#[derive(Clone, Serialize)]
+struct Row {
+    scheme: SchemeKind,
+    #[serde(flatten)]
+    forecast: Forecast,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let flags = &args.job;
+    ensure!(
+        flags.loss_burst <= 1 && flags.loss_for.is_empty() && flags.repair == RepairMode::Parity,
+        "plan forecasts even, independent loss under parity repair; use bench for --loss-burst, --loss-for and --repair"
+    );
+    let corpus = Samples::open(&args.corpus.location(flags.seed)?)?;
+    let job = Job {
+        // No scheme looks at the digest.
+        spec: JobSpec {
+            seed: flags.seed,
+            scheme: flags.scheme,
+            spare: flags.spare,
+            sizes: corpus.profile,
+            corpus: [0; 32],
+        },
+        members: args.workers.clone(),
+        sizes: &*corpus.sizes,
+        key_bytes: corpus.key_bytes,
+        disk: args.disk,
+        bits_per_second: flags.rate.unwrap_or(ASSUMED_BITS_PER_SECOND),
+        loss: flags.loss,
+    };
+    let caveat = caveat(&job.spec, job.members.count(), job.disk);
+    caveat.iter().for_each(|caveat| eprintln!("warning: {caveat}"));
+    // A path that cannot be written should fail now, not after minutes of planning.
+    let unwritable = |path: &PathBuf| format!("cannot write {}; choose another --svg", path.display());
+    if let Some(path) = &args.svg {
+        fs::File::options().append(true).create(true).open(path).with_context(|| unwritable(path))?;
+    }
+
+    let plan = |scheme| {
+        let forecast = args.forecast(&job.with(scheme, flags.spare))?;
+        anyhow::Ok(Row { scheme, forecast })
+    };
+    let chosen = plan(flags.scheme)?;
+    let all_schemes = SchemeKind::ALL.into_iter().rev();
+    let rows =
+        all_schemes.map(|scheme| if scheme == flags.scheme { Ok(chosen.clone()) } else { plan(scheme) });
+    let out = &mut stdout();
+    if args.json {
+        let report = Report {
+            bits_per_second: job.bits_per_second,
+            pass_s: job.pass_s(),
+            limit_period_s: limit_period_s(&job),
+            caveat: caveat.map(|caveat| caveat.to_string()),
+            spare_for_target: args.target_period.map(|target| args.spare_for(&job, target)).transpose()?,
+            schemes: if args.compare { rows.collect::<Result<_>>()? } else { Vec::new() },
+            chosen: chosen.clone(),
+        };
+        writeln!(out, "{}", serde_json::to_string(&report)?)?;
+    } else {
+        table::write_job(out, &job, flags.rate.is_none())?;
+        table::write_schemes(out, &job, rows)?;
+        if let Some(target) = args.target_period {
+            table::write_target(out, &job, target, args.spare_for(&job, target)?)?;
+        }
+    }
+    if let Some(path) = &args.svg {
+        let svg = chart::draw(&job, args.target_period, |job| Ok(args.forecast(job)?.steady.period_s))?;
+        fs::write(path, svg).with_context(|| unwritable(path))?;
+    }
+    Ok(())
+}
+
+impl Args {
+    fn forecast(&self, job: &Job) -> Result<Forecast> {
+        let spinner = indicatif::ProgressBar::new_spinner();
+        spinner.set_message(format!("planning {} with spare {}", job.spec.scheme, job.spec.spare));
+        spinner.enable_steady_tick(Duration::from_millis(100));
+        let forecast = forecast(job, self.epochs.unwrap_or_else(|| usual_epochs(job)));
+        spinner.finish_and_clear();
+        Ok(forecast?)
+    }
+
+    /// The spare with which even the worst epoch is on time, on disks that grow with it.
+    fn spare_for(&self, job: &Job, target: Duration) -> Result<Option<f64>> {
+        let target_s = target.as_secs_f64();
+        let with_spare = |spare| Job { disk: None, ..job.with(job.spec.scheme, spare) };
+        let at_the_limit =
+            least_spare(0.0, |spare| anyhow::Ok(limit_period_s(&with_spare(spare)) <= target_s))?;
+        least_spare(at_the_limit.unwrap_or(f64::MAX), |spare| {
+            Ok(self.forecast(&with_spare(spare))?.worst_epoch.period_s <= target_s)
+        })
+    }
+}
+
+fn limit_period_s(job: &Job) -> f64 {
+    let disk_slices = job.disk.map_or(1.0 + job.spec.spare, |disk| disk as f64 / job.slice_bytes());
+    let holds_all = Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count());
+    if holds_all { 0.0 } else { job.pass_s() * least_passes(disk_slices) }
+}
+
+/// All that a forecast needs of a corpus.
+struct Samples {
+    profile: SizeProfile,
+    sizes: Box<dyn Fn(SampleId) -> u64 + Sync>,
+    key_bytes: usize,
+}
+
+impl Samples {
+    fn open(location: &Location) -> Result<Self> {
+        // Indexing a generated corpus would hash every byte of it, and only the sizes are needed.
+        if let &Location::Synthetic(synthetic) = location {
+            let key_bytes = (synthetic.samples / 2).to_string().len();
+            let sizes = Box::new(move |sample| synthetic.size(sample));
+            return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes });
+        }
+        let manifest = indexing::index(location, &default_manifest_path(location), &IndexOptions::default())?;
+        let samples = manifest.sizes().samples();
+        let measured = (0..samples).step_by(samples.div_ceil(KEYS_MEASURED) as usize);
+        let lengths =
+            measured.map(|sample| Ok(manifest.label(sample)?.key.len())).collect::<Result<Vec<_>>>()?;
+        let key_bytes = lengths.iter().sum::<usize>().div_ceil(lengths.len());
+        Ok(Self {
+            profile: manifest.sizes().clone(),
+            key_bytes,
+            sizes: Box::new(move |sample| manifest.size(sample)),
+        })
+    }
+}

@@ -1,0 +1,92 @@
+//! The forecast, for people.
+
+use std::{io::Write, time::Duration};
+
+use anyhow::Result;
+use reshuffle_forecast::{Job, MAX_SPARE_SEARCHED};
+
+use super::{Row, limit_period_s};
+use crate::units::{show_bytes, show_rate};
+
+pub fn describe(job: &Job) -> String {
+    let (sizes, rate) = (&job.spec.sizes, show_rate(Some(job.bits_per_second)));
+    let (workers, corpus) = (job.members.count(), show_bytes(sizes.bytes()));
+    let loss = if job.loss > 0.0 { format!(", loss {}", job.loss) } else { String::new() };
+    format!("{workers} workers, {corpus} in {} samples, {rate}{loss}", sizes.samples())
+}
+
+pub fn write_job(out: &mut impl Write, job: &Job, rate_is_assumed: bool) -> Result<()> {
+    writeln!(out, "{}{}", describe(job), if rate_is_assumed { " (rate assumed; give --rate)" } else { "" })?;
+    let slice = show_bytes(job.slice_bytes() as u64);
+    let disk = job.disk.map_or(String::new(), |disk| format!(", on disks of {}", show_bytes(disk)));
+    let (pass, spare) = (show_seconds(job.pass_s()), job.spec.spare);
+    Ok(writeln!(out, "A pass takes {pass}. A slice is {slice}, and the spare is {spare}{disk}.\n")?)
+}
+
+/// Writes each row as soon as it is planned.
+pub fn write_schemes(out: &mut impl Write, job: &Job, rows: impl Iterator<Item = Result<Row>>) -> Result<()> {
+    write_line(
+        out,
+        "scheme",
+        &["link bytes", "gain", "period", "worst epoch", "epoch 0", "disk, slices"].map(String::from),
+    )?;
+    for row in rows {
+        let Row { scheme, forecast } = row?;
+        let cells = [
+            show_bytes(forecast.steady.link_bytes),
+            show_gain(forecast.steady.gain()),
+            show_seconds(forecast.steady.period_s),
+            show_seconds(forecast.worst_epoch.period_s),
+            show_seconds(forecast.first_epoch.period_s),
+            format!("{:.2}", forecast.steady.peak_disk_slices),
+        ];
+        write_line(out, &format!("{scheme}{}", if scheme == job.spec.scheme { " *" } else { "" }), &cells)?;
+    }
+    let limit_s = limit_period_s(job);
+    let limit_bytes = (limit_s * job.bits_per_second as f64 / 8.0) as u64;
+    write_line(
+        out,
+        "limit",
+        &[show_bytes(limit_bytes), show_gain(job.pass_s() / limit_s), show_seconds(limit_s)],
+    )?;
+    writeln!(
+        out,
+        "\n* is this job's. Times are what the bytes need on the link. The limit is for any scheme that"
+    )?;
+    Ok(writeln!(out, "stores whole samples on many workers; with a few workers a scheme can pass it.")?)
+}
+
+pub fn write_target(out: &mut impl Write, job: &Job, target: Duration, spare: Option<f64>) -> Result<()> {
+    let answer = match spare {
+        Some(spare) => {
+            let disk = show_bytes(((1.0 + spare) * job.slice_bytes()) as u64);
+            format!("needs --spare {spare}, which is about {disk} of disk a worker")
+        }
+        None => format!("is out of reach with a spare of up to {MAX_SPARE_SEARCHED}; it needs a faster link"),
+    };
+    Ok(writeln!(
+        out,
+        "\nWith {}, a period of {} {answer}.",
+        job.spec.scheme,
+        show_seconds(target.as_secs_f64())
+    )?)
+}
+
+fn write_line(out: &mut impl Write, name: &str, cells: &[String]) -> std::io::Result<()> {
+    write!(out, "{name:<12}")?;
+    cells.iter().try_for_each(|cell| write!(out, "{cell:>14}"))?;
+    writeln!(out)
+}
+
+fn show_gain(gain: f64) -> String {
+    if gain.is_finite() { format!("{gain:.2}") } else { "-".into() }
+}
+
+pub fn show_seconds(seconds: f64) -> String {
+    match seconds {
+        0.0 => "0 s".into(),
+        ..1.0 => format!("{:.1} ms", seconds * 1e3),
+        ..100.0 => format!("{seconds:.2} s"),
+        _ => format!("{seconds:.0} s"),
+    }
+}

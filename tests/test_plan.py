@@ -1,0 +1,74 @@
+"""`reshuffle plan`, and how well it foretells what real processes send."""
+
+import json
+import subprocess
+from xml.etree import ElementTree
+
+import pytest
+
+from cluster import PATIENCE_S
+
+JOB = "--workers 6 --samples 1200 --sample-size 16KB"
+SCHEMES = ["ring", "lookahead", "structured", "uncoded"]
+
+
+def run(words):
+    return subprocess.run(["reshuffle", *words.split()], capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+def ask(words):
+    done = run(f"{words} --json")
+    assert done.returncode == 0, done.stderr
+    return json.loads(done.stdout)
+
+
+@pytest.mark.parametrize(
+    "flags", [*(f"--scheme {scheme}" for scheme in SCHEMES), "--sigma 1", "--disk 7MB", "--spare 0.5"]
+)
+def test_plan_is_within_two_percent_of_bench(flags):
+    plan = ask(f"plan {JOB} {flags} --epochs 6")
+    first, *later = ask(f"bench {JOB} {flags} --epochs 7")["epochs"]
+    assert plan["first_epoch"]["link_bytes"] == pytest.approx(first["link_bytes"], rel=0.02)
+    assert plan["link_bytes"] == pytest.approx(sum(epoch["link_bytes"] for epoch in later) / 6, rel=0.02)
+    assert plan["uncoded_bytes"] == sum(epoch["uncoded_bytes"] for epoch in later) // 6
+
+
+def test_a_folder_is_planned_from_its_real_sizes(tmp_path, corpus, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    plan = ask(f"plan --workers 5 --corpus {tmp_path / 'corpus'} --compare")
+    assert [row["scheme"] for row in plan["schemes"]] == SCHEMES
+    assert plan["first_epoch"]["payload_bytes"] == sum(map(len, corpus.values()))
+
+
+def test_the_spare_for_a_target_is_enough_and_a_little_less_is_not():
+    job = "plan --workers 20 --samples 4000 --sample-size 16KB --rate 8Mbit"
+    spare = ask(f"{job} --target-period 14")["spare_for_target"]
+    periods = [ask(f"{job} --spare {tried}")["worst_epoch"]["period_s"] for tried in (spare, spare - 0.05)]
+    assert periods[0] <= 14 < periods[1]
+    assert ask(f"{job} --target-period 1ms")["spare_for_target"] is None
+
+
+def test_the_table_and_the_picture_show_every_scheme_and_the_limit(tmp_path):
+    table = run(f"plan {JOB} --svg {tmp_path / 'plan.svg'}").stdout
+    picture = "".join(ElementTree.parse(tmp_path / "plan.svg").getroot().itertext())
+    for name in [*SCHEMES, "limit"]:
+        assert f"\n{name} " in table
+        assert name in picture
+
+
+@pytest.mark.parametrize("command", ["plan", "bench --epochs 1"])
+def test_a_job_that_may_not_halve_its_bytes_says_so_up_front(command):
+    assert (
+        "warning: samples of 20 bytes" in run(f"{command} --workers 4 --samples 400 --sample-size 20").stderr
+    )
+    assert "warning" not in run(f"{command} --workers 4 --samples 400 --sample-size 2000").stderr
+
+
+@pytest.mark.parametrize(
+    ("flags", "remedy"),
+    [("--disk 1MB", "raise --disk"), ("--svg /missing/plan.svg", "--svg"), ("--repair resend", "use bench")],
+)
+def test_bad_input_gets_one_line(flags, remedy):
+    done = run(f"plan {JOB} {flags}")
+    assert (done.returncode, done.stdout, len(done.stderr.splitlines())) == (2, "", 1)
+    assert remedy in done.stderr
