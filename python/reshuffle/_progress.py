@@ -25,7 +25,7 @@ class Progress:
 
     def __str__(self) -> str:
         held = f"{self.held_samples:,} of {self.slice_samples:,} samples here, " if self.slice_samples else ""
-        return f"epoch {self.epoch}: {held}{self.waited_s:.0f} s; {self.waiting_for}"
+        return f"epoch {self.epoch}: {held}waiting {self.waited_s:.0f} s for {self.waiting_for}"
 
 
 class Display:
@@ -42,7 +42,7 @@ class Display:
                 self._draw(f"reshuffle: {progress}"[: shutil.get_terminal_size().columns - 1])
         elif time.monotonic() - self._logged_at >= LOG_EVERY_S:
             self._logged_at = time.monotonic()
-            log.warning("reshuffle is waiting for %s", progress)
+            log.warning("reshuffle: %s", progress)
 
     def clear(self) -> None:
         self._draw("")

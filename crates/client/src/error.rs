@@ -6,7 +6,7 @@ use reshuffle_wire::local::Refusal;
 pub enum ClientError {
     #[error("cannot reach a worker at {}: {cause}; start `reshuffle worker` or check the path", socket.display())]
     Unreachable { socket: PathBuf, cause: io::Error },
-    #[error("{goal} was not ready after {:.1} s: {waiting_for}", after.as_secs_f64())]
+    #[error("{goal} was not ready after {:.1} s; still waiting for {waiting_for}", after.as_secs_f64())]
     TimedOut { goal: String, after: Duration, waiting_for: String },
     #[error("the wait was interrupted")]
     Interrupted,

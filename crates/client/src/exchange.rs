@@ -21,7 +21,7 @@ use crate::{ClientError, OnWait};
 const TICK: Duration = Duration::from_millis(50);
 
 /// A worker needs a moment to answer, even if only to say whom it waits for.
-const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
+const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub enum Answer {
     Slice(SliceHeader, Vec<Entry>),
@@ -52,7 +52,7 @@ pub struct Exchange<'a> {
 
 impl<'a> Exchange<'a> {
     pub fn new(socket: &'a Path, goal: String, timeout: Option<Duration>, on_wait: OnWait<'a>) -> Self {
-        let waiting_for = format!("the worker at {} has not answered", socket.display());
+        let waiting_for = format!("the worker at {} to answer", socket.display());
         let progress = Progress { waiting_for, ..Progress::default() };
         Self { socket, goal, started: Instant::now(), timeout, progress, on_wait }
     }
@@ -95,7 +95,7 @@ impl<'a> Exchange<'a> {
                 Err(Failure::Final(error)) => return Err(error),
                 Err(Failure::Lost(cause)) => {
                     let socket = self.socket.display();
-                    self.progress.waiting_for = format!("the worker at {socket} is down ({cause})");
+                    self.progress.waiting_for = format!("the worker at {socket} to come back ({cause})");
                     self.tick()?;
                     thread::sleep(TICK);
                 }
@@ -121,6 +121,9 @@ impl<'a> Exchange<'a> {
             match self.receive(stream)? {
                 Response::Waiting(progress) => {
                     self.progress = progress;
+                    if self.progress.waiting_for.is_empty() {
+                        self.progress.waiting_for = "samples or word from the master".into();
+                    }
                     self.tick()?;
                 }
                 Response::Refused(refusal) => return Err(ClientError::Refused(refusal).into()),

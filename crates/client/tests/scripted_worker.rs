@@ -97,7 +97,7 @@ fn good() -> Entry {
 }
 
 fn waiting() -> Vec<Response> {
-    vec![Response::Waiting(Progress { waiting_for: "w1 has not asked".into(), ..Progress::default() })]
+    vec![Response::Waiting(Progress { waiting_for: "w1 to ask".into(), ..Progress::default() })]
 }
 
 #[test]
@@ -158,7 +158,7 @@ fn a_timeout_names_whom_it_waits_for() {
     let machine = Machine::new();
     machine.serve(vec![waiting()]);
     let error = machine.worker().epoch(3, None, Some(Duration::from_secs(1)), &mut keep_waiting).unwrap_err();
-    assert!(error.to_string().ends_with("w1 has not asked"), "{error}");
+    assert!(error.to_string().ends_with("w1 to ask"), "{error}");
 }
 
 #[test]
