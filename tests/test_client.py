@@ -1,0 +1,220 @@
+"""The Python client against real workers."""
+
+import io
+import json
+import multiprocessing
+import os
+import pickle
+import pty
+import shutil
+import signal
+import subprocess
+import sys
+import tarfile
+import threading
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import reshuffle
+from cluster import PATIENCE_S, in_parallel, wait_until
+
+
+def contents(part):
+    return dict(zip(part.keys, part, strict=True))
+
+
+def test_slices_are_the_corpus_in_the_order_that_the_program_prints(up, corpus):
+    cluster = up(3)
+    for epoch in range(3):
+        parts = cluster.epoch(epoch)
+        assert sorted(item for part in parts.values() for item in contents(part).items()) == sorted(
+            corpus.items()
+        )
+        for name, part in parts.items():
+            assert (part.epoch, part.worker, part.members) == (epoch, name, ["w0", "w1", "w2"])
+            printed = cluster.command("slice", "--epoch", epoch, "--worker", name)
+            assert part.keys == [json.loads(line) for line in printed.splitlines()]
+
+
+def test_a_slice_indexes_as_a_list_does(up):
+    part = up(1).epoch(0)["w0"]
+    for sequence in part, part.keys:
+        items = list(sequence)
+        assert (sequence[-1], sequence[-101], sequence[3:20:4]) == (items[-1], items[0], items[3:20:4])
+        for outside in 101, -102:
+            with pytest.raises(IndexError):
+                sequence[outside]
+
+
+def test_odd_names_and_empty_samples_arrive(up, tmp_path):
+    corpus = {os.fsdecode(b"not utf-8 \xff"): b"a", "new\nline": b"", "ünïcode": b"a"}
+    (folder := tmp_path / "odd").mkdir()
+    for key, sample in corpus.items():
+        (folder / key).write_bytes(sample)
+    assert contents(up(1, corpus=folder).epoch(0)["w0"]) == corpus
+
+
+@pytest.mark.parametrize("tar_format", [tarfile.GNU_FORMAT, tarfile.PAX_FORMAT])
+def test_a_sample_from_a_shard_splits_into_its_fields(up, tmp_path, tar_format):
+    samples = {"v1.0/a": {"jpg": b"x" * 700, "seg.png": b"", "cls": b"3"}, "long" * 40: {"txt": b"y" * 512}}
+    (folder := tmp_path / "shards").mkdir()
+    with tarfile.open(folder / "0.tar", "w", format=tar_format) as shard:
+        for stem, fields in samples.items():
+            for extension, data in fields.items():
+                entry = tarfile.TarInfo(f"{stem}.{extension}")
+                entry.size = len(data)
+                shard.addfile(entry, io.BytesIO(data))
+    got = contents(up(1, corpus=folder).epoch(0)["w0"])
+    assert {key.removeprefix("0.tar/"): reshuffle.fields(sample) for key, sample in got.items()} == samples
+    with pytest.raises(ValueError, match="not from a tar shard"):
+        reshuffle.fields(b"plain")
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_a_slice_can_be_sent_to_another_process(up, corpus, start_method):
+    part = up(1).epoch(0)["w0"]
+    with ProcessPoolExecutor(1, multiprocessing.get_context(start_method)) as pool:
+        assert pool.submit(contents, part).result() == corpus
+
+
+def test_a_slice_stays_readable_until_every_local_rank_asks_for_the_next(up, corpus):
+    cluster = up(1)
+    ranks = [cluster.connect("w0", local_rank=rank, local_ranks=2) for rank in range(2)]
+    old, _ = in_parallel(lambda rank: rank.epoch(0, PATIENCE_S), ranks)
+    with pytest.raises(reshuffle.Timeout, match="rank"):
+        ranks[0].epoch(1, timeout=3)
+    assert contents(old) == corpus
+    assert ranks[1].epoch(1, PATIENCE_S).epoch == 1
+    with pytest.raises(reshuffle.SliceExpired):
+        old[0]
+
+
+def test_a_timeout_names_the_worker_that_has_not_asked(up):
+    cluster = up(3)
+    cluster.epoch(0)
+    with pytest.raises(TimeoutError):
+        cluster.connect("w1").epoch(1, timeout=0)
+    with pytest.raises(TimeoutError, match="w2"):
+        cluster.connect("w0").epoch(1, timeout=3)
+
+
+def test_a_wait_shows_on_a_terminal_and_obeys_ctrl_c(up):
+    cluster = up(2)
+    terminal, its_side = pty.openpty()
+    script = (
+        "import reshuffle, signal; signal.signal(signal.SIGINT, signal.default_int_handler); "
+        "reshuffle.connect().epoch(0)"
+    )
+    environment = os.environ | {"RESHUFFLE_SOCKET": cluster.socket("w0"), "COLUMNS": "200"}
+    trainer = subprocess.Popen([sys.executable, "-c", script], stderr=its_side, env=environment)
+    os.close(its_side)
+    try:
+        shown = b""
+        while b"w1" not in shown:
+            shown += os.read(terminal, 4096)
+        assert b"reshuffle: epoch 0" in shown
+        trainer.send_signal(signal.SIGINT)
+        assert trainer.wait(PATIENCE_S) == -signal.SIGINT
+    finally:
+        trainer.kill()
+        os.close(terminal)
+
+
+def test_a_waiting_trainer_rides_out_its_workers_restart(up, corpus):
+    cluster = up(2)
+    cluster.epoch(0)
+    waiting = threading.Event()
+    with ThreadPoolExecutor() as threads:
+        first = threads.submit(cluster.connect("w0").epoch, 1, PATIENCE_S, on_wait=lambda _: waiting.set())
+        assert waiting.wait(PATIENCE_S)
+        cluster.kill("w0")
+        cluster.restart("w0")
+        second = cluster.connect("w1").epoch(1, PATIENCE_S)
+        assert contents(first.result()) | contents(second) == corpus
+
+
+def test_a_reader_rides_out_a_restart_on_a_wiped_disk(up, corpus):
+    cluster = up(2)
+    part = cluster.epoch(0)["w0"]
+    cluster.kill("w0")
+    shutil.rmtree(cluster.nodes["w0"]["dir"])
+    cluster.restart("w0")
+    assert list(part) == [corpus[key] for key in part.keys]
+
+
+def test_damage_under_a_reader_is_repaired(up, corpus):
+    cluster = up(2)
+    part = cluster.epoch(0)["w0"]
+    marker = corpus[part.keys[5]][:32]
+    files = [file for file in Path(cluster.nodes["w0"]["dir"]).rglob("*") if file.is_file()]
+    [data_file] = [file for file in files if marker in file.read_bytes()]
+    with data_file.open("r+b") as file:
+        file.seek(file.read().index(marker))
+        file.write(bytes(32))
+    assert list(part) == [corpus[key] for key in part.keys]
+
+
+def test_releasing_samples_does_not_spoil_later_epochs(up, corpus):
+    cluster = up(3)
+    for epoch in range(4):
+        got = {}
+        for part in cluster.epoch(epoch).values():
+            got |= contents(part)
+            part.release(0, -1)
+            part.release(range(1, len(part) - 1))
+        assert got == corpus
+
+
+def test_a_released_sample_is_fetched_again_if_read(up, corpus):
+    cluster = up(4)
+    parts = cluster.epoch(0)
+    for part in parts.values():
+        part.release(range(len(part)))
+    wait_until(lambda: cluster.status()["next"]["link_bytes"] > 0, "the link has turned to epoch 1")
+    reopened = pickle.loads(pickle.dumps(parts["w1"]))
+    restarted = cluster.connect("w2").epoch(0, PATIENCE_S)
+    assert contents(parts["w0"]) | contents(reopened) | contents(restarted) | contents(parts["w3"]) == corpus
+
+
+def test_a_restarted_trainer_gets_back_the_slice_that_it_gave_up(up):
+    cluster = up(2)
+    before = contents(cluster.epoch(0)["w0"])
+    with pytest.raises(reshuffle.Timeout):
+        cluster.connect("w0").epoch(1, timeout=1)
+    assert contents(cluster.connect("w0").epoch(0, PATIENCE_S)) == before
+
+
+def test_naming_the_members_waits_for_a_lost_worker_to_be_evicted(up, corpus):
+    cluster = up(3, "--evict-after", "5s")
+    cluster.epoch(0)
+    cluster.kill("w1")
+    parts = cluster.epoch(0, ["w0", "w2"], members=["w0", "w2"])
+    assert contents(parts["w0"]) | contents(parts["w2"]) == corpus
+
+
+def test_an_epoch_is_redone_under_a_new_membership(up, corpus):
+    cluster = up(3)
+    cluster.epoch(0)
+    cluster.command("members", "remove", "w1")
+    assert cluster.connect("w0").epoch(0, PATIENCE_S).members == ["w0", "w1", "w2"]
+    parts = cluster.epoch(0, ["w0", "w2"], members=["w2", "w0"])
+    assert parts["w0"].members == ["w0", "w2"]
+    assert contents(parts["w0"]) | contents(parts["w2"]) == corpus
+    with pytest.raises(reshuffle.Removed):
+        cluster.connect("w1").epoch(1, PATIENCE_S)
+
+
+def test_mistakes_get_clear_errors(up, tmp_path):
+    with pytest.raises(reshuffle.Unreachable, match="nowhere"):
+        reshuffle.connect(tmp_path / "nowhere", timeout=0)
+    with up(1).connect("w0") as worker:
+        with pytest.raises(ValueError, match="epochs run from 0"):
+            worker.epoch(-1)
+        with pytest.raises(ValueError, match="two workers are named w0"):
+            worker.epoch(0, members=["w0", "w0"])
+        with pytest.raises(ValueError, match="a timeout is"):
+            worker.epoch(0, timeout=-1)
+    with pytest.raises(ValueError, match="closed"):
+        worker.epoch(0)

@@ -1,0 +1,181 @@
+"""reshuffle.torch against real workers and real DataLoaders."""
+
+import copy
+import itertools
+from collections import Counter
+
+import pytest
+import torch.distributed as dist
+import torch.multiprocessing
+from torch.utils.data import DataLoader
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+import reshuffle
+from cluster import PATIENCE_S, in_parallel
+from reshuffle.torch import Dataset
+
+BATCH = 8
+
+
+def dataset_on(cluster, worker="w0", tail="uneven", **options):
+    return Dataset(cluster.socket(worker), tail=tail, timeout=PATIENCE_S, **options)
+
+
+def keys_of(batches):
+    return [key for keys, _ in batches for key in keys]
+
+
+def key_and_size(key, sample):
+    return key, len(sample)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"num_workers": 2, "multiprocessing_context": "fork"},
+        {"num_workers": 2, "multiprocessing_context": "fork", "persistent_workers": True},
+        {"num_workers": 1, "multiprocessing_context": "spawn", "persistent_workers": True},
+    ],
+    ids=["inline", "fork", "fork-persistent", "spawn-persistent"],
+)
+def test_a_loader_follows_set_epoch(up, corpus, options):
+    dataset = dataset_on(up(1), transform=key_and_size)
+    loader = DataLoader(dataset, BATCH, **options)
+    orders = set()
+    for epoch in range(3):
+        dataset.set_epoch(epoch)
+        got = [item for keys, sizes in loader for item in zip(keys, sizes.tolist(), strict=True)]
+        assert got == [(key, len(corpus[key])) for key in dataset.part.keys]
+        orders.add(tuple(got))
+        # An abandoned pass leaves reads in flight when the slice is given up.
+        next(iter(loader))
+    assert len(orders) == 3
+
+
+@pytest.mark.parametrize(("tail", "lengths"), [("drop", {16}), ("pad", {17}), ("uneven", {16, 17})])
+def test_local_ranks_share_a_slice_and_account_for_the_tail(up, corpus, tail, lengths):
+    cluster = up(2)
+    ranks = [
+        dataset_on(cluster, worker, tail, local=(rank, 3), release=True)
+        for worker in cluster.workers
+        for rank in range(3)
+    ]
+    if tail != "uneven":
+        assert {len(dataset) for dataset in ranks} == lengths
+    for epoch in range(2):
+        in_parallel(lambda dataset, epoch=epoch: dataset.set_epoch(epoch), ranks)
+        assert {len(dataset) for dataset in ranks} == lengths
+        read = [item for dataset in ranks for item in dataset]
+        assert all(sample == corpus[key] for key, sample in read)
+        dropped = [key for dataset in ranks for key in dataset.dropped_keys]
+        repeated = [key for dataset in ranks for key in dataset.repeated_keys]
+        assert Counter([key for key, _ in read] + dropped) == Counter(list(corpus) + repeated)
+        assert (len(dropped), len(repeated)) == {"drop": (5, 0), "pad": (0, 1), "uneven": (0, 0)}[tail]
+
+
+def test_a_stock_loader_resumes_at_the_exact_sample_again_and_again(up):
+    cluster = up(1)
+    state, got = None, []
+    for batch, steps, loaders in (BATCH, 3, 2), (5, 2, 0), (7, None, 1):
+        dataset = dataset_on(cluster)
+        if state:
+            dataset.load_state_dict(state)
+        dataset.set_epoch(0)
+        keys = keys_of(itertools.islice(DataLoader(dataset, batch, num_workers=loaders), steps))
+        got += keys
+        state = dataset.state_dict(consumed=len(keys))
+    assert got == dataset.part.keys
+    dataset.set_epoch(1)
+    assert len(dataset) == 101
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"num_workers": 2}, {"num_workers": 2, "persistent_workers": True}], ids=str
+)
+@pytest.mark.parametrize("steps", [3, None], ids=["mid-epoch", "after-the-epoch"])
+def test_a_stateful_loader_resumes_at_the_exact_sample(up, options, steps):
+    cluster = up(1)
+    dataset = dataset_on(cluster)
+    loader = StatefulDataLoader(dataset, BATCH, **options)
+    dataset.set_epoch(0)
+    got = keys_of(itertools.islice(loader, steps))
+    expected = list(dataset.part.keys)
+    state = copy.deepcopy(loader.state_dict())
+
+    dataset = dataset_on(cluster)
+    loader = StatefulDataLoader(dataset, BATCH, **options)
+    loader.load_state_dict(state)
+    if steps:
+        dataset.set_epoch(0)
+        got += keys_of(loader)
+    assert got == expected
+    dataset.set_epoch(1)
+    assert keys_of(loader) == dataset.part.keys != expected
+    assert dataset.part.epoch == 1
+
+
+def test_a_state_from_another_job_is_refused(up):
+    first, second = dataset_on(up(1)), dataset_on(up(1, "--seed", 1))
+    first.set_epoch(0)
+    second.load_state_dict(first.state_dict(consumed=5))
+    with pytest.raises(reshuffle.StateMismatch, match="saved with job"):
+        second.set_epoch(0)
+
+
+def test_a_forgotten_set_epoch_is_an_error(up):
+    with pytest.raises(reshuffle.Error, match="call set_epoch"):
+        next(iter(DataLoader(dataset_on(up(1), tail="drop"))))
+
+
+def test_a_subclass_may_override_getitem(up):
+    class Keys(Dataset):
+        def __getitem__(self, index):
+            return super().__getitem__(index)[0]
+
+    dataset = Keys(up(1).socket("w0"), tail="drop")
+    dataset.set_epoch(0)
+    assert list(next(iter(DataLoader(dataset, BATCH)))) == dataset.part.keys[:BATCH]
+
+
+def run_group(tmp_path, check, sockets):
+    """Runs `check(rank, socket)` in a real process group, with one rank for each socket."""
+    arguments = (f"file://{tmp_path}/rendezvous", check, sockets)
+    torch.multiprocessing.spawn(join_group, arguments, nprocs=len(sockets))
+
+
+def join_group(rank, rendezvous, check, sockets):
+    dist.init_process_group("gloo", rendezvous, rank=rank, world_size=len(sockets))
+    check(rank, sockets[rank])
+    dist.barrier()
+    dist.destroy_process_group()
+
+
+def expect_equal_steps(rank, socket):
+    dataset = Dataset(socket, tail="pad", timeout=PATIENCE_S)
+    if rank == 1:
+        dataset.set_epoch(0)
+        assert [key for key, _ in dataset][: len(dataset.part)] == dataset.part.keys
+    else:
+        with pytest.warns(UserWarning, match="unequal numbers of ranks"):
+            dataset.set_epoch(0)
+        assert dataset[0][0] == dataset.part.keys[rank // 2]
+    assert len(dataset) == 51
+
+
+def test_the_process_group_tells_which_ranks_share_a_worker(up, tmp_path):
+    cluster = up(2)
+    run_group(tmp_path, expect_equal_steps, [cluster.socket(name) for name in ("w0", "w1", "w0")])
+
+
+def expect_mismatch(_rank, socket):
+    with pytest.raises(reshuffle.MembershipMismatch, match="no rank reads from w2"):
+        Dataset(socket, tail="drop", timeout=PATIENCE_S).set_epoch(0)
+
+
+@pytest.mark.parametrize("released", [False, True])
+def test_a_member_that_no_rank_reads_from_is_an_error_not_a_hang(up, tmp_path, released):
+    cluster = up(3)
+    if released:
+        cluster.epoch(0)
+    run_group(tmp_path, expect_mismatch, [cluster.socket("w0"), cluster.socket("w1")])
