@@ -1,0 +1,95 @@
+"""DDP on the digits, through reshuffle. Resumes mid-epoch, and with --elastic outlives a machine.
+
+Run it under torchrun, with $RESHUFFLE_SOCKET naming each machine's worker; docs/pytorch.md has the commands.
+The lines that reshuffle needs are marked.
+"""
+
+import argparse
+import time
+from pathlib import Path
+
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.utils.data import DataLoader
+
+import reshuffle.torch
+
+BATCH = 16
+SAVE_EVERY_STEPS = 5
+
+
+def to_tensor(pixels):
+    return torch.tensor(list(pixels)) / 16
+
+
+def decode(_key, sample):
+    fields = reshuffle.fields(sample)  # reshuffle
+    return to_tensor(fields["pixels"]), int(fields["cls"])
+
+
+def accuracy(model, held_out):
+    rows = [line.split() for line in held_out.read_text().splitlines()]
+    guesses = model(torch.stack([to_tensor(bytes.fromhex(pixels)) for _, pixels in rows])).argmax(1)
+    return (guesses == torch.tensor([int(label) for label, _ in rows])).float().mean().item()
+
+
+def report(line):
+    if dist.get_rank() == 0:
+        print(line, flush=True)
+
+
+def save(path, model, optimizer, data_state):
+    if dist.get_rank() == 0:
+        unfinished = path.with_suffix(".new")
+        torch.save(
+            {"model": model.state_dict(), "optimizer": optimizer.state_dict(), "data": data_state}, unfinished
+        )
+        unfinished.replace(path)
+
+
+def train(options):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(64, 64), nn.Tanh(), nn.Linear(64, 10))
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1, momentum=0.9)
+    dataset = reshuffle.torch.Dataset(tail="pad", transform=decode)  # reshuffle
+    loader = DataLoader(dataset, BATCH, num_workers=1, persistent_workers=True)
+
+    first_epoch = 0
+    if options.checkpoint.exists():
+        saved = torch.load(options.checkpoint)
+        model.load_state_dict(saved["model"])
+        optimizer.load_state_dict(saved["optimizer"])
+        dataset.load_state_dict(saved["data"])  # reshuffle
+        first_epoch = saved["data"]["epoch"]
+
+    parallel = nn.parallel.DistributedDataParallel(model)
+    for epoch in range(first_epoch, options.epochs):
+        dataset.set_epoch(epoch, members=dataset.group_workers if options.elastic else None)  # reshuffle
+        report(f"epoch {epoch}: {len(dataset)} samples a rank, on {' '.join(dataset.part.members)}")
+        for step, (images, labels) in enumerate(loader, 1):
+            optimizer.zero_grad()
+            nn.functional.cross_entropy(parallel(images), labels).backward()
+            optimizer.step()
+            time.sleep(options.step_s)
+            if step % SAVE_EVERY_STEPS == 0 or step == len(loader):
+                save(options.checkpoint, model, optimizer, dataset.state_dict(step * BATCH))  # reshuffle
+                report(f"epoch {epoch}: saved after step {step}")
+    report(f"accuracy {accuracy(model, options.digits / 'held-out.txt'):.3f}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("digits", type=Path, help="the folder that examples/digits.py wrote")
+    parser.add_argument("--checkpoint", type=Path, required=True, help="a file that all machines can read")
+    parser.add_argument("--epochs", type=int, default=6)
+    parser.add_argument("--elastic", action="store_true", help="train on whichever machines torchrun has")
+    parser.add_argument("--step-s", type=float, default=0, help="slows each step, to leave time for a kill")
+    options = parser.parse_args()
+    dist.init_process_group("gloo")
+    train(options)
+    dist.destroy_process_group()
+
+
+if __name__ == "__main__":
+    main()

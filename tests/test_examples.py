@@ -1,0 +1,134 @@
+"""The examples under real torchrun agents, each of which stands for one machine."""
+
+import contextlib
+import os
+import re
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import torch
+
+from cluster import PATIENCE_S, wait_until
+
+EXAMPLES = Path(__file__).parent.parent / "examples"
+TRAINING_SAMPLES = 1497
+
+
+@pytest.fixture(scope="module")
+def digits(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("digits")
+    subprocess.run([sys.executable, EXAMPLES / "digits.py", folder], check=True)
+    return folder
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+def family(pid):
+    """A process and its descendants. Torchrun puts each rank in a session of its own."""
+    children = []
+    for thread in Path(f"/proc/{pid}/task").glob("*"):
+        with contextlib.suppress(OSError):
+            children += (thread / "children").read_text().split()
+    return [pid] + [descendant for child in children for descendant in family(int(child))]
+
+
+class Training:
+    """One torchrun agent for each worker, writing to one log."""
+
+    def __init__(self, cluster, log, agent_flags, script_flags):
+        self.log = log
+        self.agents = []
+        port = free_port()
+        for node, worker in enumerate(cluster.workers):
+            flags = agent_flags.format(port=port, node=node, is_host=int(node == 0)).split()
+            argv = [
+                sys.executable,
+                "-m",
+                "torch.distributed.run",
+                *flags,
+                EXAMPLES / "train.py",
+                *script_flags,
+            ]
+            variables = {
+                "RESHUFFLE_SOCKET": cluster.socket(worker),
+                "GLOO_SOCKET_IFNAME": "lo",
+                "OMP_NUM_THREADS": "1",
+            }
+            with log.open("ab") as output:
+                self.agents.append(
+                    subprocess.Popen(argv, env=os.environ | variables, stdout=output, stderr=output)
+                )
+
+    def wait_for(self, line):
+        wait_until(lambda: line in self.log.read_text() or self.agents[0].poll() is not None, line)
+        assert line in self.log.read_text()
+
+    def kill(self, agent):
+        if agent.poll() is None:
+            for pid in family(agent.pid):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+            agent.wait()
+        self.agents.remove(agent)
+
+    def finish(self):
+        """Returns the accuracy on held-out digits."""
+        assert [agent.wait(PATIENCE_S) for agent in self.agents] == [0] * len(self.agents)
+        return float(re.search(r"accuracy ([\d.]+)", self.log.read_text())[1])
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        for agent in list(self.agents):
+            self.kill(agent)
+        print(self.log.read_text())
+
+
+def test_ddp_learns_and_after_a_kill_resumes_to_the_same_weights(up, digits, tmp_path):
+    cluster = up(2, corpus=digits / "train")
+    agents = "--nnodes 2 --nproc-per-node 2 --node-rank {node} --master-addr 127.0.0.1 --master-port {port}"
+    whole, broken = tmp_path / "whole.pt", tmp_path / "broken.pt"
+    with Training(cluster, tmp_path / "whole.log", agents, [digits, "--checkpoint", whole]) as training:
+        assert training.finish() > 0.9
+
+    flags = [digits, "--checkpoint", broken]
+    with Training(cluster, tmp_path / "killed.log", agents, [*flags, "--step-s", "0.15"]) as training:
+        training.wait_for("epoch 1: saved after step 5")
+    saved = torch.load(broken)["data"]
+    remaining = -(-TRAINING_SAMPLES // 4) - saved["start"]
+    assert min(saved["start"], remaining) > 0, "the kill must fall inside an epoch"
+
+    with Training(cluster, tmp_path / "resumed.log", agents, flags) as training:
+        training.finish()
+        assert f"epoch {saved['epoch']}: {remaining} samples a rank" in training.log.read_text()
+    # A new DDP sums its first step's gradients in another order, which moves the last bits.
+    torch.testing.assert_close(torch.load(broken)["model"], torch.load(whole)["model"], rtol=0, atol=1e-5)
+
+
+def test_elastic_training_goes_on_after_losing_a_machine(up, digits, tmp_path):
+    cluster = up(3, corpus=digits / "train")
+    agents = (
+        "--nnodes 2:3 --max-restarts 3 --local-addr 127.0.0.1 --rdzv-backend c10d "
+        "--rdzv-endpoint 127.0.0.1:{port} "
+        "--rdzv-conf is_host={is_host},last_call_timeout=5,keep_alive_interval=2"
+    )
+    flags = [digits, "--checkpoint", tmp_path / "model.pt", "--elastic", "--epochs", "4", "--step-s", "0.03"]
+    with Training(cluster, tmp_path / "elastic.log", agents, flags) as training:
+        training.wait_for("epoch 1: saved after step 5")
+        training.kill(training.agents[2])
+        cluster.kill("w2")
+        cluster.command("members", "remove", "w2")
+        assert training.finish() > 0.9
+        redone = torch.load(tmp_path / "model.pt")["data"]
+        log = training.log.read_text()
+    assert "epoch 1: 499 samples a rank, on w0 w1 w2\n" in log
+    assert "epoch 1: 749 samples a rank, on w0 w1\n" in log
+    assert (redone["epoch"], redone["members"]) == (3, ["w0", "w1"])
