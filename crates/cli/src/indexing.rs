@@ -16,6 +16,9 @@ use crate::units::show_bytes;
 const LOG_EVERY: Duration = Duration::from_secs(5);
 
 pub fn index(location: &Location, manifest: &Path, options: &IndexOptions) -> Result<Manifest, CorpusError> {
+    // What indexing skips must be seen. In a node this fails, and the warnings go to its log.
+    let warnings = tracing_subscriber::fmt().with_writer(stderr).with_max_level(tracing::Level::WARN);
+    _ = warnings.without_time().with_target(false).try_init();
     let bar = progress_bar();
     let logged_at = Mutex::new(Instant::now());
     let outcome = reshuffle_corpus::index(location, manifest, options, &|progress| {

@@ -40,7 +40,7 @@ pub enum Fault {
     Flaky,
     /// Every request gets a 503.
     Down,
-    /// The next request for an object gets no answer.
+    /// The next request gets no answer.
     HangOnce,
     /// Every request gets a 403 whose body echoes the request's credentials, as Amazon's do.
     Revoked,
