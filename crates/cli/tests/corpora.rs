@@ -1,0 +1,219 @@
+//! The program on real corpora. Above all, a running cluster on tar shards in an S3 store that misbehaves.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Child, Command, Output},
+    thread,
+    time::{Duration, Instant},
+};
+
+use reshuffle_client::{Worker, keep_waiting};
+use reshuffle_test_s3::{ACCESS_KEY, Fault, S3Server, SECRET_KEY};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+const CORPUS: &str = "s3://bucket/train";
+const WORKERS: [&str; 4] = ["w0", "w1", "w2", "w3"];
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Contents by key.
+type Samples = BTreeMap<Vec<u8>, Vec<u8>>;
+
+struct Site {
+    server: S3Server,
+    dir: TempDir,
+}
+
+impl Site {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir_all(dir.path().join("bucket/train")).unwrap();
+        Self { server: S3Server::start(dir.path()), dir }
+    }
+
+    fn path(&self, path: &str) -> PathBuf {
+        self.dir.path().join(path)
+    }
+
+    fn fault(&self, fault: Fault) {
+        fault.set(self.dir.path());
+    }
+
+    /// Writes a shard whose contents depend on `edition`, and returns the samples that trainers should get.
+    fn put_shard(&self, name: &str, edition: u8) -> Samples {
+        let (mut shard, mut samples) = (tar::Builder::new(Vec::new()), Samples::new());
+        let mut noise = blake3::Hasher::new().update(name.as_bytes()).update(&[edition]).finalize_xof();
+        for number in 0..40 {
+            let start = shard.get_ref().len();
+            for (extension, bytes) in [("jpg", 2000 + number * 97), ("cls", 1)] {
+                let (mut header, mut field) = (tar::Header::new_gnu(), vec![0; bytes]);
+                noise.fill(&mut field);
+                header.set_size(bytes as u64);
+                shard.append_data(&mut header, format!("{number}.{extension}"), &field[..]).unwrap();
+            }
+            samples.insert(format!("{name}/{number}").into(), shard.get_ref()[start..].into());
+        }
+        fs::write(self.path("bucket/train").join(name), shard.into_inner().unwrap()).unwrap();
+        samples
+    }
+
+    fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_reshuffle"));
+        command.args(arguments).current_dir(&self.dir).env_clear().envs(self.server.env());
+        command.env("XDG_CACHE_HOME", self.path("cache")).env("TMPDIR", self.dir.path());
+        command
+    }
+
+    fn run(&self, arguments: &[&str]) -> Output {
+        self.command(arguments).output().unwrap()
+    }
+
+    fn up(&self) -> Job {
+        let mut up =
+            self.command(&["up", "--corpus", CORPUS, "--dir", "run", "--workers", "4", "--spare", "1"]);
+        let job = Job(up.stderr(File::create(self.path("up.log")).unwrap()).spawn().unwrap());
+        self.wait_until("the job is up", || self.path("run/cluster.json").exists());
+        job
+    }
+
+    /// All the slices of an epoch, which must not overlap.
+    fn epoch(&self, epoch: u64) -> Samples {
+        let train = |name| {
+            let worker = Worker::at(self.path(&format!("run/workers/{name}/worker.sock")));
+            let slice = worker.epoch(epoch, None, Some(PATIENCE), &mut keep_waiting).unwrap();
+            (0..slice.len()).map(|at| (slice.key(at).to_vec(), slice.read(at).unwrap())).collect::<Vec<_>>()
+        };
+        let slices = thread::scope(|scope| {
+            WORKERS.map(|name| scope.spawn(move || train(name))).map(|trainer| trainer.join().unwrap())
+        });
+        let samples = Samples::from_iter(slices.concat());
+        assert_eq!(samples.len(), slices.iter().map(Vec::len).sum::<usize>());
+        samples
+    }
+
+    fn wait_until(&self, what: &str, is_so: impl Fn() -> bool) {
+        let began = Instant::now();
+        while !is_so() {
+            assert!(
+                began.elapsed() < PATIENCE,
+                "gave up waiting until {what}: {}",
+                text(&self.path("up.log"))
+            );
+            thread::sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+struct Job(Child);
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        if let Ok(None) = self.0.try_wait() {
+            _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
+            _ = self.0.wait();
+        }
+    }
+}
+
+/// All that is in a file, or in the files under a folder.
+fn text(path: &Path) -> String {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| text(&entry.path())).collect(),
+        Err(_) => String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into(),
+    }
+}
+
+#[track_caller]
+fn assert_refused(output: Output, words: &[&str]) {
+    let line = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && line.lines().count() == 1, "{line}");
+    assert!(words.iter().all(|word| line.contains(word)), "{line}");
+}
+
+#[test]
+fn trainers_get_every_sample_of_shards_in_a_flaky_store() {
+    let site = Site::new();
+    let samples: Samples =
+        ["0.tar", "1.tar", "2.tar"].iter().flat_map(|name| site.put_shard(name, 0)).collect();
+    fs::write(site.path("bucket/train/stats.json"), "{}").unwrap();
+    site.fault(Fault::Flaky);
+    assert!(site.run(&["index", CORPUS, "--exclude", "*.json"]).status.success());
+
+    let (_job, failures_before) = (site.up(), site.server.failures());
+    for epoch in 0..3 {
+        assert!(site.epoch(epoch) == samples, "epoch {epoch}");
+    }
+    assert!(site.server.failures() >= failures_before + 30, "the store was meant to fail often");
+    let written = text(&site.path("run")) + &text(&site.path("up.log")) + &text(&site.path("cache"));
+    assert!(written.contains(CORPUS) && !written.contains(SECRET_KEY) && !written.contains(ACCESS_KEY));
+}
+
+#[test]
+fn a_job_rides_out_an_outage_that_outlasts_the_retries() {
+    let site = Site::new();
+    let samples = site.put_shard("0.tar", 0);
+    assert!(site.run(&["index", CORPUS]).status.success());
+    let _job = site.up();
+    assert!(site.epoch(0) == samples);
+    site.fault(Fault::Down);
+    thread::scope(|scope| {
+        // An epoch that nothing can have fetched early.
+        let trainers = scope.spawn(|| site.epoch(50));
+        let status = || String::from_utf8(site.run(&["status", "run"]).stdout).unwrap();
+        site.wait_until("status names the object", || status().contains("s3://bucket/train/0.tar"));
+        site.fault(Fault::None);
+        assert!(trainers.join().unwrap() == samples);
+    });
+}
+
+#[test]
+fn a_shard_replaced_under_a_job_is_named_and_never_delivered() {
+    let site = Site::new();
+    let samples = site.put_shard("0.tar", 0);
+    let mut job = site.up();
+    assert!(site.epoch(0) == samples);
+    site.put_shard("0.tar", 1);
+    thread::scope(|scope| {
+        let trainers = scope.spawn(|| site.epoch(50));
+        site.wait_until("the change is reported", || {
+            text(&site.path("up.log")).contains("s3://bucket/train/0.tar changed")
+        });
+        assert!(!job.0.wait().unwrap().success());
+        assert!(!trainers.is_finished());
+
+        // The remedy that the error names: undo the change. The same trainers then get the indexed bytes.
+        site.put_shard("0.tar", 0);
+        let _job = site.up();
+        assert!(trainers.join().unwrap() == samples);
+    });
+}
+
+#[test]
+fn a_bad_store_or_shard_gets_one_line_that_names_it() {
+    let site = Site::new();
+    site.put_shard("0.tar", 0);
+    let denied = site.command(&["index", CORPUS]).env("AWS_SECRET_ACCESS_KEY", "wrong").output().unwrap();
+    assert_refused(denied, &[CORPUS, "AWS_SECRET_ACCESS_KEY"]);
+
+    assert!(site.run(&["index", CORPUS]).status.success());
+    site.put_shard("0.tar", 1);
+    let bench = ["bench", "--corpus", CORPUS, "--workers", "2", "--epochs", "2"];
+    assert_refused(site.run(&bench), &["s3://bucket/train/0.tar changed", "reshuffle index"]);
+    assert!(site.run(&["index", CORPUS]).status.success());
+    assert!(site.run(&bench).status.success());
+
+    File::options().write(true).open(site.path("bucket/train/0.tar")).unwrap().set_len(5000).unwrap();
+    assert_refused(site.run(&["index", CORPUS]), &["s3://bucket/train/0.tar is truncated"]);
+}
+
+#[test]
+fn what_indexing_skips_is_said() {
+    let site = Site::new();
+    site.put_shard("0.tar", 0);
+    std::os::unix::fs::symlink(".", site.path("bucket/train/loop")).unwrap();
+    let output = site.run(&["index", "bucket/train"]);
+    assert!(String::from_utf8_lossy(&output.stdout).starts_with("40 samples"));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("train/loop"));
+}
