@@ -29,7 +29,7 @@ pub fn index(location: &Location, manifest: &Path, options: &IndexOptions) -> Re
             bar.set_message(text);
         } else if let Some(mut logged_at) = logged_at.lock().ok().filter(|at| at.elapsed() >= LOG_EVERY) {
             *logged_at = Instant::now();
-            eprintln!("{text}");
+            crate::logging::tell(&text);
         }
     });
     bar.finish_and_clear();

@@ -5,12 +5,14 @@ mod cluster;
 mod commands;
 mod flags;
 mod indexing;
+mod logging;
 mod run;
+mod settings;
 mod units;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand, error::ErrorKind};
+use clap::{CommandFactory, Parser, Subcommand, error::ErrorKind};
 use commands::{demo, index, master, members, plan, relay, sender, slice, status, up, worker};
 
 /// The exit code for bad input, which restarting would not cure.
@@ -23,6 +25,10 @@ const REFUSED: u8 = 2;
 struct Cli {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    settings: settings::SettingsFlags,
+    #[command(flatten)]
+    logs: logging::LogFlags,
 }
 
 #[derive(Subcommand)]
@@ -54,10 +60,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Cli::try_parse() {
-        Ok(cli) => dispatch(cli.command),
-        Err(error) => Err(flag_error(&error)),
-    };
+    let outcome = parse().and_then(|cli| {
+        logging::start(cli.logs);
+        dispatch(cli.command)
+    });
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     // The reader of a pipe has seen enough, as with `| head`.
     if error
@@ -66,8 +72,17 @@ fn main() -> ExitCode {
     {
         return ExitCode::SUCCESS;
     }
-    eprintln!("error: {error:#}");
+    logging::tell_fatal(&format!("{error:#}"));
     ExitCode::from(REFUSED)
+}
+
+fn parse() -> anyhow::Result<Cli> {
+    let argv = std::env::args_os().collect();
+    let line = settings::CommandLine::complete(Cli::command(), argv, &|name| std::env::var_os(name))?;
+    Cli::try_parse_from(&line.argv).map_err(|error| match line.origin_of(&error) {
+        Some(origin) => flag_error(&error).context(origin.to_owned()),
+        None => flag_error(&error),
+    })
 }
 
 fn dispatch(command: Command) -> anyhow::Result<()> {

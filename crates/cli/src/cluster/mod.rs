@@ -30,6 +30,7 @@ pub use self::{folder::RunFolder, process::Description};
 use crate::{
     commands::{node, worker},
     flags::{JobFlags, NodeFlags},
+    logging, settings,
 };
 
 const CHECK_EVERY: Duration = Duration::from_millis(20);
@@ -112,7 +113,7 @@ impl Cluster {
             argv.extend(["--dir".into(), text(dir)?]);
         }
         let address = args.iter().skip_while(|arg| *arg != "--listen").nth(1).cloned();
-        argv.extend(args);
+        argv.extend(args.into_iter().chain(logging::to_args()).chain([settings::FLAGS_ONLY.into()]));
         let socket = dir.as_ref().filter(|_| role == "worker").map(|dir| dir.join(worker::SOCKET));
         let description = Description {
             role,

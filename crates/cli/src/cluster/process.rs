@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use serde::Serialize;
 
-use crate::REFUSED;
+use crate::{REFUSED, logging};
 
 /// A node's entry in `cluster.json`.
 #[derive(Clone, Debug, Serialize)]
@@ -63,7 +63,7 @@ impl Process {
         let Description { role, name, log, .. } = &self.description;
         if status.code() == Some(REFUSED.into()) {
             let text = fs::read_to_string(log).unwrap_or_default();
-            if let Some(line) = text.lines().rev().find_map(|line| line.strip_prefix("error: ")) {
+            if let Some(line) = text.lines().rev().find_map(logging::read_fatal) {
                 bail!("{line}");
             }
         }

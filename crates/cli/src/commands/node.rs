@@ -8,7 +8,7 @@ use reshuffle_node::{Identity, Machine};
 use reshuffle_shell::Network;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::flags;
+use crate::{flags, logging};
 
 #[derive(clap::Args)]
 pub struct MasterFlag {
@@ -38,12 +38,7 @@ impl CorpusFlags {
 
 /// Sets up logging and the process's limits.
 pub fn begin(name: String) -> Result<(Identity, Network)> {
-    let level = std::env::var("RESHUFFLE_LOG").ok().and_then(|level| level.parse().ok());
-    tracing_subscriber::fmt()
-        .with_writer(io::stderr)
-        .with_target(false)
-        .with_max_level(level.unwrap_or(tracing::Level::INFO))
-        .init();
+    logging::sign(&name);
     allow_many_files();
     Ok((Identity { name, incarnation: random() as u32 }, Network::new()?))
 }

@@ -6,6 +6,7 @@ use reshuffle_corpus::Location;
 use crate::{
     cluster::Cluster,
     flags::{self, JobFlags, NodeFlags},
+    logging,
     units::show_bytes,
 };
 
@@ -26,17 +27,17 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let mut cluster = Cluster::start(&args.dir, &args.corpus.absolute(), &args.job, &args.nodes)?;
     let (sizes, dir) = (cluster.manifest.sizes(), args.dir.display());
-    eprintln!(
+    logging::tell(&format!(
         "up: {} workers, {} samples, {}",
         args.nodes.workers.count(),
         sizes.samples(),
         show_bytes(sizes.bytes())
-    );
-    eprintln!(
+    ));
+    logging::tell(&format!(
         "trainers connect to {dir}/workers/NAME/worker.sock; `reshuffle status {dir}` shows progress; Ctrl-C stops"
-    );
+    ));
     while !cluster.is_interrupted() {
-        cluster.ended_nodes()?.iter().for_each(|ending| eprintln!("{ending}"));
+        cluster.ended_nodes()?.iter().for_each(|ending| logging::tell(ending));
         thread::sleep(Duration::from_millis(100));
     }
     Ok(())

@@ -1,0 +1,74 @@
+//! Logs go to standard error, as text for people or as one JSON object a line for programs.
+
+use std::{io, sync::OnceLock};
+
+use clap::ValueEnum;
+use tracing::{Level, level_filters::LevelFilter};
+use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
+
+static CHOSEN: OnceLock<LogFlags> = OnceLock::new();
+
+#[derive(clap::Args, Clone, Copy)]
+#[command(next_help_heading = "Settings and logs")]
+pub struct LogFlags {
+    /// error, warn, info, debug or trace
+    #[arg(long, alias = "log", global = true, value_name = "LEVEL", default_value = "info")]
+    log_level: Level,
+    #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
+    log_format: Format,
+}
+
+#[derive(ValueEnum, Clone, Copy, PartialEq)]
+enum Format {
+    Text,
+    Json,
+}
+
+pub fn start(flags: LogFlags) {
+    // Libraries may log the requests that they make, with the secrets in them.
+    let filter = Targets::new()
+        .with_default(LevelFilter::WARN.min(flags.log_level.into()))
+        .with_target("reshuffle", flags.log_level);
+    let log =
+        tracing_subscriber::fmt().with_writer(io::stderr).with_target(false).with_max_level(flags.log_level);
+    match CHOSEN.get_or_init(|| flags).log_format {
+        Format::Text => log.finish().with(filter).init(),
+        Format::Json => log.json().flatten_event(true).with_span_list(false).finish().with(filter).init(),
+    }
+}
+
+fn is_json() -> bool {
+    CHOSEN.get().is_some_and(|flags| flags.log_format == Format::Json)
+}
+
+/// JSON logs of many nodes end up in one place, so from now on each of this thread's lines says whose it is.
+pub fn sign(node: &str) {
+    if is_json() {
+        std::mem::forget(tracing::error_span!("node", node).entered());
+    }
+}
+
+/// The same logging again, for a node's command line.
+pub fn to_args() -> Vec<String> {
+    let level = CHOSEN.get().map_or(Level::INFO, |flags| flags.log_level).as_str().to_lowercase();
+    let format = if is_json() { "json" } else { "text" };
+    ["--log-level", &level, "--log-format", format].map(str::to_owned).into()
+}
+
+/// A line for whoever started the program, which needs no time or level unless a program reads it.
+pub fn tell(line: &str) {
+    if is_json() { tracing::info!("{line}") } else { eprintln!("{line}") }
+}
+
+/// The program's last line.
+pub fn tell_fatal(line: &str) {
+    if is_json() { tracing::error!(fatal = true, "{line}") } else { eprintln!("error: {line}") }
+}
+
+/// What [`tell_fatal`] was given, if this line of a log is from it.
+pub fn read_fatal(line: &str) -> Option<String> {
+    line.strip_prefix("error: ").map(str::to_owned).or_else(|| {
+        let record: serde_json::Value = serde_json::from_str(line).ok()?;
+        record["message"].as_str().filter(|_| record["fatal"] == true).map(str::to_owned)
+    })
+}
