@@ -6,6 +6,7 @@ use anyhow::{Result, anyhow};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{Location, Manifest, Synthetic};
 use reshuffle_plan::{JobSpec, Membership, SchemeKind};
+use reshuffle_shell::ledger::etcd;
 use reshuffle_wire::{
     control::{LinkSettings, Loss},
     repair::RepairMode,
@@ -117,9 +118,29 @@ pub struct NodeFlags {
     pub senders: u8,
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub relays: u8,
-    /// The master's port [default: a free one]
+    /// One leads and the others stand by; more than one needs --etcd
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub masters: u8,
+    #[command(flatten)]
+    pub etcd: EtcdFlag,
+    /// The first master's port; standbys take the next [default: free ones]
     #[arg(long)]
     pub port: Option<u16>,
+}
+
+#[derive(clap::Args, Clone, Debug)]
+pub struct EtcdFlag {
+    /// Elect the master and keep the job record in this etcd: its members' URLs, separated by commas.
+    /// ETCDCTL_CACERT, ETCDCTL_CERT, ETCDCTL_KEY and ETCDCTL_USER work as they do for etcdctl
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    etcd: Vec<String>,
+}
+
+impl EtcdFlag {
+    /// Checked here because clap would repeat a bad URL, password and all.
+    pub fn urls(&self) -> Result<Vec<String>> {
+        self.etcd.iter().map(|url| etcd::member_url(url).map_err(|line| anyhow!(line))).collect()
+    }
 }
 
 pub fn location() -> impl TypedValueParser<Value = Location> {

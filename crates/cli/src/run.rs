@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow};
 use reshuffle_shell::{
     ledger::FileLedger,
     operator::{self, OperatorError},
@@ -33,15 +33,12 @@ impl FromStr for Run {
 impl Run {
     /// Asks whichever master leads.
     pub fn ask(&self, request: &ToMaster) -> Result<Status> {
-        let mut silence = None;
-        for address in self.addresses()? {
-            match operator::ask(&address, request, ANSWER_WITHIN) {
-                Ok(status) => return Ok(status),
-                Err(OperatorError::Refused(line)) => bail!(line),
-                Err(OperatorError::Unreachable(cause)) => silence = Some(format!("{address}: {cause}")),
+        operator::ask(&self.addresses()?, request, ANSWER_WITHIN).map_err(|error| match error {
+            OperatorError::Refused(line) => anyhow!(line),
+            OperatorError::Unreachable(cause) => {
+                anyhow!("no master of {} answers ({cause}); start one", self.0)
             }
-        }
-        bail!("no master of {} answers ({}); start one", self.0, silence.as_deref().unwrap_or("none has run"))
+        })
     }
 
     /// From the master if it answers, and else from the record that it left.
@@ -57,7 +54,9 @@ impl Run {
 
     pub fn recorded_status(&self) -> Option<Status> {
         let records = self.master_dirs().into_iter().filter_map(|dir| FileLedger::read(&dir).ok()?);
-        records.max_by_key(|record| (record.term, record.state.serial())).map(|record| record.status())
+        records
+            .max_by_key(|record| (record.state.serial(), record.state.roster.version, record.term))
+            .map(|record| record.status())
     }
 
     fn master_dirs(&self) -> Vec<PathBuf> {

@@ -6,6 +6,7 @@ use std::{
     net::SocketAddr,
     path::Path,
     sync::Arc,
+    thread,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -22,6 +23,7 @@ const WAKER: Token = Token(usize::MAX);
 const LISTENER: Token = Token(usize::MAX - 1);
 /// What one link may bring in before the others, and the machine's timers, have their turn.
 const READ_BYTES_A_TURN: usize = 512 << 10;
+const CHECK_WORK_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Network {
     poll: Poll,
@@ -87,6 +89,19 @@ impl Network {
                 return Ok(exit);
             }
         }
+    }
+
+    /// Hangs up on whoever dials until `work` is done, so that they try another master at once.
+    pub fn turn_away_during<T: Send>(&mut self, work: impl FnOnce() -> T + Send) -> io::Result<T> {
+        thread::scope(|scope| {
+            let (working, mut events) = (scope.spawn(work), Events::with_capacity(16));
+            while !working.is_finished() {
+                self.wait(&mut events, CHECK_WORK_EVERY)?;
+                self.connections.clear();
+            }
+            self.broken.clear();
+            Ok(working.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        })
     }
 
     fn wait(&mut self, events: &mut Events, timeout: Duration) -> io::Result<()> {

@@ -1,8 +1,10 @@
 //! Asking a master something, as `status` and `members` do.
 
 use std::{
-    io::{self, Read, Write},
+    io::{self, ErrorKind, Read, Write},
     net::TcpStream,
+    sync::mpsc,
+    thread,
     time::Duration,
 };
 
@@ -16,17 +18,50 @@ use crate::socket::resolve;
 
 #[derive(Debug)]
 pub enum OperatorError {
-    /// No leading master answered at that address.
-    Unreachable(io::Error),
+    /// No leading master answered, for this reason.
+    Unreachable(String),
     Refused(String),
 }
 
-pub fn ask(master: &str, request: &ToMaster, timeout: Duration) -> Result<Status, OperatorError> {
-    match exchange(master, request, timeout).map_err(OperatorError::Unreachable)? {
-        Order::Status(status) => Ok(*status),
-        Order::Refused(line) => Err(OperatorError::Refused(line)),
-        _ => Err(OperatorError::Unreachable(io::Error::other("it is not a master"))),
+/// Asks whichever of the masters leads.
+pub fn ask(masters: &[String], request: &ToMaster, timeout: Duration) -> Result<Status, OperatorError> {
+    let (leader, status) = find_leader(masters, timeout)?;
+    // Only the leader gets a change: one left waiting at a paused master might be made much later.
+    if let ToMaster::AskStatus = request { Ok(status) } else { ask_one(&leader, request, timeout) }
+}
+
+/// All are asked at once, so that a paused master delays nobody.
+fn find_leader(masters: &[String], timeout: Duration) -> Result<(String, Status), OperatorError> {
+    let (answer, answers) = mpsc::channel();
+    for (master, answer) in masters.iter().map(|master| (master.clone(), answer.clone())) {
+        thread::spawn(move || {
+            _ = answer.send(ask_one(&master, &ToMaster::AskStatus, timeout).map(|status| (master, status)));
+        });
     }
+    drop(answer);
+    let mut failure = OperatorError::Unreachable("none has run".into());
+    for outcome in answers {
+        match (outcome, &failure) {
+            (Ok(found), _) => return Ok(found),
+            (Err(error), OperatorError::Unreachable(_)) => failure = error,
+            (Err(_), OperatorError::Refused(_)) => {}
+        }
+    }
+    Err(failure)
+}
+
+fn ask_one(master: &str, request: &ToMaster, timeout: Duration) -> Result<Status, OperatorError> {
+    let cause = match exchange(master, request, timeout) {
+        Ok(Order::Status(status)) => return Ok(*status),
+        Ok(Order::Refused(line)) => return Err(OperatorError::Refused(line)),
+        Ok(_) => "it is not a master".into(),
+        Err(error) => match error.kind() {
+            ErrorKind::WouldBlock | ErrorKind::TimedOut => "it is silent".into(),
+            ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset => "it hung up, as a standby does".into(),
+            _ => error.to_string(),
+        },
+    };
+    Err(OperatorError::Unreachable(format!("{master}: {cause}")))
 }
 
 fn exchange(master: &str, request: &ToMaster, timeout: Duration) -> io::Result<Order> {

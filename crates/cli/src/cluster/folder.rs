@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use reshuffle_corpus::{IndexOptions, Location, Manifest, default_manifest_path};
 
-use crate::indexing;
+use crate::{commands::node, indexing};
 
 /// Marks the folder as a job's, and names the corpus that it was started on.
 const MARKER: &str = "reshuffle.run";
@@ -79,6 +79,17 @@ impl RunFolder {
                 self.path.display()
             )
         })
+    }
+
+    /// Random, so that no other folder shares it: not even an earlier one at the same path.
+    pub fn name_in_etcd(&self) -> Result<String> {
+        let path = self.path.join("etcd-job");
+        if let Some(name) = fs::read_to_string(&path).ok().filter(|name| !name.is_empty()) {
+            return Ok(name);
+        }
+        let name = format!("up-{:016x}", node::random());
+        fs::write(&path, &name).with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(name)
     }
 
     pub fn manifest(&self) -> PathBuf {

@@ -1,11 +1,12 @@
 //! A whole job on this machine, each node a process of its own. `up`, `bench` and `demo` all use it.
 
 mod folder;
+mod masters;
 mod process;
 
 use std::{
     fs,
-    net::TcpListener,
+    net::TcpStream,
     path::Path,
     sync::{
         Arc,
@@ -47,14 +48,14 @@ impl Cluster {
     /// Returns once every node has reached the master, and `cluster.json` is written.
     pub fn start(dir: &Path, corpus: &Location, job: &JobFlags, nodes: &NodeFlags) -> Result<Self> {
         node::allow_many_files();
+        masters::check_election(nodes)?;
         let folder = RunFolder::claim(dir)?;
         let manifest = folder.index(corpus)?;
         check_disk(&manifest, nodes)?;
         if let Some(caveat) = caveat(&job.spec(&manifest), nodes.workers.count(), nodes.disk) {
             eprintln!("warning: {caveat}");
         }
-        let port = nodes.port.map_or_else(free_port, Ok)?;
-        let masters = vec![format!("127.0.0.1:{port}")];
+        let masters = masters::addresses(nodes)?;
         let mut cluster =
             Self { processes: Vec::new(), folder, manifest, masters, interrupted: Arc::default() };
         for signal in [SIGINT, SIGTERM, SIGHUP] {
@@ -66,15 +67,17 @@ impl Cluster {
         let corpus_args =
             ["--corpus".into(), corpus.to_string(), "--manifest".into(), text(&cluster.folder.manifest())?];
         let first_members = ["--workers".to_owned(), nodes.workers.count().to_string()];
-        let listen = ["--listen".to_owned(), cluster.masters[0].clone()];
-        cluster.launch(
-            "master",
-            "m0",
-            [&corpus_args[..], &listen, &first_members, &job.to_args()].concat(),
-        )?;
+        let election = masters::election_args(nodes, &cluster.folder)?;
+        let launch_master = |cluster: &mut Self, number: usize| {
+            let listen = ["--listen".to_owned(), cluster.masters[number].clone()];
+            let args = [&corpus_args[..], &listen, &first_members, &election, &job.to_args()].concat();
+            cluster.launch("master", &format!("m{number}"), args)
+        };
+        launch_master(&mut cluster, 0)?;
         // The master goes first, so that a job that it refuses has touched no worker's folder.
         let spec = job.spec(&cluster.manifest);
         cluster.await_status(|status| status.spec == spec)?;
+        (1..cluster.masters.len()).try_for_each(|number| launch_master(&mut cluster, number))?;
 
         let master_args = ["--master".to_owned(), cluster.masters.join(",")];
         for relay in 0..nodes.relays {
@@ -88,10 +91,12 @@ impl Cluster {
         for name in &names {
             cluster.launch("worker", name, [&master_args[..], &disk].concat())?;
         }
+        let masters = cluster.masters.clone();
         let status = cluster.await_status(|status| {
             let present = status.workers.iter().filter(|worker| worker.presence != Presence::Absent);
             present.filter(|worker| nodes.workers.contains(&worker.name)).count() == names.len()
                 && status.nodes.len() >= usize::from(nodes.senders) + usize::from(nodes.relays)
+                && masters.iter().all(|master| TcpStream::connect(master).is_ok())
         })?;
 
         // The same --workers leaves the membership as operators made it; another number asks for a new one.
@@ -143,7 +148,7 @@ impl Cluster {
     }
 
     fn ask(&self, request: &ToMaster) -> Option<Status> {
-        self.masters.iter().find_map(|master| operator::ask(master, request, Duration::from_secs(5)).ok())
+        operator::ask(&self.masters, request, Duration::from_secs(5)).ok()
     }
 
     pub fn status(&self) -> Option<Status> {
@@ -197,14 +202,6 @@ fn check_disk(manifest: &Manifest, nodes: &NodeFlags) -> Result<()> {
         ),
         _ => Ok(()),
     }
-}
-
-/// From below the range that outgoing connections use, so that none takes it while the master is down.
-fn free_port() -> Result<u16> {
-    let mut candidates = (0..200).map(|_| 10_000 + (node::random() % 22_000) as u16);
-    candidates
-        .find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok())
-        .context("found no free port; give --port")
 }
 
 fn text(path: &Path) -> Result<String> {

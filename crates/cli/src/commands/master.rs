@@ -8,11 +8,21 @@ use reshuffle_node::{
     master::{Master, MasterConfig},
 };
 use reshuffle_plan::Membership;
-use reshuffle_shell::ledger::FileLedger;
+use reshuffle_shell::{
+    Network,
+    ledger::{
+        FileLedger,
+        etcd::{Candidate, Etcd, Victory, WhileLeading},
+    },
+};
 use reshuffle_wire::status::CorpusPaths;
 
 use super::node;
-use crate::{flags, flags::JobFlags, indexing};
+use crate::{
+    flags,
+    flags::{EtcdFlag, JobFlags},
+    indexing,
+};
 
 const STAND_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
@@ -20,7 +30,7 @@ const STAND_AGAIN_AFTER: Duration = Duration::from_millis(500);
 pub struct Args {
     #[arg(long, default_value = "m0", value_parser = flags::node_name)]
     name: String,
-    /// Where the job record is kept
+    /// Where the job record is kept; with --etcd, this master's own copy of it
     #[arg(long)]
     dir: PathBuf,
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400", value_parser = flags::address)]
@@ -32,13 +42,20 @@ pub struct Args {
     #[arg(long, value_name = "NAMES", value_parser = flags::named_workers, conflicts_with = "workers")]
     members: Option<Membership>,
     #[command(flatten)]
+    etcd: EtcdFlag,
+    /// The job's name in etcd. Jobs with the same corpus and settings that share an etcd each need their own
+    /// [default: made from the corpus and settings]
+    #[arg(long, value_name = "NAME", requires = "etcd", value_parser = flags::node_name)]
+    etcd_job: Option<String>,
+    #[command(flatten)]
     corpus: node::CorpusFlags,
     #[command(flatten)]
     job: JobFlags,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (_, mut network) = node::begin(args.name)?;
+    let (_, mut network) = node::begin(args.name.clone())?;
+    let etcd_urls = args.etcd.urls()?;
     let address = node::listen(&mut network, &args.listen)?;
     let ledger = FileLedger::lock(&args.dir).map_err(|line| anyhow!(line))?;
     let unreadable = || format!("cannot use the job record in {}", args.dir.display());
@@ -46,10 +63,12 @@ pub fn run(args: Args) -> Result<()> {
 
     // A replacement is in a hurry, and need not list the corpus again: senders hash all that they read.
     let recorded = ledger.load().with_context(unreadable)?.map(|record| record.state.spec.corpus);
-    let manifest = match Manifest::open(&manifest_path) {
-        Ok(manifest) if recorded == Some(manifest.digest()) => manifest,
-        _ => indexing::index(&corpus, &manifest_path, &IndexOptions::default())?,
+    let open_manifest = || match Manifest::open(&manifest_path) {
+        Ok(manifest) if recorded == Some(manifest.digest()) => Ok(manifest),
+        _ => indexing::index(&corpus, &manifest_path, &IndexOptions::default()),
     };
+    let manifest =
+        if etcd_urls.is_empty() { open_manifest() } else { network.turn_away_during(open_manifest)? }?;
     let members = args.workers.or(args.members).context("give --workers or --members")?;
     let config = MasterConfig {
         spec: args.job.spec(&manifest),
@@ -63,16 +82,47 @@ pub fn run(args: Args) -> Result<()> {
     }
     ledger.post_address(&address.to_string()).with_context(unreadable)?;
 
+    if etcd_urls.is_empty() {
+        return lead_alone(network, &config, &ledger, unreadable);
+    }
+    let job = args.etcd_job.unwrap_or_else(|| format!("{:032x}", u128::from_be_bytes(config.spec.id().0)));
+    let etcd = Etcd::new(etcd_urls, &job).map_err(|line| anyhow!(line))?;
+    tracing::info!("the job's keys in etcd are under /reshuffle/{job}/");
+    lead_when_elected(network, &config, Candidate::new(etcd, args.name, config.spec.clone(), ledger))
+}
+
+fn lead_alone(
+    mut network: Network,
+    config: &MasterConfig,
+    ledger: &FileLedger,
+    unreadable: impl Fn() -> String,
+) -> Result<()> {
     loop {
-        let found = ledger.load().with_context(unreadable)?;
+        let found = ledger.load().with_context(&unreadable)?;
         let exit = match Master::take_over(config.clone(), found, Box::new(ledger.clone()), network.now()) {
             Ok(mut master) => network.run(&mut master)?,
             Err(exit) => exit,
         };
-        match exit {
-            Exit::Fatal(line) => return Err(anyhow!(line)),
-            Exit::Deposed(cause) => tracing::warn!("stepped down: {cause}"),
-        }
-        thread::sleep(STAND_AGAIN_AFTER);
+        step_down(&mut network, exit)?;
     }
+}
+
+fn lead_when_elected(mut network: Network, config: &MasterConfig, mut candidate: Candidate) -> Result<()> {
+    loop {
+        let Victory { lease, ledger, found } = network.turn_away_during(|| candidate.win())??;
+        let exit = match Master::take_over(config.clone(), found, Box::new(ledger), network.now()) {
+            Ok(master) => network.run(&mut WhileLeading { lease: &lease, master })?,
+            Err(exit) => exit,
+        };
+        drop(lease);
+        step_down(&mut network, exit)?;
+    }
+}
+
+fn step_down(network: &mut Network, exit: Exit) -> Result<()> {
+    match exit {
+        Exit::Fatal(line) => return Err(anyhow!(line)),
+        Exit::Deposed(cause) => tracing::warn!("stepped down: {cause}"),
+    }
+    Ok(network.turn_away_during(|| thread::sleep(STAND_AGAIN_AFTER))?)
 }

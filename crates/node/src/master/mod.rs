@@ -92,14 +92,10 @@ impl Master {
     ) -> Result<Self, Exit> {
         let MasterConfig { spec, members, link, corpus, evict_after } = config;
         let (term, state, epochs, events) = match found {
-            Some(record) if record.state.spec.id() != spec.id() => {
-                let line = format!(
-                    "the job record belongs to another job ({}); give the same settings, or a new --dir",
-                    door::difference(&record.state.spec, &spec)
-                );
-                return Err(Exit::Fatal(line));
+            Some(record) => {
+                record.check_job(&spec)?;
+                (record.term, record.state, record.epochs, record.events)
             }
-            Some(record) => (record.term, record.state, record.epochs, record.events),
             None => {
                 let roster = Roster { version: 1, members, removed: Vec::new() };
                 (0, JobState { spec, roster, release: None }, Vec::new(), Vec::new())

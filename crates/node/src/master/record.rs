@@ -1,14 +1,16 @@
 //! The job record: all that a master keeps on stable storage. It grows with workers, never with samples.
 
+use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
     control::{JobState, LinkSettings, Term},
     status::{CorpusPaths, EpochFigures, JobEvent, Status},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
+use super::door::difference;
+use crate::{Exit, Time};
 
-/// The record is rewritten whole, and etcd takes values of up to 1.5 MB.
+/// The record's file is rewritten whole at every release.
 const KEPT_EPOCHS: usize = 2000;
 const KEPT_EVENTS: usize = 200;
 
@@ -30,6 +32,16 @@ pub trait Ledger {
 }
 
 impl Record {
+    pub fn check_job(&self, spec: &JobSpec) -> Result<(), Exit> {
+        if self.state.spec.id() == spec.id() {
+            return Ok(());
+        }
+        Err(Exit::Fatal(format!(
+            "the job record belongs to another job ({}); give the same settings, or a new --dir",
+            difference(&self.state.spec, spec)
+        )))
+    }
+
     pub(super) fn add_epoch(&mut self, figures: EpochFigures) {
         self.epochs.push(figures);
         self.epochs.drain(..self.epochs.len().saturating_sub(KEPT_EPOCHS));

@@ -1,5 +1,6 @@
 //! Electing a master, and keeping its record.
 
+pub mod etcd;
 mod file;
 
 pub use file::FileLedger;

@@ -1,0 +1,47 @@
+//! Where the masters of a job on this machine listen, and how one is elected.
+
+use std::{collections::BTreeSet, net::TcpListener};
+
+use anyhow::{Result, anyhow, ensure};
+use reshuffle_shell::ledger::etcd::Etcd;
+
+use super::RunFolder;
+use crate::{commands::node, flags::NodeFlags};
+
+/// A master would wait for etcd, and say so only in its log.
+pub fn check_election(nodes: &NodeFlags) -> Result<()> {
+    let urls = nodes.etcd.urls()?;
+    if urls.is_empty() {
+        ensure!(nodes.masters == 1, "standby masters are elected through etcd; give --etcd URL");
+        return Ok(());
+    }
+    let etcd = Etcd::new(urls.clone(), "up").map_err(|line| anyhow!(line))?;
+    // Each failure moves on to the next member.
+    let outcome = urls.iter().fold(etcd.check(), |outcome, _| outcome.or_else(|_| etcd.check()));
+    outcome.map_err(|line| anyhow!("{line}; start it, or correct --etcd and the ETCDCTL_ variables"))
+}
+
+pub fn election_args(nodes: &NodeFlags, folder: &RunFolder) -> Result<Vec<String>> {
+    let urls = nodes.etcd.urls()?;
+    if urls.is_empty() {
+        return Ok(Vec::new());
+    }
+    Ok(vec!["--etcd".into(), urls.join(","), "--etcd-job".into(), folder.name_in_etcd()?])
+}
+
+pub fn addresses(nodes: &NodeFlags) -> Result<Vec<String>> {
+    let count = nodes.masters.into();
+    let ports: Vec<_> = match nodes.port {
+        Some(first) => (first..=u16::MAX).take(count).collect(),
+        None => free_ports().take(count).collect(),
+    };
+    ensure!(ports.len() == count, "found no port for every master; give another --port");
+    Ok(ports.iter().map(|port| format!("127.0.0.1:{port}")).collect())
+}
+
+/// From below the range that outgoing connections use, so that none takes one while its master is down.
+fn free_ports() -> impl Iterator<Item = u16> {
+    let mut tried = BTreeSet::new();
+    let candidates = (0..1000).map(|_| 10_000 + (node::random() % 22_000) as u16);
+    candidates.filter(move |&port| tried.insert(port) && TcpListener::bind(("127.0.0.1", port)).is_ok())
+}

@@ -1,0 +1,172 @@
+//! etcd's v3 API over its JSON gateway, which needs neither gRPC nor protoc.
+
+use std::{
+    env,
+    error::Error,
+    fs,
+    sync::{
+        Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use reqwest::{Certificate, Identity, StatusCode, Url, blocking::Client, header::AUTHORIZATION};
+use serde_json::{Value, json};
+
+const CONNECT_WITHIN: Duration = Duration::from_millis(700);
+
+pub struct Gateway {
+    http: Client,
+    members: Vec<String>,
+    /// The member to try first: the last that did not fail.
+    favourite: AtomicUsize,
+    login: Option<Value>,
+    token: Mutex<Option<String>>,
+}
+
+enum Failure {
+    /// The request was certainly not carried out.
+    NotSent(String),
+    NeedsLogin(String),
+    Other(String),
+}
+
+/// Checks an `--etcd` URL, and returns it without a trailing slash.
+pub fn member_url(text: &str) -> Result<String, &'static str> {
+    let url = Url::parse(&if text.contains("://") { text.into() } else { format!("http://{text}") }).ok();
+    let url = url.filter(|url| matches!(url.scheme(), "http" | "https"));
+    let url = url.ok_or("write etcd's address as http://HOST:PORT or https://HOST:PORT")?;
+    if !url.username().is_empty() || url.password().is_some() {
+        return Err("anyone can read a password in --etcd; set ETCDCTL_USER=NAME:PASSWORD instead");
+    }
+    Ok(url.as_str().trim_end_matches('/').into())
+}
+
+impl Gateway {
+    /// Takes its secrets from the variables that etcdctl reads.
+    pub fn new(members: Vec<String>) -> Result<Self, String> {
+        let login = env::var("ETCDCTL_USER").ok().map(|user| {
+            let apart = env::var("ETCDCTL_PASSWORD").ok();
+            let both = apart.as_deref().map(|password| (&*user, password)).or(user.split_once(':'));
+            let (name, password) = both.unwrap_or((&user, ""));
+            json!({ "name": name, "password": password })
+        });
+        let http = http_client(members.iter().any(|url| url.starts_with("https:"))).map_err(|error| {
+            let cause = root_cause(&*error);
+            format!("cannot set up TLS to etcd: {cause}; check ETCDCTL_CACERT, ETCDCTL_CERT and ETCDCTL_KEY")
+        })?;
+        Ok(Self { http, members, favourite: AtomicUsize::new(0), login, token: Mutex::default() })
+    }
+
+    /// Never repeats a request that may have arrived: the stray copy could take effect after a later one.
+    pub fn call(&self, method: &str, request: &Value, timeout: Duration) -> Result<Value, String> {
+        let (first, mut line) = (self.favourite.load(Relaxed), String::new());
+        for turn in first..first + self.members.len() {
+            let member = &self.members[turn % self.members.len()];
+            let failure = match self.post_logged_in(member, method, request, timeout) {
+                Ok(answer) => return Ok(answer),
+                Err(failure) => failure,
+            };
+            self.favourite.store((turn + 1) % self.members.len(), Relaxed);
+            let (Failure::NotSent(cause) | Failure::NeedsLogin(cause) | Failure::Other(cause)) = &failure;
+            line = format!("etcd at {member} failed: {cause}");
+            if !matches!(failure, Failure::NotSent(_)) {
+                break;
+            }
+        }
+        Err(line)
+    }
+
+    fn post_logged_in(
+        &self,
+        member: &str,
+        method: &str,
+        request: &Value,
+        timeout: Duration,
+    ) -> Result<Value, Failure> {
+        let token = || self.token.lock().expect("nothing panics under this lock");
+        let known = token().clone();
+        let Some(login) = &self.login else { return self.post(member, method, request, None, timeout) };
+        if known.is_some() {
+            match self.post(member, method, request, known.as_deref(), timeout) {
+                Err(Failure::NeedsLogin(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        let answer = self.post(member, "auth/authenticate", login, None, timeout)?;
+        let fresh = answer["token"].as_str();
+        *token() = fresh.map(str::to_owned);
+        self.post(member, method, request, fresh, timeout)
+    }
+
+    fn post(
+        &self,
+        member: &str,
+        method: &str,
+        request: &Value,
+        token: Option<&str>,
+        timeout: Duration,
+    ) -> Result<Value, Failure> {
+        let mut post = self.http.post(format!("{member}/v3/{method}")).timeout(timeout);
+        if let Some(token) = token {
+            post = post.header(AUTHORIZATION, token);
+        }
+        let response = post.body(request.to_string()).send();
+        let (status, body) = response
+            .and_then(|response| Ok((response.status(), response.bytes()?)))
+            .map_err(|error| match root_cause(&error) {
+                cause if error.is_connect() => Failure::NotSent(cause),
+                cause => Failure::Other(cause),
+            })?;
+        let answer: Value = serde_json::from_slice(&body)
+            .map_err(|_| Failure::Other(format!("its answer ({status}) is not that of etcd 3.4 or later")))?;
+        let complaint = answer["message"].as_str().or(answer["error"]["message"].as_str());
+        match complaint.map(str::to_owned) {
+            None if status.is_success() => Ok(answer),
+            None => Err(Failure::Other(status.to_string())),
+            Some(line) if status == StatusCode::UNAUTHORIZED || line.contains("auth store is old") => {
+                Err(Failure::NeedsLogin(line))
+            }
+            Some(line) => Err(Failure::Other(line)),
+        }
+    }
+}
+
+fn http_client(uses_tls: bool) -> Result<Client, Box<dyn Error>> {
+    // Fails only if a provider is installed already, which is as good.
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs no cmake to build")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let file = |variable| env::var_os(variable).map(fs::read).transpose();
+    let mut builder = Client::builder().no_proxy().connect_timeout(CONNECT_WITHIN);
+    match file("ETCDCTL_CACERT")? {
+        Some(pem) => builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem)?),
+        // A machine with no root certificates can still speak plain HTTP.
+        None if !uses_tls => builder = builder.tls_certs_only([]),
+        None => {}
+    }
+    if let Some((certificate, key)) = file("ETCDCTL_CERT")?.zip(file("ETCDCTL_KEY")?) {
+        builder = builder.identity(Identity::from_pem(&[certificate, key].join(&b'\n'))?);
+    }
+    Ok(builder.build()?)
+}
+
+fn root_cause(error: &dyn Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}
+
+/// Keys and values travel as base64.
+pub fn encoded(bytes: impl AsRef<[u8]>) -> String {
+    STANDARD.encode(bytes)
+}
+
+/// The gateway leaves out a field that is empty.
+pub fn decoded(field: &Value) -> Vec<u8> {
+    field.as_str().and_then(|text| STANDARD.decode(text).ok()).unwrap_or_default()
+}
+
+/// 64-bit numbers travel as strings, and zero is left out.
+pub fn number(field: &Value) -> u64 {
+    field.as_str().and_then(|text| text.parse().ok()).unwrap_or(0)
+}

@@ -1,0 +1,133 @@
+//! Standby masters: etcd elects one, and keeps the job record for the next.
+//!
+//! ```text
+//! /reshuffle/JOB/leader     the leader's name, for as long as its lease lasts
+//! /reshuffle/JOB/record/*   the job record, written only on condition that the writer holds that lease
+//! ```
+
+mod election;
+mod gateway;
+mod lease;
+mod parts;
+
+use std::{sync::Arc, time::Duration};
+
+use reshuffle_node::master::{Ledger, Record};
+use serde_json::{Value, json};
+
+pub use self::{
+    election::{Candidate, Victory},
+    gateway::member_url,
+    lease::{Lease, WhileLeading},
+};
+use self::{
+    gateway::{Gateway, decoded, encoded, number},
+    parts::Parts,
+};
+use super::FileLedger;
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+/// etcd's default limit is 128.
+const CHANGES_A_TRANSACTION: usize = 120;
+
+/// One job's keys in one etcd.
+#[derive(Clone)]
+pub struct Etcd {
+    gateway: Arc<Gateway>,
+    leader_key: String,
+    record_prefix: String,
+}
+
+impl Etcd {
+    pub fn new(members: Vec<String>, job: &str) -> Result<Self, String> {
+        Ok(Self {
+            gateway: Arc::new(Gateway::new(members)?),
+            leader_key: format!("/reshuffle/{job}/leader"),
+            record_prefix: format!("/reshuffle/{job}/record/"),
+        })
+    }
+
+    /// Succeeds if etcd answers, and lets us read the job's keys.
+    pub fn check(&self) -> Result<(), String> {
+        self.leading_lease(ANSWER_WITHIN).map(drop)
+    }
+
+    fn leading_lease(&self, timeout: Duration) -> Result<Option<u64>, String> {
+        let answer = self.gateway.call("kv/range", &json!({ "key": encoded(&self.leader_key) }), timeout)?;
+        Ok(answer["kvs"].get(0).map(|leader| number(&leader["lease"])))
+    }
+
+    /// Makes `name` the leader, unless there is one.
+    fn claim(&self, name: &str, lease: &Lease) -> Result<bool, String> {
+        let key = encoded(&self.leader_key);
+        self.transact(
+            json!({ "key": key, "target": "CREATE", "create_revision": "0" }),
+            vec![json!({ "request_put": { "key": key, "value": encoded(name), "lease": lease.id.to_string() } })],
+        )
+    }
+
+    fn read(&self) -> Result<Parts, String> {
+        // '0' follows '/', so this is every key with the prefix.
+        let end = format!("{}0", self.record_prefix.trim_end_matches('/'));
+        let range = json!({ "key": encoded(&self.record_prefix), "range_end": encoded(end) });
+        let answer = self.gateway.call("kv/range", &range, ANSWER_WITHIN)?;
+        let part = |pair: &Value| {
+            let key = String::from_utf8(decoded(&pair["key"])).ok()?;
+            Some((key.strip_prefix(&self.record_prefix)?.to_owned(), decoded(&pair["value"])))
+        };
+        Ok(answer["kvs"].as_array().into_iter().flatten().filter_map(part).collect())
+    }
+
+    /// Returns whether that lease still led; if not, nothing was written.
+    fn write(&self, lease: u64, changes: &[(&str, Option<&[u8]>)]) -> Result<bool, String> {
+        let operations = changes.iter().map(|(name, value)| {
+            let key = encoded(format!("{}{name}", self.record_prefix));
+            match value {
+                Some(value) => json!({ "request_put": { "key": key, "value": encoded(value) } }),
+                None => json!({ "request_delete_range": { "key": key } }),
+            }
+        });
+        let leads =
+            json!({ "key": encoded(&self.leader_key), "target": "LEASE", "lease": lease.to_string() });
+        self.transact(leads, operations.collect())
+    }
+
+    fn transact(&self, equality: Value, operations: Vec<Value>) -> Result<bool, String> {
+        let request = json!({ "compare": [equality], "success": operations });
+        Ok(self.gateway.call("kv/txn", &request, ANSWER_WITHIN)?["succeeded"] == true)
+    }
+}
+
+/// The ledger of one election's winner.
+pub struct EtcdLedger {
+    etcd: Etcd,
+    lease: Arc<Lease>,
+    /// What etcd holds. Nobody else can write while we lead, and after a failed save we no longer do.
+    stored: Parts,
+    mirror: FileLedger,
+}
+
+impl Ledger for EtcdLedger {
+    fn save(&mut self, record: &Record) -> Result<(), String> {
+        let parts = parts::split(record);
+        let changes = parts::changes(&self.stored, &parts);
+        let (history, last) = changes.split_at(changes.len().saturating_sub(CHANGES_A_TRANSACTION));
+        // The last is made even if it is empty, since a save also vouches that we still lead.
+        for batch in history.chunks(CHANGES_A_TRANSACTION).chain([last]) {
+            self.lease.renew_soon();
+            if !self.etcd.write(self.lease.id, batch)? {
+                return Err("etcd refused the job record, since this master no longer leads".into());
+            }
+        }
+        self.stored = parts;
+        mirror(&mut self.mirror, record);
+        Ok(())
+    }
+}
+
+/// The copy serves commands that find nothing running, and a wiped etcd. The job can do without it.
+fn mirror(folder: &mut FileLedger, record: &Record) {
+    if let Err(line) = folder.save(record) {
+        tracing::warn!("{line}");
+    }
+}

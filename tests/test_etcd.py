@@ -1,0 +1,180 @@
+"""Standby masters, elected through a real etcd, while masters and etcd fail under asking trainers."""
+
+import json
+import signal
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster import PATIENCE_S, Cluster, wait_until
+from etcd_server import Etcd, free_port
+
+
+@pytest.fixture
+def etcd(tmp_path):
+    server = Etcd(tmp_path / "etcd")
+    yield server
+    server.kill()
+
+
+@pytest.fixture
+def job(up, etcd, corpus):
+    """Three masters, of which m0 leads and has released epochs 0 and 1."""
+    cluster = up(3, "--masters", 3, "--etcd", etcd.url)
+    for epoch in (0, 1):
+        check_epoch(cluster, corpus, epoch)
+    assert etcd.value("/leader") == "m0"
+    return cluster
+
+
+def check_epoch(cluster, corpus, epoch, workers=None):
+    parts = cluster.epoch(epoch, workers)
+    delivered = [(key, part[index]) for part in parts.values() for index, key in enumerate(part.keys)]
+    assert sorted(delivered) == sorted(corpus.items())
+    for worker, part in parts.items():
+        planned = cluster.command("slice", "--epoch", epoch, "--worker", worker).splitlines()
+        assert list(part.keys) == [json.loads(line) for line in planned]
+
+
+def history(cluster):
+    return [figures["epoch"] for figures in cluster.status()["epochs"]]
+
+
+def log_of(cluster, name):
+    return (cluster.run / "logs" / f"{name}.log").read_text()
+
+
+def hangs_up(cluster, name):
+    host, port = cluster.nodes[name]["address"].split(":")
+    with socket.create_connection((host, int(port)), PATIENCE_S) as link:
+        return link.recv(1) == b""
+
+
+def reshuffle(*arguments):
+    argv = ["reshuffle", *map(str, arguments)]
+    return subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+def test_standbys_take_over_from_killed_leaders_one_after_another(job, etcd, corpus):
+    assert hangs_up(job, "m1")
+    for epoch in (2, 3):
+        job.kill(etcd.value("/leader"))
+        check_epoch(job, corpus, epoch)
+    assert history(job) == [0, 1, 2, 3]
+    assert job.status()["term"] >= 3
+
+    job.stop()
+    assert history(job) == [0, 1, 2, 3]
+
+
+def test_a_paused_leader_is_replaced_and_changes_nothing_when_it_wakes(job, etcd, corpus):
+    job.signal("m0", signal.SIGSTOP)
+    check_epoch(job, corpus, 2)
+    assert job.command("members", "remove", "w2").strip() == "w0,w1"
+    # This change waits in the old leader's socket, and is the first thing that it hears on waking.
+    assert reshuffle("members", job.nodes["m0"]["address"], "remove", "w1").returncode != 0
+
+    revision = etcd.revision()
+    job.signal("m0", signal.SIGCONT)
+    wait_until(lambda: "standing by" in log_of(job, "m0").partition("stepped down")[2], "m0 stands by")
+    assert etcd.revision() == revision
+    assert hangs_up(job, "m0")
+    check_epoch(job, corpus, 3, ["w0", "w1"])
+    assert job.status()["members"] == ["w0", "w1"]
+
+
+def test_a_leader_whose_key_was_taken_saves_nothing(job, etcd, corpus):
+    """The change races the leader's next look at its lease, and must lose either way."""
+    (key,) = [key for key in etcd.list_keys() if key.endswith("/leader")]
+    etcd.ctl("put", key, "usurper")
+    assert reshuffle("members", job.run, "remove", "w2").returncode != 0
+    assert etcd.value("/leader") == "usurper"
+    etcd.ctl("del", key)
+    check_epoch(job, corpus, 2)
+    assert job.status()["members"] == job.workers
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused", "wiped", "wiped with the leader"])
+def test_losing_etcd_only_pauses_the_job(job, etcd, corpus, fault):
+    if fault == "paused":
+        etcd.process.send_signal(signal.SIGSTOP)
+    elif fault == "killed":
+        etcd.kill()
+    else:
+        etcd.wipe()
+    if fault == "killed":
+        # With nothing to save, only the lease can tell it.
+        wait_until(lambda: "stepped down" in log_of(job, "m0"), "the leader steps down")
+
+    with ThreadPoolExecutor() as threads:
+        next_epoch = threads.submit(check_epoch, job, corpus, 2)
+        wait_until(lambda: "waiting for etcd" in log_of(job, "m0"), "the leader steps down")
+        assert not next_epoch.done()
+        assert job.status()["epoch"] == 1
+        if fault == "wiped with the leader":
+            job.kill("m0")
+        if fault == "paused":
+            etcd.process.send_signal(signal.SIGCONT)
+        else:
+            etcd.start()
+        next_epoch.result()
+
+    check_epoch(job, corpus, 3)
+    release = json.loads(etcd.value("/record/release"))
+    assert (release["epoch"], release["serial"]) == (3, 4)
+    if fault != "wiped with the leader":
+        assert history(job) == [0, 1, 2, 3]
+
+
+def test_jobs_with_the_same_settings_share_an_etcd_and_each_resumes_its_own(up, etcd, corpus, tmp_path):
+    flags = ("--masters", 2, "--etcd", f"127.0.0.1:{free_port()},{etcd.url}")
+    first, second = up(2, *flags), up(2, *flags)
+    check_epoch(first, corpus, 5)
+    check_epoch(second, corpus, 0)
+    first.stop()
+    for copy in first.run.glob("masters/*/job.json"):
+        copy.unlink()
+    with Cluster(tmp_path / "corpus", first.run, 2, *flags) as again:
+        assert (history(again), history(second)) == ([5], [0])
+
+
+def test_a_long_history_costs_etcd_little_and_is_put_back_after_a_wipe(up, etcd):
+    cluster = up(1, "--etcd", etcd.url)
+    worker = cluster.connect("w0")
+    for epoch in range(150):
+        worker.epoch(epoch, PATIENCE_S)
+    revision = etcd.revision()
+    pairs = json.loads(etcd.ctl("get", "--prefix", "/reshuffle/", "--write-out", "json"))["kvs"]
+    assert sum(len(pair["value"]) for pair in pairs if pair["mod_revision"] == revision) < 1000
+
+    etcd.wipe()
+    etcd.start()
+    worker.epoch(150, PATIENCE_S)
+    assert sum("/epochs/" in key for key in etcd.list_keys()) == 151
+
+
+def test_a_standby_with_other_settings_is_refused_before_it_is_needed(job, tmp_path):
+    argv = job.nodes["m1"]["argv"][1:]
+    for flag, value in {"--seed": 7, "--dir": tmp_path / "m9", "--listen": "127.0.0.1:0"}.items():
+        argv[argv.index(flag) + 1] = value
+    done = reshuffle(*argv)
+    assert done.returncode == 2
+    assert "belongs to another job" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("flags", "remedy"),
+    [
+        (["--masters", "2"], "give --etcd"),
+        (["--etcd", "http://127.0.0.1:1"], "start it"),
+        (["--etcd", "http://me:hunter2@127.0.0.1:1"], "set ETCDCTL_USER"),
+    ],
+)
+def test_mistakes_get_one_line(corpus, tmp_path, flags, remedy):
+    done = reshuffle("up", "--corpus", tmp_path / "corpus", "--dir", tmp_path / "run", "--workers", 2, *flags)
+    (line,) = done.stderr.splitlines()
+    assert done.returncode == 2
+    assert remedy in line
+    assert "hunter2" not in line
