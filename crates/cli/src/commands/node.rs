@@ -40,6 +40,8 @@ impl CorpusFlags {
 pub fn begin(name: String) -> Result<(Identity, Network)> {
     logging::sign(&name);
     allow_many_files();
+    // By default a write beyond `ulimit -f` kills. With a handler it fails, as on any full disk.
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default())?;
     Ok((Identity { name, incarnation: random() as u32 }, Network::new()?))
 }
 
