@@ -25,6 +25,8 @@ class Job:
     """The membership of epochs not yet released."""
     epoch: int | None
     """The last epoch released."""
+    has_slice: bool
+    """Whether this worker has a slice in it. One that joined since starts at the next epoch."""
 
 
 class Worker:

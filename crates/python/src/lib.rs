@@ -29,7 +29,7 @@ mod _native {
 struct Worker(client::Worker);
 
 /// (id, corpus samples, members, last epoch released)
-type Job = (String, u32, Vec<String>, Option<Epoch>);
+type Job = (String, u32, Vec<String>, Option<Epoch>, bool);
 
 #[pymethods]
 impl Worker {
@@ -48,8 +48,9 @@ impl Worker {
     fn identify(&self, py: Python, timeout: Option<f64>) -> PyResult<(String, Option<Job>)> {
         let timeout = duration(timeout)?;
         let identity = blocking(py, None, |on_wait| self.0.identify(timeout, on_wait))?;
-        let job =
-            identity.job.map(|job| (job.id.to_string(), job.corpus_samples, job.members.into(), job.epoch));
+        let job = identity.job.map(|job| {
+            (job.id.to_string(), job.corpus_samples, job.members.into(), job.epoch, job.has_slice)
+        });
         Ok((identity.name, job))
     }
 

@@ -63,6 +63,8 @@ pub struct JobSummary {
     pub members: Membership,
     /// The last epoch released.
     pub epoch: Option<Epoch>,
+    /// Whether this worker has a slice in it. One that joined since starts at the next.
+    pub has_slice: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -261,8 +261,15 @@ impl Desk {
         let silent_ranks = (0..self.local_ranks)
             .filter(|rank| self.asks.get(rank).is_none_or(|ask| ask.epoch != first.epoch));
         let silent_ranks: Vec<_> = silent_ranks.take(16).map(|rank| rank.to_string()).collect();
+        let missed = course.state.release.as_ref().map(|release| release.epoch);
+        let missed =
+            missed.filter(|&epoch| course.readable.is_none() && *first == Ask { epoch, members: None });
         if !course.is_member() {
             Some(format!("{name} to become a member (`reshuffle members RUN add {name}`)"))
+        } else if let Some(epoch) = missed {
+            Some(format!(
+                "epoch {epoch} to be redone, since it was released without {name}; or ask for the next"
+            ))
         } else if !silent_ranks.is_empty() {
             Some(format!("local rank {} of {name} to ask for epoch {}", silent_ranks.join(", "), first.epoch))
         } else {

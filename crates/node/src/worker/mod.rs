@@ -154,11 +154,12 @@ impl Worker {
         let course = self.course.as_ref().filter(|course| course.is_directed());
         match message::decode(body) {
             Ok(Request::Identify) => {
-                let job = course.map(|Course { state, .. }| JobSummary {
+                let job = course.map(|Course { state, readable, .. }| JobSummary {
                     id: state.spec.id(),
                     corpus_samples: state.spec.sizes.samples(),
                     members: state.roster.members.clone(),
                     epoch: state.release.as_ref().map(|release| release.epoch),
+                    has_slice: readable.is_some(),
                 });
                 out.send(link, &Response::Identity { name: self.name.clone(), job });
             }
