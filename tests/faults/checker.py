@@ -1,0 +1,283 @@
+"""Judges the record of a run against the promises. Needs only Python, and knows no shuffle.
+
+    python checker.py RECORD... [--corpus FOLDER_OR_LISTING] [--reference RECORD] [--skew-s 0.05]
+    python checker.py --corpus FOLDER --list > LISTING
+
+A record is JSON lines, each with a `kind` and a Unix time `t`. trainer.py writes `ask`, `got`, `read`,
+`error` and `stale read`. Whoever operates the job may add these, and each enables more checks:
+
+    job      members, spare, disk (bytes or null)     the settings at the start
+    members  began, add, remove, result               a change, made some time from `began` to `t`
+    evicted  worker                                   the job evicted this worker
+    status   members                                  one answer of a running master
+    disk     worker, sample_bytes, total_bytes        one look at a worker's folder
+    fault    name, nodes, began                       what was done to whom, from `began` to `t`
+    failure  message                                  a node died by itself, or the job stalled
+"""
+
+import argparse
+import hashlib
+import json
+import math
+import os
+import sys
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from itertools import pairwise
+from pathlib import Path
+
+BOOKKEEPING_BYTES_A_SAMPLE = 128
+BOOKKEEPING_BYTES = 256 * 1024
+
+
+def read_lines(paths):
+    """In order of time. A line that a crash tore was never acted on, and is passed over."""
+    lines = []
+    for path in paths:
+        for text in Path(path).read_text(errors="replace").splitlines():
+            try:
+                lines.append(json.loads(text))
+            except ValueError:
+                continue
+    return sorted(lines, key=lambda line: line["t"])
+
+
+def list_corpus(path):
+    """{key: [size, hash]} of a folder, or from a listing of one."""
+    if not Path(path).is_dir():
+        return json.loads(Path(path).read_text())
+    files = (Path(folder, name) for folder, _, names in os.walk(path) for name in names)
+    return {
+        str(file.relative_to(path)): [file.stat().st_size, hashlib.sha256(file.read_bytes()).hexdigest()[:32]]
+        for file in files
+    }
+
+
+@dataclass
+class Release:
+    epoch: int
+    members: tuple
+    seen_at: float
+    """When a trainer first had it."""
+    slices: dict = field(default_factory=dict)
+
+    def __str__(self):
+        return f"epoch {self.epoch} of {len(self.members)} members"
+
+
+class Checker:
+    """Each `check_` method yields a line for each breach that it finds."""
+
+    def __init__(self, lines, corpus=None, reference=None, skew_s=0.0):
+        self.corpus, self.skew_s = corpus, skew_s
+        self.reference = None if reference is None else Checker(reference, corpus)
+        self.lines = defaultdict(list)
+        for line in lines:
+            self.lines[line["kind"]].append(line)
+        self.job = next(iter(self.lines["job"]), None)
+        self.releases = {}
+        for got in self.lines["got"]:
+            identity = got["epoch"], tuple(got["members"])
+            release = self.releases.setdefault(identity, Release(*identity, got["t"]))
+            release.slices.setdefault(got["worker"], got["keys"])
+        self.first_asks, self.ranks = {}, {}
+        for ask in self.lines["ask"]:
+            self.first_asks.setdefault((ask["worker"], ask["rank"], ask["epoch"]), ask["t"])
+            self.ranks[ask["worker"]] = ask["ranks"]
+
+    def breaches(self):
+        checks = [name for name in vars(Checker) if name.startswith("check_")]
+        return [f"{name[6:]}: {line}" for name in checks for line in getattr(self, name)()]
+
+    def check_liveness(self):
+        if not self.releases:
+            yield "no trainer got any epoch"
+        yield from (line["message"] for line in self.lines["failure"])
+
+    def check_slices(self):
+        """Disjoint, balanced to one sample, together the whole corpus."""
+        for got in self.lines["got"]:
+            if got["epoch"] != got["asked"] or got["worker"] not in got["members"]:
+                yield f"{got['worker']} asked for epoch {got['asked']} and got somebody else's slice"
+        samples = (
+            len(self.corpus) if self.corpus else max((g["samples"] for g in self.lines["got"]), default=0)
+        )
+        for release in self.releases.values():
+            even = samples / len(release.members)
+            for worker, keys in release.slices.items():
+                if not math.floor(even) <= len(keys) <= math.ceil(even):
+                    yield f"{release}: {worker} has {len(keys)} samples where an even share is {even:.1f}"
+            owners = Counter(key for keys in release.slices.values() for key in keys)
+            if doubled := [key for key, count in owners.items() if count > 1]:
+                yield f"{release}: {len(doubled)} samples were dealt twice, such as {doubled[0]!r}"
+            if self.corpus and (foreign := owners.keys() - self.corpus.keys()):
+                yield f"{release}: {min(foreign)!r} is not in the corpus"
+            if len(release.slices) == len(release.members) and len(owners) != samples:
+                yield f"{release}: {len(owners)} of {samples} samples were dealt"
+
+    def check_history(self):
+        """Epoch and membership alone fix a slice and its order."""
+        for got in self.lines["got"]:
+            release = self.releases[got["epoch"], tuple(got["members"])]
+            if got["keys"] != release.slices[got["worker"]]:
+                yield f"{release}: {got['worker']} got another slice when it asked again"
+        if self.reference is None:
+            return
+        yield from (f"in the reference, {line}" for line in self.reference.check_slices())
+        for identity, release in self.releases.items():
+            other = self.reference.releases.get(identity)
+            for worker, keys in release.slices.items():
+                if other is None or other.slices.get(worker) != keys:
+                    yield f"{release}: {worker} has another slice than in the reference"
+
+    def check_bytes(self):
+        """With no corpus to compare with, a key must at least always bring the same bytes."""
+        hashes = {key: digest for key, (_, digest) in (self.corpus or {}).items()}
+        for checker in filter(None, [self.reference, self]):
+            for read in checker.lines["read"]:
+                release = checker.releases[read["epoch"], tuple(read["members"])]
+                for key, digest in zip(release.slices[read["worker"]], read["hashes"], strict=False):
+                    if hashes.setdefault(key, digest) != digest:
+                        yield f"{release}: {read['worker']} read wrong bytes for {key!r}"
+
+    def check_barrier(self):
+        """Nobody is released before every rank of every member has asked."""
+        for release in self.releases.values():
+            for worker in release.members:
+                if self._all_ranks_asked_at(worker, release.epoch) > release.seen_at + self.skew_s:
+                    yield f"{release} was released before {worker} had asked"
+        for line in self.lines["stale read"]:
+            yield f"{line['worker']} could still read epoch {line['epoch']} after it got the next"
+
+    def check_membership(self):
+        """Trainers released together share one membership, and it is the one that the operator made."""
+        for epoch, count in Counter(epoch for epoch, _ in self.releases).items():
+            if count > 1:
+                yield f"epoch {epoch} was released under {count} memberships, and nobody asked for a redo"
+        if not self.job:
+            return
+        names = {*self.job["members"], *(name for line in self.lines["members"] for name in line["add"])}
+        for release in self.releases.values():
+            asked_at = max(self._all_ranks_asked_at(worker, release.epoch) for worker in release.members)
+            for name in sorted(names.union(release.members)):
+                is_member = name in release.members
+                if is_member not in self._may_be_member(
+                    name, min(asked_at, release.seen_at), release.seen_at
+                ):
+                    yield f"{release} is {'with' if is_member else 'without'} {name}, against the operator"
+
+    def check_errors(self):
+        """Faults may cost time, and nothing else."""
+        for line in self.lines["error"]:
+            worker, epoch = line["worker"], line["epoch"]
+            could_be_out = not self.job or False in self._may_be_member(
+                worker, self.first_asks[worker, line["rank"], epoch], line["t"]
+            )
+            # This rank's dead predecessor may have asked for the next epoch, which gives up the slice.
+            moved_on = self.first_asks.get((worker, line["rank"], epoch + 1), math.inf) < line["t"]
+            left_out = any(later > epoch and worker not in members for later, members in self.releases)
+            excuses = {"Timeout": True, "Removed": could_be_out, "SliceExpired": moved_on or left_out}
+            if not excuses.get(line["error"]):
+                yield f"{worker} in epoch {epoch}: {line['error']}: {line['message']}"
+
+    def check_master(self):
+        """A replacement resumes the same epoch."""
+        for before, after in pairwise(self.releases.values()):
+            if after.epoch < before.epoch:
+                yield f"{after} was released after {before}"
+
+    def check_budget(self):
+        if not (self.job and self.corpus and self.releases):
+            return
+        smallest = max(min(size for size, _ in self.corpus.values()), 1)
+        sizes = sorted((size for size, _ in self.corpus.values()), reverse=True)
+        # Around a change a worker may fetch for a membership that no trainer ever sees.
+        fewest = self._fewest_members()
+        loose = sum(sizes[: math.ceil(len(sizes) / fewest)]) + self.job["spare"] * sum(sizes) / fewest
+        over = set()
+        for look in self.lines["disk"]:
+            worker = look["worker"]
+            budget = self.job["disk"] or self._settled_budget(worker, look["t"], sum(sizes)) or loose
+            bookkeeping = BOOKKEEPING_BYTES + BOOKKEEPING_BYTES_A_SAMPLE * min(len(sizes), budget / smallest)
+            too_much = look["sample_bytes"] > budget or look["total_bytes"] > budget + bookkeeping
+            if too_much and worker not in over:
+                over.add(worker)
+                used = f"{look['sample_bytes']} sample bytes and {look['total_bytes']} in all"
+                yield f"{worker} had {used} at {look['t']:.3f}, with a budget of {budget:.0f}"
+
+    def _all_ranks_asked_at(self, worker, epoch):
+        ranks = range(self.ranks.get(worker, 1))
+        return max(self.first_asks.get((worker, rank, epoch), math.inf) for rank in ranks)
+
+    def _may_be_member(self, name, start, end):
+        """Which of True and False could hold at some time from `start` to `end`."""
+        changes = [(line["began"], line["t"], True) for line in self.lines["members"] if name in line["add"]]
+        changes += [(c["began"], c["t"], False) for c in self.lines["members"] if name in c["remove"]]
+        changes += [(line["t"], line["t"], False) for line in self.lines["evicted"] if line["worker"] == name]
+        states = {name in self.job["members"]}
+        for began, ended, is_member in sorted(changes, key=lambda change: change[1]):
+            if ended < start - self.skew_s:
+                states = {is_member}
+            elif began <= end + self.skew_s:
+                states.add(is_member)
+        return states
+
+    def _fewest_members(self):
+        counts = [len(line["members"]) for line in self.lines["status"]]
+        counts += [len(line["result"]) for line in self.lines["members"]]
+        return min(counts + [len(members) for _, members in self.releases])
+
+    def _settled_budget(self, worker, t, corpus_bytes):
+        """The exact budget, if the membership is steady and the disk is the worker's own.
+
+        A worker learns of a release before its trainers do, and shrinks after, so `t` is placed only to
+        within a release on either side.
+        """
+        releases = list(self.releases.values())
+        now = sum(release.seen_at <= t for release in releases) - 1
+        around = releases[max(now - 1, 0) : now + 3]
+        if len(around) < 4 or len({release.members for release in around}) > 1:
+            return None
+        if any(worker not in release.slices for release in around):
+            return None
+        upsets = self.lines["members"] + [line for line in self.lines["fault"] if worker in line["nodes"]]
+        upsets += [{"began": line["t"], **line} for line in self.lines["evicted"]]
+        if any(line["began"] <= t and line["t"] >= around[0].seen_at for line in upsets):
+            return None
+        fullest = max(sum(self.corpus.get(key, [0])[0] for key in r.slices[worker]) for r in around)
+        return fullest + self.job["spare"] * corpus_bytes / len(around[0].members)
+
+    def summary(self):
+        whole = sum(len(release.slices) == len(release.members) for release in self.releases.values())
+        return (
+            f"{len(self.releases)} epochs ({whole} seen whole) under "
+            f"{len({members for _, members in self.releases})} memberships, "
+            f"{sum(len(read['hashes']) for read in self.lines['read'])} samples read, "
+            f"{len(self.lines['fault'])} faults, {len(self.lines['disk'])} looks at disks"
+        )
+
+
+def report(checker):
+    """Prints the verdict, and returns an exit code."""
+    breaches = checker.breaches()
+    print(*breaches[:40], f"{checker.summary()}: {len(breaches)} breaches", sep="\n")
+    return 1 if breaches else 0
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("records", nargs="*")
+    parser.add_argument("--corpus", help="its folder, or a listing made with --list")
+    parser.add_argument("--list", action="store_true", help="print the corpus's listing")
+    parser.add_argument("--reference", help="the record of the same epochs with no faults; see reference.py")
+    parser.add_argument("--skew-s", type=float, default=0.0, help="how far the machines' clocks may differ")
+    args = parser.parse_args()
+    corpus = args.corpus and list_corpus(args.corpus)
+    if args.list:
+        return json.dump(corpus, sys.stdout)
+    reference = args.reference and read_lines([args.reference])
+    return report(Checker(read_lines(args.records), corpus, reference, args.skew_s))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

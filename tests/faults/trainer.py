@@ -1,0 +1,109 @@
+"""A trainer that writes down what it asks for and what it receives, as JSON lines.
+
+    python trainer.py SOCKET RECORD --epochs 20
+
+Needs only the `reshuffle` package. It may be killed at any moment and started again on the same record.
+"""
+
+import argparse
+import hashlib
+import json
+import os
+import threading
+import time
+from pathlib import Path
+
+import reshuffle
+
+# A request stands after its timeout. The trainer only looks up to see whether the job has moved on.
+LOOK_UP_EVERY_S = 0.5
+
+
+class Record:
+    """Lines are durable when `write` returns, so that a power cut cannot hide a request that was made."""
+
+    def __init__(self, path):
+        self.path = Path(path)
+        self._lock = threading.Lock()
+        with self.path.open("a") as file:
+            file.write("\n")  # ends a line that a crash tore
+
+    def write(self, kind, **fields):
+        line = json.dumps({"kind": kind, "t": time.time(), **fields})
+        with self._lock, self.path.open("a") as file:
+            file.write(line + "\n")
+            file.flush()
+            os.fdatasync(file.fileno())
+
+
+class Trainer:
+    def __init__(self, socket, record, rank=0, ranks=1):
+        self.worker = reshuffle.connect(socket, local_rank=rank, local_ranks=ranks, timeout=None)
+        self.record = record
+        self.name = self.worker.name()
+        self._who = {"worker": self.name, "rank": rank, "ranks": ranks}
+        self._part = None
+
+    def note(self, kind, **fields):
+        self.record.write(kind, **self._who, **fields)
+
+    def train(self, epoch, seconds=0.0, timeout=None):
+        """Asks for the epoch, and reads all of its slice over `seconds`."""
+        self.note("ask", epoch=epoch)
+        part = self.worker.epoch(epoch, timeout, progress=False)
+        release = {"epoch": part.epoch, "members": part.members}
+        self.note("got", **release, asked=epoch, samples=part.corpus_samples, keys=list(part.keys))
+        self._try_stale_handle(epoch)
+        self._part, hashes = part, []
+        try:
+            for sample in part:
+                hashes.append(hashlib.sha256(sample).hexdigest()[:32])
+                time.sleep(seconds / len(part))
+        finally:
+            self.note("read", **release, hashes=hashes)
+
+    def follow_job(self, first, last, seconds):
+        """Takes part in every epoch up to `last` that this worker is a member of."""
+        done = None
+        while True:
+            job = self.worker.job()
+            if job and job.has_slice and job.epoch != done:
+                epoch = job.epoch  # after a restart or a timeout
+            elif job and job.epoch is not None and job.epoch >= last:
+                return
+            elif job and self.name in job.members:
+                epoch = first if job.epoch is None else job.epoch + 1
+            else:
+                time.sleep(0.05)
+                continue
+            try:
+                self.train(epoch, seconds, LOOK_UP_EVERY_S)
+                done = epoch
+            except reshuffle.Error as error:
+                self.note("error", epoch=epoch, error=type(error).__name__, message=str(error))
+
+    def _try_stale_handle(self, epoch):
+        if self._part and self._part.epoch != epoch:
+            try:
+                self._part[0]
+            except reshuffle.SliceExpired:
+                return
+            self.note("stale read", epoch=self._part.epoch)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("socket")
+    parser.add_argument("record", help="the file to append to; one for each trainer")
+    parser.add_argument("--epochs", type=int, default=2**32, help="how many [default: until killed]")
+    parser.add_argument("--first", type=int, default=0, help="the epoch to start the job at")
+    parser.add_argument("--train-s", type=float, default=0.0, help="spreads an epoch's reads over this long")
+    parser.add_argument("--rank", type=int, default=0)
+    parser.add_argument("--ranks", type=int, default=1)
+    args = parser.parse_args()
+    trainer = Trainer(args.socket, Record(args.record), args.rank, args.ranks)
+    trainer.follow_job(args.first, args.first + args.epochs - 1, args.train_s)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,105 @@
+"""Short fault runs, and proof that their checker notices each kind of breach."""
+
+import copy
+
+import pytest
+
+from faults import run
+from faults.checker import Checker
+
+
+@pytest.mark.parametrize(("seed", "scheme"), list(enumerate(run.SCHEMES, start=1)))
+def test_the_promises_hold_under_every_fault(tmp_path, seed, scheme):
+    checker = run.run(run.parse(["--scheme", scheme, "--seed", str(seed)]), tmp_path)
+    assert checker.breaches() == []
+    assert len(checker.lines["fault"]) == len(run.FAULTS)
+    assert len({members for _, members in checker.releases}) > 1
+
+
+CORPUS = {key: [100, f"hash of {key}"] for key in "abcdefg"}
+
+
+def honest_record():
+    """Epoch t is asked for at time 10 t, and released at 10 t + 2. w2 leaves before epoch 5."""
+    lines = [
+        {"kind": "job", "t": -1, "members": ["w0", "w1", "w2"], "spare": 1, "disk": None},
+        {"kind": "members", "began": 45, "t": 46, "add": [], "remove": ["w2"], "result": ["w0", "w1"]},
+        {"kind": "disk", "t": 15, "worker": "w0", "sample_bytes": 533, "total_bytes": 9000},
+    ]
+    for epoch in range(6):
+        members = ["w0", "w1", "w2"] if epoch < 5 else ["w0", "w1"]
+        order = list(CORPUS)[epoch:] + list(CORPUS)[:epoch]
+        for number, worker in enumerate(members):
+            keys = order[number :: len(members)]
+            who = {"worker": worker, "rank": 0, "ranks": 1, "epoch": epoch, "members": members}
+            lines += [
+                {"kind": "ask", "t": 10 * epoch, **who},
+                {"kind": "got", "t": 10 * epoch + 2, **who, "asked": epoch, "samples": 7, "keys": keys},
+                {"kind": "read", "t": 10 * epoch + 3, **who, "hashes": [CORPUS[key][1] for key in keys]},
+            ]
+    return lines
+
+
+def line(lines, kind, worker="w1", epoch=2):
+    wanted = (kind, worker, epoch)
+    return next(it for it in lines if (it["kind"], it.get("worker"), it.get("epoch")) == wanted)
+
+
+def again(lines, kind="got", **changes):
+    lines.append({**copy.deepcopy(line(lines, "got")), "kind": kind, "t": 25, **changes})
+
+
+def deal(lines, worker, keys):
+    line(lines, "got", worker)["keys"] = list(keys)
+    line(lines, "read", worker)["hashes"] = [f"hash of {key}" for key in keys]
+
+
+def release_without_a_rank(lines):
+    for it in lines:
+        if it["kind"] == "ask" and it["worker"] == "w1":
+            it["ranks"] = 2
+
+
+# In epoch 2 the honest slices are cfb, dg and ea.
+DOCTORED = {
+    "dealt twice": lambda lines: deal(lines, "w1", "dc"),
+    "6 of 7 samples were dealt": lambda lines: deal(lines, "w0", "cf"),
+    "even share": lambda lines: (deal(lines, "w0", "cfbd"), deal(lines, "w1", "g")),
+    "not in the corpus": lambda lines: deal(lines, "w1", "dz"),
+    "than in the reference": lambda lines: deal(lines, "w1", "gd"),
+    "when it asked again": lambda lines: again(lines, keys=["g", "d"]),
+    "somebody else's slice": lambda lines: line(lines, "got").update(asked=3),
+    "wrong bytes": lambda lines: line(lines, "read")["hashes"].reverse(),
+    "before w1 had asked": lambda lines: line(lines, "ask").update(t=22.5),
+    "released before w1": release_without_a_rank,
+    "could still read": lambda lines: again(lines, "stale read"),
+    "under 2 memberships": lambda lines: again(lines, members=["w0", "w1"]),
+    "is with w2, against the operator": lambda lines: lines[1].update(began=35, t=36),
+    "is without w2, against the operator": lambda lines: lines.pop(1),
+    "Unreadable": lambda lines: again(lines, "error", error="Unreadable", message=""),
+    "SliceExpired": lambda lines: again(lines, "error", error="SliceExpired", message=""),
+    "Removed": lambda lines: again(lines, "error", error="Removed", message=""),
+    "was released after epoch 3": lambda lines: [
+        it.update(t=it["t"] + 15) for it in lines if it.get("epoch") == 2
+    ],
+    "534 sample bytes": lambda lines: lines[2].update(sample_bytes=534),
+    "300000 in all": lambda lines: lines[2].update(total_bytes=300_000),
+    "budget of 500": lambda lines: lines[0].update(disk=500),
+    "it stalled": lambda lines: again(lines, "failure", message="it stalled"),
+    "no trainer got any epoch": list.clear,
+}
+
+
+def judge(lines):
+    return Checker(sorted(lines, key=lambda it: it["t"]), CORPUS, honest_record()).breaches()
+
+
+def test_the_checker_passes_an_honest_record():
+    assert judge(honest_record()) == []
+
+
+@pytest.mark.parametrize("breach", DOCTORED)
+def test_the_checker_notices_a_doctored_record(breach):
+    lines = honest_record()
+    DOCTORED[breach](lines)
+    assert any(breach in found for found in judge(lines)), judge(lines)
