@@ -31,6 +31,8 @@ pub fn start(flags: LogFlags) {
         .with_target("reshuffle", flags.log_level);
     let log =
         tracing_subscriber::fmt().with_writer(io::stderr).with_target(false).with_max_level(flags.log_level);
+    // A line that a full disk refuses is dropped. Reporting that, on the same disk, would panic.
+    let log = log.log_internal_errors(false);
     match CHOSEN.get_or_init(|| flags).log_format {
         Format::Text => log.finish().with(filter).init(),
         Format::Json => log.json().flatten_event(true).with_span_list(false).finish().with(filter).init(),
