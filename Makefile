@@ -12,7 +12,7 @@ SITE_PACKAGES := -c 'import sysconfig; print(sysconfig.get_path("purelib"))'
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
 
-.PHONY: test lint test-rust test-python develop format wheel
+.PHONY: test lint test-rust test-python faults develop format wheel
 
 test: lint test-rust test-python
 
@@ -29,6 +29,10 @@ test-rust: $(TOOLS_READY)
 # One file or test: make test-python PYTEST_ARGS='tests/test_client.py -k timeout'
 test-python: develop
 	$(VENV)/bin/python -m pytest $(PYTEST_ARGS)
+
+# A longer fault run: make faults ARGS='--scheme ring --seed 7 --passes 5'
+faults: develop
+	PYTHONPATH=tests $(VENV)/bin/python -m faults.run $(ARGS)
 
 # Afterwards target/venv/bin holds `reshuffle`, and a `python` that imports this checkout's package.
 develop: $(TOOLS_READY)
