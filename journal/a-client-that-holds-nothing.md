@@ -26,6 +26,13 @@ Part of what remains is probably PyO3 zeroing the `bytes` first; avoiding that t
 At 16,000 bytes the share is 66%: 21 microseconds a sample against 14. That is the price of the two opens and the
 Python layer, and small beside decoding any sample.
 
+Against a real worker, installed with `pip install .`, three runs of `python benchmarks/read_rate.py` gave 91%, 92% and 92%
+(4.1 to 5.2 GB/s; the machine was busy, and the worst single round was 63%).
+
+**A timeout must name somebody.** With a floor of 0.2 s and then 0.5 s on timeouts, `epoch(t, timeout=0)` named nobody: the
+worker's next heartbeat tells the master that a trainer is waiting, and only then does the answer come back. Now a timeout
+ends as soon as it has both run out and been explained, or after 1.5 s if that is later.
+
 **Two rules that are easy to get wrong.** A lease file that disagrees only sends the reader to the worker, because a
 restarting worker may not have rewritten it yet; only the worker can refuse. And the hash that judges a repaired copy
 is the one from the slice's listing, not the one that comes with the repair.

@@ -54,6 +54,7 @@ class Worker:
 
         Args:
             timeout: Seconds after which to raise `Timeout`, which names whom the epoch waits for.
+                Learning that can stretch a very short timeout to a second and a half.
             members: Redoes the epoch under this membership. Every one of them must ask the same.
             progress: Whether to show a long wait, on a terminal or else in the `reshuffle` log.
             on_wait: Called many times a second while waiting. What it raises ends the wait.

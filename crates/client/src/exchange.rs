@@ -20,8 +20,9 @@ use crate::{ClientError, OnWait};
 /// No system call blocks for longer, which is what keeps Ctrl-C and timeouts prompt.
 const TICK: Duration = Duration::from_millis(50);
 
-/// A worker needs a moment to answer, even if only to say whom it waits for.
-const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
+/// A worker needs a moment to learn from the master whom it waits for. A shorter timeout is stretched
+/// until it has said so, but no further than this.
+const EXPLAIN_WITHIN: Duration = Duration::from_millis(1500);
 
 pub enum Answer {
     Slice(SliceHeader, Vec<Entry>),
@@ -47,6 +48,8 @@ pub struct Exchange<'a> {
     started: Instant,
     timeout: Option<Duration>,
     progress: Progress,
+    /// Whether `progress` names the real obstacle.
+    explained: bool,
     on_wait: OnWait<'a>,
 }
 
@@ -54,7 +57,7 @@ impl<'a> Exchange<'a> {
     pub fn new(socket: &'a Path, goal: String, timeout: Option<Duration>, on_wait: OnWait<'a>) -> Self {
         let waiting_for = format!("the worker at {} to answer", socket.display());
         let progress = Progress { waiting_for, ..Progress::default() };
-        Self { socket, goal, started: Instant::now(), timeout, progress, on_wait }
+        Self { socket, goal, started: Instant::now(), timeout, progress, explained: false, on_wait }
     }
 
     /// Returns once something listens on the socket.
@@ -64,6 +67,7 @@ impl<'a> Exchange<'a> {
                 Ok(_) => return Ok(()),
                 Err(cause) => cause,
             };
+            self.explained = true;
             if self.overdue() || !may_pass(&cause) {
                 return Err(ClientError::Unreachable { socket: self.socket.into(), cause });
             }
@@ -96,6 +100,7 @@ impl<'a> Exchange<'a> {
                 Err(Failure::Lost(cause)) => {
                     let socket = self.socket.display();
                     self.progress.waiting_for = format!("the worker at {socket} to come back ({cause})");
+                    self.explained = true;
                     self.tick()?;
                     thread::sleep(TICK);
                 }
@@ -120,8 +125,9 @@ impl<'a> Exchange<'a> {
         loop {
             match self.receive(stream)? {
                 Response::Waiting(progress) => {
+                    self.explained = !progress.waiting_for.is_empty();
                     self.progress = progress;
-                    if self.progress.waiting_for.is_empty() {
+                    if !self.explained {
                         self.progress.waiting_for = "samples or word from the master".into();
                     }
                     self.tick()?;
@@ -185,7 +191,8 @@ impl<'a> Exchange<'a> {
     }
 
     fn overdue(&self) -> bool {
-        self.timeout.is_some_and(|timeout| self.started.elapsed() >= timeout.max(LEAST_TIMEOUT))
+        let least = if self.explained { Duration::ZERO } else { EXPLAIN_WITHIN };
+        self.timeout.is_some_and(|timeout| self.started.elapsed() >= timeout.max(least))
     }
 }
 
