@@ -5,7 +5,7 @@
 //! ```
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::{block::MAX_BLOCK_BYTES, message::Malformed};
 
@@ -73,7 +73,7 @@ impl<'a> Frame<'a> {
         out.extend(shard.to_le_bytes());
         out.extend_from_slice(content);
         let (checksum, rest) = out[start..].split_at_mut(CHECKSUM_BYTES);
-        checksum.copy_from_slice(&(xxh3_64(rest) as u32).to_le_bytes());
+        checksum.copy_from_slice(&(XxHash3_64::oneshot(rest) as u32).to_le_bytes());
     }
 
     fn read(bytes: &'a [u8]) -> Option<Self> {
@@ -97,7 +97,7 @@ impl<'a> Frame<'a> {
 
     pub fn is_intact(&self) -> bool {
         let (checksum, rest) = self.bytes.split_at(CHECKSUM_BYTES);
-        checksum == (xxh3_64(rest) as u32).to_le_bytes()
+        checksum == (XxHash3_64::oneshot(rest) as u32).to_le_bytes()
     }
 }
 

@@ -17,11 +17,13 @@ pub struct RecentBlocks {
     blocks: FxHashMap<u32, (SentBlock, Receivers)>,
     order: VecDeque<u32>,
     bytes: usize,
+    /// Keeping blocks makes every new one land in cold memory, so a link that never loses is spared it.
+    pub link_loses: bool,
 }
 
 impl RecentBlocks {
     pub fn keep(&mut self, block: SentBlock, to: &Receivers) {
-        if !block.is_repairable() {
+        if !self.link_loses || !block.is_repairable() {
             return;
         }
         self.bytes += block.message().len();
@@ -39,6 +41,7 @@ impl RecentBlocks {
         request: &RepairRequest,
         mode: RepairMode,
     ) -> Option<(Receivers, Bytes)> {
+        self.link_loses = true;
         let (block, to) = self.blocks.get_mut(&request.block.number)?;
         let (audience, message) = block.repair(request, mode)?;
         let to = if audience == Audience::Asker { Receivers::These([asker][..].into()) } else { to.clone() };
