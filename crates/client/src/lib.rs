@@ -6,6 +6,7 @@
 
 mod error;
 mod exchange;
+mod files;
 mod slice;
 mod worker;
 

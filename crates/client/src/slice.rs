@@ -14,6 +14,7 @@ use reshuffle_wire::local::{Entry, Lease, Request, Response, SliceHeader};
 use crate::{
     ClientError, OnWait,
     exchange::{Answer, Exchange},
+    files::OpenFiles,
     keep_waiting,
 };
 
@@ -34,6 +35,7 @@ pub struct Slice {
     header: SliceHeader,
     entries: Vec<Entry>,
     read_timeout: Option<Duration>,
+    files: OpenFiles,
 }
 
 impl Slice {
@@ -55,7 +57,13 @@ impl Slice {
         let Answer::Slice(header, entries) = exchange.ask(ask)? else {
             return Err(exchange.protocol_error());
         };
-        Ok(Self { socket: socket.into(), header, entries, read_timeout: Some(Self::READ_TIMEOUT) })
+        Ok(Self {
+            socket: socket.into(),
+            header,
+            entries,
+            read_timeout: Some(Self::READ_TIMEOUT),
+            files: OpenFiles::default(),
+        })
     }
 
     pub fn with_read_timeout(self, read_timeout: Option<Duration>) -> Self {
@@ -129,8 +137,9 @@ impl Slice {
     pub fn read_into(&self, position: usize, buffer: &mut [u8], on_wait: OnWait) -> Result<(), ClientError> {
         let entry = self.entry(position)?;
         if let Some(extents) = &entry.extents
-            && self.lease_file_agrees()
-            && self.read_verified(extents, &entry.hash, buffer).is_ok()
+            && let Ok(files) = self.files.recent(&self.header)
+            && files.lease().is_ok_and(|lease| lease == self.header.lease)
+            && read_verified(&files.data, extents, &entry.hash, buffer).is_ok()
         {
             return Ok(());
         }
@@ -138,7 +147,9 @@ impl Slice {
         let mut exchange = self.repair_exchange(position, on_wait);
         let mut outcome = Ok(());
         for _ in 0..MAX_LOCATES {
-            outcome = self.read_verified(&self.locate(position, &mut exchange)?, &entry.hash, buffer);
+            let extents = self.locate(position, &mut exchange)?;
+            outcome = File::open(&self.header.data_file)
+                .and_then(|data| read_verified(&data, &extents, &entry.hash, buffer));
             if outcome.is_ok() {
                 break;
             }
@@ -169,32 +180,6 @@ impl Slice {
         self.entries.get(position).ok_or(ClientError::OutOfRange { position, len: self.len() })
     }
 
-    /// Files are opened by path every time: a descriptor would outlive a wiped disk, keep its space in
-    /// use and go on showing the old lease.
-    fn lease_file_agrees(&self) -> bool {
-        let mut lease = [0; 8];
-        let read = File::open(&self.header.lease_file).and_then(|file| file.read_exact_at(&mut lease, 0));
-        read.is_ok() && Lease::from_le_bytes(lease) == self.header.lease
-    }
-
-    fn read_verified(&self, extents: &[Extent], hash: &[u8; 32], buffer: &mut [u8]) -> io::Result<()> {
-        if total_bytes(extents) != Some(buffer.len()) {
-            return Err(io::Error::other("the sample has another size than the buffer"));
-        }
-        let file = File::open(&self.header.data_file)?;
-        let mut rest = &mut *buffer;
-        for &(offset, length) in extents {
-            let (extent, after) = rest.split_at_mut(length as usize);
-            file.read_exact_at(extent, offset)?;
-            rest = after;
-        }
-        if blake3::hash(buffer) == *hash {
-            Ok(())
-        } else {
-            Err(io::Error::other("it keeps failing its hash"))
-        }
-    }
-
     fn repair_exchange<'a>(&'a self, position: usize, on_wait: OnWait<'a>) -> Exchange<'a> {
         let goal = format!("sample {:?}", String::from_utf8_lossy(self.key(position)));
         Exchange::new(&self.socket, goal, self.read_timeout, on_wait)
@@ -206,6 +191,19 @@ impl Slice {
             _ => Err(exchange.protocol_error()),
         }
     }
+}
+
+fn read_verified(file: &File, extents: &[Extent], hash: &[u8; 32], buffer: &mut [u8]) -> io::Result<()> {
+    if total_bytes(extents) != Some(buffer.len()) {
+        return Err(io::Error::other("the sample has another size than the buffer"));
+    }
+    let mut rest = &mut *buffer;
+    for &(offset, length) in extents {
+        let (extent, after) = rest.split_at_mut(length as usize);
+        file.read_exact_at(extent, offset)?;
+        rest = after;
+    }
+    if blake3::hash(buffer) == *hash { Ok(()) } else { Err(io::Error::other("it keeps failing its hash")) }
 }
 
 fn total_bytes(extents: &[Extent]) -> Option<usize> {
