@@ -1,16 +1,15 @@
 //! Where each held sample lies. Keys and hashes stay on disk, so most samples are 28 bytes here.
 
-use std::collections::BTreeMap;
-
 use reshuffle_plan::SampleId;
+use rustc_hash::FxHashMap;
 
 use crate::{Extents, record::Slot, space::total_len};
 
 #[derive(Debug, Default)]
 pub(crate) struct Holdings {
-    places: BTreeMap<SampleId, Place>,
+    places: FxHashMap<SampleId, Place>,
     /// The extents of the samples that do not lie in one piece.
-    split: BTreeMap<SampleId, Box<[(u64, u64)]>>,
+    split: FxHashMap<SampleId, Box<[(u64, u64)]>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +21,9 @@ struct Place {
 
 impl Holdings {
     pub fn samples(&self) -> impl Iterator<Item = (SampleId, u64)> {
-        self.places.iter().map(|(&sample, place)| (sample, place.size))
+        let mut samples: Vec<_> = self.places.iter().map(|(&sample, place)| (sample, place.size)).collect();
+        samples.sort_unstable();
+        samples.into_iter()
     }
 
     pub fn size_of(&self, sample: SampleId) -> Option<u64> {

@@ -94,9 +94,14 @@ impl Master {
         let (live, quiet): (Vec<_>, Vec<_>) =
             holding_back.partition(|(slot, _)| slot.presence(now) == Presence::Live);
 
+        // A long stream has long steps too: a worker with 200,000 samples is silent while it plans.
+        let last_wait_s = self.record.epochs.last().map_or(0.0, |last| last.wait_s);
+        let wait_for_a_few = Duration::try_from_secs_f64(last_wait_s / 16.0)
+            .unwrap_or_default()
+            .clamp(WAIT_FOR_A_FEW, WAIT_FOR_MANY);
         let patience = |slot: &WorkerSlot| match slot.incarnation {
             None if self.record.state.release.is_none() => WAIT_AT_THE_START,
-            _ if quiet.len() <= (workers / 20).max(2) => WAIT_FOR_A_FEW,
+            _ if quiet.len() <= (workers / 20).max(2) => wait_for_a_few,
             _ => WAIT_FOR_MANY,
         };
         let quiet_horizon = quiet
@@ -111,7 +116,7 @@ impl Master {
         let few_lag = (1..=(workers + 16) / 32).contains(&live.len());
         let Some(pursuit) = &mut self.pursuit else { return 0 };
         pursuit.lagging_since = few_lag.then(|| pursuit.lagging_since.unwrap_or(now));
-        let waited_enough = pursuit.lagging_since.is_some_and(|since| now >= since + WAIT_FOR_A_FEW);
+        let waited_enough = pursuit.lagging_since.is_some_and(|since| now >= since + wait_for_a_few);
         quiet_horizon.into_iter().chain(live_horizon.filter(|_| !waited_enough)).min().unwrap_or(SEGMENTS)
     }
 }

@@ -24,7 +24,6 @@ use crate::{LinkId, Outbox, Time, machine::ms, relay_links::RelayLinks};
 const ACK_BYTES: u64 = 256 << 10;
 const FETCH_BYTES: u64 = 1 << 20;
 const FETCHES_AT_ONCE: usize = 4;
-const LIST_LACKS_EVERY: Duration = ms(10);
 const MIN_REPAIR_PATIENCE: Duration = ms(80);
 
 pub struct Inlet {
@@ -191,7 +190,7 @@ impl Inlet {
     fn fetch(&mut self, now: Time, shelf: &mut Shelf, out: &mut Outbox) {
         if shelf.lacks_more && now >= self.list_lacks_at {
             self.to_fetch = shelf.intake.to_fetch().into();
-            (shelf.lacks_more, self.list_lacks_at) = (false, now + LIST_LACKS_EVERY);
+            (shelf.lacks_more, self.list_lacks_at) = (false, now + shelf.pause_between_passes());
         }
         let (at_once, batch_samples) =
             if self.fruitless > 1 { (1, 1) } else { (FETCHES_AT_ONCE, MAX_FETCH_SAMPLES) };

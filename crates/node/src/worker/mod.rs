@@ -24,11 +24,10 @@ use self::{course::Course, desk::Desk, inlet::Inlet, shelf::Shelf};
 use crate::{Identity, LinkId, Machine, Outbox, Time, machine::ms, master_link::MasterLink};
 
 const TICK: Duration = ms(100);
-const HORIZON_EVERY: Duration = ms(20);
 /// Frames sent before a relay knows us would be missed, so needs wait for the relays, but not for ever.
 const WAIT_FOR_RELAYS: Duration = ms(500);
-/// The note can wait until the trainers have been served and the stream is under way.
-const NOTE_AFTER: Duration = ms(50);
+/// Just long enough for the trainers' answers to go out first, so that the note's syncs overlap their reads.
+const NOTE_AFTER: Duration = ms(1);
 
 pub struct WorkerConfig {
     pub identity: Identity,
@@ -198,8 +197,9 @@ impl Worker {
             self.master.send(&ToMaster::Needs { goal: goal.id, needs: shelf.intake.needs() }, out);
             self.needs_sent_for = Some(goal.id);
         }
-        if shelf.has_changed && now >= self.horizon.1 {
-            (self.horizon, shelf.has_changed) = ((shelf.intake.horizon(), now + HORIZON_EVERY), false);
+        if shelf.has_changed && (now >= self.horizon.1 || shelf.intake.is_unhindered()) {
+            self.horizon = (shelf.intake.horizon(), now + shelf.pause_between_passes());
+            shelf.has_changed = false;
         }
         if self.note_due.take_if(|due| now >= *due).is_some() {
             let note = Note { term: self.master.term(), state: course.state.clone() };

@@ -264,6 +264,11 @@ impl Shelf {
         self.store.size_of(sample)
     }
 
+    /// How long to leave between passes over all samples, so that they take a small share of the time.
+    pub fn pause_between_passes(&self) -> Duration {
+        ms(10) + Duration::from_micros(self.intake.tracked_samples() as u64)
+    }
+
     pub fn most_bytes(&self, sample: SampleId) -> u64 {
         self.sizes.bounds(sample).1
     }

@@ -293,10 +293,19 @@ impl Intake {
         self.awaited > 0
     }
 
-    /// The stream's segments before this one fit on the disk without giving anything up. Once trainers
-    /// are in nobody's way, waiting would gain nothing, and it is [`SEGMENTS`].
+    /// Trainers are in nobody's way, so waiting for them would gain nothing.
+    pub fn is_unhindered(&self) -> bool {
+        self.lingering == 0 || self.awaited == 0
+    }
+
+    /// How many samples [`Self::horizon`] and [`Self::to_fetch`] have to go through.
+    pub fn tracked_samples(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The stream's segments before this one fit on the disk without giving anything up.
     pub fn horizon(&self) -> u32 {
-        if self.lingering == 0 || self.awaited == 0 {
+        if self.is_unhindered() {
             return SEGMENTS;
         }
         let most = |sample| self.sizes.bounds(sample).1 as i128;
