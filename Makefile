@@ -27,7 +27,7 @@ test-rust: $(TOOLS_READY)
 	cargo test --workspace
 
 # One file or test: make test-python PYTEST_ARGS='tests/test_client.py -k timeout'
-test-python: develop
+test-python: develop $(TOOLS)/bin/prometheus
 	$(VENV)/bin/python -m pytest $(PYTEST_ARGS)
 
 # A longer fault run: make faults ARGS='--scheme ring --seed 7 --passes 5'
@@ -50,6 +50,9 @@ format: $(TOOLS_READY)
 
 wheel: $(TOOLS_READY)
 	$(TOOLS)/bin/python -m pip wheel --no-deps --wheel-dir dist .
+
+$(TOOLS)/bin/prometheus: | $(TOOLS_READY)
+	tests/install-prometheus.sh $(TOOLS)/bin
 
 $(TOOLS_READY):
 	test -x $(TOOLS)/bin/pip || $(PYTHON) -m venv $(TOOLS)

@@ -12,7 +12,7 @@ use reshuffle_wire::{
     repair::RepairMode,
 };
 
-use crate::units;
+use crate::{monitor::MetricsFlag, units};
 
 #[derive(clap::Args, Clone, Debug)]
 #[command(next_help_heading = "Job")]
@@ -126,6 +126,8 @@ pub struct NodeFlags {
     /// The first master's port; standbys take the next [default: free ones]
     #[arg(long)]
     pub port: Option<u16>,
+    #[command(flatten)]
+    pub metrics: MetricsFlag,
 }
 
 #[derive(clap::Args, Clone, Debug)]

@@ -6,6 +6,7 @@ mod commands;
 mod flags;
 mod indexing;
 mod logging;
+mod monitor;
 mod run;
 mod settings;
 mod units;

@@ -7,6 +7,8 @@ mod master_link;
 pub mod relay;
 mod relay_links;
 pub mod sender;
+mod vitals;
 pub mod worker;
 
 pub use machine::{Action, Exit, Identity, LinkId, Machine, Outbox, Time};
+pub use vitals::{Follower, Vitals};

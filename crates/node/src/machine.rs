@@ -6,6 +6,8 @@ use bytes::Bytes;
 use reshuffle_wire::{frame::Incarnation, message};
 use serde::Serialize;
 
+use crate::Vitals;
+
 /// Time since the Unix epoch, by a clock that never steps back. Nodes never compare their clocks.
 pub type Time = Duration;
 
@@ -28,6 +30,10 @@ pub trait Machine {
 
     /// Called after each batch of the above, and no later than the time that it last returned.
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time;
+
+    fn vitals(&self, _now: Time) -> Option<Vitals> {
+        None
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use reshuffle_wire::{
     message,
 };
 
-use crate::{Identity, LinkId, Outbox, Time, machine::ms};
+use crate::{Follower, Identity, LinkId, Outbox, Time, machine::ms};
 
 /// How often a node reports even when nothing has changed.
 pub(crate) const HEARTBEAT: Duration = ms(200);
@@ -44,6 +44,10 @@ impl MasterLink {
 
     pub fn term(&self) -> Term {
         self.term
+    }
+
+    pub fn vitals(&self) -> Follower {
+        Follower { has_master: self.welcomed, term: self.term, problem: None, worker: None }
     }
 
     pub fn addresses(&self) -> String {

@@ -5,6 +5,7 @@ mod encoders;
 pub mod ledger;
 mod network;
 pub mod operator;
+pub mod probe;
 mod socket;
 
 pub use encoders::EncoderThreads;

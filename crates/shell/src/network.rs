@@ -12,10 +12,12 @@ use std::{
 
 use mio::{Events, Interest, Poll, Token, Waker};
 use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time};
+use reshuffle_wire::message;
 use rustc_hash::FxHashMap;
 
 use crate::{
     connection::Connection,
+    probe::{Probe, Reading, Traffic},
     socket::{self, Listener, Stream},
 };
 
@@ -35,6 +37,8 @@ pub struct Network {
     broken: Vec<LinkId>,
     out: Outbox,
     started: (Instant, Time),
+    probe: Probe,
+    traffic: Traffic,
 }
 
 impl Network {
@@ -43,7 +47,20 @@ impl Network {
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let started = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         let (connections, readable, unflushed, broken, out) = Default::default();
-        Ok(Self { poll, waker, listener: None, connections, readable, unflushed, broken, out, started })
+        let (probe, traffic) = (Probe::new(waker.clone()), Traffic::default());
+        Ok(Self {
+            poll,
+            waker,
+            listener: None,
+            connections,
+            readable,
+            unflushed,
+            broken,
+            out,
+            started,
+            probe,
+            traffic,
+        })
     }
 
     pub fn listen(&mut self, address: &str) -> io::Result<SocketAddr> {
@@ -65,6 +82,10 @@ impl Network {
         self.waker.clone()
     }
 
+    pub fn probe(&self) -> Probe {
+        self.probe.clone()
+    }
+
     pub fn now(&self) -> Time {
         self.started.1 + self.started.0.elapsed()
     }
@@ -73,6 +94,7 @@ impl Network {
     pub fn run(&mut self, machine: &mut dyn Machine) -> io::Result<Exit> {
         let (mut events, mut scratch) = (Events::with_capacity(4096), vec![0; 64 << 10]);
         let mut wake = Time::ZERO;
+        self.probe.set_running(true);
         loop {
             let is_idle = self.readable.is_empty() && self.broken.is_empty();
             self.wait(&mut events, if is_idle { wake.saturating_sub(self.now()) } else { Duration::ZERO })?;
@@ -86,8 +108,11 @@ impl Network {
             if let Some(exit) = exit {
                 self.connections.clear();
                 (self.readable, self.broken) = Default::default();
+                self.probe.set_running(false);
                 return Ok(exit);
             }
+            let (traffic, connections) = (self.traffic, self.connections.len());
+            self.probe.answer(|| Reading { vitals: machine.vitals(now), traffic, connections });
         }
     }
 
@@ -158,6 +183,7 @@ impl Network {
             let Some(connection) = self.connections.get_mut(&link) else { continue };
             let outcome = connection.read(READ_BYTES_A_TURN, scratch, &mut messages);
             for body in messages.drain(..) {
+                self.traffic.received_bytes += (message::LENGTH_BYTES + body.len()) as u64;
                 if self.connections.contains_key(&link) {
                     machine.receive(now, link, body, &mut self.out);
                 }
@@ -184,6 +210,7 @@ impl Network {
                 Action::Dial { link, address } => self.adopt(link, socket::dial(&address)),
                 Action::Send { link, head, tail } => {
                     if let Some(connection) = self.connections.get_mut(&link) {
+                        self.traffic.sent_bytes += (head.len() + tail.len()) as u64;
                         connection.queue(head);
                         connection.queue(tail);
                         self.unflushed.insert(link);

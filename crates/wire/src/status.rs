@@ -120,5 +120,16 @@ pub struct JobEvent {
     pub unix_s: f64,
     /// The serial of the release that followed it.
     pub serial: u64,
+    #[serde(default)]
+    pub kind: EventKind,
     pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum EventKind {
+    #[default]
+    Fault,
+    Recovery,
+    Membership,
 }

@@ -39,6 +39,13 @@ pub fn addresses(nodes: &NodeFlags) -> Result<Vec<String>> {
     Ok(ports.iter().map(|port| format!("127.0.0.1:{port}")).collect())
 }
 
+/// Standbys take free ports.
+pub fn metrics_address(nodes: &NodeFlags, master: usize) -> Result<String> {
+    let given = nodes.metrics.metrics.clone().filter(|_| master == 0);
+    let address = given.or_else(|| free_ports().next().map(|port| format!("127.0.0.1:{port}")));
+    address.ok_or_else(|| anyhow!("found no free port; give --metrics"))
+}
+
 /// From below the range that outgoing connections use, so that none takes one while its master is down.
 fn free_ports() -> impl Iterator<Item = u16> {
     let mut tried = BTreeSet::new();

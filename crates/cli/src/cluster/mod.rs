@@ -70,7 +70,9 @@ impl Cluster {
         let election = masters::election_args(nodes, &cluster.folder)?;
         let launch_master = |cluster: &mut Self, number: usize| {
             let listen = ["--listen".to_owned(), cluster.masters[number].clone()];
-            let args = [&corpus_args[..], &listen, &first_members, &election, &job.to_args()].concat();
+            let metrics = ["--metrics".to_owned(), masters::metrics_address(nodes, number)?];
+            let args =
+                [&corpus_args[..], &listen, &metrics, &first_members, &election, &job.to_args()].concat();
             cluster.launch("master", &format!("m{number}"), args)
         };
         launch_master(&mut cluster, 0)?;
@@ -117,7 +119,8 @@ impl Cluster {
         if let Some(dir) = &dir {
             argv.extend(["--dir".into(), text(dir)?]);
         }
-        let address = args.iter().skip_while(|arg| *arg != "--listen").nth(1).cloned();
+        let value_of = |flag| args.iter().skip_while(|arg| *arg != flag).nth(1).cloned();
+        let (address, metrics) = (value_of("--listen"), value_of("--metrics"));
         argv.extend(args.into_iter().chain(logging::to_args()).chain([settings::FLAGS_ONLY.into()]));
         let socket = dir.as_ref().filter(|_| role == "worker").map(|dir| dir.join(worker::SOCKET));
         let description = Description {
@@ -128,6 +131,7 @@ impl Cluster {
             dir,
             socket,
             address,
+            metrics,
             log: self.folder.log(name),
         };
         self.processes.push(Process::start(description)?);

@@ -24,6 +24,8 @@ pub struct Description {
     pub dir: Option<PathBuf>,
     pub socket: Option<PathBuf>,
     pub address: Option<String>,
+    /// Where it serves /metrics and /health.
+    pub metrics: Option<String>,
     pub log: PathBuf,
 }
 

@@ -22,6 +22,7 @@ use crate::{
     flags,
     flags::{EtcdFlag, JobFlags},
     indexing,
+    monitor::MetricsFlag,
 };
 
 const STAND_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -50,6 +51,8 @@ pub struct Args {
     #[command(flatten)]
     corpus: node::CorpusFlags,
     #[command(flatten)]
+    metrics: MetricsFlag,
+    #[command(flatten)]
     job: JobFlags,
 }
 
@@ -58,6 +61,7 @@ pub fn run(args: Args) -> Result<()> {
     let etcd_urls = args.etcd.urls()?;
     let address = node::listen(&mut network, &args.listen)?;
     let ledger = FileLedger::lock(&args.dir).map_err(|line| anyhow!(line))?;
+    args.metrics.serve("master", &args.name, network.probe())?;
     let unreadable = || format!("cannot use the job record in {}", args.dir.display());
     let (corpus, manifest_path) = args.corpus.resolve()?;
 

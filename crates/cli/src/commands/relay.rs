@@ -2,7 +2,7 @@ use anyhow::{Result, bail};
 use reshuffle_node::relay::{Relay, RelayConfig};
 
 use super::node;
-use crate::flags;
+use crate::{flags, monitor::MetricsFlag};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,10 +16,13 @@ pub struct Args {
     /// The host name by which senders and workers reach this relay [default: the one it listens on]
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
+    #[command(flatten)]
+    metrics: MetricsFlag,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let (identity, mut network) = node::begin(args.name)?;
+    args.metrics.serve("relay", &identity.name, network.probe())?;
     let bound = node::listen(&mut network, &args.listen)?;
     let address = match args.advertise {
         Some(host) => format!("{host}:{}", bound.port()),

@@ -6,7 +6,7 @@ use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::EncoderThreads;
 
 use super::node;
-use crate::{flags, indexing};
+use crate::{flags, indexing, monitor::MetricsFlag};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,10 +19,13 @@ pub struct Args {
     /// Threads that read, hash and encode [default: what suits the corpus]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroU16>,
+    #[command(flatten)]
+    metrics: MetricsFlag,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let (identity, network) = node::begin(args.name)?;
+    args.metrics.serve("sender", &identity.name, network.probe())?;
     let (location, manifest) = args.corpus.resolve()?;
     // Every sample is hashed as it is read, so a manifest that exists needs no checking now.
     let manifest = Manifest::open(&manifest)

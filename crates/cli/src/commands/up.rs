@@ -36,6 +36,9 @@ pub fn run(args: Args) -> Result<()> {
     logging::tell(&format!(
         "trainers connect to {dir}/workers/NAME/worker.sock; `reshuffle status {dir}` shows progress; Ctrl-C stops"
     ));
+    for address in cluster.nodes().filter_map(|node| node.metrics.as_ref()) {
+        logging::tell(&format!("/metrics and /health are on {address}"));
+    }
     while !cluster.is_interrupted() {
         cluster.ended_nodes()?.iter().for_each(|ending| logging::tell(ending));
         thread::sleep(Duration::from_millis(100));

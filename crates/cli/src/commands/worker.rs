@@ -6,7 +6,7 @@ use reshuffle_store::{FolderDisk, OpenError};
 use reshuffle_wire::local::{Lease, NO_LEASE};
 
 use super::node;
-use crate::{flags, units};
+use crate::{flags, monitor::MetricsFlag, units};
 
 pub const SOCKET: &str = "worker.sock";
 const LEASE: &str = "lease";
@@ -24,10 +24,13 @@ pub struct Args {
     disk: Option<u64>,
     #[command(flatten)]
     master: node::MasterFlag,
+    #[command(flatten)]
+    metrics: MetricsFlag,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let (identity, mut network) = node::begin(args.name)?;
+    args.metrics.serve("worker", &identity.name, network.probe())?;
     let disk = node::outlast_predecessor(
         || FolderDisk::open(&args.dir),
         |error| matches!(error, OpenError::InUse(_)),

@@ -7,6 +7,7 @@ use reshuffle_wire::{
     control::{JobState, Order, PROTOCOL_VERSION, Role, SenderReport, Term, ToMaster},
     frame::Incarnation,
     message,
+    status::EventKind,
 };
 
 use super::{
@@ -137,7 +138,7 @@ impl Master {
             self.record.term = term_seen.min(u64::MAX / 2) + 1;
         }
         if restored {
-            self.record.note(now, "restored the job record from a worker".into());
+            self.record.note_as(EventKind::Recovery, now, "restored the job record from a worker".into());
             self.seat_members(now);
         }
         self.save(out);
@@ -170,7 +171,7 @@ impl Master {
         }
         let slot = self.workers.entry(name.clone()).or_insert_with(|| WorkerSlot::new(now));
         if slot.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
-            self.record.note(now, format!("worker {name} restarted"));
+            self.record.note_as(EventKind::Recovery, now, format!("worker {name} restarted"));
         }
         (slot.link, slot.disk_bytes, slot.heard_at) = (Some(link), disk_bytes, now);
         self.peers.insert(link, Peer::Worker(name));

@@ -29,7 +29,7 @@ use self::{
     peers::{Node, Peer, WorkerSlot},
     sweep::Sweep,
 };
-use crate::{Action, Exit, LinkId, Machine, Outbox, Time, machine::ms};
+use crate::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals, machine::ms};
 
 /// Deciding takes time in proportion to the workers, so it is not done for every single report.
 const DECIDE_EVERY: Duration = ms(2);
@@ -207,5 +207,9 @@ impl Machine for Master {
             self.decide(now, out);
         }
         due(self).max(now + ms(1))
+    }
+
+    fn vitals(&self, now: Time) -> Option<Vitals> {
+        Some(Vitals::Leader(Box::new(self.status(now))))
     }
 }

@@ -6,7 +6,7 @@ use reshuffle_plan::{Epoch, Needs, WorkerIx};
 use reshuffle_wire::{
     control::{GoalId, GoalProgress, Order, RelayAddress, SenderReport, ToMaster, WorkerReport},
     frame::Incarnation,
-    status::Presence,
+    status::{EventKind, Presence},
 };
 
 use super::{Master, door::Applicant};
@@ -123,7 +123,7 @@ impl Master {
         let Some(slot) = self.workers.get_mut(name) else { return };
         slot.heard_at = now;
         if std::mem::take(&mut slot.noted_silent) {
-            self.record.note(now, format!("worker {name} is heard again"));
+            self.record.note_as(EventKind::Recovery, now, format!("worker {name} is heard again"));
         }
         match message {
             ToMaster::Worker(mut report) => {

@@ -3,7 +3,7 @@
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
     control::{JobState, LinkSettings, Term},
-    status::{CorpusPaths, EpochFigures, JobEvent, Status},
+    status::{CorpusPaths, EpochFigures, EventKind, JobEvent, Status},
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,10 +47,18 @@ impl Record {
         self.epochs.drain(..self.epochs.len().saturating_sub(KEPT_EPOCHS));
     }
 
-    /// Reaches stable storage with the next save.
+    /// Notes a fault.
     pub(super) fn note(&mut self, now: Time, text: String) {
-        tracing::info!("{text}");
-        self.events.push(JobEvent { unix_s: now.as_secs_f64(), serial: self.state.serial() + 1, text });
+        self.note_as(EventKind::Fault, now, text);
+    }
+
+    /// Reaches stable storage with the next save.
+    pub(super) fn note_as(&mut self, kind: EventKind, now: Time, text: String) {
+        match kind {
+            EventKind::Fault => tracing::warn!("{text}"),
+            EventKind::Recovery | EventKind::Membership => tracing::info!("{text}"),
+        }
+        self.events.push(JobEvent { unix_s: now.as_secs_f64(), serial: self.state.serial() + 1, kind, text });
         self.events.drain(..self.events.len().saturating_sub(KEPT_EVENTS));
     }
 

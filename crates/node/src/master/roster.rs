@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use reshuffle_plan::Membership;
-use reshuffle_wire::status::Presence;
+use reshuffle_wire::{status::EventKind, status::Presence};
 
 use super::{Master, peers::WorkerSlot};
 use crate::{Outbox, Time};
@@ -47,7 +47,11 @@ impl Master {
         (roster.members, roster.version) = (members, roster.version + 1);
         for (verb, names) in [("added", joined), ("removed", left)] {
             if !names.is_empty() {
-                self.record.note(now, format!("{by} {verb} {}", super::status::some_of(names.iter())));
+                self.record.note_as(
+                    EventKind::Membership,
+                    now,
+                    format!("{by} {verb} {}", super::status::some_of(names.iter())),
+                );
             }
         }
         self.seat_members(now);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use reshuffle_plan::SEGMENTS;
 use reshuffle_wire::{
     control::Order,
-    status::{NextEpoch, NodeStatus, Presence, WorkerStatus},
+    status::{NextEpoch, NodeStatus, Presence, Status, WorkerStatus},
 };
 
 use super::{
@@ -19,6 +19,10 @@ const STRAGGLING_AFTER: Duration = ms(500);
 
 impl Master {
     pub(super) fn send_status(&self, now: Time, link: LinkId, out: &mut Outbox) {
+        self.order(link, Order::Status(Box::new(self.status(now))), out);
+    }
+
+    pub(super) fn status(&self, now: Time) -> Status {
         let mut status = self.record.status();
         let (goal, pursuit) = (self.goal(), self.pursuit.as_ref());
         status.next = Some(NextEpoch {
@@ -59,7 +63,7 @@ impl Master {
             presence: if now < node.heard_at + SILENT_AFTER { Presence::Live } else { Presence::Silent },
             problem: if let NodeKind::Sender(report) = &node.kind { report.problem.clone() } else { None },
         }));
-        self.order(link, Order::Status(Box::new(status)), out);
+        status
     }
 
     fn is_straggling(&self, now: Time, slot: &WorkerSlot) -> bool {

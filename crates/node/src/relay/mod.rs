@@ -20,7 +20,7 @@ use self::{
     audience::Audience,
     wire::{Cargo, Parcel, Wire},
 };
-use crate::{Identity, LinkId, Machine, Outbox, Time, machine::ms, master_link::MasterLink};
+use crate::{Identity, LinkId, Machine, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
 
 /// Senders ping twice a second, so one this quiet is paused or cut off.
 const SENDER_GONE_AFTER: Duration = ms(3000);
@@ -302,5 +302,9 @@ impl Machine for Relay {
             wake = wake.min(self.tally_at);
         }
         next_crossing.map_or(wake, |at| at.min(wake))
+    }
+
+    fn vitals(&self, _: Time) -> Option<Vitals> {
+        Some(Vitals::Follower(self.master.vitals()))
     }
 }

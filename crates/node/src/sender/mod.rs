@@ -25,7 +25,8 @@ use self::{
     share::Share,
 };
 use crate::{
-    Identity, LinkId, Machine, Outbox, Time, machine::ms, master_link::MasterLink, relay_links::RelayLinks,
+    Follower, Identity, LinkId, Machine, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
+    relay_links::RelayLinks,
 };
 
 /// Encoding pauses while this much is waiting for the link, in each queue.
@@ -385,5 +386,9 @@ impl Machine for Sender {
             self.report = report;
         }
         wake.min(now + ms(50))
+    }
+
+    fn vitals(&self, _: Time) -> Option<Vitals> {
+        Some(Vitals::Follower(Follower { problem: self.report.problem.clone(), ..self.master.vitals() }))
     }
 }

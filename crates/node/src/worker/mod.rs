@@ -21,7 +21,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::desk::Counter;
 use self::{course::Course, desk::Desk, inlet::Inlet, shelf::Shelf};
-use crate::{Identity, LinkId, Machine, Outbox, Time, machine::ms, master_link::MasterLink};
+use crate::{
+    Follower, Identity, LinkId, Machine, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
+};
 
 const TICK: Duration = ms(100);
 /// Frames sent before a relay knows us would be missed, so needs wait for the relays, but not for ever.
@@ -297,5 +299,10 @@ impl Machine for Worker {
         self.report(now, out);
         self.reassure_trainers(now, out);
         wake.min(work_at.unwrap_or(Time::MAX)).min(now + TICK)
+    }
+
+    fn vitals(&self, _: Time) -> Option<Vitals> {
+        let (problem, worker) = (self.report.problem.clone(), Some(self.report.clone()));
+        Some(Vitals::Follower(Follower { problem, worker, ..self.master.vitals() }))
     }
 }

@@ -1,0 +1,110 @@
+//! `/metrics` for Prometheus and `/health` for schedulers. A master's metrics cover the whole job.
+
+mod http;
+mod metrics;
+mod totals;
+
+use std::{
+    io,
+    net::TcpListener,
+    sync::{Mutex, PoisonError},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Result, anyhow, ensure};
+use reshuffle_node::{Follower, Vitals};
+use reshuffle_shell::probe::{Answer, Probe, Reading};
+
+use self::{http::Response, totals::JobTotals};
+use crate::{commands::node, flags};
+
+const MASTER_DEFAULT: &str = "127.0.0.1:7401";
+/// The master counts a node this quiet as gone.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(clap::Args, Clone, Debug)]
+pub struct MetricsFlag {
+    /// Serve /metrics and /health here. A master's cover the whole job [default: 127.0.0.1:7401 for a master,
+    /// a free port for the master of `up`, and none for other nodes]
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    pub metrics: Option<String>,
+}
+
+struct Monitor {
+    role: &'static str,
+    name: String,
+    probe: Probe,
+    totals: Mutex<JobTotals>,
+}
+
+impl MetricsFlag {
+    /// Starts no thread unless there is something to serve.
+    pub fn serve(&self, role: &'static str, name: &str, probe: Probe) -> Result<()> {
+        let listener = match &self.metrics {
+            Some(address) => listen(address)?,
+            // Nobody asked for this port, so its being taken must not stop the job.
+            None if role == "master" => match TcpListener::bind(MASTER_DEFAULT) {
+                Ok(listener) => listener,
+                Err(error) => {
+                    tracing::warn!("no metrics on {MASTER_DEFAULT}: {error}; give --metrics another address");
+                    return Ok(());
+                }
+            },
+            None => return Ok(()),
+        };
+        tracing::info!(address = %listener.local_addr()?, "serving /metrics and /health");
+        let monitor = Monitor { role, name: name.into(), probe, totals: Mutex::default() };
+        let serve = move || http::serve(&listener, move |path| monitor.respond(path));
+        thread::Builder::new().name("metrics".into()).spawn(serve)?;
+        Ok(())
+    }
+}
+
+fn listen(address: &str) -> Result<TcpListener> {
+    let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
+    let listener = node::outlast_predecessor(|| TcpListener::bind(address), is_busy).map_err(|error| {
+        anyhow!("cannot serve metrics on {address}: {error}; give --metrics another address")
+    })?;
+    ensure!(
+        listener.local_addr()?.ip().is_loopback(),
+        "--metrics {address} is beyond loopback; use 127.0.0.1"
+    );
+    Ok(listener)
+}
+
+impl Monitor {
+    fn respond(&self, path: &str) -> Response {
+        match path {
+            "/health" => match self.health(&self.probe.ask(STUCK_AFTER)) {
+                Ok(state) => Response::text("200 OK", state),
+                Err(problem) => Response::text("503 Service Unavailable", problem),
+            },
+            "/metrics" => {
+                // Held while asking, so that the totals see readings in order.
+                let mut totals = self.totals.lock().unwrap_or_else(PoisonError::into_inner);
+                let answer = self.probe.ask(STUCK_AFTER);
+                let is_healthy = self.health(&answer).is_ok();
+                let body = metrics::page(self.role, &self.name, is_healthy, &answer, &mut totals);
+                Response { status: "200 OK", content_type: OPEN_METRICS, body }
+            }
+            _ => Response::text("404 Not Found", "GET /metrics or /health"),
+        }
+    }
+
+    /// Of this node alone: restarting a master would not cure a worker.
+    fn health<'a>(&self, answer: &'a Answer) -> Result<&'static str, &'a str> {
+        match answer {
+            Answer::Idle if self.role == "master" => Ok("ok, not leading"),
+            Answer::Idle => Err("starting"),
+            Answer::Stuck => Err("not responding"),
+            Answer::Running(Reading { vitals: Some(Vitals::Follower(follower)), .. }) => match follower {
+                Follower { problem: Some(problem), .. } => Err(problem),
+                Follower { has_master: false, .. } => Err("no master answers"),
+                _ => Ok("ok"),
+            },
+            Answer::Running(_) => Ok("ok"),
+        }
+    }
+}

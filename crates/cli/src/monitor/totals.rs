@@ -1,0 +1,76 @@
+//! Counters for the whole job. The record forgets old epochs and events, and a counter must never fall.
+
+use reshuffle_wire::status::{EpochFigures, EventKind, JobEvent};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Totals {
+    pub link_bytes: u64,
+    pub repair_bytes: u64,
+    pub uncoded_bytes: u64,
+    pub wait_s: f64,
+}
+
+impl Totals {
+    fn plus(self, figures: &EpochFigures) -> Self {
+        Self {
+            link_bytes: self.link_bytes.saturating_add(figures.link_bytes),
+            repair_bytes: self.repair_bytes.saturating_add(figures.repair_bytes),
+            uncoded_bytes: self.uncoded_bytes.saturating_add(figures.uncoded_bytes),
+            wait_s: self.wait_s + figures.wait_s,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct JobTotals {
+    /// Of the releases up to `settled_serial`.
+    settled: Totals,
+    settled_serial: u64,
+    faults: u64,
+    last_event: Option<JobEvent>,
+}
+
+impl JobTotals {
+    pub fn of_epochs(&mut self, epochs: &[EpochFigures]) -> Totals {
+        // Relays may still add to the last epoch's figures.
+        let Some((last, earlier)) = epochs.split_last() else { return self.settled };
+        for figures in earlier {
+            if figures.serial > self.settled_serial {
+                (self.settled, self.settled_serial) = (self.settled.plus(figures), figures.serial);
+            }
+        }
+        self.settled.plus(last)
+    }
+
+    pub fn of_faults(&mut self, events: &[JobEvent]) -> u64 {
+        let new = events.iter().rev().take_while(|event| Some(*event) != self.last_event.as_ref());
+        self.faults += new.filter(|event| event.kind == EventKind::Fault).count() as u64;
+        self.last_event = events.last().cloned();
+        self.faults
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn totals_outlast_the_record_and_follow_late_tallies() {
+        let figures = |serial, link_bytes| EpochFigures { serial, link_bytes, ..EpochFigures::default() };
+        let mut totals = JobTotals::default();
+        assert_eq!(totals.of_epochs(&[figures(1, 1), figures(2, 10)]).link_bytes, 11);
+        assert_eq!(totals.of_epochs(&[figures(1, 1), figures(2, 20)]).link_bytes, 21);
+        assert_eq!(totals.of_epochs(&[figures(2, 20), figures(3, 300)]).link_bytes, 321);
+    }
+
+    #[test]
+    fn each_fault_counts_once() {
+        let events = [EventKind::Fault, EventKind::Recovery, EventKind::Fault, EventKind::Fault];
+        let events: Vec<_> = (0..)
+            .zip(events)
+            .map(|(serial, kind)| JobEvent { unix_s: 0.0, serial, kind, text: String::new() })
+            .collect();
+        let mut totals = JobTotals::default();
+        assert_eq!([0..2, 0..2, 1..4].map(|kept| totals.of_faults(&events[kept])), [1, 1, 3]);
+    }
+}

@@ -1,0 +1,23 @@
+# Alerts on a master's metrics. Name this file under rule_files in prometheus.yml.
+groups:
+  - name: reshuffle
+    rules:
+      - alert: ReshuffleHasNoLeader
+        expr: absent(reshuffle_node_leads == 1)
+        for: 1m
+        annotations:
+          summary: No master leads, so no epoch can be released.
+      - alert: ReshuffleLacksARole
+        expr: reshuffle_live_nodes == 0
+        for: 1m
+        annotations:
+          summary: The job has no live {{ $labels.role }}.
+      - alert: ReshuffleStraggler
+        expr: reshuffle_worker_straggling == 1
+        for: 2m
+        annotations:
+          summary: Worker {{ $labels.worker }} holds the others up; `reshuffle status` says why.
+      - alert: ReshuffleDiskIsDamagingSamples
+        expr: delta(reshuffle_worker_damaged_samples[15m]) > 0
+        annotations:
+          summary: Samples on {{ $labels.worker }} failed their hash and were sent again; check its disk.
