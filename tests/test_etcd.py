@@ -7,6 +7,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import trustme
 
 from cluster import PATIENCE_S, Cluster, wait_until
 from etcd_server import Etcd, free_port
@@ -178,3 +179,38 @@ def test_mistakes_get_one_line(corpus, tmp_path, flags, remedy):
     assert done.returncode == 2
     assert remedy in line
     assert "hunter2" not in line
+
+
+def test_etcd_with_a_password(up, etcd, corpus, tmp_path, monkeypatch):
+    etcd.ctl("user", "add", "root:hunter2")
+    etcd.ctl("auth", "enable")
+    monkeypatch.setenv("ETCDCTL_USER", "root:wrong")
+    flags = ("--corpus", tmp_path / "corpus", "--dir", tmp_path / "run", "--workers", 2, "--etcd", etcd.url)
+    assert "authentication failed" in reshuffle("up", *flags).stderr
+
+    monkeypatch.setenv("ETCDCTL_USER", "root:hunter2")
+    cluster = up(2, "--etcd", etcd.url)
+    check_epoch(cluster, corpus, 0)
+    # A restart makes etcd forget its tokens.
+    etcd.kill()
+    etcd.start()
+    check_epoch(cluster, corpus, 1)
+    assert "hunter2" not in log_of(cluster, "m0") + (cluster.run / "cluster.json").read_text()
+
+
+def test_etcd_with_mutual_tls(up, corpus, tmp_path, monkeypatch):
+    certificate, key = tmp_path / "etcd.pem", tmp_path / "etcd.key"
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    issued = authority.issue_cert("127.0.0.1")
+    issued.cert_chain_pems[0].write_to_path(certificate)
+    issued.private_key_pem.write_to_path(key)
+    for name, path in {"CACERT": tmp_path / "ca.pem", "CERT": certificate, "KEY": key}.items():
+        monkeypatch.setenv(f"ETCDCTL_{name}", str(path))
+    tls = ("--cert-file", certificate, "--key-file", key, "--trusted-ca-file", tmp_path / "ca.pem")
+    etcd = Etcd(tmp_path / "etcd", *tls, "--client-cert-auth", scheme="https")
+    try:
+        check_epoch(up(2, "--etcd", etcd.url), corpus, 0)
+        assert etcd.value("/leader") == "m0"
+    finally:
+        etcd.kill()

@@ -12,7 +12,7 @@ use reshuffle_wire::{
     repair::RepairMode,
 };
 
-use crate::{monitor::MetricsFlag, units};
+use crate::{monitor::MetricsFlag, security::SecurityFlags, units};
 
 #[derive(clap::Args, Clone, Debug)]
 #[command(next_help_heading = "Job")]
@@ -128,6 +128,8 @@ pub struct NodeFlags {
     pub port: Option<u16>,
     #[command(flatten)]
     pub metrics: MetricsFlag,
+    #[command(flatten)]
+    pub security: SecurityFlags,
 }
 
 #[derive(clap::Args, Clone, Debug)]

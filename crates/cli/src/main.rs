@@ -8,13 +8,14 @@ mod indexing;
 mod logging;
 mod monitor;
 mod run;
+mod security;
 mod settings;
 mod units;
 
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand, error::ErrorKind};
-use commands::{demo, index, master, members, plan, relay, sender, slice, status, up, worker};
+use commands::{credentials, demo, index, master, members, plan, relay, sender, slice, status, up, worker};
 
 /// The exit code for bad input, which restarting would not cure.
 const REFUSED: u8 = 2;
@@ -48,6 +49,8 @@ enum Command {
     Index(index::Args),
     /// Forecast a job's bytes, disk and period, by running the real planner with no payload
     Plan(plan::Args),
+    /// Make the credentials that a job needs beyond loopback
+    Credentials(credentials::Args),
     /// Run a real cluster, check every sample delivered, and report what it cost
     Bench(commands::bench::Args),
     /// Run one master
@@ -95,6 +98,7 @@ fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Slice(args) => slice::run(args),
         Command::Index(args) => index::run(args),
         Command::Plan(args) => plan::run(args),
+        Command::Credentials(args) => credentials::run(args),
         Command::Bench(args) => commands::bench::run(args),
         Command::Master(args) => master::run(args),
         Command::Sender(args) => sender::run(args),

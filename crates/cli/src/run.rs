@@ -1,9 +1,7 @@
 //! The `RUN` argument: the folder of `reshuffle up`, a master's own folder, or masters' addresses.
 
 use std::{
-    convert::Infallible,
     path::{Path, PathBuf},
-    str::FromStr,
     time::Duration,
 };
 
@@ -14,31 +12,34 @@ use reshuffle_shell::{
 };
 use reshuffle_wire::{control::ToMaster, status::Status};
 
-use crate::{cluster::RunFolder, flags};
+use crate::{cluster::RunFolder, flags, security::SecurityFlags};
 
 /// Enough for a master that has just started to hear from its workers first.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Debug)]
-pub struct Run(String);
-
-impl FromStr for Run {
-    type Err = Infallible;
-
-    fn from_str(text: &str) -> Result<Self, Infallible> {
-        Ok(Self(text.to_owned()))
-    }
+#[derive(clap::Args)]
+pub struct Run {
+    /// The job's folder, or a master's address
+    run: String,
+    #[command(flatten)]
+    security: SecurityFlags,
 }
 
 impl Run {
     /// Asks whichever master leads.
     pub fn ask(&self, request: &ToMaster) -> Result<Status> {
-        operator::ask(&self.addresses()?, request, ANSWER_WITHIN).map_err(|error| match error {
-            OperatorError::Refused(line) => anyhow!(line),
-            OperatorError::Unreachable(cause) => {
-                anyhow!("no master of {} answers ({cause}); start one", self.0)
+        self.try_to_ask(request)?
+    }
+
+    /// The inner error is that no master answers.
+    fn try_to_ask(&self, request: &ToMaster) -> Result<Result<Status>> {
+        match operator::ask(&self.addresses()?, request, &self.security.load()?, ANSWER_WITHIN) {
+            Ok(status) => Ok(Ok(status)),
+            Err(OperatorError::Refused(line)) => Err(anyhow!(line)),
+            Err(OperatorError::Unreachable(cause)) => {
+                Ok(Err(anyhow!("no master of {} answers ({cause}); start one", self.run)))
             }
-        })
+        }
     }
 
     /// From the master if it answers, and else from the record that it left.
@@ -46,7 +47,7 @@ impl Run {
         let recorded = self.recorded_status();
         // The port of a job that has stopped may since have gone to another.
         let is_ours = |live: &Status| recorded.as_ref().is_none_or(|recorded| recorded.spec == live.spec);
-        match self.ask(&ToMaster::AskStatus) {
+        match self.try_to_ask(&ToMaster::AskStatus)? {
             Ok(live) if is_ours(&live) => Ok(live),
             outcome => recorded.map_or(outcome, Ok),
         }
@@ -60,17 +61,17 @@ impl Run {
     }
 
     fn master_dirs(&self) -> Vec<PathBuf> {
-        let path = Path::new(&self.0);
+        let path = Path::new(&self.run);
         RunFolder::master_dirs(path).into_iter().chain([path.to_owned()]).collect()
     }
 
     fn addresses(&self) -> Result<Vec<String>> {
-        if Path::new(&self.0).is_dir() {
+        if Path::new(&self.run).is_dir() {
             return Ok(self.master_dirs().iter().filter_map(|dir| FileLedger::posted_address(dir)).collect());
         }
-        let addresses: Result<_, _> = self.0.split(',').map(flags::address).collect();
+        let addresses: Result<_, _> = self.run.split(',').map(flags::address).collect();
         addresses.ok().with_context(|| {
-            format!("{} is no job's folder and no HOST:PORT; give the --dir of `reshuffle up`", self.0)
+            format!("{} is no job's folder and no HOST:PORT; give the --dir of `reshuffle up`", self.run)
         })
     }
 }

@@ -159,6 +159,11 @@ impl Connection {
                 Err(error) => return Err(error),
             }
         }
+        // TLS may have taken more than the socket had room for.
+        match if self.blocked { Ok(()) } else { self.stream.flush() } {
+            Err(error) if is_not_ready(&error) => self.blocked = true,
+            outcome => outcome?,
+        }
         Ok(())
     }
 

@@ -6,6 +6,7 @@ pub mod ledger;
 mod network;
 pub mod operator;
 pub mod probe;
+pub mod security;
 mod socket;
 
 pub use encoders::EncoderThreads;

@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     connection::Connection,
     probe::{Probe, Reading, Traffic},
+    security::{Distrust, Handshakes, Security},
     socket::{self, Listener, Stream},
 };
 
@@ -25,24 +26,30 @@ const WAKER: Token = Token(usize::MAX);
 const LISTENER: Token = Token(usize::MAX - 1);
 /// What one link may bring in before the others, and the machine's timers, have their turn.
 const READ_BYTES_A_TURN: usize = 512 << 10;
+const ACCEPTS_A_TURN: usize = 256;
 const CHECK_WORK_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Network {
     poll: Poll,
     waker: Arc<Waker>,
     listener: Option<Listener>,
+    has_callers: bool,
+    security: Security,
+    handshakes: Handshakes,
     connections: FxHashMap<LinkId, Connection>,
     readable: BTreeSet<LinkId>,
     unflushed: BTreeSet<LinkId>,
     broken: Vec<LinkId>,
     out: Outbox,
+    /// Why the shell itself ends the run.
+    verdict: Option<Exit>,
     started: (Instant, Time),
     probe: Probe,
     traffic: Traffic,
 }
 
 impl Network {
-    pub fn new() -> io::Result<Self> {
+    pub fn new(security: Security) -> io::Result<Self> {
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let started = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
@@ -52,6 +59,10 @@ impl Network {
             poll,
             waker,
             listener: None,
+            has_callers: false,
+            verdict: None,
+            security,
+            handshakes: Handshakes::default(),
             connections,
             readable,
             unflushed,
@@ -64,7 +75,7 @@ impl Network {
     }
 
     pub fn listen(&mut self, address: &str) -> io::Result<SocketAddr> {
-        let (listener, address) = Listener::tcp(address)?;
+        let (listener, address) = Listener::tcp(address, &self.security)?;
         self.adopt_listener(listener).map(|()| address)
     }
 
@@ -86,6 +97,10 @@ impl Network {
         self.probe.clone()
     }
 
+    pub fn security(&self) -> &Security {
+        &self.security
+    }
+
     pub fn now(&self) -> Time {
         self.started.1 + self.started.0.elapsed()
     }
@@ -96,12 +111,12 @@ impl Network {
         let mut wake = Time::ZERO;
         self.probe.set_running(true);
         loop {
-            let is_idle = self.readable.is_empty() && self.broken.is_empty();
+            let is_idle = self.readable.is_empty() && self.broken.is_empty() && !self.has_callers;
             self.wait(&mut events, if is_idle { wake.saturating_sub(self.now()) } else { Duration::ZERO })?;
             // The time from before the reads: if they take long, that is not the peers' silence.
             let now = self.now();
             let exit = self.take_in(machine, now, &mut scratch).or_else(|| {
-                wake = machine.poll(now, &mut self.out);
+                wake = machine.poll(now, &mut self.out).min(self.handshakes.next_deadline());
                 self.carry_out()
             });
             self.flush();
@@ -121,7 +136,8 @@ impl Network {
         thread::scope(|scope| {
             let (working, mut events) = (scope.spawn(work), Events::with_capacity(16));
             while !working.is_finished() {
-                self.wait(&mut events, CHECK_WORK_EVERY)?;
+                self.wait(&mut events, if self.has_callers { Duration::ZERO } else { CHECK_WORK_EVERY })?;
+                while self.handshakes.pop_oldest().is_some() {}
                 self.connections.clear();
             }
             self.broken.clear();
@@ -140,7 +156,7 @@ impl Network {
         for event in events.iter() {
             let link = LinkId(event.token().0 as u64);
             if event.token() == LISTENER {
-                self.accept();
+                self.has_callers = true;
             } else if let Some(connection) = self.connections.get_mut(&link) {
                 if event.is_readable() || event.is_read_closed() || event.is_error() {
                     self.readable.insert(link);
@@ -150,27 +166,43 @@ impl Network {
                 }
             }
         }
+        if self.has_callers {
+            self.has_callers = self.accept();
+        }
         Ok(())
     }
 
-    fn accept(&mut self) {
-        while let Some(accepted) = self.listener.as_ref().map(Listener::accept) {
-            match accepted {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
-                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
-                Err(error) => return tracing::warn!(%error, "cannot accept a connection"),
-                stream => {
+    /// Returns whether more may be waiting, so that a flood of callers cannot starve the links.
+    fn accept(&mut self) -> bool {
+        for _ in 0..ACCEPTS_A_TURN {
+            let Some(listener) = &self.listener else { return false };
+            match listener.accept(&self.security) {
+                Ok(stream) => {
                     let link = self.out.new_link();
-                    self.adopt(link, stream);
+                    if stream.is_handshaking() {
+                        self.handshakes.accept(link, self.now());
+                    }
+                    self.adopt(link, Ok(stream));
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                // Most likely the descriptors have run out, and a stranger's is the one to take.
+                Err(error) => {
+                    let Some(stranger) = self.handshakes.pop_oldest() else {
+                        tracing::warn!(%error, "cannot accept a connection");
+                        return false;
+                    };
+                    self.connections.remove(&stranger);
                 }
             }
         }
+        true
     }
 
     fn adopt(&mut self, link: LinkId, stream: io::Result<Box<dyn Stream>>) {
         let (token, interest) = (Token(link.0 as usize), Interest::READABLE | Interest::WRITABLE);
         match stream.and_then(|mut stream| {
-            self.poll.registry().register(&mut *stream, token, interest).map(|()| stream)
+            self.poll.registry().register(stream.source(), token, interest).map(|()| stream)
         }) {
             Ok(stream) => drop(self.connections.insert(link, Connection::new(stream))),
             Err(error) => self.break_link(link, &error),
@@ -181,7 +213,15 @@ impl Network {
         let mut messages = Vec::new();
         for link in std::mem::take(&mut self.readable) {
             let Some(connection) = self.connections.get_mut(&link) else { continue };
+            let was_handshaking = connection.stream.is_handshaking();
             let outcome = connection.read(READ_BYTES_A_TURN, scratch, &mut messages);
+            if was_handshaking {
+                connection.blocked = false;
+                self.unflushed.insert(link);
+                if !connection.stream.is_handshaking() {
+                    self.handshakes.finish(link);
+                }
+            }
             for body in messages.drain(..) {
                 self.traffic.received_bytes += (message::LENGTH_BYTES + body.len()) as u64;
                 if self.connections.contains_key(&link) {
@@ -197,6 +237,9 @@ impl Network {
                 Err(_) => {}
             }
         }
+        while let Some(stranger) = self.handshakes.pop_overdue(now) {
+            self.connections.remove(&stranger);
+        }
         while let Some(link) = self.broken.pop() {
             machine.closed(now, link, &mut self.out);
         }
@@ -207,7 +250,7 @@ impl Network {
         let (mut actions, mut exit) = (std::mem::take(&mut self.out.actions), None);
         for action in actions.drain(..) {
             match action {
-                Action::Dial { link, address } => self.adopt(link, socket::dial(&address)),
+                Action::Dial { link, address } => self.adopt(link, socket::dial(&address, &self.security)),
                 Action::Send { link, head, tail } => {
                     if let Some(connection) = self.connections.get_mut(&link) {
                         self.traffic.sent_bytes += (head.len() + tail.len()) as u64;
@@ -227,7 +270,7 @@ impl Network {
             }
         }
         self.out.actions = actions;
-        exit
+        exit.or(self.verdict.take())
     }
 
     fn flush(&mut self) {
@@ -246,6 +289,14 @@ impl Network {
 
     fn break_link(&mut self, link: LinkId, error: &io::Error) {
         tracing::debug!(%error, link = link.0, "link closed");
+        match Distrust::within(error) {
+            Some(line) if self.handshakes.is_our_fault() => {
+                self.verdict = Some(Exit::Fatal(line.to_string()))
+            }
+            Some(line) if self.handshakes.may_warn(self.now()) => tracing::warn!("{line}"),
+            _ => {}
+        }
+        self.handshakes.forget(link);
         self.connections.remove(&link);
         self.broken.push(link);
     }

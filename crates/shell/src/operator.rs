@@ -14,7 +14,10 @@ use reshuffle_wire::{
     status::Status,
 };
 
-use crate::socket::resolve;
+use crate::{
+    security::{Distrust, Security},
+    socket::resolve,
+};
 
 #[derive(Debug)]
 pub enum OperatorError {
@@ -24,18 +27,30 @@ pub enum OperatorError {
 }
 
 /// Asks whichever of the masters leads.
-pub fn ask(masters: &[String], request: &ToMaster, timeout: Duration) -> Result<Status, OperatorError> {
-    let (leader, status) = find_leader(masters, timeout)?;
+pub fn ask(
+    masters: &[String],
+    request: &ToMaster,
+    security: &Security,
+    timeout: Duration,
+) -> Result<Status, OperatorError> {
+    let (leader, status) = find_leader(masters, security, timeout)?;
     // Only the leader gets a change: one left waiting at a paused master might be made much later.
-    if let ToMaster::AskStatus = request { Ok(status) } else { ask_one(&leader, request, timeout) }
+    if let ToMaster::AskStatus = request { Ok(status) } else { ask_one(&leader, request, security, timeout) }
 }
 
 /// All are asked at once, so that a paused master delays nobody.
-fn find_leader(masters: &[String], timeout: Duration) -> Result<(String, Status), OperatorError> {
+fn find_leader(
+    masters: &[String],
+    security: &Security,
+    timeout: Duration,
+) -> Result<(String, Status), OperatorError> {
     let (answer, answers) = mpsc::channel();
-    for (master, answer) in masters.iter().map(|master| (master.clone(), answer.clone())) {
+    for master in masters.iter().cloned() {
+        let (answer, security) = (answer.clone(), security.clone());
         thread::spawn(move || {
-            _ = answer.send(ask_one(&master, &ToMaster::AskStatus, timeout).map(|status| (master, status)));
+            _ = answer.send(
+                ask_one(&master, &ToMaster::AskStatus, &security, timeout).map(|status| (master, status)),
+            );
         });
     }
     drop(answer);
@@ -50,11 +65,19 @@ fn find_leader(masters: &[String], timeout: Duration) -> Result<(String, Status)
     Err(failure)
 }
 
-fn ask_one(master: &str, request: &ToMaster, timeout: Duration) -> Result<Status, OperatorError> {
-    let cause = match exchange(master, request, timeout) {
+fn ask_one(
+    master: &str,
+    request: &ToMaster,
+    security: &Security,
+    timeout: Duration,
+) -> Result<Status, OperatorError> {
+    let cause = match exchange(master, request, security, timeout) {
         Ok(Order::Status(status)) => return Ok(*status),
         Ok(Order::Refused(line)) => return Err(OperatorError::Refused(line)),
         Ok(_) => "it is not a master".into(),
+        Err(error) if Distrust::within(&error).is_some() => {
+            return Err(OperatorError::Refused(error.to_string()));
+        }
         Err(error) => match error.kind() {
             ErrorKind::WouldBlock | ErrorKind::TimedOut => "it is silent".into(),
             ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset => "it hung up, as a standby does".into(),
@@ -64,10 +87,15 @@ fn ask_one(master: &str, request: &ToMaster, timeout: Duration) -> Result<Status
     Err(OperatorError::Unreachable(format!("{master}: {cause}")))
 }
 
-fn exchange(master: &str, request: &ToMaster, timeout: Duration) -> io::Result<Order> {
-    let mut stream = TcpStream::connect_timeout(&resolve(master)?, timeout)?;
-    stream.set_read_timeout(Some(timeout))?;
+fn exchange(master: &str, request: &ToMaster, security: &Security, timeout: Duration) -> io::Result<Order> {
+    let address = resolve(master)?;
+    security.permit(address)?;
+    let socket = TcpStream::connect_timeout(&address, timeout)?;
+    socket.set_read_timeout(Some(timeout))?;
+    socket.set_nodelay(true)?;
+    let mut stream = security.dialled_blocking(socket, master)?;
     stream.write_all(&message::encode(request))?;
+    stream.flush()?;
     let mut prefix = [0; message::LENGTH_BYTES];
     stream.read_exact(&mut prefix)?;
     let mut body = vec![0; message::body_length(prefix).map_err(io::Error::other)?];

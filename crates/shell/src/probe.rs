@@ -84,7 +84,7 @@ mod tests {
 
     #[test]
     fn a_loop_that_does_not_turn_is_stuck_and_not_idle() {
-        let probe = crate::Network::new().unwrap().probe();
+        let probe = crate::Network::new(Default::default()).unwrap().probe();
         assert!(matches!(probe.ask(Duration::ZERO), Answer::Idle));
         probe.set_running(true);
         assert!((0..1000).all(|_| matches!(probe.ask(Duration::ZERO), Answer::Stuck)));

@@ -11,15 +11,35 @@ use std::{
 
 use mio::{
     event::Source,
-    net::{TcpListener, TcpStream, UnixListener},
+    net::{TcpListener, TcpStream, UnixListener, UnixStream},
 };
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+
+use crate::security::Security;
 
 /// A thousand workers may find a new master at the same instant.
 const BACKLOG: i32 = 4096;
 
-pub trait Stream: Read + Write + Source {}
-impl<S: Read + Write + Source> Stream for S {}
+pub trait Stream: Read + Write {
+    fn source(&mut self) -> &mut dyn Source;
+
+    /// Until this is over nothing can be written, and it is reading that moves it on.
+    fn is_handshaking(&self) -> bool {
+        false
+    }
+}
+
+impl Stream for TcpStream {
+    fn source(&mut self) -> &mut dyn Source {
+        self
+    }
+}
+
+impl Stream for UnixStream {
+    fn source(&mut self) -> &mut dyn Source {
+        self
+    }
+}
 
 pub enum Listener {
     Tcp(TcpListener),
@@ -27,8 +47,9 @@ pub enum Listener {
 }
 
 impl Listener {
-    pub fn tcp(address: &str) -> io::Result<(Self, SocketAddr)> {
+    pub fn tcp(address: &str, security: &Security) -> io::Result<(Self, SocketAddr)> {
         let address = resolve(address)?;
+        security.permit(address)?;
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_reuse_address(true)?;
         socket.bind(&address.into())?;
@@ -54,16 +75,18 @@ impl Listener {
         }
     }
 
-    pub fn accept(&self) -> io::Result<Box<dyn Stream>> {
+    pub fn accept(&self, security: &Security) -> io::Result<Box<dyn Stream>> {
         match self {
-            Self::Tcp(listener) => tuned(listener.accept()?.0),
+            Self::Tcp(listener) => security.accepted(tuned(listener.accept()?.0)?),
             Self::Unix(listener) => Ok(Box::new(listener.accept()?.0)),
         }
     }
 }
 
-pub fn dial(address: &str) -> io::Result<Box<dyn Stream>> {
-    tuned(TcpStream::connect(resolve(address)?)?)
+pub fn dial(peer: &str, security: &Security) -> io::Result<Box<dyn Stream>> {
+    let address = resolve(peer)?;
+    security.permit(address)?;
+    security.dialled(tuned(TcpStream::connect(address)?)?, peer)
 }
 
 /// Prefers IPv4, so that `localhost` means the same to a listener and to those who dial it.
@@ -72,11 +95,11 @@ pub fn resolve(address: &str) -> io::Result<SocketAddr> {
     found.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "the name has no address"))
 }
 
-fn tuned(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
+fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     // Frees the links of machines that vanished, on which neither side has reason to speak.
     let keepalive =
         TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
     SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-    Ok(Box::new(stream))
+    Ok(stream)
 }

@@ -19,7 +19,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{Location, Manifest};
 use reshuffle_forecast::caveat;
-use reshuffle_shell::operator;
+use reshuffle_shell::{operator, security::Security};
 use reshuffle_wire::{
     control::ToMaster,
     status::{Presence, Status},
@@ -41,6 +41,8 @@ pub struct Cluster {
     pub folder: RunFolder,
     pub manifest: Manifest,
     masters: Vec<String>,
+    security: Security,
+    security_args: Vec<String>,
     interrupted: Arc<AtomicBool>,
 }
 
@@ -48,6 +50,7 @@ impl Cluster {
     /// Returns once every node has reached the master, and `cluster.json` is written.
     pub fn start(dir: &Path, corpus: &Location, job: &JobFlags, nodes: &NodeFlags) -> Result<Self> {
         node::allow_many_files();
+        let (security, security_args) = (nodes.security.load()?, nodes.security.to_args()?);
         masters::check_election(nodes)?;
         let folder = RunFolder::claim(dir)?;
         let manifest = folder.index(corpus)?;
@@ -56,8 +59,15 @@ impl Cluster {
             eprintln!("warning: {caveat}");
         }
         let masters = masters::addresses(nodes)?;
-        let mut cluster =
-            Self { processes: Vec::new(), folder, manifest, masters, interrupted: Arc::default() };
+        let mut cluster = Self {
+            processes: Vec::new(),
+            folder,
+            manifest,
+            masters,
+            security,
+            security_args,
+            interrupted: Arc::default(),
+        };
         for signal in [SIGINT, SIGTERM, SIGHUP] {
             signal_hook::flag::register(signal, cluster.interrupted.clone())?;
         }
@@ -122,6 +132,7 @@ impl Cluster {
         let value_of = |flag| args.iter().skip_while(|arg| *arg != flag).nth(1).cloned();
         let (address, metrics) = (value_of("--listen"), value_of("--metrics"));
         argv.extend(args.into_iter().chain(logging::to_args()).chain([settings::FLAGS_ONLY.into()]));
+        argv.extend_from_slice(&self.security_args);
         let socket = dir.as_ref().filter(|_| role == "worker").map(|dir| dir.join(worker::SOCKET));
         let description = Description {
             role,
@@ -152,7 +163,7 @@ impl Cluster {
     }
 
     fn ask(&self, request: &ToMaster) -> Option<Status> {
-        operator::ask(&self.masters, request, Duration::from_secs(5)).ok()
+        operator::ask(&self.masters, request, &self.security, Duration::from_secs(5)).ok()
     }
 
     pub fn status(&self) -> Option<Status> {

@@ -23,6 +23,7 @@ use crate::{
     flags::{EtcdFlag, JobFlags},
     indexing,
     monitor::MetricsFlag,
+    security::SecurityFlags,
 };
 
 const STAND_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -54,10 +55,12 @@ pub struct Args {
     metrics: MetricsFlag,
     #[command(flatten)]
     job: JobFlags,
+    #[command(flatten)]
+    security: SecurityFlags,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (_, mut network) = node::begin(args.name.clone())?;
+    let (_, mut network) = node::begin(args.name.clone(), &args.security)?;
     let etcd_urls = args.etcd.urls()?;
     let address = node::listen(&mut network, &args.listen)?;
     let ledger = FileLedger::lock(&args.dir).map_err(|line| anyhow!(line))?;
@@ -84,7 +87,7 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(caveat) = caveat(&config.spec, config.members.count(), None) {
         tracing::warn!("{caveat}");
     }
-    ledger.post_address(&address.to_string()).with_context(unreadable)?;
+    ledger.post_address(address).with_context(unreadable)?;
 
     if etcd_urls.is_empty() {
         return lead_alone(network, &config, &ledger, unreadable);

@@ -5,7 +5,7 @@ use crate::{flags, run::Run};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The job's folder, or a master's address
+    #[command(flatten)]
     run: Run,
     change: Change,
     #[arg(value_name = "NAME", required = true, value_parser = flags::node_name)]

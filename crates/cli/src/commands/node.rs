@@ -5,16 +5,24 @@ use std::{io, net::SocketAddr, path::PathBuf, thread, time::Duration};
 use anyhow::{Result, anyhow};
 use reshuffle_corpus::{Location, default_manifest_path};
 use reshuffle_node::{Identity, Machine};
-use reshuffle_shell::Network;
+use reshuffle_shell::{Network, security::Distrust};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::{flags, logging};
+use crate::{flags, logging, security::SecurityFlags};
 
 #[derive(clap::Args)]
 pub struct MasterFlag {
     /// The master's address; with standbys, all of them, separated by commas
     #[arg(long = "master", value_name = "HOST:PORT", required = true, value_delimiter = ',', value_parser = flags::address)]
-    pub masters: Vec<String>,
+    masters: Vec<String>,
+}
+
+impl MasterFlag {
+    /// A standby that may not be dialled is better found now than when it is needed.
+    pub fn addresses(self, network: &Network) -> Result<Vec<String>> {
+        self.masters.iter().try_for_each(|master| network.security().permit_later(master))?;
+        Ok(self.masters)
+    }
 }
 
 #[derive(clap::Args)]
@@ -37,12 +45,12 @@ impl CorpusFlags {
 }
 
 /// Sets up logging and the process's limits.
-pub fn begin(name: String) -> Result<(Identity, Network)> {
+pub fn begin(name: String, security: &SecurityFlags) -> Result<(Identity, Network)> {
     logging::sign(&name);
     allow_many_files();
     // By default a write beyond `ulimit -f` kills. With a handler it fails, as on any full disk.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default())?;
-    Ok((Identity { name, incarnation: random() as u32 }, Network::new()?))
+    Ok((Identity { name, incarnation: random() as u32 }, Network::new(security.load()?)?))
 }
 
 pub fn listen(network: &mut Network, address: &str) -> Result<SocketAddr> {
@@ -52,6 +60,7 @@ pub fn listen(network: &mut Network, address: &str) -> Result<SocketAddr> {
         io::ErrorKind::AddrInUse => {
             anyhow!("the port of {address} is in use; stop what is using it, or choose another")
         }
+        _ if Distrust::within(&error).is_some() => error.into(),
         _ => anyhow!("cannot listen on {address}: {error}; give --listen an address of this machine"),
     })
 }

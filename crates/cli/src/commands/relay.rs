@@ -2,7 +2,7 @@ use anyhow::{Result, bail};
 use reshuffle_node::relay::{Relay, RelayConfig};
 
 use super::node;
-use crate::{flags, monitor::MetricsFlag};
+use crate::{flags, monitor::MetricsFlag, security::SecurityFlags};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,10 +18,13 @@ pub struct Args {
     advertise: Option<String>,
     #[command(flatten)]
     metrics: MetricsFlag,
+    #[command(flatten)]
+    security: SecurityFlags,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (identity, mut network) = node::begin(args.name)?;
+    let (identity, mut network) = node::begin(args.name, &args.security)?;
+    let masters = args.master.addresses(&network)?;
     args.metrics.serve("relay", &identity.name, network.probe())?;
     let bound = node::listen(&mut network, &args.listen)?;
     let address = match args.advertise {
@@ -31,5 +34,6 @@ pub fn run(args: Args) -> Result<()> {
         }
         None => bound.to_string(),
     };
-    node::serve(network, &mut Relay::new(RelayConfig { identity, masters: args.master.masters, address }))
+    network.security().permit_later(&address)?;
+    node::serve(network, &mut Relay::new(RelayConfig { identity, masters, address }))
 }

@@ -6,7 +6,7 @@ use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::EncoderThreads;
 
 use super::node;
-use crate::{flags, indexing, monitor::MetricsFlag};
+use crate::{flags, indexing, monitor::MetricsFlag, security::SecurityFlags};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,10 +21,13 @@ pub struct Args {
     threads: Option<NonZeroU16>,
     #[command(flatten)]
     metrics: MetricsFlag,
+    #[command(flatten)]
+    security: SecurityFlags,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (identity, network) = node::begin(args.name)?;
+    let (identity, network) = node::begin(args.name, &args.security)?;
+    let masters = args.master.addresses(&network)?;
     args.metrics.serve("sender", &identity.name, network.probe())?;
     let (location, manifest) = args.corpus.resolve()?;
     // Every sample is hashed as it is read, so a manifest that exists needs no checking now.
@@ -33,7 +36,7 @@ pub fn run(args: Args) -> Result<()> {
     let corpus = reshuffle_corpus::open(&location, manifest)?;
 
     let threads = args.threads.map_or(corpus.useful_concurrency(), |threads| threads.get().into());
-    let config = SenderConfig { masters: args.master.masters, corpus: corpus.digest(), identity };
+    let config = SenderConfig { masters, corpus: corpus.digest(), identity };
     let encoders =
         EncoderThreads::start(&Encoder::new(corpus, config.identity.incarnation), threads, &network.waker());
     node::serve(network, &mut Sender::new(config, Box::new(encoders)))

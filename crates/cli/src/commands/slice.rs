@@ -11,7 +11,7 @@ use crate::{flags, run::Run};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The job's folder, or a master's address
+    #[command(flatten)]
     run: Run,
     #[arg(long, value_name = "T", allow_negative_numbers = true)]
     epoch: Epoch,

@@ -12,7 +12,7 @@ const SHOWN_EVENTS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The job's folder, or a master's address
+    #[command(flatten)]
     run: Run,
     #[arg(long)]
     json: bool,

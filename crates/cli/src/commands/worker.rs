@@ -1,12 +1,18 @@
-use std::{fs::File, os::unix::fs::FileExt, path::PathBuf};
+use std::{
+    fs::{self, File, Permissions},
+    io,
+    os::unix::fs::{FileExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use reshuffle_node::worker::{Counter, Worker, WorkerConfig};
 use reshuffle_store::{FolderDisk, OpenError};
 use reshuffle_wire::local::{Lease, NO_LEASE};
+use rustix::{fs::Mode, process::umask};
 
 use super::node;
-use crate::{flags, monitor::MetricsFlag, units};
+use crate::{flags, monitor::MetricsFlag, security::SecurityFlags, units};
 
 pub const SOCKET: &str = "worker.sock";
 const LEASE: &str = "lease";
@@ -22,14 +28,21 @@ pub struct Args {
     /// The most sample bytes that it may hold [default: its slice plus the job's spare]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     disk: Option<u64>,
+    /// Let trainers of other users in the folder's group read from this worker [default: only its own user]
+    #[arg(long)]
+    allow_group: bool,
     #[command(flatten)]
     master: node::MasterFlag,
     #[command(flatten)]
     metrics: MetricsFlag,
+    #[command(flatten)]
+    security: SecurityFlags,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (identity, mut network) = node::begin(args.name)?;
+    let (identity, mut network) = node::begin(args.name, &args.security)?;
+    let masters = args.master.addresses(&network)?;
+    umask(Mode::from_raw_mode(if args.allow_group { 0o027 } else { 0o077 }));
     args.metrics.serve("worker", &identity.name, network.probe())?;
     let disk = node::outlast_predecessor(
         || FolderDisk::open(&args.dir),
@@ -45,13 +58,37 @@ pub fn run(args: Args) -> Result<()> {
     let post_lease =
         move |value: Lease| _ = lease.write_all_at(&value.to_le_bytes(), 0).or_else(|_| lease.set_len(0));
     post_lease(NO_LEASE);
+    set_access(&args.dir, args.allow_group).with_context(|| {
+        format!("cannot keep other users out of {}; give --dir a folder of your own", args.dir.display())
+    })?;
 
     let config = WorkerConfig {
         identity,
-        masters: args.master.masters,
+        masters,
         disk_bytes: args.disk,
         fresh_store_identity: node::random().max(1),
         counter: Counter { data_file, lease_file, post_lease: Box::new(post_lease) },
     };
     node::serve(network, &mut Worker::new(config, Box::new(disk))?)
+}
+
+/// The umask covers new files; this covers the folder, and what an earlier run left in it.
+fn set_access(dir: &Path, allow_group: bool) -> io::Result<()> {
+    let set = |path: &Path, mode: u32| {
+        let mode = if allow_group { mode } else { mode & 0o700 };
+        // A set-group-id folder is how an operator chooses the group.
+        fs::set_permissions(
+            path,
+            Permissions::from_mode(fs::metadata(path)?.permissions().mode() & 0o2000 | mode),
+        )
+    };
+    // A mounted volume may belong to root. Its files, which are ours, are then closed all the same.
+    _ = set(dir, 0o750);
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        if entry.file_type()?.is_file() {
+            set(&entry.path(), 0o640)?;
+        }
+    }
+    set(&dir.join(SOCKET), 0o660)
 }

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
+    net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -72,12 +73,17 @@ impl FileLedger {
     }
 
     /// Lets commands that are given the folder find its master.
-    pub fn post_address(&self, address: &str) -> io::Result<()> {
-        fs::write(self.dir.join(ADDRESS), address)
+    /// Nobody can dial 0.0.0.0, so this machine's name stands in for it.
+    pub fn post_address(&self, address: SocketAddr) -> io::Result<()> {
+        let named = address.ip().is_unspecified().then(|| format!("{}:{}", host_name(), address.port()));
+        fs::write(self.dir.join(ADDRESS), named.unwrap_or_else(|| address.to_string()))
     }
 
     pub fn posted_address(dir: &Path) -> Option<String> {
-        fs::read_to_string(dir.join(ADDRESS)).ok()
+        let posted = fs::read_to_string(dir.join(ADDRESS)).ok()?;
+        // A machine's own name need not resolve, least of all in a container.
+        let own_port = posted.strip_prefix(&format!("{}:", host_name()));
+        Some(own_port.map_or(posted.clone(), |port| format!("127.0.0.1:{port}")))
     }
 
     fn replace(&self, record: &Record) -> io::Result<()> {
@@ -87,6 +93,10 @@ impl FileLedger {
         fs::rename(self.dir.join(NEXT_RECORD), self.dir.join(RECORD))?;
         self.locked_dir.sync_all()
     }
+}
+
+fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 impl Ledger for FileLedger {

@@ -1,0 +1,59 @@
+//! A link accepted without credentials. The start of a TLS handshake reads as the length of a long
+//! message, so both ends would wait for ever if nobody noticed.
+
+use std::io::{self, IoSlice, Read, Write};
+
+use mio::{event::Source, net::TcpStream};
+
+use crate::socket::Stream;
+
+/// A fatal `protocol_version` alert, which a node with credentials never sends to another.
+const NO_TLS_HERE: [u8; 7] = [21, 3, 3, 0, 2, 2, 70];
+
+pub struct Plain {
+    socket: TcpStream,
+    has_spoken: bool,
+}
+
+impl Plain {
+    pub fn new(socket: TcpStream) -> Self {
+        Self { socket, has_spoken: false }
+    }
+}
+
+/// A handshake record that holds exactly one ClientHello.
+fn is_client_hello(bytes: &[u8]) -> bool {
+    let [22, 3, 1, record_high, record_low, 1, 0, high, low, ..] = *bytes else { return false };
+    u16::from_be_bytes([record_high, record_low]).checked_sub(4) == Some(u16::from_be_bytes([high, low]))
+}
+
+impl Read for Plain {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.socket.read(into)?;
+        if !std::mem::replace(&mut self.has_spoken, true) && is_client_hello(&into[..bytes]) {
+            _ = self.socket.write(&NO_TLS_HERE);
+            return Err(io::Error::other("the peer speaks TLS"));
+        }
+        Ok(bytes)
+    }
+}
+
+impl Write for Plain {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.socket.write(bytes)
+    }
+
+    fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        self.socket.write_vectored(pieces)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Stream for Plain {
+    fn source(&mut self) -> &mut dyn Source {
+        &mut self.socket
+    }
+}

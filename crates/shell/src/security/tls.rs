@@ -1,0 +1,152 @@
+//! TLS that behaves as a socket does under an edge-triggered poll: `WouldBlock` from `read` means that
+//! nothing waits in any buffer, and ciphertext that the socket had no room for is left to `flush`.
+
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+
+use mio::{event::Source, net::TcpStream};
+use reshuffle_wire::{
+    control::{FromMaster, Order},
+    message,
+};
+use rustls::{AlertDescription, ClientConnection, Connection, ServerConnection};
+
+use super::{Credentials, Distrust, credentials::NODE_NAME};
+use crate::socket::Stream;
+
+/// All that a peer may send before it is known. Ours send about a tenth of it.
+const HANDSHAKE_BYTES: usize = 12 << 10;
+/// rustls reads 4 KiB at a time, which would be many system calls.
+const READ_AHEAD_BYTES: usize = 64 << 10;
+const WRITE_AHEAD_BYTES: usize = 256 << 10;
+
+pub struct Tls<S> {
+    socket: S,
+    session: Connection,
+    /// The address that we dialled, if it was we who did.
+    peer: Option<String>,
+    handshake_bytes: usize,
+    /// Empty until the handshake is over.
+    read_ahead: Vec<u8>,
+    unread: std::ops::Range<usize>,
+}
+
+impl<S: Read + Write> Tls<S> {
+    pub fn accept(socket: S, credentials: &Credentials) -> io::Result<Self> {
+        let session = ServerConnection::new(credentials.server.clone()).map_err(io::Error::other)?;
+        Ok(Self::new(socket, session.into(), None))
+    }
+
+    pub fn dial(socket: S, credentials: &Credentials, peer: &str) -> io::Result<Self> {
+        let name = NODE_NAME.try_into().expect("it is a valid name");
+        let session = ClientConnection::new(credentials.client.clone(), name).map_err(io::Error::other)?;
+        Ok(Self::new(socket, session.into(), Some(peer.to_owned())))
+    }
+
+    fn new(socket: S, mut session: Connection, peer: Option<String>) -> Self {
+        session.set_buffer_limit(Some(WRITE_AHEAD_BYTES));
+        Self { socket, session, peer, handshake_bytes: 0, read_ahead: Vec::new(), unread: 0..0 }
+    }
+
+    /// Goes as far as the socket allows. `WouldBlock` then means that there is nothing to read.
+    pub fn shake_hands(&mut self) -> io::Result<()> {
+        while self.session.is_handshaking() {
+            // What cannot be written now is written when the socket says that it can.
+            _ = self.flush();
+            if self.handshake_bytes > HANDSHAKE_BYTES {
+                return Err(io::Error::other("the peer's handshake is too long"));
+            }
+            match self.session.read_tls(&mut self.socket)? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                bytes => self.handshake_bytes += bytes,
+            }
+            if let Err(error) = self.session.process_new_packets() {
+                return Err(self.explain(error));
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells both ends why the handshake failed, each in a way that it understands.
+    fn explain(&mut self, error: rustls::Error) -> io::Error {
+        use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage};
+        if let (None, InvalidMessage(_)) = (&self.peer, &error) {
+            let order = Order::Refused("this job needs its credentials; give --credentials DIR".into());
+            _ = self.socket.write(&message::encode(&FromMaster { term: 0, order }));
+        } else {
+            _ = self.flush();
+        }
+        match (&self.peer, error) {
+            (Some(peer), InvalidCertificate(_)) => Distrust::error(format!(
+                "{peer} has other credentials than these; give every node a copy of the same --credentials"
+            )),
+            (Some(peer), AlertReceived(AlertDescription::ProtocolVersion)) => Distrust::error(format!(
+                "{peer} runs without credentials; give --credentials to every node, or to none"
+            )),
+            (_, error) => io::Error::other(error),
+        }
+    }
+
+    /// Returns false at the end of the stream.
+    fn decrypt_more(&mut self) -> io::Result<bool> {
+        if self.unread.is_empty() {
+            if self.read_ahead.is_empty() {
+                self.read_ahead = vec![0; READ_AHEAD_BYTES];
+            }
+            self.unread = 0..self.socket.read(&mut self.read_ahead)?;
+        }
+        let bytes = self.session.read_tls(&mut &self.read_ahead[self.unread.clone()])?;
+        self.unread.start += bytes;
+        self.session.process_new_packets().map_err(io::Error::other)?;
+        Ok(bytes > 0)
+    }
+}
+
+impl<S: Read + Write> Read for Tls<S> {
+    /// A stream that ends without TLS's goodbye is just ended: messages carry their lengths, and any link
+    /// may break at any moment.
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.shake_hands()?;
+        loop {
+            match self.session.reader().read(into) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                outcome => return outcome,
+            }
+            if !self.decrypt_more()? {
+                return Ok(0);
+            }
+        }
+    }
+}
+
+impl<S: Read + Write> Write for Tls<S> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        self.flush()?;
+        if self.session.is_handshaking() {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        self.session.writer().write_vectored(pieces)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        while self.session.wants_write() {
+            if self.session.write_tls(&mut self.socket)? == 0 {
+                return Err(ErrorKind::WriteZero.into());
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Stream for Tls<TcpStream> {
+    fn source(&mut self) -> &mut dyn Source {
+        &mut self.socket
+    }
+
+    fn is_handshaking(&self) -> bool {
+        self.session.is_handshaking()
+    }
+}

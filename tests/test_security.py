@@ -1,0 +1,188 @@
+"""Credentials as an operator meets them. Attacks on the protocol are in crates/cli/tests/strangers.rs.
+
+0.0.0.0 serves as an address beyond loopback: the program treats it so, and no packet leaves the machine.
+"""
+
+import contextlib
+import json
+import os
+import socket
+import ssl
+import stat
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster import PATIENCE_S, wait_until
+
+
+def reshuffle(*arguments):
+    argv = ["reshuffle", *map(str, arguments)]
+    return subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+def refusal(*arguments):
+    done = reshuffle(*arguments)
+    assert done.returncode == 2, done.stderr
+    (line,) = done.stderr.splitlines()
+    return line
+
+
+@contextlib.contextmanager
+def running(*arguments):
+    with subprocess.Popen(["reshuffle", *map(str, arguments)], stderr=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def mode(path):
+    return stat.S_IMODE(Path(path).stat().st_mode)
+
+
+def delivered(cluster, epoch):
+    parts = cluster.epoch(epoch).values()
+    return sorted((key, part[index]) for part in parts for index, key in enumerate(part.keys))
+
+
+@pytest.fixture
+def ours(tmp_path):
+    assert reshuffle("credentials", tmp_path / "ours").returncode == 0
+    return tmp_path / "ours"
+
+
+@pytest.fixture
+def theirs(tmp_path):
+    assert reshuffle("credentials", tmp_path / "theirs").returncode == 0
+    return tmp_path / "theirs"
+
+
+@pytest.fixture
+def commands(corpus, tmp_path):
+    """Everything that dials a master, given its address."""
+    return lambda master: [
+        ("worker", "--name", "w9", "--dir", tmp_path / "w9", "--master", master),
+        ("sender", "--corpus", tmp_path / "corpus", "--manifest", tmp_path / "manifest", "--master", master),
+        ("relay", "--master", master),
+        ("status", master),
+        ("members", master, "remove", "w0"),
+        ("slice", master, "--epoch", 0, "--worker", "w0"),
+    ]
+
+
+def test_credentials_are_private_and_never_overwritten(ours, theirs):
+    files = {path: path.read_bytes() for path in ours.iterdir()}
+    assert (mode(ours), {mode(path) for path in files}) == (0o700, {0o600})
+    assert "already holds" in refusal("credentials", ours)
+    assert files == {path: path.read_bytes() for path in ours.iterdir()}
+
+    relay = ("relay", "--master", "127.0.0.1:1", "--credentials")
+    assert "`reshuffle credentials`" in refusal(*relay, ours / "missing")
+    (theirs / "ca.pem").write_bytes(files[ours / "ca.pem"])
+    assert "do not belong together" in refusal(*relay, theirs)
+    (ours / "node.key").chmod(0o644)
+    assert "chmod 600" in refusal(*relay, ours)
+
+
+def test_a_job_with_credentials_outlives_restarts_and_writes_its_key_nowhere(up, corpus, ours):
+    cluster = up(3, "--credentials", ours, "--log-level", "trace")
+    for epoch, node in enumerate(["m0", "r0", "s0", "w1"]):
+        cluster.kill(node)
+        cluster.restart(node)
+        assert delivered(cluster, epoch) == sorted(corpus.items())
+    assert json.loads(cluster.command("status", "--json", "--credentials", ours))["next"] is not None
+    assert cluster.command("members", "remove", "w2", "--credentials", ours).strip() == "w0,w1"
+    # The record in the folder must not pass for the status of a job that is running.
+    assert "give --credentials" in refusal("status", cluster.run)
+
+    key = (ours / "node.key").read_bytes().splitlines()[2]
+    written = [cluster.log, *(path for path in cluster.run.rglob("*") if path.is_file())]
+    assert not [path for path in written if key in path.read_bytes()]
+
+
+def test_wrong_or_missing_credentials_get_one_line(up, commands, ours, theirs):
+    guarded, open_ = (up(2, *flags).nodes["m0"]["address"] for flags in (["--credentials", ours], []))
+    for command in commands(guarded):
+        assert "needs its credentials" in refusal(*command)
+        assert "needs its credentials" in refusal(*command, "--insecure")
+        assert "other credentials" in refusal(*command, "--credentials", theirs)
+    for command in commands(open_):
+        assert "runs without credentials" in refusal(*command, "--credentials", ours)
+
+
+def test_nothing_goes_beyond_loopback_unasked(commands, tmp_path):
+    master = ("master", "--dir", tmp_path / "m0", "--corpus", tmp_path / "corpus", "--workers", 2)
+    for command in [
+        (*master, "--listen", "0.0.0.0:0"),
+        ("relay", "--master", "127.0.0.1:1", "--listen", "0.0.0.0:0", "--advertise", "localhost"),
+        ("relay", "--master", "127.0.0.1:1,0.0.0.0:1"),
+        *commands("0.0.0.0:1"),
+    ]:
+        line = refusal(*command)
+        assert "beyond loopback; give --credentials" in line
+        assert "--insecure" in line
+
+
+def test_insecure_dials_beyond_loopback(up):
+    address = up(2).nodes["m0"]["address"].replace("127.0.0.1", "0.0.0.0")
+    assert reshuffle("status", address, "--insecure").returncode == 0
+
+
+def test_a_master_on_every_address_is_found_through_its_folder(corpus, tmp_path, ours):
+    job = ("--corpus", tmp_path / "corpus", "--manifest", tmp_path / "manifest", "--workers", 2)
+    with running("master", "--dir", tmp_path / "m0", *job, "--listen", "0.0.0.0:0", "--credentials", ours):
+        change = ("members", tmp_path / "m0", "add", "w2", "--credentials", ours)
+        wait_until(lambda: reshuffle(*change).stdout == "w0,w1,w2\n", "the master answers")
+    assert (tmp_path / "m0/master.address").read_text().startswith(f"{socket.gethostname()}:")
+
+
+def test_a_stranger_on_a_dead_masters_port_is_not_obeyed_and_stops_nobody(up, corpus, ours, theirs):
+    cluster = up(2, "--credentials", ours)
+    assert delivered(cluster, 0) == sorted(corpus.items())
+    cluster.kill("m0")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(theirs / "node.pem", theirs / "node.key")
+    host, port = cluster.nodes["m0"]["address"].split(":")
+    logs = [cluster.run / "logs" / f"{name}.log" for name in ("r0", "s0", "w0", "w1")]
+    with socket.create_server((host, int(port))) as impostor:
+
+        def all_have_warned():
+            with impostor.accept()[0] as link, pytest.raises((ssl.SSLError, ConnectionError)):
+                context.wrap_socket(link, server_side=True)
+            return all("other credentials" in log.read_text() for log in logs)
+
+        wait_until(all_have_warned, "every node has met the impostor")
+    cluster.restart("m0")
+    assert delivered(cluster, 1) == sorted(corpus.items())
+    assert [log.read_text().count("other credentials") for log in logs] == [1] * 4
+
+
+def test_a_workers_folder_is_closed_to_other_users_unless_opened_to_its_group(up):
+    before = os.umask(0)
+    try:
+        cluster = up(1)
+    finally:
+        os.umask(before)
+    cluster.epoch(0)
+    worker = cluster.nodes["w0"]
+
+    def access():
+        return {
+            path.name: mode(path) & 0o077 for path in [Path(worker["dir"]), *Path(worker["dir"]).iterdir()]
+        }
+
+    assert set(access().values()) == {0}
+    cluster.kill("w0")
+    worker["argv"].append("--allow-group")
+    cluster.restart("w0")
+    cluster.epoch(1)
+    opened = access()
+    assert (opened.pop("w0"), opened.pop("worker.sock"), set(opened.values())) == (0o050, 0o060, {0o040})
+
+    cluster.kill("w0")
+    worker["argv"].pop()
+    cluster.restart("w0")
+    cluster.epoch(2)
+    assert set(access().values()) == {0}
