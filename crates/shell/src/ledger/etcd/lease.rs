@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use crossbeam_channel::{Sender, bounded};
-use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time};
+use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals};
 use serde_json::json;
 
 use super::{ANSWER_WITHIN, Etcd, gateway::number};
@@ -111,5 +111,9 @@ impl<M: Machine> Machine for WhileLeading<'_, M> {
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         self.lease.renew_soon();
         if self.leads(out) { self.master.poll(now, out).min(now + RENEW_EVERY) } else { now }
+    }
+
+    fn vitals(&self, now: Time) -> Option<Vitals> {
+        self.master.vitals(now)
     }
 }
