@@ -48,8 +48,10 @@ def write_corpus(folder, samples, sample_bytes=2000):
 
 
 def is_running(pid):
+    """A process shows as a zombie once its first thread ends, but holds its ports until its last does."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
     except (FileNotFoundError, ProcessLookupError):
         return False
 
