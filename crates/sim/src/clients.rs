@@ -1,0 +1,212 @@
+//! Trainers and the operator, as machines that speak the real protocols.
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time};
+use reshuffle_store::MemoryDisk;
+use reshuffle_wire::{
+    control::{Release, ToMaster},
+    local::{Entry, Lease, LocalRank, Request, Response, SliceHeader},
+    message,
+};
+use serde::Serialize;
+
+use crate::{dice::Dice, launcher::Launcher, network::Host};
+
+const LOOK_UP_EVERY: Duration = Duration::from_millis(250);
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// As many as the real client makes before it reports a sample unreadable.
+const MAX_LOCATES: u32 = 8;
+
+/// What a trainer shares with the worker on its machine.
+#[derive(Clone, Default)]
+pub struct Folder {
+    pub disk: MemoryDisk,
+    pub lease: Rc<Cell<Lease>>,
+}
+
+pub struct TrainerConfig {
+    pub worker: usize,
+    pub rank: LocalRank,
+    pub releases_as_read: bool,
+    pub longest_training: Duration,
+    pub folder: Folder,
+    pub launcher: Rc<RefCell<Launcher>>,
+}
+
+/// Reads as the real client does: straight from the disk, and through the worker if that fails.
+pub struct Trainer {
+    config: TrainerConfig,
+    worker_name: String,
+    link: Option<LinkId>,
+    pending: Option<Request>,
+    reading: Option<Reading>,
+    rest_until: Time,
+    dice: Dice,
+}
+
+struct Reading {
+    release: Release,
+    header: SliceHeader,
+    entries: Vec<Entry>,
+    position: u32,
+    locates: u32,
+    /// The worker has just vouched for the next sample, so the lease file need not agree.
+    located: bool,
+}
+
+impl Trainer {
+    pub fn new(config: TrainerConfig, dice: Dice) -> Self {
+        let worker_name = Host::Worker(config.worker).to_string();
+        Self { config, worker_name, link: None, pending: None, reading: None, rest_until: Time::ZERO, dice }
+    }
+
+    fn host(&self) -> Host {
+        Host::Trainer(self.config.worker, self.config.rank.index)
+    }
+
+    fn tell(&mut self, request: &Request, out: &mut Outbox) {
+        let link = *self.link.get_or_insert_with(|| dial(&self.worker_name, out));
+        send(link, request, out);
+    }
+
+    /// Gives up any other request that is still unanswered.
+    fn ask(&mut self, request: Request, out: &mut Outbox) {
+        if self.pending.as_ref() != Some(&request) {
+            self.hang_up(out);
+            self.tell(&request, out);
+            self.pending = Some(request);
+        }
+    }
+
+    fn hang_up(&mut self, out: &mut Outbox) {
+        if self.pending.take().is_some() {
+            out.actions.extend(self.link.take().map(Action::Close));
+        }
+    }
+
+    fn read_some(&mut self, now: Time, mut reading: Reading, out: &mut Outbox) {
+        let (lease, ranks) = (reading.header.lease, u32::from(self.config.rank.of));
+        let mut positions = Vec::new();
+        for _ in 0..=reading.header.count / ranks / 2 {
+            let Some(entry) = reading.entries.get(reading.position as usize) else { break };
+            let may_read = std::mem::take(&mut reading.located) || self.config.folder.lease.get() == lease;
+            let extents = entry.extents.as_ref().filter(|_| may_read);
+            let bytes = extents.and_then(|extents| self.config.folder.disk.read_extents(extents));
+            if bytes.is_none_or(|bytes| blake3::hash(&bytes) != entry.hash) {
+                if reading.locates == MAX_LOCATES {
+                    let line = format!("cannot read position {}, though it was located", reading.position);
+                    out.actions.push(Action::Exit(Exit::Fatal(line)));
+                }
+                self.ask(Request::Locate { lease, position: reading.position }, out);
+                self.reading = Some(reading);
+                return;
+            }
+            positions.push(reading.position);
+            (reading.position, reading.locates) = (reading.position + ranks, 0);
+        }
+        if self.config.releases_as_read {
+            self.tell(&Request::Release { lease, positions }, out);
+        }
+        self.rest_until = now + self.config.longest_training * self.dice.within(1..50) as u32 / 100;
+        if reading.position >= reading.header.count {
+            return self.config.launcher.borrow_mut().finish(self.host(), reading.release);
+        }
+        // A loader process that starts late lists the slice anew.
+        if self.dice.one_in(6) {
+            self.ask(Request::Reopen { lease }, out);
+        }
+        self.reading = Some(reading);
+    }
+
+    fn begin(&mut self, header: SliceHeader) {
+        let launcher = self.config.launcher.borrow();
+        let unread = launcher.unread(self.host(), &self.worker_name);
+        let position = self.reading.take().map_or(self.config.rank.index.into(), |last| last.position);
+        // A worker that is behind the times may hand over a release that the launcher is done with.
+        let release =
+            unread.filter(|unread| (unread.epoch, &unread.members) == (header.epoch, &header.members));
+        let (entries, locates, located) = Default::default();
+        self.reading =
+            release.cloned().map(|release| Reading { release, header, entries, position, locates, located });
+    }
+}
+
+impl Machine for Trainer {
+    fn receive(&mut self, now: Time, _: LinkId, body: Bytes, out: &mut Outbox) {
+        match (message::decode(&body).expect("a worker's answers are well formed"), &mut self.reading) {
+            (Response::Waiting(_), _) => return,
+            (Response::Slice(header), _) => self.begin(header),
+            (Response::Entries(entries), Some(reading)) => reading.entries.extend(entries),
+            (Response::Located(entry), Some(reading)) => {
+                reading.entries[reading.position as usize] = entry;
+                (reading.located, reading.locates) = (true, reading.locates + 1);
+            }
+            _ => self.reading = None,
+        }
+        match &self.reading {
+            Some(reading) if reading.entries.len() < reading.header.count as usize => {}
+            Some(_) => self.pending = None,
+            None => {
+                self.hang_up(out);
+                self.rest_until = now + LOOK_UP_EVERY;
+            }
+        }
+    }
+
+    fn closed(&mut self, now: Time, _: LinkId, _: &mut Outbox) {
+        self.reading.take_if(|reading| reading.entries.len() < reading.header.count as usize);
+        (self.link, self.pending, self.rest_until) = (None, None, now + REDIAL_AFTER);
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        if now < self.rest_until {
+            return self.rest_until;
+        }
+        let launcher = self.config.launcher.clone();
+        let unread = launcher.borrow().unread(self.host(), &self.worker_name).cloned();
+        if self.reading.take_if(|reading| Some(&reading.release) != unread.as_ref()).is_some() {
+            self.hang_up(out);
+        }
+        if self.reading.is_none() && (unread.is_some() || !launcher.borrow().resting) {
+            let (epoch, members) = unread.map_or_else(|| launcher.borrow().next(), |it| (it.epoch, None));
+            self.ask(Request::Epoch { epoch, members, rank: self.config.rank }, out);
+        } else if let Some(reading) = self.reading.take_if(|_| self.pending.is_none()) {
+            self.read_some(now, reading, out);
+        }
+        if now < self.rest_until { self.rest_until } else { now + LOOK_UP_EVERY }
+    }
+}
+
+/// Sends each of its requests once, to a master that may or may not lead.
+pub struct Operator(pub Rc<RefCell<Vec<(Host, ToMaster)>>>);
+
+impl Machine for Operator {
+    fn receive(&mut self, _: Time, link: LinkId, _: Bytes, out: &mut Outbox) {
+        out.actions.push(Action::Close(link));
+    }
+
+    fn closed(&mut self, _: Time, _: LinkId, _: &mut Outbox) {}
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        for (master, request) in self.0.take() {
+            send(dial(&master.to_string(), out), &request, out);
+        }
+        now + Duration::from_secs(3600)
+    }
+}
+
+fn dial(address: &str, out: &mut Outbox) -> LinkId {
+    let link = out.new_link();
+    out.actions.push(Action::Dial { link, address: address.into() });
+    link
+}
+
+fn send(link: LinkId, value: &impl Serialize, out: &mut Outbox) {
+    out.actions.push(Action::Send { link, head: message::encode(value), tail: Bytes::new() });
+}

@@ -1,0 +1,104 @@
+//! What a worker's disk really holds, and how much room that takes.
+
+use std::collections::BTreeSet;
+
+use reshuffle_plan::{JobId, SampleId};
+use reshuffle_store::{Disk, File, MemoryDisk, Snapshot, Store};
+
+use super::{Verdict, ensure};
+
+pub struct DiskWatch {
+    disk: MemoryDisk,
+    name: String,
+    job: JobId,
+    /// How many faults it has now.
+    pub faults: u32,
+    /// Samples harmed behind the running worker's back. It is not blamed for these, only for any other.
+    damaged: BTreeSet<SampleId>,
+    /// The harm was to no sample that a recovery would find, but perhaps to one still being written.
+    damaged_blindly: bool,
+    /// Unknown until a master has given the worker a goal.
+    budget_bytes: Option<u64>,
+    /// A file that was over its budget through no fault of the worker's must at least not grow.
+    last_bytes: u64,
+    must_shrink: bool,
+}
+
+impl DiskWatch {
+    pub fn new(disk: MemoryDisk, name: String, job: JobId) -> Self {
+        let (faults, damaged, damaged_blindly, budget_bytes, last_bytes, must_shrink) = Default::default();
+        Self { disk, name, job, faults, damaged, damaged_blindly, budget_bytes, last_bytes, must_shrink }
+    }
+
+    /// A worker that starts has checked every byte, so it has no excuse left.
+    pub fn reopen(&mut self) {
+        self.disk.take_peak_len(File::Data);
+        let (faults, last_bytes) = (self.faults, self.disk.file_len(File::Data));
+        *self = Self { faults, last_bytes, ..Self::new(self.disk.clone(), self.name.clone(), self.job) };
+    }
+
+    pub fn set_budget(&mut self, bytes: u64) {
+        self.must_shrink = self.budget_bytes.replace(bytes) != Some(bytes) && self.faults == 0;
+    }
+
+    pub fn check_budget(&mut self) -> Verdict {
+        let (peak, bytes) = (self.disk.take_peak_len(File::Data), self.disk.file_len(File::Data));
+        let before = std::mem::replace(&mut self.last_bytes, bytes);
+        let (Some(budget), name) = (self.budget_bytes, &self.name) else { return Ok(()) };
+        ensure!(peak <= budget.max(before), "disk budget: {name} grew to {peak} bytes, of {budget} allowed");
+        ensure!(
+            !std::mem::take(&mut self.must_shrink) || bytes <= budget,
+            "disk budget: {name} keeps {bytes} bytes, of {budget} now allowed"
+        );
+        Ok(())
+    }
+
+    pub fn damage(&mut self, harm: impl FnOnce()) {
+        let before = self.recover(&self.visible());
+        harm();
+        let lost = &before - &self.recover(&self.visible());
+        self.damaged_blindly |= lost.is_empty();
+        self.damaged.extend(lost);
+    }
+
+    /// The samples must come through a power cut that loses every unsynced write.
+    pub fn check_durable(&self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
+        let durable = self.recover(&self.disk.snapshot());
+        let missing: Vec<_> = samples.filter(|it| !durable.contains(it) && !self.is_excused(*it)).collect();
+        ensure!(
+            missing.is_empty(),
+            "promise 3: {} {claim} samples {missing:?}, not durable and intact",
+            self.name
+        );
+        Ok(())
+    }
+
+    pub fn check_bytes(&self, sample: SampleId, extents: &[(u64, u64)], content: &[u8]) -> Verdict {
+        ensure!(
+            self.is_excused(sample) || self.disk.read_extents(extents).as_deref() == Some(content),
+            "promise 2: {} hands over wrong bytes for sample {sample}",
+            self.name
+        );
+        Ok(())
+    }
+
+    fn is_excused(&self, sample: SampleId) -> bool {
+        self.damaged_blindly || self.damaged.contains(&sample)
+    }
+
+    fn visible(&self) -> Snapshot {
+        let [data, index] = File::ALL.map(|file| {
+            let mut bytes = vec![0; self.disk.file_len(file) as usize];
+            self.disk.read_at(file, 0, &mut bytes).expect("a file can be read to its end");
+            bytes
+        });
+        Snapshot { data, index, header: Vec::new() }
+    }
+
+    fn recover(&self, contents: &Snapshot) -> BTreeSet<SampleId> {
+        let copy = MemoryDisk::new();
+        copy.restore(contents);
+        let store = Store::open(Box::new(copy), self.job, &self.name, 1).expect("a healthy disk opens");
+        store.samples().map(|(sample, _)| sample).collect()
+    }
+}

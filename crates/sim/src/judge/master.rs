@@ -1,0 +1,137 @@
+//! What a master may decide, given what it has been told. A worker's word counts only while the
+//! connection that it came on is open: whatever calls next may have another disk.
+
+use std::collections::BTreeMap;
+
+use reshuffle_plan::{Membership, Needs};
+use reshuffle_wire::control::{
+    Directive, Goal, GoalId, JobState, Order, Release, Role, ToMaster, WorkerReport,
+};
+
+use super::{Verdict, ensure};
+use crate::network::{End, Host};
+
+#[derive(Default)]
+pub struct MasterWatch {
+    /// By the master's end.
+    conversations: BTreeMap<End, Conversation>,
+    /// What the record holds now.
+    recorded: Option<Release>,
+    /// All that it has ever held. Serials repeat only if it was lost along with every worker's copy.
+    releases: Vec<Release>,
+}
+
+#[derive(Default)]
+struct Conversation {
+    remembered: Option<Release>,
+    members: Option<Membership>,
+    goal: Option<Goal>,
+    report: WorkerReport,
+    needs: Option<(GoalId, Needs)>,
+}
+
+impl MasterWatch {
+    pub fn heard(&mut self, at: End, message: ToMaster) {
+        let conversation = self.conversations.entry(at).or_default();
+        match message {
+            ToMaster::Hello { role, .. } => {
+                if let Role::Worker { remembered: Some(state), .. } = *role {
+                    conversation.remembered = state.release;
+                }
+            }
+            ToMaster::Worker(report) => conversation.report = report,
+            ToMaster::Needs { goal, needs } => conversation.needs = Some((goal, needs)),
+            _ => {}
+        }
+    }
+
+    pub fn closed(&mut self, at: End) {
+        self.conversations.remove(&at);
+    }
+
+    pub fn ordered(&mut self, from: End, order: &Order) -> Verdict {
+        match order {
+            Order::Direct(directive) => return self.directed(from, directive),
+            Order::Pursue { goal, members } => {
+                let conversation = self.conversations.entry(from).or_default();
+                (conversation.goal, conversation.members) = (Some(*goal), Some(members.clone()));
+            }
+            Order::Map { worker, needs } => {
+                let Some(Conversation { goal: Some(goal), members: Some(members), .. }) =
+                    self.conversations.get(&from)
+                else {
+                    return Err(format!("{} was given a map before any goal", from.peer));
+                };
+                let (name, said) = (&members.names()[*worker as usize], Some((goal.id, needs.clone())));
+                ensure!(
+                    *needs == Needs::NOTHING || self.with(from.host, name).any(|talk| talk.needs == said),
+                    "promise 3: {} has senders code against a map that {name} does not vouch for",
+                    from.host
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn directed(&mut self, from: End, Directive { roster, release, goal }: &Directive) -> Verdict {
+        let (conversation, worker) = (self.conversations.entry(from).or_default(), from.peer);
+        conversation.goal = *goal;
+        if let Some(roster) = roster {
+            conversation.members = Some(roster.members.clone());
+        }
+        let Some((serial, epoch, members)) = release.clone() else { return Ok(()) };
+        let members = members.or(conversation.members.clone()).ok_or("a release came before any roster")?;
+        let release = Release { serial, epoch, members };
+        ensure!(self.releases.contains(&release), "promise 4: {worker} is told of unsaved {release:?}");
+        ensure!(
+            conversation.remembered.as_ref().is_none_or(|known| known.serial < serial || *known == release),
+            "promise 4: {worker} is told of {release:?}, but knows of {:?}",
+            conversation.remembered
+        );
+        Ok(())
+    }
+
+    /// Returns the release if it is a new one.
+    pub fn saved(&mut self, master: Host, state: &JobState) -> Result<Option<Release>, String> {
+        let before = std::mem::replace(&mut self.recorded, state.release.clone());
+        if before == state.release {
+            return Ok(None);
+        }
+        let mut heard = self.conversations.iter().filter(|(end, _)| end.host == master);
+        let is_restored = heard.any(|(_, talk)| talk.remembered == state.release);
+        let serial = before.as_ref().map_or(0, |before| before.serial);
+        let Some(release) = state.release.clone().filter(|release| release.serial > serial) else {
+            return Err(format!("promise 4: the record went from {before:?} to {:?}", state.release));
+        };
+        if is_restored {
+            return Ok(None);
+        }
+        ensure!(release.serial == serial + 1, "promise 4: {release:?} follows {before:?}");
+        for name in release.members.names() {
+            let asks = |talk: &&Conversation| {
+                (talk.report.asking, talk.report.release_serial) == (Some(release.epoch), serial)
+            };
+            let holds = |talk: &Conversation| {
+                let ready = talk.report.progress.filter(|progress| progress.ready.is_some());
+                let goal = talk.goal.filter(|goal| Some(goal.id) == ready.map(|progress| progress.goal));
+                goal.is_some_and(|goal| goal.epoch == release.epoch)
+                    && talk.members.as_ref() == Some(&release.members)
+            };
+            let mut asking = self.with(master, name).filter(asks).peekable();
+            ensure!(asking.peek().is_some(), "barrier: {name} has not asked for {release:?}");
+            ensure!(asking.any(holds), "barrier: {name} has not acknowledged its slice of {release:?}");
+        }
+        self.releases.push(release.clone());
+        Ok(Some(release))
+    }
+
+    pub fn record_spoilt(&mut self, left: Option<&JobState>) {
+        self.recorded = left.and_then(|state| state.release.clone());
+    }
+
+    fn with(&self, master: Host, worker: &str) -> impl Iterator<Item = &Conversation> {
+        let is_theirs = move |end: &End| end.host == master && end.peer.to_string() == worker;
+        self.conversations.iter().filter(move |(end, _)| is_theirs(end)).map(|(_, talk)| talk)
+    }
+}

@@ -1,0 +1,158 @@
+//! Holds every message, save and disk against the promises, at the moment that it happens. The judge
+//! sees only what crosses a node's boundary, never its memory.
+
+mod disk;
+mod fence;
+mod link;
+mod master;
+mod slices;
+mod worker;
+
+use reshuffle_wire::{
+    control::{FromMaster, JobState, Term, ToMaster},
+    message,
+};
+use serde::de::DeserializeOwned;
+
+pub use self::link::LinkWatch;
+use self::{fence::Fence, master::MasterWatch, slices::Slices, worker::WorkerWatch};
+use crate::{
+    clients::Folder,
+    network::{End, Host},
+    scenario::Scenario,
+};
+
+/// On failure, the promise that was broken and how.
+pub type Verdict = Result<(), String>;
+
+macro_rules! ensure {
+    ($holds:expr, $($breach:tt)+) => {
+        let holds: bool = $holds;
+        if !holds {
+            return Err(format!($($breach)+));
+        }
+    };
+}
+pub(crate) use ensure;
+
+pub struct Judge {
+    slices: Slices,
+    fence: Fence,
+    masters: MasterWatch,
+    workers: Vec<WorkerWatch>,
+    pub link: LinkWatch,
+}
+
+impl Judge {
+    pub fn new(scenario: &Scenario, folders: &[Folder]) -> Self {
+        let watch = |(worker, folder)| WorkerWatch::new(worker, scenario, folder);
+        Self {
+            slices: Slices::new(scenario),
+            fence: Fence::default(),
+            masters: MasterWatch::default(),
+            workers: folders.iter().enumerate().map(watch).collect(),
+            link: LinkWatch::new(scenario),
+        }
+    }
+
+    pub fn started(&mut self, host: Host, scenario: &Scenario) {
+        self.fence.started(host);
+        if let Host::Worker(worker) = host {
+            self.workers[worker].restart(scenario);
+        }
+    }
+
+    pub fn sent(&mut self, from: End, body: &[u8]) -> Verdict {
+        self.link.sent(from, body);
+        match (from.host, from.peer) {
+            (Host::Master(_), _) => {
+                let order = read(body);
+                self.fence.ordered(from, &order)?;
+                self.masters.ordered(from, &order.order)
+            }
+            (host, Host::Master(_)) => {
+                let message = read(body);
+                self.fence.told_master(from, &message);
+                let Host::Worker(worker) = host else { return Ok(()) };
+                self.workers[worker].told_master(&message, &mut self.slices)
+            }
+            (Host::Worker(worker), Host::Trainer(..)) => {
+                self.workers[worker].answered(from, &read(body), &mut self.slices)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn received(&mut self, at: End, body: &[u8]) -> Verdict {
+        match (at.host, at.peer) {
+            (Host::Master(_), Host::Worker(_)) => self.masters.heard(at, read::<ToMaster>(body)),
+            (host, Host::Master(_)) => {
+                let order: FromMaster = read(body);
+                if let (true, Host::Worker(worker)) = (self.fence.admits(at, &order), host) {
+                    self.workers[worker].obeys(order.order, &mut self.slices)?;
+                }
+            }
+            (Host::Worker(worker), Host::Trainer(..)) => self.workers[worker].asked(at, read(body)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn closed(&mut self, at: End) {
+        self.fence.closed(at);
+        match (at.host, at.peer) {
+            (Host::Master(_), _) => self.masters.closed(at),
+            (Host::Worker(worker), Host::Master(_)) => self.workers[worker].lost_master(),
+            _ => {}
+        }
+    }
+
+    /// After each call of a machine, once its actions are carried out.
+    pub fn acted(&mut self, host: Host) -> Verdict {
+        self.fence.acted()?;
+        if let Host::Worker(worker) = host { self.workers[worker].disk.check_budget() } else { Ok(()) }
+    }
+
+    pub fn saved(&mut self, master: Host, state: &JobState) -> Verdict {
+        match self.masters.saved(master, state)? {
+            Some(release) => self.link.released(release, &mut self.slices),
+            None => Ok(()),
+        }
+    }
+
+    pub fn record_spoilt(&mut self, left: Option<&JobState>) {
+        self.masters.record_spoilt(left);
+    }
+
+    pub fn term_seen_by(&self, node: Host) -> Term {
+        self.fence.term_seen_by(node)
+    }
+
+    pub fn lost_power(&mut self, worker: usize) -> Verdict {
+        self.workers[worker].lost_power()
+    }
+
+    pub fn damage(&mut self, worker: usize, harm: impl FnOnce()) {
+        self.workers[worker].disk.damage(harm);
+    }
+
+    pub fn disk_broke(&mut self, worker: usize) {
+        self.workers[worker].disk.faults += 1;
+    }
+
+    pub fn disk_mended(&mut self, worker: usize) {
+        self.workers[worker].disk.faults -= 1;
+    }
+
+    pub fn disk_is_failing(&self, worker: usize) -> bool {
+        self.workers[worker].disk.faults > 0
+    }
+
+    pub fn slice_exceeds_disk(&self, worker: usize) -> bool {
+        self.workers[worker].slice_exceeds_disk()
+    }
+}
+
+fn read<T: DeserializeOwned>(body: &[u8]) -> T {
+    message::decode(body).expect("nodes send only well-formed messages")
+}

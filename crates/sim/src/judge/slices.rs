@@ -1,0 +1,44 @@
+//! What each worker's slice must be, from a planner that has seen no other epoch and no fault.
+
+use std::{collections::BTreeMap, rc::Rc, sync::Arc};
+
+use reshuffle_plan::{Epoch, JobSpec, Membership, SampleId};
+
+use super::ensure;
+use crate::{corpus::MemoryCorpus, scenario::Scenario};
+
+pub struct Slices {
+    pub spec: JobSpec,
+    pub corpus: Arc<MemoryCorpus>,
+    known: BTreeMap<(Epoch, Vec<String>), Vec<Rc<[SampleId]>>>,
+}
+
+impl Slices {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self { spec: scenario.spec.clone(), corpus: scenario.corpus.clone(), known: BTreeMap::new() }
+    }
+
+    /// In training order, and empty for a worker that is no member.
+    pub fn of(&mut self, epoch: Epoch, members: &Membership, worker: &str) -> Result<Rc<[SampleId]>, String> {
+        let key = (epoch, members.names().to_vec());
+        if !self.known.contains_key(&key) {
+            self.known.insert(key.clone(), self.deal(epoch, members)?);
+        }
+        Ok(members.index_of(worker).map(|index| self.known[&key][index as usize].clone()).unwrap_or_default())
+    }
+
+    fn deal(&self, epoch: Epoch, members: &Membership) -> Result<Vec<Rc<[SampleId]>>, String> {
+        let mut scheme = reshuffle_plan::scheme(&self.spec, members);
+        let slice = |worker| reshuffle_plan::slice(&mut *scheme, &self.spec, members, epoch, worker).into();
+        let slices: Vec<Rc<[SampleId]>> = (0..members.count()).map(slice).collect();
+        let mut all = slices.concat();
+        all.sort_unstable();
+        let least = all.len() / slices.len();
+        ensure!(
+            all.into_iter().eq(0..self.spec.sizes.samples())
+                && slices.iter().all(|slice| (least..=least + 1).contains(&slice.len())),
+            "promise 1: the slices of epoch {epoch} do not share out the corpus evenly: {slices:?}"
+        );
+        Ok(slices)
+    }
+}

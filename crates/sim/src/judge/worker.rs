@@ -1,0 +1,224 @@
+//! What a worker may tell its master and its trainers, given what they have told it and what its disk holds.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use reshuffle_plan::{Membership, Needs, SampleId, Share, Wanted};
+use reshuffle_wire::{
+    control::{Directive, Goal, Order, Release, ToMaster, WorkerReport},
+    local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
+};
+
+use super::{Verdict, disk::DiskWatch, ensure, slices::Slices};
+use crate::{
+    clients::Folder,
+    launcher::Wish,
+    network::{End, Host},
+    scenario::{Scenario, WorkerSetup},
+};
+
+pub struct WorkerWatch {
+    worker: usize,
+    name: String,
+    setup: WorkerSetup,
+    pub disk: DiskWatch,
+    /// The release that each lease has stood for.
+    leases: BTreeMap<Lease, Release>,
+    process: Knowledge,
+}
+
+/// What the present process has been told, and has said.
+#[derive(Default)]
+struct Knowledge {
+    roster: Option<Membership>,
+    release: Option<Release>,
+    goal: Option<Goal>,
+    readable: Rc<[SampleId]>,
+    coming: Rc<[SampleId]>,
+    coming_bytes: u64,
+    /// Its last word to the master was that it holds the coming slice.
+    acknowledged: bool,
+    /// The latest of each local rank.
+    asks: BTreeMap<u16, Wish>,
+    /// The latest on each connection, and how many entries have been listed in answer.
+    requests: BTreeMap<End, (Request, usize)>,
+}
+
+impl WorkerWatch {
+    pub fn new(worker: usize, scenario: &Scenario, folder: &Folder) -> Self {
+        let name = Host::Worker(worker).to_string();
+        let disk = DiskWatch::new(folder.disk.clone(), name.clone(), scenario.spec.id());
+        let (leases, process) = Default::default();
+        Self { worker, name, setup: scenario.workers[worker], disk, leases, process }
+    }
+
+    pub fn restart(&mut self, scenario: &Scenario) {
+        (self.setup, self.process) = (scenario.workers[self.worker], Knowledge::default());
+        self.disk.reopen();
+    }
+
+    pub fn lost_master(&mut self) {
+        self.process.acknowledged = false;
+    }
+
+    pub fn obeys(&mut self, order: Order, slices: &mut Slices) -> Verdict {
+        let Order::Direct(directive) = order else { return Ok(()) };
+        let (Directive { roster, release, goal }, known) = (*directive, &mut self.process);
+        known.roster = roster.map(|roster| roster.members).or(known.roster.take());
+        let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
+        if let Some((serial, epoch, members)) = release {
+            let members = members.unwrap_or_else(|| roster.clone());
+            known.readable = slices.of(epoch, &members, &self.name)?;
+            known.release = Some(Release { serial, epoch, members });
+        }
+        (known.goal, known.acknowledged) = (goal, false);
+        let Some(goal) = goal else { return Ok(()) };
+        known.coming = slices.of(goal.epoch, roster, &self.name)?;
+        known.coming_bytes = slices.corpus.bytes_of(&*known.coming);
+        let spare_bytes = slices.spec.spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count());
+        let slice_bytes = known.coming_bytes.max(slices.corpus.bytes_of(&*known.readable));
+        self.disk.set_budget(self.setup.disk_bytes.unwrap_or(slice_bytes + spare_bytes as u64));
+        Ok(())
+    }
+
+    pub fn slice_exceeds_disk(&self) -> bool {
+        self.setup.disk_bytes.is_some_and(|disk| self.process.coming_bytes > disk)
+    }
+
+    pub fn told_master(&mut self, message: &ToMaster, slices: &mut Slices) -> Verdict {
+        match message {
+            ToMaster::Worker(report) => self.reported(report),
+            ToMaster::Needs { needs, .. } => self.check_needs(needs, slices),
+            _ => Ok(()),
+        }
+    }
+
+    fn reported(&mut self, report: &WorkerReport) -> Verdict {
+        let (known, name) = (&mut self.process, &self.name);
+        if let Some(epoch) = report.asking {
+            let agrees = |wish: &Wish| {
+                wish.0 == epoch && (wish.1.is_none() || wish.1 == known.roster) && !known.meets(wish, name)
+            };
+            ensure!(
+                known.asks.values().filter(|wish| agrees(wish)).count() == usize::from(self.setup.ranks),
+                "barrier: {name} asks for epoch {epoch}, but its ranks asked for {:?}",
+                known.asks
+            );
+        }
+        let is_ready = report.progress.is_some_and(|progress| progress.ready.is_some());
+        if !std::mem::replace(&mut known.acknowledged, is_ready) && is_ready {
+            self.disk.check_durable(known.coming.iter().copied(), "acknowledged")?;
+        }
+        Ok(())
+    }
+
+    pub fn lost_power(&mut self) -> Verdict {
+        if !self.process.acknowledged {
+            return Ok(());
+        }
+        self.disk.check_durable(self.process.coming.iter().copied(), "acknowledged before the power went")
+    }
+
+    fn check_needs(&mut self, needs: &Needs, slices: &Slices) -> Verdict {
+        let name = &self.name;
+        let (Some(goal), Some(roster)) = (self.process.goal, &self.process.roster) else {
+            return Err(format!("{name} has needs but no goal"));
+        };
+        let index = roster.index_of(name).ok_or("a worker that is no member has needs")?;
+        let mut scheme = reshuffle_plan::scheme(&slices.spec, roster);
+        let share = Share::new(&mut *scheme, goal.stream, goal.epoch, index, slices.spec.sizes.samples());
+        let wants = |sample: &SampleId| match &needs.wanted {
+            Wanted::AllBut(skipped) => !skipped.contains(sample),
+            Wanted::Only(wanted) => wanted.contains(sample),
+        };
+        let arrivals = share.arrivals.iter().filter(|arrival| arrival.wants.iter().any(wants));
+        let credited = arrivals.flat_map(|arrival| arrival.uses.iter().copied());
+        self.disk.check_durable(credited.filter(|used| !needs.lacks.contains(used)), "offered to decode with")
+    }
+
+    pub fn asked(&mut self, at: End, request: Request) {
+        if let Request::Epoch { epoch, members, rank } = &request {
+            self.process.asks.insert(rank.index, (*epoch, members.clone()));
+        }
+        self.process.requests.insert(at, (request, 0));
+    }
+
+    pub fn answered(&mut self, from: End, response: &Response, slices: &mut Slices) -> Verdict {
+        let (known, name) = (&self.process, &self.name);
+        let (request, listed) = known.requests.get(&from).cloned().ok_or("an answer to no request")?;
+        match (response, &request) {
+            (Response::Waiting(_), _) => {}
+            (Response::Slice(header), _) => self.check_header(header, &request)?,
+            (Response::Entries(entries), _) => {
+                for (position, entry) in (listed..).zip(entries) {
+                    self.check_entry(position, entry, matches!(request, Request::Reopen { .. }), slices)?;
+                }
+                self.process.requests.insert(from, (request, listed + entries.len()));
+            }
+            (Response::Located(entry), Request::Locate { position, .. }) => {
+                self.check_entry(*position as usize, entry, false, slices)?;
+            }
+            (
+                Response::Refused(Refusal::Expired),
+                Request::Locate { lease, .. } | Request::Reopen { lease },
+            ) => {
+                let moved_on = known.asks.values().filter(|wish| !known.meets(wish, name)).count();
+                ensure!(
+                    self.leases.get(lease) != known.release.as_ref()
+                        || moved_on == usize::from(self.setup.ranks),
+                    "barrier: {name} took its slice away before all its ranks had asked for another"
+                );
+            }
+            (Response::Refused(Refusal::Removed(_)), Request::Epoch { .. }) => {
+                let is_out = known.roster.as_ref().is_some_and(|roster| !roster.contains(name));
+                ensure!(is_out, "{name} is a member, but tells its trainer that it is not");
+            }
+            _ => return Err(format!("{name} answered {request:?} with {response:?}")),
+        }
+        Ok(())
+    }
+
+    fn check_header(&mut self, header: &SliceHeader, request: &Request) -> Verdict {
+        let (known, name, epoch) = (&self.process, &self.name, header.epoch);
+        let release = known.release.as_ref().filter(|it| (it.epoch, &it.members) == (epoch, &header.members));
+        let release =
+            release.ok_or_else(|| format!("barrier: {name} hands over epoch {epoch} unreleased"))?;
+        let was_asked_for = match request {
+            Request::Epoch { epoch, members, .. } => known.meets(&(*epoch, members.clone()), name),
+            _ => *request == Request::Reopen { lease: header.lease },
+        };
+        ensure!(was_asked_for, "promise 1: {name} answered {request:?} with {release:?}");
+        ensure!(
+            header.count as usize == known.readable.len(),
+            "promise 1: {name}'s slice has the wrong length"
+        );
+        let before = self.leases.insert(header.lease, release.clone());
+        ensure!(before.is_none_or(|before| before == *release), "{name} gave two slices one lease");
+        Ok(())
+    }
+
+    fn check_entry(&self, position: usize, entry: &Entry, may_lack: bool, slices: &Slices) -> Verdict {
+        let name = &self.name;
+        let sample = *self.process.readable.get(position).ok_or("promise 1: an entry beyond the slice")?;
+        let label = slices.corpus.label_of(sample);
+        ensure!(
+            (&entry.key, entry.hash) == (&label.key, label.hash),
+            "promise 1: position {position} of {name}'s slice is not sample {sample}"
+        );
+        match &entry.extents {
+            Some(extents) => self.disk.check_bytes(sample, extents, slices.corpus.content(sample)),
+            None if may_lack => Ok(()),
+            None => Err(format!("promise 2: {name} begins an epoch without sample {sample}")),
+        }
+    }
+}
+
+impl Knowledge {
+    /// Whether the last release is what the wish is for.
+    fn meets(&self, (epoch, members): &Wish, worker: &str) -> bool {
+        self.release.as_ref().is_some_and(|release| {
+            release.epoch == *epoch
+                && release.members.contains(worker)
+                && members.as_ref().is_none_or(|named| *named == release.members)
+        })
+    }
+}

@@ -1,0 +1,28 @@
+//! The real master, senders, relays and workers on a simulated clock, network and disk.
+//!
+//! A seed fixes a small job and a storm of faults. A judge checks the promises at every step; then the
+//! faults end, and the job must go on. Nothing else has a say, so a seed replays exactly:
+//!
+//! ```text
+//! cargo run --profile sim -p reshuffle-sim -- sweep --seeds 100000
+//! cargo run --profile sim -p reshuffle-sim -- replay 1234
+//! ```
+
+mod clients;
+mod corpus;
+mod dice;
+mod faults;
+mod judge;
+mod launcher;
+mod ledger;
+mod network;
+mod processes;
+mod run;
+mod scenario;
+mod trace;
+mod world;
+
+pub use self::{
+    faults::Fault,
+    run::{Outcome, Sweep, replay, run, sweep},
+};

@@ -1,0 +1,40 @@
+use std::{process::ExitCode, time::Instant};
+
+use clap::Parser;
+
+/// Runs whole jobs under faults on a simulated clock, network and disk, and checks the promises.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds on all cores, or on RAYON_NUM_THREADS, and lists those that fail
+    Sweep {
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, default_value_t = 100_000)]
+        seeds: u64,
+    },
+    /// Runs one seed, and prints every message and fault
+    Replay { seed: u64 },
+}
+
+fn main() -> ExitCode {
+    let passed = match Command::parse() {
+        Command::Sweep { from, seeds } => {
+            let began = Instant::now();
+            let reshuffle_sim::Sweep { total, failures } = reshuffle_sim::sweep(from..from + seeds);
+            failures.iter().for_each(|(seed, breach)| println!("seed {seed}: {breach}"));
+            println!(
+                "{} of {seeds} seeds failed, in {:.0?}. The rest: {} faults, {} epochs, {:.1} simulated hours.",
+                failures.len(),
+                began.elapsed(),
+                total.faults.values().sum::<u64>(),
+                total.releases,
+                total.simulated.as_secs_f64() / 3600.0,
+            );
+            failures.is_empty()
+        }
+        Command::Replay { seed } => {
+            reshuffle_sim::replay(seed).inspect_err(|breach| println!("seed {seed}: {breach}")).is_ok()
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,174 @@
+//! Starting and ending processes, as a supervisor and an election would.
+
+use std::time::Duration;
+
+use reshuffle_node::{
+    Exit, Identity, Machine,
+    master::{Master, MasterConfig},
+    relay::{Relay, RelayConfig},
+    sender::SenderConfig,
+    worker::{Counter, Worker, WorkerConfig},
+};
+use reshuffle_store::OpenError;
+use reshuffle_wire::local::{LocalRank, NO_LEASE};
+
+use crate::{
+    clients::{Folder, Operator, Trainer, TrainerConfig},
+    corpus::{InlineSender, MemoryCorpus},
+    faults::Repair,
+    judge::{Verdict, ensure},
+    ledger::Registry,
+    network::{Host, Packet},
+    scenario::Scenario,
+    world::{Event, Process, World},
+};
+
+const RESTART_AFTER: Duration = Duration::from_millis(500);
+const ELECTION_EVERY: Duration = Duration::from_millis(250);
+
+impl Scenario {
+    fn master_addresses(&self) -> Vec<String> {
+        (0..self.masters).map(|master| Host::Master(master).to_string()).collect()
+    }
+
+    pub fn master_config(&self) -> MasterConfig {
+        MasterConfig {
+            spec: self.spec.clone(),
+            members: self.first_members(),
+            link: self.link.clone(),
+            corpus: Default::default(),
+            evict_after: self.evict_after,
+        }
+    }
+
+    pub fn sender_config(&self, identity: Identity) -> SenderConfig {
+        SenderConfig { identity, masters: self.master_addresses(), corpus: MemoryCorpus::DIGEST }
+    }
+
+    pub fn relay(&self, identity: Identity) -> Relay {
+        Relay::new(RelayConfig { address: identity.name.clone(), identity, masters: self.master_addresses() })
+    }
+
+    pub fn worker(&self, worker: usize, identity: Identity, folder: &Folder) -> Result<Worker, OpenError> {
+        let lease = folder.lease.clone();
+        lease.set(NO_LEASE);
+        let post_lease = Box::new(move |value| lease.set(value));
+        let config = WorkerConfig {
+            fresh_store_identity: u64::from(identity.incarnation) + 1,
+            identity,
+            masters: self.master_addresses(),
+            disk_bytes: self.workers[worker].disk_bytes,
+            counter: Counter { data_file: "data".into(), lease_file: "lease".into(), post_lease },
+        };
+        Worker::new(config, Box::new(folder.disk.clone()))
+    }
+}
+
+impl World {
+    pub fn start(&mut self, host: Host) -> Verdict {
+        self.note(format_args!("{host} starts"));
+        self.judge.started(host, &self.scenario);
+        let identity = Identity { name: host.to_string(), incarnation: self.dice.any() as u32 };
+        let (scenario, dice) = (&self.scenario, self.dice.fork());
+        let machine: Box<dyn Machine> = match host {
+            Host::Master(_) => {
+                self.processes.insert(host, Process::new(None));
+                return Ok(());
+            }
+            Host::Sender(_) => {
+                Box::new(InlineSender::new(scenario.sender_config(identity), scenario.corpus.clone(), dice))
+            }
+            Host::Relay(_) => Box::new(scenario.relay(identity)),
+            Host::Worker(worker) => match scenario.worker(worker, identity, &self.folders[worker]) {
+                Ok(machine) => Box::new(machine),
+                Err(error) => return self.exit(host, Exit::Fatal(error.to_string())),
+            },
+            Host::Trainer(worker, index) => {
+                self.launcher.borrow_mut().forget(host);
+                let config = TrainerConfig {
+                    worker,
+                    rank: LocalRank { index, of: scenario.workers[worker].ranks },
+                    releases_as_read: scenario.workers[worker].releases_as_read,
+                    longest_training: scenario.longest_training,
+                    folder: self.folders[worker].clone(),
+                    launcher: self.launcher.clone(),
+                };
+                Box::new(Trainer::new(config, dice))
+            }
+            Host::Operator => Box::new(Operator(self.requests.clone())),
+        };
+        self.processes.insert(host, Process::new(Some(machine)));
+        self.wake(host, self.now);
+        Ok(())
+    }
+
+    /// Ends the process, if there is one, and starts another later. Without power, peers are not told.
+    pub fn stop(&mut self, host: Host, down_for: Duration, has_power: bool) {
+        let Some(process) = self.processes.remove(&host) else { return };
+        for end in process.ends.into_values() {
+            self.forget(end);
+            if has_power || matches!((host, end.peer), (Host::Trainer(..), _) | (_, Host::Trainer(..))) {
+                self.transmit(end.other(), Packet::Close);
+            } else {
+                self.network.lose_in_flight(end.other());
+            }
+        }
+        if !has_power {
+            self.dark_until.insert(host, self.now + down_for);
+        }
+        self.leader.take_if(|leader| *leader == host);
+        self.after(down_for, Event::Start(host));
+    }
+
+    /// A node may give up only where somebody really has to act.
+    pub fn exit(&mut self, host: Host, why: Exit) -> Verdict {
+        self.note(format_args!("{host} exits: {why}"));
+        match (host, &why) {
+            (Host::Master(_), Exit::Deposed(_)) => {}
+            (Host::Worker(worker), _) if self.judge.slice_exceeds_disk(worker) => {
+                self.scenario.workers[worker].disk_bytes = None;
+            }
+            (Host::Worker(worker), Exit::Fatal(line))
+                if line.starts_with("cannot open the worker's store") =>
+            {
+                ensure!(self.judge.disk_is_failing(worker), "{host} gave up on a healthy disk: {line}");
+            }
+            _ => return Err(format!("{host} gave up: {why}")),
+        }
+        self.processes.entry(host).or_insert_with(|| Process::new(None));
+        self.stop(host, RESTART_AFTER, true);
+        Ok(())
+    }
+
+    pub fn hold_election(&mut self) -> Verdict {
+        self.after(ELECTION_EVERY, Event::Election);
+        let is_awake = |process: &Process| self.now >= process.paused_until;
+        let standbys =
+            self.processes.iter().filter(|(_, process)| process.machine.is_none() && is_awake(process));
+        let standbys: Vec<_> = standbys.map(|(&host, _)| host).collect();
+        if self.leader.is_some() || standbys.is_empty() {
+            return Ok(());
+        }
+        let host = self.dice.pick(&standbys);
+        self.note(format_args!("{host} is elected"));
+        let ledger = Registry::elect(&self.registry);
+        let found = self.registry.borrow().record.clone();
+        let outcome = Master::take_over(self.scenario.master_config(), found, ledger, self.now);
+        self.judge_saves(host)?;
+        match outcome {
+            Ok(master) => self.processes.insert(host, Process::new(Some(Box::new(master)))),
+            Err(why) => return self.exit(host, why),
+        };
+        self.leader = Some(host);
+        self.wake(host, self.now);
+        Ok(())
+    }
+
+    /// The leader loses its lease. It goes on as if it led, until it saves or at last hears of it.
+    pub fn expire_lease(&mut self) {
+        let Some(leader) = self.leader.take() else { return };
+        let asleep_for = self.processes[&leader].paused_until.saturating_sub(self.now);
+        let unaware_for = asleep_for + self.dice.millis(100..8000);
+        self.mend_after(unaware_for, Repair::StepDown(leader));
+    }
+}

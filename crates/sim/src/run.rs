@@ -1,0 +1,153 @@
+//! One seed from start to end, and many seeds.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    time::Duration,
+};
+
+use rayon::prelude::*;
+use reshuffle_node::Time;
+
+use crate::{
+    faults::Fault,
+    judge::{Verdict, ensure},
+    network::Host,
+    scenario::{Scenario, Weather},
+    trace::Trace,
+    world::World,
+};
+
+/// Once the faults have ended, so many more epochs must be released and read, each within this time.
+const EPOCHS_TO_FINISH: u64 = 2;
+const EPOCH_DEADLINE: Duration = Duration::from_secs(120);
+/// What may be on its way when a master dies, and so be sent twice: a relay's window and one more burst.
+const IN_FLIGHT_BYTES: u64 = 96 << 10;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// Of every message and the time that it arrived.
+    pub fingerprint: u64,
+    pub releases: u64,
+    pub simulated: Duration,
+    pub faults: BTreeMap<Fault, u64>,
+}
+
+#[derive(Debug, Default)]
+pub struct Sweep {
+    /// Of the seeds that passed.
+    pub total: Outcome,
+    pub failures: BTreeMap<u64, String>,
+}
+
+/// On failure, the promise that was broken and how.
+pub fn run(seed: u64) -> Result<Outcome, String> {
+    catch_unwind(AssertUnwindSafe(|| play(seed, Trace::default()))).unwrap_or_else(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(format!("panic: {}", text.unwrap_or_default()))
+    })
+}
+
+/// As [`run`], printing every message and fault.
+pub fn replay(seed: u64) -> Result<Outcome, String> {
+    println!("{}", Scenario::draw(seed));
+    play(seed, Trace { prints: true, ..Trace::default() })
+}
+
+pub fn sweep(seeds: Range<u64>) -> Sweep {
+    let outcomes: Vec<_> = seeds.into_par_iter().map(|seed| (seed, run(seed))).collect();
+    let mut sweep = Sweep::default();
+    for (seed, outcome) in outcomes {
+        match outcome {
+            Ok(outcome) => sweep.total.add(outcome),
+            Err(breach) => drop(sweep.failures.insert(seed, breach)),
+        }
+    }
+    sweep
+}
+
+impl Outcome {
+    fn add(&mut self, other: Self) {
+        self.fingerprint ^= other.fingerprint;
+        self.releases += other.releases;
+        self.simulated += other.simulated;
+        other.faults.into_iter().for_each(|(fault, count)| *self.faults.entry(fault).or_default() += count);
+    }
+}
+
+fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
+    let mut world = World::new(Scenario::draw(seed), seed, trace);
+    let began = world.now;
+    world.weather_the_storm()?;
+    world.finish()?;
+    if world.scenario.weather == Weather::MasterCrashes {
+        check_nothing_was_resent(&world, seed)?;
+    }
+    let (fingerprint, releases) = (world.trace.fingerprint, world.releases());
+    Ok(Outcome { fingerprint, releases, simulated: world.now - began, faults: world.storm.struck })
+}
+
+fn check_nothing_was_resent(stormy: &World, seed: u64) -> Verdict {
+    let scenario = Scenario { faults: Vec::new(), ..stormy.scenario.clone() };
+    let mut peaceful = World::new(scenario, seed, Trace::default());
+    peaceful.weather_the_storm()?;
+    peaceful.finish()?;
+    let crashes: u64 = stormy.storm.struck.values().sum();
+    let mut totals = stormy.judge.link.payload_by_release.iter().zip(&peaceful.judge.link.payload_by_release);
+    let (&sent, &needed) = totals.next_back().ok_or("no epoch was released")?;
+    ensure!(
+        sent <= needed + crashes * IN_FLIGHT_BYTES,
+        "promise 4: {sent} bytes were sent with {crashes} master crashes, and {needed} with none"
+    );
+    Ok(())
+}
+
+impl World {
+    fn releases(&self) -> u64 {
+        self.launcher.borrow().releases
+    }
+
+    /// Whether `done` came true before the deadline.
+    fn run_until(&mut self, deadline: Time, done: impl Fn(&Self) -> bool) -> Result<bool, String> {
+        while !done(self) && self.now < deadline {
+            self.step()?;
+        }
+        Ok(done(self))
+    }
+
+    pub fn weather_the_storm(&mut self) -> Verdict {
+        let (lasts, releases) = self.scenario.storm_lasts;
+        self.run_until(self.now + lasts, |world| world.releases() >= releases)?;
+        self.storm.is_over = true;
+        self.launcher.borrow_mut().restless = false;
+        // Epochs that go by while a fault wears off prove nothing, and only make the seed slow.
+        self.launcher.borrow_mut().resting = true;
+        self.run_until(self.storm.mended_at, |_| false)?;
+        self.launcher.borrow_mut().resting = false;
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Verdict {
+        self.note(format_args!("all faults have ended"));
+        for _ in 0..EPOCHS_TO_FINISH {
+            let before = self.releases();
+            let is_released = self.run_until(self.now + EPOCH_DEADLINE, |world| world.releases() > before)?;
+            ensure!(is_released, "stuck: all faults have ended, but no epoch is released");
+        }
+        let before = self.releases();
+        let is_over = |world: &Self| world.releases() > before || world.all_have_read();
+        let was_read = self.run_until(self.now + EPOCH_DEADLINE, is_over)?;
+        ensure!(was_read, "stuck: all faults have ended, but a trainer cannot read its slice");
+        Ok(())
+    }
+
+    fn all_have_read(&self) -> bool {
+        let launcher = self.launcher.borrow();
+        (0..self.folders.len()).all(|worker| {
+            let name = Host::Worker(worker).to_string();
+            self.scenario.trainers(worker).all(|trainer| launcher.unread(trainer, &name).is_none())
+        })
+    }
+}

@@ -1,0 +1,66 @@
+//! All that happens in a run: always as a fingerprint, and on request as text.
+
+use std::fmt::{self, Debug};
+
+use reshuffle_node::Time;
+use reshuffle_wire::{
+    control::{FromMaster, ToMaster},
+    local::{Request, Response},
+    message,
+    relay::{FromRelay, ToRelay},
+};
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::network::{End, Host};
+
+#[derive(Default)]
+pub struct Trace {
+    pub prints: bool,
+    pub fingerprint: u64,
+}
+
+impl Trace {
+    pub fn note(&self, now: Time, what: fmt::Arguments) {
+        if self.prints {
+            println!("{:.6} {what}", now.as_secs_f64());
+        }
+    }
+
+    pub fn received(&mut self, now: Time, at: End, body: &[u8]) {
+        self.fingerprint = xxh3_64_with_seed(body, self.fingerprint ^ now.as_nanos() as u64);
+        self.message(now, at, "", body);
+    }
+
+    pub fn closed(&self, now: Time, at: End) {
+        self.note(now, format_args!("{} > {} #{} closed", at.peer, at.host, at.connection));
+    }
+
+    /// The message that broke a promise.
+    pub fn unsent(&self, now: Time, from: End, body: &[u8]) {
+        self.message(now, from.other(), "AT FAULT ", body);
+    }
+
+    fn message(&self, now: Time, at: End, remark: &str, body: &[u8]) {
+        if !self.prints {
+            return;
+        }
+        let text = match (at.peer, at.host) {
+            (_, Host::Master(_)) => shown::<ToMaster>(body),
+            (Host::Master(_), _) => shown::<FromMaster>(body),
+            (_, Host::Relay(_)) => shown::<ToRelay>(body),
+            (Host::Relay(_), _) => shown::<FromRelay>(body),
+            (Host::Trainer(..), _) => shown::<Request>(body),
+            _ => shown::<Response>(body),
+        };
+        self.note(now, format_args!("{} > {} #{} {remark}{text:.400}", at.peer, at.host, at.connection));
+    }
+}
+
+fn shown<T: DeserializeOwned + Debug>(body: &[u8]) -> String {
+    match message::decode_head::<T>(body) {
+        Ok((value, [])) => format!("{value:?}"),
+        Ok((value, tail)) => format!("{value:?} and {} bytes", tail.len()),
+        Err(error) => error.to_string(),
+    }
+}

@@ -1,0 +1,273 @@
+//! The clock, and the loop that does for every process what the shell does for a real one.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    fmt,
+    rc::Rc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
+use reshuffle_wire::{
+    control::ToMaster,
+    message::{self, LENGTH_BYTES},
+};
+
+use crate::{
+    clients::Folder,
+    dice::Dice,
+    faults::{Repair, Storm},
+    judge::{Judge, Verdict},
+    launcher::Launcher,
+    ledger::Registry,
+    network::{End, Host, Network, Packet},
+    scenario::{Scenario, Weather},
+    trace::Trace,
+};
+
+/// The least time between two turns of a process, so that one that spins still lets the clock move.
+const TURN: Duration = Duration::from_micros(20);
+
+pub enum Event {
+    Arrive(End),
+    Turn(Host),
+    Start(Host),
+    Election,
+    Fault,
+    Repair(Repair),
+}
+
+pub struct World {
+    pub now: Time,
+    /// By time, then in the order in which they were made.
+    events: BTreeMap<(Time, u64), Event>,
+    pub events_made: u64,
+    pub scenario: Scenario,
+    pub network: Network,
+    pub processes: BTreeMap<Host, Process>,
+    /// A machine without power does not even refuse connections.
+    pub dark_until: BTreeMap<Host, Time>,
+    pub folders: Vec<Folder>,
+    pub registry: Rc<RefCell<Registry>>,
+    pub leader: Option<Host>,
+    pub launcher: Rc<RefCell<Launcher>>,
+    pub requests: Rc<RefCell<Vec<(Host, ToMaster)>>>,
+    pub storm: Storm,
+    pub judge: Judge,
+    pub trace: Trace,
+    pub dice: Dice,
+    addresses: BTreeMap<String, Host>,
+}
+
+pub struct Process {
+    /// Absent in a master that is standing by.
+    pub machine: Option<Box<dyn Machine>>,
+    pub ends: BTreeMap<LinkId, End>,
+    pub paused_until: Time,
+    pub inbox: VecDeque<(End, Packet)>,
+    out: Outbox,
+    turn_at: Time,
+}
+
+impl Process {
+    pub fn new(machine: Option<Box<dyn Machine>>) -> Self {
+        let (ends, paused_until, inbox, out) = Default::default();
+        Self { machine, ends, paused_until, inbox, out, turn_at: Time::MAX }
+    }
+}
+
+impl World {
+    pub fn new(scenario: Scenario, seed: u64, trace: Trace) -> Self {
+        let mut dice = Dice::new(seed, "world");
+        let folders: Vec<_> = scenario.workers.iter().map(|_| Folder::default()).collect();
+        let launcher = Launcher::new(&scenario, scenario.weather == Weather::Storm, dice.fork());
+        let mut world = Self {
+            now: Time::from_secs(1000),
+            events: BTreeMap::new(),
+            events_made: 0,
+            network: Network::new(scenario.longest_delay, dice.fork()),
+            processes: BTreeMap::new(),
+            dark_until: BTreeMap::new(),
+            registry: Registry::new(dice.fork()),
+            leader: None,
+            launcher: Rc::new(RefCell::new(launcher)),
+            requests: Rc::default(),
+            storm: Storm::default(),
+            judge: Judge::new(&scenario, &folders),
+            addresses: scenario.nodes().into_iter().map(|host| (host.to_string(), host)).collect(),
+            folders,
+            scenario,
+            trace,
+            dice,
+        };
+        let trainers = (0..world.folders.len()).flat_map(|worker| world.scenario.trainers(worker));
+        for host in trainers.chain(world.scenario.nodes()).chain([Host::Operator]).collect::<Vec<_>>() {
+            let delay = world.dice.millis(1..300);
+            world.after(delay, Event::Start(host));
+        }
+        world.after(Duration::ZERO, Event::Election);
+        world.after(world.scenario.fault_gap / 2, Event::Fault);
+        world
+    }
+
+    pub fn after(&mut self, delay: Duration, event: Event) {
+        self.events_made += 1;
+        self.events.insert((self.now + delay, self.events_made), event);
+    }
+
+    pub fn note(&mut self, what: fmt::Arguments) {
+        self.trace.note(self.now, what);
+    }
+
+    pub fn step(&mut self) -> Verdict {
+        let ((now, _), event) = self.events.pop_first().expect("elections never end");
+        self.now = now;
+        match event {
+            Event::Arrive(end) => self.arrive(end),
+            Event::Turn(host) => self.take_turn(host)?,
+            Event::Start(host) => self.start(host)?,
+            Event::Election => self.hold_election()?,
+            Event::Fault => self.plan_fault()?,
+            Event::Repair(repair) => self.repair(repair)?,
+        }
+        self.spring_ambush()
+    }
+
+    pub fn wake(&mut self, host: Host, at: Time) {
+        let Some(process) = self.processes.get_mut(&host) else { return };
+        let at = at.max(process.paused_until).max(self.now + TURN);
+        if at < process.turn_at {
+            process.turn_at = at;
+            self.after(at - self.now, Event::Turn(host));
+        }
+    }
+
+    pub fn transmit(&mut self, to: End, packet: Packet) {
+        if let Some(at) = self.network.send(self.now, to, packet) {
+            self.after(at - self.now, Event::Arrive(to));
+        }
+    }
+
+    fn arrive(&mut self, end: End) {
+        let packet = match self.network.arrive(self.now, end) {
+            Ok(Some(packet)) => packet,
+            Ok(None) => return,
+            Err(until) => {
+                let resend_after = self.dice.millis(1..200);
+                return self.after(until - self.now + resend_after, Event::Arrive(end));
+            }
+        };
+        let is_open = self.network.link(end).is_some();
+        match (self.processes.get_mut(&end.host).filter(|process| process.machine.is_some()), packet) {
+            (Some(process), Packet::Open) => {
+                let link = process.out.new_link();
+                process.ends.insert(link, end);
+                *self.network.link(end) = Some(link);
+            }
+            (Some(process), packet) if is_open => {
+                process.inbox.push_back((end, packet));
+                self.wake(end.host, self.now);
+            }
+            _ if self.dark_until.get(&end.host).is_some_and(|&until| self.now < until) => {}
+            _ => self.transmit(end.other(), Packet::Close),
+        }
+    }
+
+    fn take_turn(&mut self, host: Host) -> Verdict {
+        let now = self.now;
+        let Some(process) = self.processes.get_mut(&host).filter(|process| process.turn_at == now) else {
+            return Ok(());
+        };
+        process.turn_at = Time::MAX;
+        if now < process.paused_until {
+            self.wake(host, now);
+            return Ok(());
+        }
+        // Like the shell, it may leave some of what has arrived for after the next poll.
+        let batch = if self.dice.one_in(4) { self.dice.below(4) } else { usize::MAX };
+        for _ in 0..batch {
+            let next = self.processes.get_mut(&host).and_then(|process| process.inbox.pop_front());
+            let Some((end, packet)) = next else { break };
+            let Some(link) = *self.network.link(end) else { continue };
+            if let Packet::Message(body) = packet {
+                self.trace.received(now, end, &body);
+                self.judge.received(end, &body)?;
+                self.call(host, |machine, out| machine.receive(now, link, body, out))?;
+            } else {
+                self.trace.closed(now, end);
+                self.forget(end);
+                self.call(host, |machine, out| machine.closed(now, link, out))?;
+            }
+        }
+        let mut wake = now;
+        self.call(host, |machine, out| wake = machine.poll(now, out))?;
+        let has_more = self.processes.get(&host).is_some_and(|process| !process.inbox.is_empty());
+        self.wake(host, if has_more { now } else { wake });
+        Ok(())
+    }
+
+    fn call(&mut self, host: Host, call: impl FnOnce(&mut dyn Machine, &mut Outbox)) -> Verdict {
+        let Some(Process { machine: Some(machine), out, .. }) = self.processes.get_mut(&host) else {
+            return Ok(());
+        };
+        call(&mut **machine, out);
+        let actions = std::mem::take(&mut out.actions);
+        self.judge_saves(host)?;
+        let mut exit = None;
+        for action in actions {
+            match action {
+                Action::Dial { link, address } => self.dial(host, link, &address),
+                Action::Send { link, head, tail } => self.send(host, link, head, tail)?,
+                Action::Close(link) => {
+                    if let Some(&end) = self.processes[&host].ends.get(&link) {
+                        self.forget(end);
+                        self.transmit(end.other(), Packet::Close);
+                    }
+                }
+                Action::Exit(why) => exit = exit.or(Some(why)),
+            }
+        }
+        self.judge.acted(host)?;
+        exit.map_or(Ok(()), |why| self.exit(host, why))
+    }
+
+    pub fn judge_saves(&mut self, master: Host) -> Verdict {
+        let saves = std::mem::take(&mut self.registry.borrow_mut().unjudged);
+        for state in saves {
+            self.note(format_args!("{master} saves {:?} {:?}", state.roster, state.release));
+            self.judge.saved(master, &state)?;
+            self.launcher.borrow_mut().follow(&state);
+        }
+        Ok(())
+    }
+
+    fn dial(&mut self, host: Host, link: LinkId, address: &str) {
+        let end = self.network.connect(host, self.addresses[address]);
+        *self.network.link(end) = Some(link);
+        self.processes.entry(host).and_modify(|process| _ = process.ends.insert(link, end));
+        self.transmit(end.other(), Packet::Open);
+    }
+
+    fn send(&mut self, host: Host, link: LinkId, head: Bytes, tail: Bytes) -> Verdict {
+        let Some(&end) = self.processes[&host].ends.get(&link) else { return Ok(()) };
+        let whole = if tail.is_empty() { head } else { [head, tail].concat().into() };
+        let body = whole.slice(LENGTH_BYTES..);
+        assert_eq!(whole.first_chunk().map(|&prefix| message::body_length(prefix)), Some(Ok(body.len())));
+        self.judge.sent(end, &body).inspect_err(|_| self.trace.unsent(self.now, end, &body))?;
+        self.storm.overhear(end, &body);
+        self.transmit(end.other(), Packet::Message(body));
+        Ok(())
+    }
+
+    /// The process no longer has this end open.
+    pub fn forget(&mut self, end: End) {
+        if let (Some(link), Some(process)) =
+            (self.network.link(end).take(), self.processes.get_mut(&end.host))
+        {
+            process.ends.remove(&link);
+        }
+        self.judge.closed(end);
+    }
+}
