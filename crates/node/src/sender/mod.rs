@@ -370,6 +370,8 @@ impl Machine for Sender {
         self.feed_relays(out);
         if now >= self.read_again_at {
             self.feed_encoders();
+            // A sender with a problem is given no work, so with nothing left to retry it must drop the claim.
+            self.problem.take_if(|_| self.stream.encoding + self.fetches.encoding == 0);
         }
 
         if let Some(share) = &mut self.share {
