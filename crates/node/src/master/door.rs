@@ -16,7 +16,8 @@ use super::{
 };
 use crate::{LinkId, Outbox, Time, machine::ms};
 
-/// A worker heard this long after its namesake arrived is not just the echo of a dead process.
+/// What a dead process left on its way may come late, but it comes all at once. A worker that goes on
+/// speaking for this long after its namesake arrived is alive.
 const ECHO: Duration = ms(1000);
 
 pub struct Applicant {
@@ -24,6 +25,8 @@ pub struct Applicant {
     incarnation: Incarnation,
     disk_bytes: Option<u64>,
     since: Time,
+    /// When the name's holder was first heard after that.
+    echo_at: Option<Time>,
 }
 
 impl Master {
@@ -92,7 +95,12 @@ impl Master {
             }
             Role::Worker { disk_bytes, remembered } => {
                 self.catch_up(now, term_seen, remembered, out);
-                self.consider(now, link, Applicant { name, incarnation, disk_bytes, since: now }, out);
+                self.consider(
+                    now,
+                    link,
+                    Applicant { name, incarnation, disk_bytes, since: now, echo_at: None },
+                    out,
+                );
                 return Ok(());
             }
             Role::Sender { .. } => NodeKind::Sender(SenderReport::default()),
@@ -182,9 +190,10 @@ impl Master {
     pub(super) fn judge_challengers(&mut self, now: Time, out: &mut Outbox) {
         let challengers = self.peers.iter().filter(|(_, peer)| matches!(peer, Peer::Challenger(_)));
         for link in challengers.map(|(&link, _)| link).collect::<Vec<_>>() {
-            let Some(Peer::Challenger(applicant)) = self.peers.get(&link) else { continue };
+            let Some(Peer::Challenger(applicant)) = self.peers.get_mut(&link) else { continue };
             let holder = self.workers.get(&applicant.name).filter(|slot| slot.link.is_some());
-            if holder.is_some_and(|holder| holder.heard_at >= applicant.since + ECHO) {
+            let heard_at = holder.map(|holder| holder.heard_at).filter(|&at| at > applicant.since);
+            if heard_at.is_some_and(|at| at >= *applicant.echo_at.get_or_insert(at) + ECHO) {
                 let line = format!(
                     "a worker named {} is already running; give this one another --name",
                     applicant.name
