@@ -93,6 +93,7 @@ impl Relay {
             Order::Charge { bits_per_second, serial, workers } => {
                 self.wire.charge(bits_per_second, serial);
                 self.expected_workers = workers as usize;
+                self.senders.values_mut().for_each(|feeder| feeder.ack_is_due = true);
             }
             _ => {}
         }

@@ -75,7 +75,15 @@ impl Wire {
         }
     }
 
+    /// Until the master has named the cap, having none does not mean that there is none.
+    pub fn knows_its_cap(&self) -> bool {
+        self.tallies[0].0 > 0
+    }
+
     pub fn window_bytes(&self) -> u64 {
+        if !self.knows_its_cap() {
+            return 0;
+        }
         let bytes = self.bits_per_second.map_or(u64::MAX, |rate| (rate as f64 / 8.0 * WINDOW_SECONDS) as u64);
         bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
