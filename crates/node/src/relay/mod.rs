@@ -47,7 +47,8 @@ pub struct Relay {
     fetches: BTreeMap<u64, Fetch>,
     tickets: u64,
     expected_workers: usize,
-    gather_until: Time,
+    /// Counts from the first sender's hello.
+    gather_until: Option<Time>,
     tally_at: Time,
 }
 
@@ -77,7 +78,7 @@ impl Relay {
             fetches: BTreeMap::new(),
             tickets: 0,
             expected_workers: 0,
-            gather_until: Time::ZERO,
+            gather_until: None,
             tally_at: Time::ZERO,
         }
     }
@@ -108,9 +109,7 @@ impl Relay {
     ) -> Result<(), Malformed> {
         match hello {
             ToRelay::HelloSender { job, incarnation } if Some(job) == self.job => {
-                if self.audience.len() * 2 <= self.expected_workers && self.senders.is_empty() {
-                    self.gather_until = now + GATHER_FOR;
-                }
+                self.gather_until.get_or_insert(now + GATHER_FOR);
                 let (received_bytes, forwarded_bytes) = (0, 0);
                 let feeder =
                     Feeder { incarnation, heard_at: now, received_bytes, forwarded_bytes, ack_is_due: true };
@@ -224,7 +223,8 @@ impl Relay {
 
     /// Delivers what has crossed the link by now, and returns when the next parcel will have.
     fn forward(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
-        let gathering = now < self.gather_until && self.audience.len() < self.expected_workers;
+        let gathering =
+            self.gather_until.is_some_and(|until| now < until) && self.audience.len() < self.expected_workers;
         let held = gathering || self.audience.is_swamped(now);
         while let Some(Parcel { sender, cargo, .. }) = self.wire.take_crossed(now, held) {
             match cargo {
