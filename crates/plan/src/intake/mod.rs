@@ -34,7 +34,9 @@ pub struct Intake {
     /// A limit below the budget, while the file system is full.
     squeezed_to: Option<u64>,
     used_bytes: u64,
+    /// A lower bound too, if samples of the readable slice were lost before their size was known.
     outgoing_bytes: u64,
+    pinned_bytes: u64,
     /// A lower bound on the coming slice, which becomes exact as its samples arrive.
     incoming_bytes: u64,
     /// Built the first time that room is short; entries go stale and are checked when popped.
@@ -134,6 +136,7 @@ impl Intake {
             squeezed_to: None,
             used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
             outgoing_bytes,
+            pinned_bytes: entries.values().filter(|entry| entry.pinned).map(|entry| entry.size).sum(),
             incoming_bytes: slice().map(|entry| entry.size).sum(),
             victims: None,
             entries,
@@ -335,7 +338,11 @@ impl Intake {
 
     fn learn_size(&mut self, sample: SampleId, size: u64) {
         let entry = self.entry(sample);
-        let (was, place) = (std::mem::replace(&mut entry.size, size), entry.place);
+        let (was, place, pinned) = (std::mem::replace(&mut entry.size, size), entry.place, entry.pinned);
+        if pinned {
+            self.pinned_bytes = self.pinned_bytes - was + size;
+            self.outgoing_bytes = self.outgoing_bytes.max(self.pinned_bytes);
+        }
         if place == Place::Slice {
             self.incoming_bytes = self.incoming_bytes - was + size;
         }
@@ -350,6 +357,8 @@ impl Intake {
         let bytes = |entry: Entry| if entry.held { entry.size } else { 0 };
         let missing = |entry: Entry| u32::from(entry.place == Place::Slice && !entry.held);
         self.used_bytes = self.used_bytes - bytes(before) + bytes(after);
+        let pinned = |entry: Entry| if entry.pinned { entry.size } else { 0 };
+        self.pinned_bytes = self.pinned_bytes - pinned(before) + pinned(after);
         self.slice_missing = self.slice_missing - missing(before) + missing(after);
         self.lingering = self.lingering - u32::from(before.lingers()) + u32::from(after.lingers());
         if after.held && (!before.held || before.worth() != after.worth()) {
