@@ -155,13 +155,16 @@ impl World {
                 let other = self.dice.pick(&self.folders).disk.snapshot();
                 self.swap_disk(worker, &other, lasts)?;
             }
-            Fault::FlipBytes => {
+            Fault::FlipBytes => self.judge.damage(worker, || {
                 for _ in 0..self.dice.scale(1..8) {
-                    let (file, offset) =
-                        (self.dice.pick(&[File::Data, File::Data, File::Index]), self.dice.any());
-                    self.judge.damage(worker, || disk.flip_byte(file, offset));
+                    let file = self.dice.pick(&[File::Data, File::Data, File::Index]);
+                    // The index is mostly empty at its end.
+                    disk.flip_byte(
+                        file,
+                        if file == File::Data { self.dice.any() } else { self.dice.scale(1..16_384) },
+                    );
                 }
-            }
+            }),
             Fault::FailWrites | Fault::FailSyncs | Fault::FullDisk | Fault::DyingDisk => {
                 self.break_disk(worker, fault, lasts)
             }

@@ -114,7 +114,11 @@ impl World {
             }
         }
         if !has_power {
-            self.dark_until.insert(host, self.now + down_for);
+            // It does not even refuse connections.
+            self.scenario
+                .nodes()
+                .into_iter()
+                .for_each(|peer| self.network.cut(peer, host, self.now + down_for));
         }
         self.leader.take_if(|leader| *leader == host);
         self.after(down_for, Event::Start(host));

@@ -47,8 +47,6 @@ pub struct World {
     pub scenario: Scenario,
     pub network: Network,
     pub processes: BTreeMap<Host, Process>,
-    /// A machine without power does not even refuse connections.
-    pub dark_until: BTreeMap<Host, Time>,
     pub folders: Vec<Folder>,
     pub registry: Rc<RefCell<Registry>>,
     pub leader: Option<Host>,
@@ -89,7 +87,6 @@ impl World {
             events_made: 0,
             network: Network::new(scenario.longest_delay, dice.fork()),
             processes: BTreeMap::new(),
-            dark_until: BTreeMap::new(),
             registry: Registry::new(dice.fork()),
             leader: None,
             launcher: Rc::new(RefCell::new(launcher)),
@@ -170,7 +167,6 @@ impl World {
                 process.inbox.push_back((end, packet));
                 self.wake(end.host, self.now);
             }
-            _ if self.dark_until.get(&end.host).is_some_and(|&until| self.now < until) => {}
             _ => self.transmit(end.other(), Packet::Close),
         }
     }

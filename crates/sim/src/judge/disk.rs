@@ -15,7 +15,7 @@ pub struct DiskWatch {
     pub faults: u32,
     /// Samples harmed behind the running worker's back. It is not blamed for these, only for any other.
     damaged: BTreeSet<SampleId>,
-    /// The harm was to no sample that a recovery would find, but perhaps to one still being written.
+    /// The harm came while samples were being written, and the disk does not yet say which lies where.
     damaged_blindly: bool,
     /// Unknown until a master has given the worker a goal.
     budget_bytes: Option<u64>,
@@ -55,10 +55,9 @@ impl DiskWatch {
 
     pub fn damage(&mut self, harm: impl FnOnce()) {
         let before = self.recover(&self.visible());
+        self.damaged_blindly |= !self.disk.is_synced(File::Data);
         harm();
-        let lost = &before - &self.recover(&self.visible());
-        self.damaged_blindly |= lost.is_empty();
-        self.damaged.extend(lost);
+        self.damaged.extend(&before - &self.recover(&self.visible()));
     }
 
     /// The samples must come through a power cut that loses every unsynced write.
