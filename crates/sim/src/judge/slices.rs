@@ -7,10 +7,12 @@ use reshuffle_plan::{Epoch, JobSpec, Membership, SampleId};
 use super::ensure;
 use crate::{corpus::MemoryCorpus, scenario::Scenario};
 
+pub type Slice = Rc<[SampleId]>;
+
 pub struct Slices {
     pub spec: JobSpec,
     pub corpus: Arc<MemoryCorpus>,
-    known: BTreeMap<(Epoch, Vec<String>), Vec<Rc<[SampleId]>>>,
+    known: BTreeMap<(Epoch, Vec<String>), Vec<Slice>>,
 }
 
 impl Slices {
@@ -19,7 +21,7 @@ impl Slices {
     }
 
     /// In training order, and empty for a worker that is no member.
-    pub fn of(&mut self, epoch: Epoch, members: &Membership, worker: &str) -> Result<Rc<[SampleId]>, String> {
+    pub fn of(&mut self, epoch: Epoch, members: &Membership, worker: &str) -> Result<Slice, String> {
         let key = (epoch, members.names().to_vec());
         if !self.known.contains_key(&key) {
             self.known.insert(key.clone(), self.deal(epoch, members)?);
@@ -27,10 +29,10 @@ impl Slices {
         Ok(members.index_of(worker).map(|index| self.known[&key][index as usize].clone()).unwrap_or_default())
     }
 
-    fn deal(&self, epoch: Epoch, members: &Membership) -> Result<Vec<Rc<[SampleId]>>, String> {
+    fn deal(&self, epoch: Epoch, members: &Membership) -> Result<Vec<Slice>, String> {
         let mut scheme = reshuffle_plan::scheme(&self.spec, members);
         let slice = |worker| reshuffle_plan::slice(&mut *scheme, &self.spec, members, epoch, worker).into();
-        let slices: Vec<Rc<[SampleId]>> = (0..members.count()).map(slice).collect();
+        let slices: Vec<Slice> = (0..members.count()).map(slice).collect();
         let mut all = slices.concat();
         all.sort_unstable();
         let least = all.len() / slices.len();
