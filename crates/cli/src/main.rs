@@ -7,6 +7,8 @@ mod flags;
 mod indexing;
 mod logging;
 mod monitor;
+mod overview;
+mod report;
 mod run;
 mod security;
 mod settings;
@@ -41,6 +43,8 @@ enum Command {
     Up(up::Args),
     /// Show the job now, and each past epoch
     Status(status::Args),
+    /// Write one HTML page with plots of bytes, waits, repair and faults by epoch
+    Report(commands::report::Args),
     /// Change the membership of epochs not yet released
     Members(members::Args),
     /// Print a slice's keys in training order, with no node running
@@ -94,6 +98,7 @@ fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Demo(args) => demo::run(args),
         Command::Up(args) => up::run(args),
         Command::Status(args) => status::run(args),
+        Command::Report(args) => commands::report::run(args),
         Command::Members(args) => members::run(args),
         Command::Slice(args) => slice::run(args),
         Command::Index(args) => index::run(args),

@@ -25,6 +25,7 @@ use crate::{
     cluster::Cluster,
     flags::{JobFlags, NodeFlags},
     indexing::progress_bar,
+    overview::Steady,
     units::show_bytes,
 };
 
@@ -43,34 +44,6 @@ pub struct Outcome {
     pub peak_disk_slices: f64,
     pub files_per_worker: usize,
     pub usage: BTreeMap<&'static str, Usage>,
-}
-
-/// Over all epochs after the first.
-#[derive(Serialize)]
-pub struct Steady {
-    pub gain: f64,
-    pub worst_gain: f64,
-    pub mean_link_bytes: u64,
-    pub median_period_s: f64,
-    pub worst_period_s: f64,
-    pub worst_wait_s: f64,
-}
-
-impl Steady {
-    fn of(epochs: &[EpochFigures]) -> Option<Self> {
-        let mut periods: Vec<_> = epochs.iter().map(|epoch| epoch.period_s).collect();
-        periods.sort_by(f64::total_cmp);
-        let link_bytes: u64 = epochs.iter().map(|epoch| epoch.link_bytes).sum();
-        Some(Self {
-            worst_period_s: *periods.last()?,
-            median_period_s: periods[periods.len() / 2],
-            gain: epochs.iter().map(|epoch| epoch.uncoded_bytes).sum::<u64>() as f64
-                / link_bytes.max(1) as f64,
-            worst_gain: epochs.iter().map(EpochFigures::gain).fold(f64::MAX, f64::min),
-            mean_link_bytes: link_bytes / epochs.len() as u64,
-            worst_wait_s: epochs.iter().map(|epoch| epoch.wait_s).fold(0.0, f64::max),
-        })
-    }
 }
 
 pub fn measure(
@@ -119,7 +92,7 @@ pub fn measure(
     let status = cluster.status().context("the master does not answer")?;
     let slice_bytes = manifest.sizes().bytes().max(1) as f64 / sockets.len() as f64;
     Ok(Outcome {
-        steady: status.epochs.get(1..).and_then(Steady::of),
+        steady: Steady::of(&status.epochs),
         samples_checked: receipts.iter().flatten().map(|receipt| receipt.samples).sum(),
         up_s,
         peak_disk_slices: peak.bytes as f64 / slice_bytes,

@@ -6,10 +6,10 @@ use std::{
 
 use anyhow::Result;
 
-use super::status::write_epochs;
 use crate::{
     bench::{self, Training},
     flags::{CorpusFlags, JobFlags, NodeFlags},
+    overview::write_epochs,
     units::{self, show_bytes},
 };
 

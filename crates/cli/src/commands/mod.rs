@@ -9,6 +9,7 @@ pub mod members;
 pub mod node;
 pub mod plan;
 pub mod relay;
+pub mod report;
 pub mod sender;
 pub mod slice;
 pub mod status;

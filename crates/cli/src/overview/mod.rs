@@ -1,0 +1,72 @@
+//! A job's status in words and figures, for `status`, `bench` and `report`.
+
+mod view;
+mod watch;
+
+use std::io::{self, Write};
+
+use reshuffle_wire::status::{EpochFigures, Status};
+use serde::Serialize;
+
+pub use self::{view::View, watch::watch};
+use crate::units::{show_bytes, show_rate};
+
+const EPOCH_HEADINGS: &str = "epoch  link bytes   of which repair     uncoded    gain   period s   wait s";
+
+/// Over all epochs after the first, which starts from empty disks.
+#[derive(Serialize)]
+pub struct Steady {
+    pub epochs: usize,
+    pub gain: f64,
+    pub worst_gain: f64,
+    pub mean_link_bytes: u64,
+    pub median_period_s: f64,
+    pub worst_period_s: f64,
+    pub worst_wait_s: f64,
+}
+
+impl Steady {
+    /// The record of a long job no longer holds its first epoch.
+    pub fn of(epochs: &[EpochFigures]) -> Option<Self> {
+        let epochs = &epochs[epochs.partition_point(|epoch| epoch.serial <= 1)..];
+        let mut periods: Vec<_> = epochs.iter().map(|epoch| epoch.period_s).collect();
+        periods.sort_by(f64::total_cmp);
+        let link_bytes: u64 = epochs.iter().map(|epoch| epoch.link_bytes).sum();
+        Some(Self {
+            epochs: epochs.len(),
+            worst_period_s: *periods.last()?,
+            median_period_s: periods[periods.len() / 2],
+            gain: epochs.iter().map(|epoch| epoch.uncoded_bytes).sum::<u64>() as f64
+                / link_bytes.max(1) as f64,
+            worst_gain: epochs.iter().map(EpochFigures::gain).fold(f64::MAX, f64::min),
+            mean_link_bytes: link_bytes / epochs.len() as u64,
+            worst_wait_s: epochs.iter().map(|epoch| epoch.wait_s).fold(0.0, f64::max),
+        })
+    }
+}
+
+pub fn describe_job(Status { spec, members, link, term, .. }: &Status) -> String {
+    let (workers, rate) = (members.count(), show_rate(link.bits_per_second));
+    format!(
+        "{}, spare {}, seed {}, {workers} workers, {rate}, term {term}",
+        spec.scheme, spec.spare, spec.seed
+    )
+}
+
+/// In UTC, as the logs are.
+pub fn time_of(unix_s: f64) -> String {
+    let time = chrono::DateTime::from_timestamp(unix_s as i64, 0).unwrap_or_default();
+    time.format("%Y-%m-%d %H:%M:%S").to_string()
+}
+
+pub fn write_epochs(out: &mut impl Write, epochs: &[EpochFigures]) -> io::Result<()> {
+    writeln!(out, "{EPOCH_HEADINGS}")?;
+    epochs.iter().try_for_each(|figures| writeln!(out, "{}", epoch_row(figures)))
+}
+
+fn epoch_row(figures: &EpochFigures) -> String {
+    let [link, repair, uncoded] =
+        [figures.link_bytes, figures.repair_bytes, figures.uncoded_bytes].map(show_bytes);
+    let (EpochFigures { epoch, period_s, wait_s, .. }, gain) = (figures, figures.gain());
+    format!("{epoch:>5} {link:>11} {repair:>17} {uncoded:>11} {gain:>7.2} {period_s:>10.2} {wait_s:>8.2}")
+}

@@ -1,0 +1,140 @@
+//! A job's status as text, short enough to read however many epochs and workers it has.
+
+use reshuffle_wire::status::{Presence, Status, WorkerStatus};
+
+use super::{EPOCH_HEADINGS, Steady, describe_job, epoch_row, time_of};
+use crate::units::{show_bytes, show_rate};
+
+const BAR_WIDTH: usize = 24;
+
+pub struct View<'a> {
+    status: &'a Status,
+    /// What the link carries now, if somebody has measured it.
+    pub bits_per_second: Option<f64>,
+    most_epochs: usize,
+    most_events: usize,
+    most_workers: usize,
+}
+
+impl<'a> View<'a> {
+    pub fn new(status: &'a Status, shows_all: bool) -> Self {
+        let [most_epochs, most_events, most_workers] = if shows_all { [usize::MAX; 3] } else { [12, 8, 5] };
+        Self { status, bits_per_second: None, most_epochs, most_events, most_workers }
+    }
+
+    /// Shortens the longest list, again and again, until the text has at most this many lines.
+    pub fn fit(&mut self, rows: usize) {
+        for most in (1..=rows).rev() {
+            for limit in [&mut self.most_epochs, &mut self.most_events, &mut self.most_workers] {
+                *limit = most.min(*limit);
+            }
+            if self.text().lines().count() <= rows {
+                return;
+            }
+        }
+    }
+
+    /// What comes and goes is last, so that the rest keeps its place while it is watched.
+    pub fn text(&self) -> String {
+        let parts = [self.summary(), self.epochs(), self.events(), self.slowest_workers()];
+        let parts = parts.iter().filter(|lines| !lines.is_empty()).map(|lines| lines.join("\n"));
+        // Problems and paths are in other processes' words, which must not steer the terminal.
+        parts.collect::<Vec<_>>().join("\n\n").replace(|c: char| c.is_control() && c != '\n', " ")
+    }
+
+    fn summary(&self) -> Vec<String> {
+        let status = self.status;
+        let (samples, bytes) = (status.spec.sizes.samples(), show_bytes(status.spec.sizes.bytes()));
+        let epoch = status.epoch.map_or("none released yet".into(), |epoch| epoch.to_string());
+        let steady = Steady::of(&status.epochs).map_or(
+            String::new(),
+            |Steady { epochs, gain, median_period_s, .. }| {
+                format!("; gain {gain:.2} and median period {median_period_s:.2} s over the last {epochs}")
+            },
+        );
+        let mut lines = vec![
+            format!("corpus  {} ({samples} samples, {bytes})", status.corpus.location),
+            format!("job     {}", describe_job(status)),
+            format!("epoch   {epoch}{steady}"),
+        ];
+        let Some(next) = &status.next else {
+            lines.push("no master is running; this is the record that the last one left".into());
+            return lines;
+        };
+        if let Some(epoch) = next.epoch {
+            let (bar, percent, bytes) = (bar(next.sent), next.sent * 100.0, show_bytes(next.link_bytes));
+            lines.push(format!("next    {bar} {percent:>3.0}% of epoch {epoch} sent, {bytes}"));
+        }
+        if let Some(speed) = self.bits_per_second {
+            let rate = show_rate(Some(speed as u64));
+            lines.push(match status.link.bits_per_second.map(|cap| speed / cap as f64) {
+                Some(used) => format!("link    {} {:>3.0}% of the cap, {rate}", bar(used), used * 100.0),
+                None => format!("link    {rate}"),
+            });
+        }
+        lines.extend((!next.waiting_for.is_empty()).then(|| format!("waiting for {}", next.waiting_for)));
+        lines
+    }
+
+    fn epochs(&self) -> Vec<String> {
+        let shown = latest(&self.status.epochs, self.most_epochs);
+        let hidden = self.status.epochs.len() - shown.len();
+        let hidden = (hidden > 0).then(|| format!("  ... {hidden} earlier; `status --all` shows them"));
+        titled(EPOCH_HEADINGS.into(), hidden.into_iter().chain(shown.iter().map(epoch_row)))
+    }
+
+    fn events(&self) -> Vec<String> {
+        let shown = latest(&self.status.events, self.most_events).iter();
+        let rows = shown.map(|event| format!("  {}  {}", time_of(event.unix_s), event.text));
+        titled("latest events (UTC)".into(), rows)
+    }
+
+    /// Stragglers, and then those that hold the least of their next slice.
+    fn slowest_workers(&self) -> Vec<String> {
+        let Status { workers, stragglers, .. } = self.status;
+        let is_straggler = |worker: &WorkerStatus| stragglers.contains(&worker.name);
+        let is_filling = |worker: &WorkerStatus| worker.slice_samples > 0 && !worker.ready;
+        let mut slow: Vec<_> =
+            workers.iter().filter(|worker| is_straggler(worker) || is_filling(worker)).collect();
+        slow.sort_by(|a, b| is_straggler(b).cmp(&is_straggler(a)).then(held(a).total_cmp(&held(b))));
+
+        let mut title = "slowest workers".to_owned();
+        if slow.len() > self.most_workers {
+            title += &format!(", of {} that are not ready (stragglers: {})", slow.len(), stragglers.len());
+            slow.truncate(self.most_workers);
+        }
+        let width = slow.iter().map(|worker| worker.name.len()).max().unwrap_or(0);
+        titled(title, slow.into_iter().map(|worker| worker_row(worker, width, is_straggler(worker))))
+    }
+}
+
+fn held(worker: &WorkerStatus) -> f64 {
+    f64::from(worker.held_samples) / f64::from(worker.slice_samples.max(1))
+}
+
+fn worker_row(worker: &WorkerStatus, name_width: usize, is_straggler: bool) -> String {
+    let WorkerStatus { name, held_samples, slice_samples, presence, problem, .. } = worker;
+    let notes = [
+        is_straggler.then(|| "straggler".to_owned()),
+        (*presence != Presence::Live).then(|| format!("{presence:?}").to_lowercase()),
+        (*slice_samples > 0).then(|| format!("holds {held_samples} of {slice_samples}")),
+        problem.clone(),
+    ];
+    let notes: Vec<_> = notes.into_iter().flatten().collect();
+    format!("  {name:name_width$} {} {}", bar(held(worker)), notes.join(", "))
+}
+
+fn latest<T>(all: &[T], most: usize) -> &[T] {
+    &all[all.len().saturating_sub(most)..]
+}
+
+/// Nothing if there are no rows.
+fn titled(title: String, rows: impl Iterator<Item = String>) -> Vec<String> {
+    let lines: Vec<_> = [title].into_iter().chain(rows).collect();
+    if lines.len() > 1 { lines } else { Vec::new() }
+}
+
+fn bar(share: f64) -> String {
+    let filled = (share.clamp(0.0, 1.0) * BAR_WIDTH as f64).round() as usize;
+    format!("[{}{}]", "#".repeat(filled), ".".repeat(BAR_WIDTH - filled))
+}

@@ -1,0 +1,181 @@
+//! One HTML page that needs no network and runs no script, so that it can be mailed and kept. `maud`
+//! escapes all text, some of which comes from other machines.
+
+mod plot;
+
+use anyhow::Result;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+use plotters::style::RGBColor;
+use reshuffle_wire::status::{EpochFigures, EventKind, JobEvent, Status};
+
+use self::plot::{Axis, BLUE, GREEN, ORANGE, RED, Scale, Series};
+use crate::{
+    overview::{Steady, describe_job, time_of},
+    units::show_bytes,
+};
+
+pub fn render(status: &Status) -> Result<String> {
+    let (sizes, corpus) = (&status.spec.sizes, &status.corpus.location);
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "reshuffle: " (corpus) }
+                style { (PreEscaped(include_str!("style.css"))) }
+            }
+            body {
+                h1 { "reshuffle report" }
+                p { (corpus) ": " (sizes.samples()) " samples, " (show_bytes(sizes.bytes())) }
+                p { (describe_job(status)) }
+                @if let Some((first, last)) = status.epochs.first().zip(status.epochs.last()) {
+                    p {
+                        "Epoch " (first.epoch) " at " (time_of(first.released_unix_s))
+                        " to epoch " (last.epoch) " at " (time_of(last.released_unix_s)) " UTC"
+                        @if first.serial > 1 { "; the record no longer holds the " (first.serial - 1) " before" }
+                    }
+                    (totals(status))
+                    (plots(status)?)
+                } @else {
+                    p { "No epoch has been released yet." }
+                }
+                (events(status))
+                (epochs(status))
+            }
+        }
+    };
+    Ok(page.into_string())
+}
+
+fn totals(Status { epochs, events, .. }: &Status) -> Markup {
+    let sum =
+        |bytes: fn(&EpochFigures) -> u64| show_bytes(epochs.iter().map(bytes).fold(0, u64::saturating_add));
+    let (steady, faults) = (Steady::of(epochs), events.iter().filter(|event| event.kind == EventKind::Fault));
+    html! {
+        .totals {
+            @if let Some(steady) = &steady {
+                div { b { (format!("{:.2}", steady.gain)) } "gain" }
+                div { b { (format!("{:.2} s", steady.median_period_s)) } "median period" }
+                div { b { (format!("{:.2} s", steady.worst_wait_s)) } "worst wait" }
+            }
+            div { b { (sum(|figures| figures.link_bytes)) } "link bytes" }
+            div { b { (sum(|figures| figures.repair_bytes)) } "of which repair" }
+            div { b { (faults.count()) } "faults on record" }
+        }
+        p {
+            @if steady.is_some() {
+                "Gain, period and wait leave out the job's first epoch, which starts from empty disks. "
+            }
+            "An epoch's figures run from the release before to its own. Shaded epochs had a fault."
+        }
+    }
+}
+
+fn plots(Status { epochs, events, .. }: &Status) -> Result<Markup> {
+    let series = |name, colour, value: &dyn Fn(&EpochFigures) -> f64| Series {
+        name,
+        colour,
+        values: epochs.iter().map(value).collect(),
+    };
+    let counted = |name, colour, kind| {
+        let count =
+            |serial| events.iter().filter(|event| (event.serial, event.kind) == (serial, kind)).count();
+        series(name, colour, &|figures| count(figures.serial) as f64)
+    };
+    let sent = [
+        series("samples that changed owner", ORANGE, &|figures| figures.uncoded_bytes as f64),
+        series("link bytes", BLUE, &|figures| figures.link_bytes as f64),
+    ];
+    let waits = [
+        series("period", ORANGE, &|figures| figures.period_s),
+        series("wait after the last trainer asked", BLUE, &|figures| figures.wait_s),
+    ];
+    let repair = [
+        series("whole samples sent again", ORANGE, &|figures| figures.fetch_bytes as f64),
+        series("lost frames made good", BLUE, &|figures| {
+            figures.repair_bytes.saturating_sub(figures.fetch_bytes) as f64
+        }),
+    ];
+    let faults = [
+        counted("faults", RED, EventKind::Fault),
+        counted("recoveries", GREEN, EventKind::Recovery),
+        counted("changes of membership", BLUE, EventKind::Membership),
+    ];
+    let axis = Axis {
+        labels: epochs.iter().map(|figures| figures.epoch.to_string()).collect(),
+        has_fault: faults[0].values.iter().map(|&count| count > 0.0).collect(),
+    };
+    let bytes = Scale::Amount(|bytes| show_bytes(bytes as u64));
+    let seconds = Scale::Amount(|seconds| format!("{} s", seconds as f32));
+    Ok(html! {
+        .plots {
+            (figure("Bytes", &axis, &bytes, &sent)?)
+            (figure("Waits", &axis, &seconds, &waits)?)
+            (figure("Repair", &axis, &bytes, &repair)?)
+            (figure("Faults", &axis, &Scale::Count, &faults)?)
+        }
+    })
+}
+
+fn figure(title: &str, axis: &Axis, scale: &Scale, series: &[Series]) -> Result<Markup> {
+    Ok(html! {
+        section {
+            h2 { (title) }
+            p {
+                @for Series { name, colour: RGBColor(red, green, blue), .. } in series {
+                    span.key { i style=(format!("background: rgb({red} {green} {blue})")) {} (name) }
+                }
+            }
+            (PreEscaped(plot::draw(axis, scale, series)?))
+        }
+    })
+}
+
+fn events(Status { epochs, events, .. }: &Status) -> Markup {
+    let epoch_of =
+        |event: &JobEvent| match epochs.binary_search_by_key(&event.serial, |figures| figures.serial) {
+            Ok(place) => epochs[place].epoch.to_string(),
+            Err(place) if place == epochs.len() => "next".into(),
+            Err(_) => "earlier".into(),
+        };
+    html! {
+        h2 { "Events" }
+        @if events.is_empty() {
+            p { "No fault, and no change of membership." }
+        } @else {
+            table {
+                tr { th { "time (UTC)" } th { "epoch" } th { "what happened" } }
+                @for event in events {
+                    tr.fault[event.kind == EventKind::Fault] {
+                        td { (time_of(event.unix_s)) } td { (epoch_of(event)) } td { (event.text) }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn epochs(Status { epochs, .. }: &Status) -> Markup {
+    let headings =
+        ["epoch", "workers", "link bytes", "of which repair", "uncoded", "gain", "period s", "wait s"];
+    html! {
+        details open[(1..=30).contains(&epochs.len())] {
+            summary { h2 { "Every epoch" } }
+            table.figures {
+                tr { @for heading in headings { th { (heading) } } }
+                @for figures in epochs {
+                    tr {
+                        td { (figures.epoch) } td { (figures.workers) }
+                        @for bytes in [figures.link_bytes, figures.repair_bytes, figures.uncoded_bytes] {
+                            td { (show_bytes(bytes)) }
+                        }
+                        @for number in [figures.gain(), figures.period_s, figures.wait_s] {
+                            td { (format!("{number:.2}")) }
+                        }
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+"""What operators look at: `status`, `status --watch` on a terminal, and `report`."""
+
+import contextlib
+import json
+import os
+import pty
+import re
+import shutil
+import signal
+import subprocess
+import termios
+import xml.etree.ElementTree as xml
+from html import unescape
+
+import pytest
+
+from cluster import wait_until
+
+HOME = "\x1b[H"
+FAULT_COLOUR = "#D55E00"
+
+
+@contextlib.contextmanager
+def watching(cluster, rows, columns):
+    """Yields a function that waits for a whole picture that holds some text, and returns its lines."""
+    screen, terminal = pty.openpty()
+    termios.tcsetwinsize(terminal, (rows, columns))
+    watch = subprocess.Popen(["reshuffle", "status", cluster.run, "--watch", "--every=0.1"], stdout=terminal)
+    os.close(terminal)
+    unread = b""
+
+    def next_picture():
+        nonlocal unread
+        while HOME.encode() not in unread:
+            unread += os.read(screen, 1 << 16)
+        picture, _, unread = unread.partition(HOME.encode())
+        return re.sub(r"\x1b\[[JK]", "", picture.decode())
+
+    def picture_with(text):
+        return wait_until(lambda: text in (picture := next_picture()) and picture, f"it shows {text!r}")
+
+    try:
+        yield lambda text: picture_with(text).splitlines()
+    finally:
+        watch.kill()
+        watch.wait()
+        os.close(screen)
+
+
+@pytest.fixture
+def long_job(up):
+    """A stopped job whose record is as full as a record gets."""
+    cluster = up(2)
+    cluster.epoch(0)
+    cluster.stop()
+    path = cluster.run / "masters/m0/job.json"
+    record = json.loads(path.read_text())
+    record["epochs"] = [{**record["epochs"][0], "serial": n + 1, "epoch": n} for n in range(500, 2500)]
+    text = "worker w1: <script>\x1b[2J"
+    record["events"] = [{"unix_s": 0, "serial": 12 * n, "kind": "fault", "text": text} for n in range(200)]
+    path.write_text(json.dumps(record))
+    return cluster
+
+
+def test_status_stays_short_however_long_the_job(long_job):
+    text = long_job.command("status")
+    assert len(text.splitlines()) < 40
+    assert re.search(r"^ 2499 ", text, re.MULTILINE)
+    assert "1988 earlier" in text
+    assert "\x1b" not in text
+    assert len(long_job.command("status", "--all").splitlines()) > 2200
+
+
+def test_watch_fits_a_small_terminal(long_job):
+    with watching(long_job, rows=16, columns=50) as picture_with:
+        lines = picture_with("latest events")
+    assert len(lines) < 16
+    assert max(map(len, lines)) < 50
+    assert any(line.startswith(" 2499 ") for line in lines)
+
+
+def test_watch_names_a_straggler_and_outlasts_the_master(up):
+    cluster = up(3, "--rate", "1Gbit")
+    cluster.epoch(0)
+    with watching(cluster, rows=24, columns=100) as picture_with:
+        picture_with("of the cap")
+        cluster.signal("w1", signal.SIGSTOP)
+        lines = picture_with("straggler, silent")
+        assert lines[lines.index("slowest workers") + 1].split()[0] == "w1"
+        cluster.signal("w1", signal.SIGCONT)
+        cluster.kill("m0")
+        picture_with("no master is running")
+        cluster.restart("m0")
+        cluster.epoch(1)
+        picture_with("epoch   1; gain")
+
+
+def test_watch_gives_a_program_one_line_each_time(up):
+    cluster = up(2)
+    argv = ["reshuffle", "status", cluster.run, "--watch", "--json", "--every=0.1"]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE) as watch:
+        assert json.loads(watch.stdout.readline())["epoch"] is None
+        cluster.epoch(0)
+        wait_until(lambda: json.loads(watch.stdout.readline())["epoch"] == 0, "it shows the release")
+    assert watch.returncode == 0
+
+
+def plots_of(page):
+    found = re.findall(r"<section><h2>(\w+)</h2>.*?(<svg.*?</svg>)", page, re.DOTALL)
+    return {title: xml.fromstring(svg) for title, svg in found}
+
+
+def test_the_report_puts_a_fault_and_its_cost_in_their_epoch(up, tmp_path):
+    cluster = up(4)
+    for epoch in range(5):
+        if epoch == 3:
+            cluster.kill("w2")
+            shutil.rmtree(cluster.nodes["w2"]["dir"])
+            cluster.restart("w2")
+        cluster.epoch(epoch)
+    cluster.stop()
+    path = tmp_path / "report.html"
+    assert cluster.command("report", "--output", path) == f"{path}\n"
+    page = path.read_text()
+
+    assert "<td>3</td><td>worker w2 came back with another disk</td>" in page
+    plots = plots_of(page)
+    assert list(plots) == ["Bytes", "Waits", "Repair", "Faults"]
+    dots = [(int(dot.get("cx")), int(dot.get("cy"))) for dot in plots["Bytes"].iterfind("{*}circle")]
+    assert len(dots) == 2 * 5
+    link_bytes = [figures["link_bytes"] for figures in cluster.status()["epochs"]]
+    heights = [-y for _, y in dots[5:]]
+    assert [height for _, height in sorted(zip(link_bytes, heights, strict=True))] == sorted(heights)
+    (bar,) = plots["Faults"].iterfind(f"{{*}}rect[@fill='{FAULT_COLOUR}'][@opacity='1']")
+    assert int(bar.get("x")) < dots[3][0] < int(bar.get("x")) + int(bar.get("width"))
+
+
+def test_the_report_loads_nothing_and_runs_nothing(long_job):
+    page = long_job.command("report", "--output", "-")
+    assert len(plots_of(page)) == 4
+    assert not re.search(r"<script|<link|<img|src=|href=|url\(|@import", page)
+    assert "worker w1: <script>" in unescape(page)
+    assert len(page) < 1_000_000
+
+
+def test_a_job_with_no_epoch_yet_has_a_report(up):
+    assert "No epoch has been released yet" in up(2).command("report", "--output", "-")
