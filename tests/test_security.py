@@ -4,6 +4,7 @@
 """
 
 import contextlib
+import http.client
 import json
 import os
 import socket
@@ -15,6 +16,7 @@ from pathlib import Path
 import pytest
 
 from cluster import PATIENCE_S, wait_until
+from etcd_server import free_port
 
 
 def reshuffle(*arguments):
@@ -117,6 +119,7 @@ def test_nothing_goes_beyond_loopback_unasked(commands, tmp_path):
     for command in [
         (*master, "--listen", "0.0.0.0:0"),
         ("relay", "--master", "127.0.0.1:1", "--listen", "0.0.0.0:0", "--advertise", "localhost"),
+        ("relay", "--master", "127.0.0.1:1", "--metrics", "0.0.0.0:0"),
         ("relay", "--master", "127.0.0.1:1,0.0.0.0:1"),
         *commands("0.0.0.0:1"),
     ]:
@@ -136,6 +139,28 @@ def test_a_master_on_every_address_is_found_through_its_folder(corpus, tmp_path,
         change = ("members", tmp_path / "m0", "add", "w2", "--credentials", ours)
         wait_until(lambda: reshuffle(*change).stdout == "w0,w1,w2\n", "the master answers")
     assert (tmp_path / "m0/master.address").read_text().startswith(f"{socket.gethostname()}:")
+
+
+def test_metrics_beyond_loopback_need_the_credentials_too(up, ours, theirs):
+    port = free_port()
+    up(2, "--credentials", ours, "--metrics", f"0.0.0.0:{port}")
+
+    def scrape(credentials):
+        link = socket.create_connection(("127.0.0.1", port), PATIENCE_S)
+        if credentials:
+            context = ssl.create_default_context(cafile=ours / "ca.pem")
+            context.load_cert_chain(credentials / "node.pem", credentials / "node.key")
+            link = context.wrap_socket(link, server_hostname="node.reshuffle.invalid")
+        with link:
+            link.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
+            response = http.client.HTTPResponse(link)
+            response.begin()
+            return response.read()
+
+    assert b"reshuffle_" in scrape(ours)
+    for stranger in (None, theirs):
+        with pytest.raises((OSError, http.client.HTTPException)):
+            scrape(stranger)
 
 
 def test_a_stranger_on_a_dead_masters_port_is_not_obeyed_and_stops_nobody(up, corpus, ours, theirs):

@@ -64,7 +64,7 @@ pub fn run(args: Args) -> Result<()> {
     let etcd_urls = args.etcd.urls()?;
     let address = node::listen(&mut network, &args.listen)?;
     let ledger = FileLedger::lock(&args.dir).map_err(|line| anyhow!(line))?;
-    args.metrics.serve("master", &args.name, network.probe())?;
+    args.metrics.serve("master", &args.name, &network)?;
     let unreadable = || format!("cannot use the job record in {}", args.dir.display());
     let (corpus, manifest_path) = args.corpus.resolve()?;
 

@@ -25,7 +25,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (identity, mut network) = node::begin(args.name, &args.security)?;
     let masters = args.master.addresses(&network)?;
-    args.metrics.serve("relay", &identity.name, network.probe())?;
+    args.metrics.serve("relay", &identity.name, &network)?;
     let bound = node::listen(&mut network, &args.listen)?;
     let address = match args.advertise {
         Some(host) => format!("{host}:{}", bound.port()),

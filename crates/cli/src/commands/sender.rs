@@ -28,7 +28,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (identity, network) = node::begin(args.name, &args.security)?;
     let masters = args.master.addresses(&network)?;
-    args.metrics.serve("sender", &identity.name, network.probe())?;
+    args.metrics.serve("sender", &identity.name, &network)?;
     let (location, manifest) = args.corpus.resolve()?;
     // Every sample is hashed as it is read, so a manifest that exists needs no checking now.
     let manifest = Manifest::open(&manifest)

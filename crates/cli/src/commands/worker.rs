@@ -43,7 +43,7 @@ pub fn run(args: Args) -> Result<()> {
     let (identity, mut network) = node::begin(args.name, &args.security)?;
     let masters = args.master.addresses(&network)?;
     umask(Mode::from_raw_mode(if args.allow_group { 0o027 } else { 0o077 }));
-    args.metrics.serve("worker", &identity.name, network.probe())?;
+    args.metrics.serve("worker", &identity.name, &network)?;
     let disk = node::outlast_predecessor(
         || FolderDisk::open(&args.dir),
         |error| matches!(error, OpenError::InUse(_)),

@@ -8,6 +8,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use reshuffle_shell::security::Security;
+
 const MAX_CLIENTS: usize = 16;
 const MAX_REQUEST_BYTES: usize = 8 << 10;
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,13 +28,18 @@ impl Response {
 }
 
 /// Each client has a thread, so that one that stalls cannot make the health check fail.
-pub fn serve(listener: &TcpListener, respond: impl Fn(&str) -> Response + Send + Sync + 'static) {
+pub fn serve(
+    listener: &TcpListener,
+    security: &Security,
+    respond: impl Fn(&str) -> Response + Send + Sync + 'static,
+) {
     let respond = Arc::new(respond);
     for stream in listener.incoming() {
         match stream {
             Ok(stream) if Arc::strong_count(&respond) <= MAX_CLIENTS => {
-                let respond = respond.clone();
-                _ = thread::Builder::new().spawn(move || exchange(Hurried::new(stream), &*respond));
+                let (respond, security) = (respond.clone(), security.clone());
+                _ = thread::Builder::new()
+                    .spawn(move || exchange(security.accepted_blocking(Hurried::new(stream))?, &*respond));
             }
             Ok(_) => {}
             Err(_) => thread::sleep(Duration::from_millis(100)),

@@ -12,9 +12,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use reshuffle_node::{Follower, Vitals};
-use reshuffle_shell::probe::{Answer, Probe, Reading};
+use reshuffle_shell::{
+    Network,
+    probe::{Answer, Probe, Reading},
+    security::Security,
+};
 
 use self::{http::Response, totals::JobTotals};
 use crate::{commands::node, flags};
@@ -41,7 +45,7 @@ struct Monitor {
 
 impl MetricsFlag {
     /// Starts no thread unless there is something to serve.
-    pub fn serve(&self, role: &'static str, name: &str, probe: Probe) -> Result<()> {
+    pub fn serve(&self, role: &'static str, name: &str, network: &Network) -> Result<()> {
         let listener = match &self.metrics {
             Some(address) => listen(address)?,
             // Nobody asked for this port, so its being taken must not stop the job.
@@ -54,9 +58,14 @@ impl MetricsFlag {
             },
             None => return Ok(()),
         };
-        tracing::info!(address = %listener.local_addr()?, "serving /metrics and /health");
-        let monitor = Monitor { role, name: name.into(), probe, totals: Mutex::default() };
-        let serve = move || http::serve(&listener, move |path| monitor.respond(path));
+        let address = listener.local_addr()?;
+        network.security().permit(address)?;
+        // On loopback it stays plain HTTP, for probes that have no credentials. It can change nothing.
+        let security =
+            if address.ip().is_loopback() { Security::Loopback } else { network.security().clone() };
+        tracing::info!(%address, "serving /metrics and /health");
+        let monitor = Monitor { role, name: name.into(), probe: network.probe(), totals: Mutex::default() };
+        let serve = move || http::serve(&listener, &security, move |path| monitor.respond(path));
         thread::Builder::new().name("metrics".into()).spawn(serve)?;
         Ok(())
     }
@@ -64,14 +73,9 @@ impl MetricsFlag {
 
 fn listen(address: &str) -> Result<TcpListener> {
     let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
-    let listener = node::outlast_predecessor(|| TcpListener::bind(address), is_busy).map_err(|error| {
+    node::outlast_predecessor(|| TcpListener::bind(address), is_busy).map_err(|error| {
         anyhow!("cannot serve metrics on {address}: {error}; give --metrics another address")
-    })?;
-    ensure!(
-        listener.local_addr()?.ip().is_loopback(),
-        "--metrics {address} is beyond loopback; use 127.0.0.1"
-    );
-    Ok(listener)
+    })
 }
 
 impl Monitor {

@@ -43,12 +43,12 @@ impl Distrust {
     }
 }
 
-pub(crate) trait Duplex: Read + Write {}
+pub trait Duplex: Read + Write {}
 impl<S: Read + Write> Duplex for S {}
 
 impl Security {
     /// Whether `address` may be listened on or dialled.
-    pub(crate) fn permit(&self, address: SocketAddr) -> io::Result<()> {
+    pub fn permit(&self, address: SocketAddr) -> io::Result<()> {
         if !matches!(self, Self::Loopback) || address.ip().to_canonical().is_loopback() {
             return Ok(());
         }
@@ -78,6 +78,14 @@ impl Security {
             Self::Mutual(credentials) => Box::new(Tls::dial(socket, credentials, peer)?),
             _ => Box::new(socket),
         })
+    }
+
+    /// For a server with a thread for each client. The handshake is over when this returns.
+    pub fn accepted_blocking(&self, socket: impl Duplex + 'static) -> io::Result<Box<dyn Duplex>> {
+        let Self::Mutual(credentials) = self else { return Ok(Box::new(socket)) };
+        let mut tls = Tls::accept(socket, credentials)?;
+        tls.shake_hands()?;
+        Ok(Box::new(tls))
     }
 
     pub(crate) fn dialled_blocking(
