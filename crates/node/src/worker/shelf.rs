@@ -26,6 +26,7 @@ pub struct Shelf {
     pub has_changed: bool,
     pub damaged_samples: u64,
     trouble: Option<Trouble>,
+    shrink_again_at: Option<Time>,
     scratch: Vec<u8>,
 }
 
@@ -58,6 +59,7 @@ impl Shelf {
             lacks_more: false,
             has_changed: false,
             trouble: None,
+            shrink_again_at: None,
             scratch: Vec::new(),
         }
     }
@@ -76,13 +78,18 @@ impl Shelf {
         );
         self.free_spent();
         self.intake.shed_excess().into_iter().for_each(|sample| self.store.remove(sample));
+        self.fit_to_budget(now);
+        (self.lacks_more, self.has_changed) = (true, true);
+    }
+
+    fn fit_to_budget(&mut self, now: Time) {
+        self.shrink_again_at = None;
         if let Err(error) = self.store.shrink_to(self.intake.limit().max(self.store.used_bytes())) {
             self.complain(now, &error);
             // Moving samples syncs, and a failure there is held over for the next sync to report.
-            self.unsynced_since = Some(now);
+            (self.unsynced_since, self.shrink_again_at) = (Some(now), Some(now + RETRY_DISK_AFTER));
         }
         self.store.allow_growth_to(self.intake.limit());
-        (self.lacks_more, self.has_changed) = (true, true);
     }
 
     pub fn receive(&mut self, now: Time, bytes: &mut [u8]) -> Result<(), Malformed> {
@@ -228,6 +235,9 @@ impl Shelf {
     pub fn poll(&mut self, now: Time) {
         if self.trouble.as_ref().is_some_and(|trouble| now >= trouble.retry_at) {
             self.intake.squeeze(None);
+        }
+        if self.shrink_again_at.is_some_and(|at| now >= at) {
+            self.fit_to_budget(now);
         }
         if self.unsynced_since.is_none_or(|since| now >= since + SYNC_EVERY || self.intake.is_settled()) {
             self.sync(now);
