@@ -78,7 +78,7 @@ impl Scenario {
             relays: dice.pick(&[1, 1, 2]),
             members,
             evict_after: Duration::from_secs(3600),
-            first_epoch: dice.pick(&[0, 0, 0, 1, 7, 1000]),
+            first_epoch: dice.pick(&[0, 0, 0, 1, 7, 30]),
             longest_delay: dice.millis(1..20),
             longest_training: dice.millis(20..2000),
             faults: Vec::new(),

@@ -251,7 +251,7 @@ impl World {
         let whole = if tail.is_empty() { head } else { [head, tail].concat().into() };
         let body = whole.slice(LENGTH_BYTES..);
         assert_eq!(whole.first_chunk().map(|&prefix| message::body_length(prefix)), Some(Ok(body.len())));
-        self.judge.sent(end, &body).inspect_err(|_| self.trace.unsent(self.now, end, &body))?;
+        self.judge.sent(self.now, end, &body).inspect_err(|_| self.trace.unsent(self.now, end, &body))?;
         self.storm.overhear(end, &body);
         self.transmit(end.other(), Packet::Message(body));
         Ok(())

@@ -1,11 +1,14 @@
 //! What a worker's disk really holds, and how much room that takes.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
+use reshuffle_node::Time;
 use reshuffle_plan::{JobId, SampleId};
 use reshuffle_store::{Disk, File, MemoryDisk, Snapshot, Store};
 
 use super::{Verdict, ensure};
+
+const RECOVERS_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct DiskWatch {
     disk: MemoryDisk,
@@ -19,37 +22,60 @@ pub struct DiskWatch {
     damaged_blindly: bool,
     /// Unknown until a master has given the worker a goal.
     budget_bytes: Option<u64>,
-    /// A file that was over its budget through no fault of the worker's must at least not grow.
-    last_bytes: u64,
+    /// The budget, or the length that the file had when that fell, until it has been cut back.
+    allowed_bytes: u64,
     must_shrink: bool,
+    /// When the worker was first seen running on a disk with no fault.
+    healthy_since: Option<Time>,
 }
 
 impl DiskWatch {
     pub fn new(disk: MemoryDisk, name: String, job: JobId) -> Self {
-        let (faults, damaged, damaged_blindly, budget_bytes, last_bytes, must_shrink) = Default::default();
-        Self { disk, name, job, faults, damaged, damaged_blindly, budget_bytes, last_bytes, must_shrink }
+        let (faults, damaged, damaged_blindly, budget_bytes, must_shrink, healthy_since) = Default::default();
+        let allowed_bytes = disk.file_len(File::Data);
+        Self {
+            disk,
+            name,
+            job,
+            faults,
+            damaged,
+            damaged_blindly,
+            budget_bytes,
+            allowed_bytes,
+            must_shrink,
+            healthy_since,
+        }
     }
 
     /// A worker that starts has checked every byte, so it has no excuse left.
     pub fn reopen(&mut self) {
         self.disk.take_peak_len(File::Data);
-        let (faults, last_bytes) = (self.faults, self.disk.file_len(File::Data));
-        *self = Self { faults, last_bytes, ..Self::new(self.disk.clone(), self.name.clone(), self.job) };
+        *self = Self { faults: self.faults, ..Self::new(self.disk.clone(), self.name.clone(), self.job) };
     }
 
     pub fn set_budget(&mut self, bytes: u64) {
         self.must_shrink = self.budget_bytes.replace(bytes) != Some(bytes) && self.faults == 0;
+        self.allowed_bytes = self.allowed_bytes.max(bytes);
+    }
+
+    /// Giving room back takes writes, so only a healthy disk can be held to a budget that has fallen.
+    pub fn reported(&mut self, now: Time) {
+        self.healthy_since = (self.faults == 0).then(|| self.healthy_since.unwrap_or(now));
+        self.must_shrink |= self.healthy_since.is_some_and(|since| now >= since + RECOVERS_WITHIN);
+    }
+
+    pub fn broke(&mut self) {
+        (self.faults, self.healthy_since) = (self.faults + 1, None);
     }
 
     pub fn check_budget(&mut self) -> Verdict {
         let (peak, bytes) = (self.disk.take_peak_len(File::Data), self.disk.file_len(File::Data));
-        let before = std::mem::replace(&mut self.last_bytes, bytes);
         let (Some(budget), name) = (self.budget_bytes, &self.name) else { return Ok(()) };
-        ensure!(peak <= budget.max(before), "disk budget: {name} grew to {peak} bytes, of {budget} allowed");
-        ensure!(
-            !std::mem::take(&mut self.must_shrink) || bytes <= budget,
-            "disk budget: {name} keeps {bytes} bytes, of {budget} now allowed"
-        );
+        ensure!(peak <= self.allowed_bytes, "disk budget: {name} grew to {peak} bytes, of {budget} allowed");
+        if std::mem::take(&mut self.must_shrink) {
+            ensure!(bytes <= budget, "disk budget: {name} keeps {bytes} bytes, of {budget} now allowed");
+            self.allowed_bytes = budget;
+        }
         Ok(())
     }
 

@@ -8,6 +8,7 @@ mod master;
 mod slices;
 mod worker;
 
+use reshuffle_node::Time;
 use reshuffle_wire::{
     control::{FromMaster, JobState, Term, ToMaster},
     message,
@@ -62,7 +63,7 @@ impl Judge {
         }
     }
 
-    pub fn sent(&mut self, from: End, body: &[u8]) -> Verdict {
+    pub fn sent(&mut self, now: Time, from: End, body: &[u8]) -> Verdict {
         self.link.sent(from, body);
         match (from.host, from.peer) {
             (Host::Master(_), _) => {
@@ -74,7 +75,7 @@ impl Judge {
                 let message = read(body);
                 self.fence.told_master(from, &message);
                 let Host::Worker(worker) = host else { return Ok(()) };
-                self.workers[worker].told_master(&message, &mut self.slices)
+                self.workers[worker].told_master(now, &message, &mut self.slices)
             }
             (Host::Worker(worker), Host::Trainer(..)) => {
                 self.workers[worker].answered(from, &read(body), &mut self.slices)
@@ -137,7 +138,7 @@ impl Judge {
     }
 
     pub fn disk_broke(&mut self, worker: usize) {
-        self.workers[worker].disk.faults += 1;
+        self.workers[worker].disk.broke();
     }
 
     pub fn disk_mended(&mut self, worker: usize) {

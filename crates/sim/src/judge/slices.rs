@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
-use reshuffle_plan::{Epoch, JobSpec, Membership, SampleId};
+use reshuffle_plan::{Arrival, Epoch, JobSpec, Membership, SampleId, Scheme, Stream, WorkerIx};
+use reshuffle_wire::control::Goal;
 
 use super::ensure;
 use crate::{corpus::MemoryCorpus, scenario::Scenario};
@@ -13,11 +14,18 @@ pub struct Slices {
     pub spec: JobSpec,
     pub corpus: Arc<MemoryCorpus>,
     known: BTreeMap<(Epoch, Vec<String>), Vec<Slice>>,
+    /// Only for arrivals; slices come from a fresh one each time.
+    planner: Option<(Membership, Box<dyn Scheme>)>,
 }
 
 impl Slices {
     pub fn new(scenario: &Scenario) -> Self {
-        Self { spec: scenario.spec.clone(), corpus: scenario.corpus.clone(), known: BTreeMap::new() }
+        Self {
+            spec: scenario.spec.clone(),
+            corpus: scenario.corpus.clone(),
+            known: BTreeMap::new(),
+            planner: None,
+        }
     }
 
     /// In training order, and empty for a worker that is no member.
@@ -27,6 +35,13 @@ impl Slices {
             self.known.insert(key.clone(), self.deal(epoch, members)?);
         }
         Ok(members.index_of(worker).map(|index| self.known[&key][index as usize].clone()).unwrap_or_default())
+    }
+
+    pub fn arrivals(&mut self, goal: Goal, members: &Membership, worker: WorkerIx) -> Vec<Arrival> {
+        self.planner.take_if(|(built_for, _)| built_for != members);
+        let build = || (members.clone(), reshuffle_plan::scheme(&self.spec, members));
+        let (_, planner) = self.planner.get_or_insert_with(build);
+        if goal.stream == Stream::Step { planner.arrivals(goal.epoch, worker) } else { Vec::new() }
     }
 
     fn deal(&self, epoch: Epoch, members: &Membership) -> Result<Vec<Slice>, String> {

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use reshuffle_plan::{Membership, Needs, SampleId, Share, Wanted};
+use reshuffle_node::Time;
+use reshuffle_plan::{Membership, Needs, SampleId, Wanted};
 use reshuffle_wire::{
     control::{Directive, Goal, Order, Release, ToMaster, WorkerReport},
     local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
@@ -84,15 +85,16 @@ impl WorkerWatch {
         self.setup.disk_bytes.is_some_and(|disk| self.process.coming_bytes > disk)
     }
 
-    pub fn told_master(&mut self, message: &ToMaster, slices: &mut Slices) -> Verdict {
+    pub fn told_master(&mut self, now: Time, message: &ToMaster, slices: &mut Slices) -> Verdict {
         match message {
-            ToMaster::Worker(report) => self.reported(report),
+            ToMaster::Worker(report) => self.reported(now, report),
             ToMaster::Needs { needs, .. } => self.check_needs(needs, slices),
             _ => Ok(()),
         }
     }
 
-    fn reported(&mut self, report: &WorkerReport) -> Verdict {
+    fn reported(&mut self, now: Time, report: &WorkerReport) -> Verdict {
+        self.disk.reported(now);
         let (known, name) = (&mut self.process, &self.name);
         if let Some(epoch) = report.asking {
             let agrees = |wish: &Wish| {
@@ -118,19 +120,18 @@ impl WorkerWatch {
         self.disk.check_durable(self.process.coming.iter().copied(), "acknowledged before the power went")
     }
 
-    fn check_needs(&mut self, needs: &Needs, slices: &Slices) -> Verdict {
+    fn check_needs(&mut self, needs: &Needs, slices: &mut Slices) -> Verdict {
         let name = &self.name;
         let (Some(goal), Some(roster)) = (self.process.goal, &self.process.roster) else {
             return Err(format!("{name} has needs but no goal"));
         };
         let index = roster.index_of(name).ok_or("a worker that is no member has needs")?;
-        let mut scheme = reshuffle_plan::scheme(&slices.spec, roster);
-        let share = Share::new(&mut *scheme, goal.stream, goal.epoch, index, slices.spec.sizes.samples());
+        let arrivals = slices.arrivals(goal, roster, index);
         let wants = |sample: &SampleId| match &needs.wanted {
             Wanted::AllBut(skipped) => !skipped.contains(sample),
             Wanted::Only(wanted) => wanted.contains(sample),
         };
-        let arrivals = share.arrivals.iter().filter(|arrival| arrival.wants.iter().any(wants));
+        let arrivals = arrivals.iter().filter(|arrival| arrival.wants.iter().any(wants));
         let credited = arrivals.flat_map(|arrival| arrival.uses.iter().copied());
         self.disk.check_durable(credited.filter(|used| !needs.lacks.contains(used)), "offered to decode with")
     }
