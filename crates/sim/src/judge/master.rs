@@ -76,18 +76,22 @@ impl MasterWatch {
 
     fn directed(&mut self, from: End, Directive { roster, release, goal }: &Directive) -> Verdict {
         let (conversation, worker) = (self.conversations.entry(from).or_default(), from.peer);
+        let is_first = conversation.members.is_none();
         conversation.goal = *goal;
         if let Some(roster) = roster {
             conversation.members = Some(roster.members.clone());
         }
-        let Some((serial, epoch, members)) = release.clone() else { return Ok(()) };
+        let known = conversation.remembered.as_ref().filter(|_| is_first);
+        let Some((serial, epoch, members)) = release.clone() else {
+            ensure!(known.is_none(), "promise 4: {worker} is told of no release, but knows of {known:?}");
+            return Ok(());
+        };
         let members = members.or(conversation.members.clone()).ok_or("a release came before any roster")?;
         let release = Release { serial, epoch, members };
         ensure!(self.releases.contains(&release), "promise 4: {worker} is told of unsaved {release:?}");
         ensure!(
-            conversation.remembered.as_ref().is_none_or(|known| known.serial < serial || *known == release),
-            "promise 4: {worker} is told of {release:?}, but knows of {:?}",
-            conversation.remembered
+            known.is_none_or(|known| known.serial <= serial),
+            "promise 4: {worker} is told of {release:?}, but knows of {known:?}"
         );
         Ok(())
     }
@@ -109,6 +113,9 @@ impl MasterWatch {
         }
         ensure!(release.serial == serial + 1, "promise 4: {release:?} follows {before:?}");
         for name in release.members.names() {
+            let knows_better =
+                |talk: &Conversation| talk.remembered.as_ref().is_some_and(|it| it.serial > serial);
+            ensure!(!self.with(master, name).any(knows_better), "promise 4: {name} knows past {release:?}");
             let asks = |talk: &&Conversation| {
                 (talk.report.asking, talk.report.release_serial) == (Some(release.epoch), serial)
             };
