@@ -98,23 +98,31 @@ impl Run<'_> {
             let offered = wants.len();
             wants.retain(|sample| awaited(&self.needs.wanted, sample));
             missed += offered - wants.len();
-            // Senders make up for what the worker lacked at the start, but never hear of what it gave up since.
-            let is_known =
-                |used: &SampleId| self.intake.holds(*used) || self.needs.lacks.binary_search(used).is_ok();
-            let decodes = uses.iter().all(is_known);
             // Side information can make way for what it yields, unless that comes stripe by stripe.
-            let is_whole =
+            let fits_block =
                 |&sample: &SampleId| self.job.size(sample) * wants.len() as u64 <= MAX_PAYLOAD_BYTES;
-            if wants.iter().chain(&uses).all(is_whole) {
+            let is_striped = !wants.iter().chain(&uses).all(fits_block);
+            let mut decodes = self.can_decode(&uses);
+            if !is_striped {
                 wants.iter().for_each(|&sample| self.intake.stop_awaiting(sample));
             }
-            for sample in wants {
-                missed += usize::from(!(decodes && self.store(sample)));
+            let stored: Vec<bool> = wants.iter().map(|&sample| decodes && self.store(sample)).collect();
+            decodes &= !is_striped || self.can_decode(&uses);
+            for (sample, stored) in wants.into_iter().zip(stored) {
+                if !(stored && decodes) {
+                    missed += 1;
+                    self.intake.removed(sample);
+                }
                 self.intake.stop_awaiting(sample);
             }
             self.intake.take_spent();
         }
         missed
+    }
+
+    /// Senders make up for what the worker lacked at the start, but never hear of what it gave up since.
+    fn can_decode(&self, uses: &[SampleId]) -> bool {
+        uses.iter().all(|used| self.intake.holds(*used) || self.needs.lacks.binary_search(used).is_ok())
     }
 
     fn fetch(&mut self) -> Vec<SampleId> {

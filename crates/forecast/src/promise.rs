@@ -26,6 +26,9 @@ const OVERHEAD_BYTES: f64 = 90.0;
 const SENT_SHARE: f64 = 0.25;
 const PAYLOAD_SHARE: f64 = 0.25;
 
+/// So few bytes can go plain every epoch and still leave the total under a half.
+const HARMLESS_HUGE_PERCENT: f64 = 5.0;
+
 /// Needs no planning, so a job can ask as it starts. `None` for the schemes and spares of which nothing is promised.
 pub fn caveat(spec: &JobSpec, workers: u32, disk: Option<u64>) -> Option<Caveat> {
     if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || Budget::holds_whole_corpus(disk, spec, workers)
@@ -43,5 +46,6 @@ pub fn caveat(spec: &JobSpec, workers: u32, disk: Option<u64>) -> Option<Caveat>
     let huge =
         sizes.runs(0..sizes.samples()).filter(|(run, _)| sizes.bounds(run.start).1 as f64 > quarter_slice);
     let huge_bytes: u64 = huge.map(|(run, _)| sizes.estimate_range(run)).sum();
-    (huge_bytes > 0).then(|| Caveat::HugeSamples { percent: 100.0 * huge_bytes as f64 / bytes })
+    let percent = 100.0 * huge_bytes as f64 / bytes;
+    (percent > HARMLESS_HUGE_PERCENT).then_some(Caveat::HugeSamples { percent })
 }

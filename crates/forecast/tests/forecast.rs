@@ -135,12 +135,9 @@ fn every_epoch_sends_at_most_half_unless_a_caveat_says_so() {
             let case = Case { workers, samples_each, sigma, ..USUAL };
             let sizes = case.spec().sizes;
             let has_huge_sample = sizes.largest() * 4 * u64::from(workers) > sizes.bytes();
-            assert_eq!(
-                caveat(&case.spec(), workers, None).is_some(),
-                has_huge_sample && workers > 3,
-                "{case:?}"
-            );
-            if !has_huge_sample {
+            if caveat(&case.spec(), workers, None).is_some() {
+                assert!(has_huge_sample, "{case:?} has no excuse");
+            } else {
                 promised += 1;
                 assert!(case.plan().worst_epoch.gain() >= 2.0, "{case:?}");
             }
