@@ -135,6 +135,7 @@ pub fn run(args: Args) -> Result<()> {
     } else {
         table::write_job(out, &job, flags.rate.is_none())?;
         table::write_schemes(out, &job, rows)?;
+        table::write_disk_advice(out, &job)?;
         if let Some(target) = args.target_period {
             table::write_target(out, &job, target, args.spare_for(&job, target)?)?;
         }

@@ -28,7 +28,7 @@ pub fn write_schemes(out: &mut impl Write, job: &Job, rows: impl Iterator<Item =
     write_line(
         out,
         "scheme",
-        &["link bytes", "gain", "period", "worst epoch", "epoch 0", "disk, slices"].map(String::from),
+        &["link bytes", "gain", "period", "worst gain", "epoch 0", "disk, slices"].map(String::from),
     )?;
     for row in rows {
         let Row { scheme, forecast } = row?;
@@ -36,7 +36,7 @@ pub fn write_schemes(out: &mut impl Write, job: &Job, rows: impl Iterator<Item =
             show_bytes(forecast.steady.link_bytes),
             show_gain(forecast.steady.gain()),
             show_seconds(forecast.steady.period_s),
-            show_seconds(forecast.worst_epoch.period_s),
+            show_gain(forecast.worst_epoch.gain()),
             show_seconds(forecast.first_epoch.period_s),
             format!("{:.2}", forecast.steady.peak_disk_slices),
         ];
@@ -54,6 +54,18 @@ pub fn write_schemes(out: &mut impl Write, job: &Job, rows: impl Iterator<Item =
         "\n* is this job's. Times are what the bytes need on the link. The limit is for any scheme that"
     )?;
     Ok(writeln!(out, "stores whole samples on many workers; with a few workers a scheme can pass it.")?)
+}
+
+/// A layout that the disks cannot hold costs more than a leaner one that they can.
+pub fn write_disk_advice(out: &mut impl Write, job: &Job) -> Result<()> {
+    let room = job.disk.map(|disk| ((disk as f64 / job.slice_bytes() - 1.0) * 20.0).floor().max(0.0) / 20.0);
+    if let Some(spare) = room.filter(|&room| room + 0.05 < job.spec.spare) {
+        writeln!(
+            out,
+            "\nThese disks are too small for the layout, so workers keep what fits; try --spare {spare}."
+        )?;
+    }
+    Ok(())
 }
 
 pub fn write_target(out: &mut impl Write, job: &Job, target: Duration, spare: Option<f64>) -> Result<()> {
