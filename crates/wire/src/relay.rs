@@ -48,8 +48,7 @@ pub enum ToRelay {
     /// From a worker: send these plain. Always answered by `Fetched`, whether or not they came.
     Fetch {
         number: u64,
-        #[serde(deserialize_with = "at_most::<_, _, MAX_FETCH_SAMPLES>")]
-        samples: Vec<SampleId>,
+        wanted: Wanted,
     },
     HelloWorker {
         job: JobId,
@@ -79,6 +78,15 @@ pub enum Purpose {
     Repair,
 }
 
+/// What a fetch is for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Wanted {
+    #[serde(deserialize_with = "at_most::<_, _, MAX_FETCH_SAMPLES>")]
+    pub samples: Vec<SampleId>,
+    /// Only the stripes that overlap these bytes, for a huge sample of which the rest has come.
+    pub span: Option<std::ops::Range<u64>>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromRelay {
     /// To a worker. Its tail is frames, end to end.
@@ -103,8 +111,7 @@ pub enum FromRelay {
     Fetch {
         from: Address,
         ticket: u64,
-        #[serde(deserialize_with = "at_most::<_, _, MAX_FETCH_SAMPLES>")]
-        samples: Vec<SampleId>,
+        wanted: Wanted,
     },
 }
 

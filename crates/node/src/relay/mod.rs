@@ -8,12 +8,12 @@ mod wire;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_plan::{JobId, SampleId};
+use reshuffle_plan::JobId;
 use reshuffle_wire::{
     control::{Order, Role, ToMaster},
     frame::Incarnation,
     message::{self, Malformed},
-    relay::{Address, Envelope, FromRelay, Purpose, ToRelay},
+    relay::{Address, Envelope, FromRelay, Purpose, ToRelay, Wanted},
 };
 
 use self::{
@@ -176,7 +176,7 @@ impl Relay {
                     out.send(sender, &FromRelay::Repair { from, request });
                 }
             }
-            ToRelay::Fetch { number, samples } => self.pass_on_fetch(link, from, number, samples, out),
+            ToRelay::Fetch { number, wanted } => self.pass_on_fetch(link, from, number, wanted, out),
             _ => return Err(Malformed("message from a worker")),
         }
         Ok(())
@@ -187,7 +187,7 @@ impl Relay {
         worker: LinkId,
         from: Address,
         number: u64,
-        samples: Vec<SampleId>,
+        wanted: Wanted,
         out: &mut Outbox,
     ) {
         self.tickets += 1;
@@ -195,7 +195,7 @@ impl Relay {
         match self.senders.keys().nth(self.tickets as usize % self.senders.len().max(1)) {
             Some(&sender) if open < MAX_FETCHES_A_WORKER => {
                 self.fetches.insert(self.tickets, Fetch { worker, number, sender });
-                out.send(sender, &FromRelay::Fetch { from, ticket: self.tickets, samples });
+                out.send(sender, &FromRelay::Fetch { from, ticket: self.tickets, wanted });
             }
             _ => self.tell_worker(worker, &FromRelay::Fetched { number }, out),
         }

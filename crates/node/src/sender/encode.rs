@@ -3,6 +3,7 @@
 
 use std::{
     collections::VecDeque,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
@@ -33,6 +34,8 @@ pub(super) struct Item {
     pub samples: SmallVec<[SampleId; 4]>,
     pub packets: SmallVec<[Mask; 4]>,
     pub to: Receivers,
+    /// Only the stripes that overlap these bytes of the first sample. Its receiver alone can check them.
+    pub span: Option<Range<u64>>,
 }
 
 pub struct Batch {
@@ -101,7 +104,11 @@ impl Encoder {
             empty => {
                 let labels =
                     item.samples.iter().map(|&sample| corpus.label(sample)).collect::<Result<_, _>>()?;
-                let header = Header { labels, packets: item.packets.clone(), stripe: 0 };
+                let mut header = Header { labels, packets: item.packets.clone(), stripe: 0 };
+                let start = item.span.as_ref().map_or(0, |span| span.start);
+                while start > 0 && header.span(0).end <= start && header.stripe + 1 < header.stripes() {
+                    header.stripe += 1;
+                }
                 let hashers = if header.stripes() > 1 { item.samples.len() } else { 0 };
                 empty.insert(Partway { header, hashers: vec![blake3::Hasher::new(); hashers] })
             }
@@ -128,7 +135,8 @@ impl Encoder {
         let (block, payload_bytes) = (SentBlock::new(id, &self.block), header.payload_bytes() as u32);
         let encoded = Encoded { block, to: item.to.clone(), payload_bytes };
         header.stripe += 1;
-        if header.stripe == header.stripes() {
+        let is_past_span = item.span.as_ref().is_some_and(|span| header.span(0).start >= span.end);
+        if header.stripe == header.stripes() || is_past_span {
             batch.partway = None;
             batch.items.pop_front();
         }

@@ -8,12 +8,12 @@ mod share;
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_plan::{JobSpec, SampleId, Stream};
+use reshuffle_plan::{JobSpec, Stream};
 use reshuffle_wire::{
     control::{Order, Role, SenderReport, ToMaster},
     frame::Incarnation,
     message,
-    relay::{Address, Envelope, FromRelay, Purpose, Receivers, ToRelay, burst_head},
+    relay::{Address, Envelope, FromRelay, Purpose, Receivers, ToRelay, Wanted, burst_head},
     repair::RepairMode,
 };
 use smallvec::smallvec;
@@ -190,9 +190,7 @@ impl Sender {
                     out.send_parts(link, burst_head(envelope, &message), message);
                 }
             }
-            Ok(FromRelay::Fetch { from, ticket, samples }) => {
-                self.take_fetch(link, from, ticket, samples, out)
-            }
+            Ok(FromRelay::Fetch { from, ticket, wanted }) => self.take_fetch(link, from, ticket, wanted, out),
             _ => {
                 out.close(link);
                 self.relays.closed(now, link);
@@ -205,7 +203,7 @@ impl Sender {
         relay: LinkId,
         from: Address,
         ticket: u64,
-        samples: Vec<SampleId>,
+        Wanted { samples, span }: Wanted,
         out: &mut Outbox,
     ) {
         if self.fetches.waiting.len() >= MAX_WAITING_FETCHES {
@@ -217,6 +215,7 @@ impl Sender {
             samples: smallvec![sample],
             packets: smallvec![1],
             to: Receivers::These(smallvec![from]),
+            span: span.clone(),
         };
         let items = samples.into_iter().filter(|&sample| sample < known).map(plain).collect();
         self.fetches.waiting.push_back(Batch::new(Errand::Fetch { relay, ticket }, items));

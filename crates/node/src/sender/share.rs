@@ -89,7 +89,7 @@ impl Share {
             } else {
                 Receivers::These(receivers.iter().map(|&worker| self.addresses[worker as usize]).collect())
             };
-            items.push_back(Item { samples, packets, to });
+            items.push_back(Item { span: None, samples, packets, to });
             if bytes >= BATCH_BYTES || items.len() >= BATCH_ITEMS {
                 batches.push(Batch::new(Errand::Chunk(chunk), std::mem::take(&mut items)));
                 bytes = 0;

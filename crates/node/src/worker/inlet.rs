@@ -5,7 +5,7 @@
 //! it has queued for us, so once the answer is in, what is missing will not come.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -14,7 +14,7 @@ use reshuffle_wire::{
     control::{LinkSettings, RelayAddress},
     frame::frames,
     message::{self, Malformed},
-    relay::{FromRelay, MAX_FETCH_SAMPLES, ToRelay},
+    relay::{FromRelay, MAX_FETCH_SAMPLES, ToRelay, Wanted},
     repair::Assembler,
 };
 
@@ -23,6 +23,8 @@ use crate::{LinkId, Outbox, Time, machine::ms, relay_links::RelayLinks};
 
 const ACK_BYTES: u64 = 256 << 10;
 const FETCH_BYTES: u64 = 1 << 20;
+/// Far less than a relay will queue for us, so that mending converges however slow the disk is.
+const MEND_BYTES: u64 = 8 << 20;
 const FETCHES_AT_ONCE: usize = 4;
 const MIN_REPAIR_PATIENCE: Duration = ms(80);
 
@@ -35,6 +37,9 @@ pub struct Inlet {
     to_fetch: VecDeque<SampleId>,
     list_lacks_at: Time,
     fetching: BTreeSet<SampleId>,
+    /// Drafts whose other stripes will not come unasked, with where their gap began when we last asked.
+    /// Starting a huge sample over at each lost stripe might never end.
+    to_mend: BTreeMap<SampleId, Option<u64>>,
     /// Fetches in a row that brought nothing. A deaf worker or a broken disk must not fill the link.
     fruitless: u32,
     fetch_at: Time,
@@ -78,6 +83,7 @@ impl Inlet {
             to_fetch: VecDeque::new(),
             list_lacks_at: Time::ZERO,
             fetching: BTreeSet::new(),
+            to_mend: BTreeMap::new(),
             fruitless: 0,
             fetch_at: Time::ZERO,
         }
@@ -171,7 +177,8 @@ impl Inlet {
             && self.relays.confirmed().all(|link| link.state.probe.is_none())
         {
             self.end_of_stream = EndOfStream::NotAnnounced;
-            shelf.drop_drafts(|sample| !self.fetching.contains(&sample));
+            let unfinished = shelf.drafts().filter(|sample| !self.fetching.contains(sample));
+            self.to_mend.extend(unfinished.map(|sample| (sample, None)));
             shelf.intake.end_stream();
             (shelf.lacks_more, shelf.has_changed) = (true, true);
         }
@@ -179,8 +186,13 @@ impl Inlet {
 
     fn end_fetch(&mut self, now: Time, samples: &[SampleId], shelf: &mut Shelf) {
         samples.iter().for_each(|sample| _ = self.fetching.remove(sample));
-        shelf.drop_drafts(|sample| samples.contains(&sample));
-        let missing = samples.iter().filter(|&&sample| shelf.intake.wants(sample)).count();
+        let mut missing = 0;
+        for &sample in samples {
+            let is_stuck = shelf
+                .first_gap(sample)
+                .is_some_and(|gap| self.to_mend.insert(sample, Some(gap.start)) == Some(Some(gap.start)));
+            missing += usize::from(is_stuck || shelf.intake.wants(sample));
+        }
         shelf.lacks_more |= missing > 0;
         self.fruitless = if missing == samples.len() { self.fruitless.saturating_add(1) } else { 0 };
         self.fetch_at =
@@ -192,37 +204,46 @@ impl Inlet {
             self.to_fetch = shelf.intake.to_fetch().into();
             (shelf.lacks_more, self.list_lacks_at) = (false, now + shelf.pause_between_passes());
         }
-        let (at_once, batch_samples) =
-            if self.fruitless > 1 { (1, 1) } else { (FETCHES_AT_ONCE, MAX_FETCH_SAMPLES) };
-        while now >= self.fetch_at && !self.to_fetch.is_empty() {
-            let mut links: Vec<_> = self.relays.confirmed().collect();
-            if links.is_empty() || links.iter().map(|link| link.state.fetches.len()).sum::<usize>() >= at_once
-            {
+        self.to_mend.retain(|&sample, _| shelf.first_gap(sample).is_some());
+        let at_once = if self.fruitless > 1 { 1 } else { FETCHES_AT_ONCE };
+        while now >= self.fetch_at && !(self.to_fetch.is_empty() && self.to_mend.is_empty()) {
+            let under_way: Vec<_> = self.relays.confirmed().map(|link| link.state.fetches.len()).collect();
+            if under_way.is_empty() || under_way.iter().sum::<usize>() >= at_once {
                 return;
             }
-            let in_flight: u64 = self.fetching.iter().map(|&sample| shelf.most_bytes(sample)).sum();
-            let (mut samples, mut bytes) = (Vec::new(), 0);
-            while let Some(&sample) =
-                self.to_fetch.front().filter(|_| bytes < FETCH_BYTES && samples.len() < batch_samples)
-            {
-                if shelf.intake.wants(sample) && !self.fetching.contains(&sample) {
-                    if !shelf.intake.may_fetch(sample, in_flight + bytes) {
-                        break;
-                    }
-                    bytes += shelf.most_bytes(sample);
-                    samples.push(sample);
-                }
-                self.to_fetch.pop_front();
-            }
-            if samples.is_empty() {
-                return;
-            }
+            let Some(wanted) = self.next_gap(shelf).or_else(|| self.next_batch(shelf)) else { return };
             self.questions += 1;
-            let (number, turn) = (self.questions, self.questions as usize % links.len());
-            self.fetching.extend(&samples);
-            out.send(links[turn].id, &ToRelay::Fetch { number, samples: samples.clone() });
-            links[turn].state.fetches.push((Question { number, answered_at: None }, samples));
+            let (number, turn) = (self.questions, self.questions as usize % under_way.len());
+            let Some(link) = self.relays.confirmed().nth(turn) else { return };
+            self.fetching.extend(&wanted.samples);
+            link.state.fetches.push((Question { number, answered_at: None }, wanted.samples.clone()));
+            out.send(link.id, &ToRelay::Fetch { number, wanted });
         }
+    }
+
+    fn next_gap(&self, shelf: &Shelf) -> Option<Wanted> {
+        let sample = *self.to_mend.keys().find(|sample| !self.fetching.contains(sample))?;
+        let gap = shelf.first_gap(sample)?;
+        Some(Wanted { samples: vec![sample], span: Some(gap.start..gap.end.min(gap.start + MEND_BYTES)) })
+    }
+
+    fn next_batch(&mut self, shelf: &Shelf) -> Option<Wanted> {
+        let most_samples = if self.fruitless > 1 { 1 } else { MAX_FETCH_SAMPLES };
+        let in_flight: u64 = self.fetching.iter().map(|&sample| shelf.most_bytes(sample)).sum();
+        let (mut samples, mut bytes) = (Vec::new(), 0);
+        while let Some(&sample) =
+            self.to_fetch.front().filter(|_| bytes < FETCH_BYTES && samples.len() < most_samples)
+        {
+            if shelf.intake.wants(sample) && !self.fetching.contains(&sample) {
+                if !shelf.intake.may_fetch(sample, in_flight + bytes) {
+                    break;
+                }
+                bytes += shelf.most_bytes(sample);
+                samples.push(sample);
+            }
+            self.to_fetch.pop_front();
+        }
+        (!samples.is_empty()).then_some(Wanted { samples, span: None })
     }
 }
 

@@ -66,7 +66,7 @@ impl Shelf {
 
     /// Turns to a new share of the layout. Of `pinned`, only what is held stays pinned.
     pub fn aim(&mut self, now: Time, share: Share, budget: Budget, pinned: &[SampleId], outgoing_bytes: u64) {
-        self.drop_drafts(|_| true);
+        self.drafts().collect::<Vec<_>>().into_iter().for_each(|sample| self.discard(sample));
         self.sync(now);
         self.intake = Intake::new(
             share,
@@ -119,7 +119,9 @@ impl Shelf {
             let label = &labels[index];
             let outcome = match block.decoded(index) {
                 _ if self.store.size_of(label.sample).is_some() => Ok(true),
-                Some(bytes) if is_whole => self.put(now, label, bytes),
+                Some(bytes) if is_whole && !self.drafts.contains_key(&label.sample) => {
+                    self.put(now, label, bytes)
+                }
                 Some(bytes) => self.put_stripe(now, label, block.header.span(index), bytes),
                 None => Ok(false),
             };
@@ -207,11 +209,14 @@ impl Shelf {
         self.lacks_more = true;
     }
 
-    /// Gives up half-received samples whose other stripes will not come.
-    pub fn drop_drafts(&mut self, is_over: impl Fn(SampleId) -> bool) {
-        for sample in self.drafts.keys().copied().filter(|&sample| is_over(sample)).collect::<Vec<_>>() {
-            self.discard(sample);
-        }
+    /// The samples that have come in part.
+    pub fn drafts(&self) -> impl Iterator<Item = SampleId> {
+        self.drafts.keys().copied()
+    }
+
+    /// The first bytes that a draft lacks.
+    pub fn first_gap(&self, sample: SampleId) -> Option<Range<u64>> {
+        self.drafts.get(&sample)?.first().cloned()
     }
 
     /// Makes what was written durable, or forgets it, and then frees what it was decoded from.
@@ -229,7 +234,10 @@ impl Shelf {
     }
 
     fn free_spent(&mut self) {
-        self.intake.take_spent().into_iter().for_each(|sample| self.store.remove(sample));
+        for sample in self.intake.take_spent() {
+            self.store.remove(sample);
+            self.drafts.remove(&sample);
+        }
     }
 
     pub fn poll(&mut self, now: Time) {
