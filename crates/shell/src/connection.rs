@@ -30,6 +30,8 @@ pub struct Connection {
     unsent_bytes: usize,
     /// The socket is full, and writing is pointless until it says otherwise.
     pub blocked: bool,
+    /// A whole message has come, which the machine has had the chance to judge.
+    pub has_spoken: bool,
 }
 
 enum Incoming {
@@ -82,6 +84,15 @@ impl Connection {
             gathered,
             unsent_bytes: 0,
             blocked: false,
+            has_spoken: false,
+        }
+    }
+
+    /// The memory taken by a message that has begun to arrive.
+    pub fn unfinished_bytes(&self) -> usize {
+        match &self.incoming {
+            Incoming::Length { .. } => 0,
+            Incoming::Body { body, .. } => body.len(),
         }
     }
 

@@ -27,6 +27,7 @@ const LISTENER: Token = Token(usize::MAX - 1);
 /// What one link may bring in before the others, and the machine's timers, have their turn.
 const READ_BYTES_A_TURN: usize = 512 << 10;
 const ACCEPTS_A_TURN: usize = 256;
+const MAX_STRANGERS_BYTES: usize = 32 << 20;
 const CHECK_WORK_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Network {
@@ -210,7 +211,7 @@ impl Network {
     }
 
     fn take_in(&mut self, machine: &mut dyn Machine, now: Time, scratch: &mut [u8]) -> Option<Exit> {
-        let mut messages = Vec::new();
+        let (mut messages, mut strangers_grew) = (Vec::new(), false);
         for link in std::mem::take(&mut self.readable) {
             let Some(connection) = self.connections.get_mut(&link) else { continue };
             let was_handshaking = connection.stream.is_handshaking();
@@ -222,6 +223,8 @@ impl Network {
                     self.handshakes.finish(link);
                 }
             }
+            connection.has_spoken |= !messages.is_empty();
+            strangers_grew |= !connection.has_spoken && connection.unfinished_bytes() > 0;
             for body in messages.drain(..) {
                 self.traffic.received_bytes += (message::LENGTH_BYTES + body.len()) as u64;
                 if self.connections.contains_key(&link) {
@@ -240,10 +243,27 @@ impl Network {
         while let Some(stranger) = self.handshakes.pop_overdue(now) {
             self.connections.remove(&stranger);
         }
+        if strangers_grew {
+            self.shed_strangers();
+        }
         while let Some(link) = self.broken.pop() {
             machine.closed(now, link, &mut self.out);
         }
         None
+    }
+
+    /// Anybody can begin a long message on each of many links. An honest first message is short.
+    fn shed_strangers(&mut self) {
+        let strangers = self.connections.iter().filter(|(_, connection)| !connection.has_spoken);
+        let mut strangers: Vec<_> = strangers.map(|(&link, it)| (it.unfinished_bytes(), link)).collect();
+        strangers.sort_unstable();
+        let mut total = 0;
+        for (bytes, link) in strangers {
+            total += bytes;
+            if total > MAX_STRANGERS_BYTES {
+                self.break_link(link, &io::Error::other("its first message is too long"));
+            }
+        }
     }
 
     fn carry_out(&mut self) -> Option<Exit> {
