@@ -72,6 +72,7 @@ impl Cluster {
             signal_hook::flag::register(signal, cluster.interrupted.clone())?;
         }
         let workers_before = cluster.workers_of_last_run();
+        let description_before = fs::read(cluster.folder.description());
         _ = fs::remove_file(cluster.folder.description());
 
         let corpus_args =
@@ -88,7 +89,9 @@ impl Cluster {
         launch_master(&mut cluster, 0)?;
         // The master goes first, so that a job that it refuses has touched no worker's folder.
         let spec = job.spec(&cluster.manifest);
-        cluster.await_status(|status| status.spec == spec)?;
+        cluster.await_status(|status| status.spec == spec).inspect_err(|_| {
+            _ = description_before.and_then(|before| fs::write(cluster.folder.description(), before));
+        })?;
         (1..cluster.masters.len()).try_for_each(|number| launch_master(&mut cluster, number))?;
 
         let master_args = ["--master".to_owned(), cluster.masters.join(",")];
