@@ -22,7 +22,9 @@ use crate::{
 type Extent = (u64, u64);
 
 /// How often the worker may vouch for a copy that we then cannot read before we stop believing it.
-const MAX_LOCATES: usize = 8;
+const MAX_LOCATES: u32 = 8;
+/// Grows with each attempt, so that a worker has time to notice that its file was deleted.
+const LOCATE_PAUSE: Duration = Duration::from_millis(50);
 
 /// A release is only advice, so it never holds a trainer up for long.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -146,7 +148,8 @@ impl Slice {
         // The lease file of a restarting worker may lag, so only the worker itself can refuse us.
         let mut exchange = self.repair_exchange(position, on_wait);
         let mut outcome = Ok(());
-        for _ in 0..MAX_LOCATES {
+        for attempt in 0..MAX_LOCATES {
+            std::thread::sleep(LOCATE_PAUSE * attempt);
             let extents = self.locate(position, &mut exchange)?;
             outcome = File::open(&self.header.data_file)
                 .and_then(|data| read_verified(&data, &extents, &entry.hash, buffer));

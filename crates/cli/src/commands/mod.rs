@@ -15,3 +15,4 @@ pub mod slice;
 pub mod status;
 pub mod up;
 pub mod worker;
+mod worker_folder;

@@ -11,7 +11,7 @@ use reshuffle_store::{FolderDisk, OpenError};
 use reshuffle_wire::local::{Lease, NO_LEASE};
 use rustix::{fs::Mode, process::umask};
 
-use super::node;
+use super::{node, worker_folder::Watched};
 use crate::{flags, monitor::MetricsFlag, security::SecurityFlags, units};
 
 pub const SOCKET: &str = "worker.sock";
@@ -62,6 +62,7 @@ pub fn run(args: Args) -> Result<()> {
         format!("cannot keep other users out of {}; give --dir a folder of your own", args.dir.display())
     })?;
 
+    let watched = [data_file.clone(), socket];
     let config = WorkerConfig {
         identity,
         masters,
@@ -69,7 +70,7 @@ pub fn run(args: Args) -> Result<()> {
         fresh_store_identity: node::random().max(1),
         counter: Counter { data_file, lease_file, post_lease: Box::new(post_lease) },
     };
-    node::serve(network, &mut Worker::new(config, Box::new(disk))?)
+    node::serve(network, &mut Watched::new(Worker::new(config, Box::new(disk))?, watched))
 }
 
 /// The umask covers new files; this covers the folder, and what an earlier run left in it.
