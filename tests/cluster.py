@@ -47,6 +47,18 @@ def write_corpus(folder, samples, sample_bytes=2000):
     return corpus
 
 
+def assert_whole(parts, corpus):
+    """The slices in {worker: slice} hold each sample of {key: bytes} once, in even shares."""
+    assert sorted(pair for part in parts.values() for pair in zip(part.keys, part, strict=True)) == sorted(
+        corpus.items()
+    )
+    assert max(map(len, parts.values())) - min(map(len, parts.values())) <= 1
+
+
+def peak_memory_bytes(pid):
+    return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
+
+
 def is_running(pid):
     """A process shows as a zombie once its first thread ends, but holds its ports until its last does."""
     try:
@@ -69,6 +81,7 @@ class Cluster:
         self._up = self._spawn(
             [program, "up", "--corpus", corpus, "--dir", run, "--workers", workers, *flags]
         )
+        self.pid = self._up.pid
         try:
             wait_until(lambda: listing.exists() or self._up.poll() is not None, "the cluster is up")
             assert self._up.poll() is None, self.log.read_text()
@@ -99,6 +112,10 @@ class Cluster:
 
     def status(self):
         return json.loads(self.command("status", "--json"))
+
+    def worker_status(self, name):
+        """Empty while no master knows of the worker."""
+        return next((worker for worker in self.status()["workers"] if worker["name"] == name), {})
 
     def signal(self, name, number):
         os.kill(self.nodes[name]["pid"], number)

@@ -82,6 +82,15 @@ def wipe(job, rng, worker):
 
 
 @fault("worker")
+def wipe_while_running(job, rng, worker):
+    if rng.random() < 0.5:
+        shutil.rmtree(job.folder(worker), ignore_errors=True)
+    else:
+        (job.folder(worker) / DATA_FILE).unlink(missing_ok=True)
+    wait_until((job.folder(worker) / DATA_FILE).exists, f"{worker} starts afresh")
+
+
+@fault("worker")
 def roll_back(job, rng, worker):
     older = {}
     for path in store_files(job.folder(worker)):

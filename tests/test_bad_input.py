@@ -1,0 +1,162 @@
+"""Bad input gets one line that names the cause, a non-zero exit, and loses nothing."""
+
+import os
+import signal
+import socket
+import subprocess
+
+import pytest
+
+import reshuffle
+from cluster import PATIENCE_S, Cluster, assert_whole, is_running, wait_until, write_corpus
+
+
+def assert_refused(arguments, *words):
+    argv = ["reshuffle", *map(str, arguments)]
+    done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode > 0, done.stderr
+    # A node may have logged its start before it learned of the mistake.
+    (line,) = [line for line in done.stderr.splitlines() if " INFO " not in line]
+    assert line.startswith("error: ")
+    assert ";" in line or "for '--" in line, "a remedy follows the cause"
+    assert all(str(word) in line for word in words), line
+
+
+def contents(folder):
+    files = (path for path in folder.rglob("*") if path.is_file() and path.suffix not in (".log", ".address"))
+    return {path: path.read_bytes() for path in files}
+
+
+def with_flag(node, flag, value):
+    arguments = node["argv"][1:]
+    arguments[arguments.index(flag) + 1] = value
+    return arguments
+
+
+@pytest.fixture
+def start(tmp_path, corpus):
+    return ["up", "--corpus", tmp_path / "corpus", "--dir", tmp_path / "run0", "--workers", 2]
+
+
+@pytest.mark.parametrize("exists", [False, True])
+def test_a_missing_or_empty_corpus(tmp_path, exists):
+    if exists:
+        (tmp_path / "nothing/but/folders").mkdir(parents=True)
+    corpus = tmp_path / "nothing"
+    assert_refused(["index", corpus], corpus)
+    assert_refused(["up", "--corpus", corpus, "--dir", tmp_path / "run", "--workers", 2], corpus)
+    write_corpus(corpus, 5)
+    Cluster(corpus, tmp_path / "run", 2).stop()
+
+
+@pytest.mark.parametrize(
+    "flag",
+    [
+        *("--seed=-1", "--scheme=fast", "--spare=-1", "--spare=nan", "--spare=1e300", "--rate=0"),
+        *("--rate=fast", "--rate=-5Mbit", "--loss=1", "--loss=-0.1", "--loss-for=w1", "--disk=lots"),
+        *("--disk=0", "--disk=99999999999999999999999", "--senders=0", "--relays=0", "--port=70000"),
+        *("--evict-after=-1s", "--evict-after=1e300", "--no-such-flag"),
+    ],
+)
+def test_nonsense_in_a_flag(start, flag):
+    assert_refused([*start, flag], flag.partition("=")[0])
+
+
+@pytest.mark.parametrize("workers", ["0", "-1", "two", "99999999999"])
+def test_nonsense_for_workers(start, workers):
+    assert_refused([*start[:-1], workers], "--workers")
+
+
+def test_a_disk_too_small_for_a_slice(up, start, corpus):
+    assert_refused([*start, "--disk", sum(map(len, corpus.values())) // 3], "--disk")
+    assert_whole(up(2).epoch(0), corpus)
+
+
+def test_a_port_in_use(start):
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        port = taken.getsockname()[1]
+        assert_refused([*start, "--port", port], port, "in use")
+
+
+def test_a_file_changed_after_indexing(up, start, tmp_path, corpus):
+    up(2).stop()
+    key = min(corpus)
+    (tmp_path / "corpus" / key).write_bytes(bytes(len(corpus[key])))
+    assert_refused(start, key)
+
+
+def test_a_file_changed_under_a_running_job_is_named_and_never_delivered(up, tmp_path, corpus):
+    cluster, key = up(1), min(corpus)
+    (tmp_path / "corpus" / key).write_bytes(bytes(len(corpus[key])))
+    with pytest.raises(reshuffle.Timeout):
+        cluster.connect("w0").epoch(0, 1)
+    wait_until(lambda: not is_running(cluster.pid), "the job has stopped")
+    assert f"{key} changed" in cluster.log.read_text().splitlines()[-1]
+    (tmp_path / "corpus" / key).write_bytes(corpus[key])
+    with Cluster(tmp_path / "corpus", cluster.run, 1) as resumed:
+        assert_whole(resumed.epoch(0), corpus)
+
+
+def test_two_workers_with_one_name_or_folder(up, tmp_path, corpus):
+    cluster = up(2)
+    parts, worker = cluster.epoch(0), cluster.nodes["w1"]
+    assert_refused(with_flag(worker, "--dir", tmp_path / "elsewhere"), "w1", "--name")
+    assert_refused(with_flag(worker, "--name", "w9"), worker["dir"])
+    assert_whole(parts, corpus)
+    assert_whole(cluster.epoch(1), corpus)
+
+
+def test_a_folder_that_holds_someones_files(up, tmp_path):
+    cluster, home = up(1), tmp_path / "home"
+    write_corpus(home, 3)
+    before = contents(home)
+    assert_refused(["up", "--corpus", tmp_path / "corpus", "--dir", home, "--workers", 1], home)
+    assert_refused(with_flag(cluster.nodes["w0"], "--dir", home), home)
+    cluster.kill("m0")
+    assert_refused(with_flag(cluster.nodes["m0"], "--dir", home), home)
+    assert contents(home) == before
+
+
+def test_a_run_folder_of_another_job(up, start, tmp_path, corpus):
+    cluster = up(2)
+    cluster.epoch(0)
+    assert_refused(start, "already running")
+    cluster.stop()
+    before = contents(cluster.run)
+    write_corpus(tmp_path / "other", 5)
+    for other in (["--seed", 1], ["--scheme", "uncoded"], ["--spare", 1]):
+        assert_refused([*start, *other], "another job")
+    assert_refused(["up", "--corpus", tmp_path / "other", *start[3:]], "another job")
+    assert contents(cluster.run) == before
+    with Cluster(tmp_path / "corpus", cluster.run, 2) as resumed:
+        assert_whole(resumed.epoch(0), corpus)
+
+
+def test_a_worker_folder_of_another_job(up):
+    theirs, ours = up(1, "--seed", 1), up(1)
+    theirs.epoch(0)
+    theirs.stop()
+    folder = theirs.run / "workers/w0"
+    samples = (folder / "reshuffle.data").read_bytes()
+    ours.kill("w0")
+    assert_refused(with_flag(ours.nodes["w0"], "--dir", folder), "another job")
+    assert (folder / "reshuffle.data").read_bytes() == samples
+
+
+def test_mistakes_in_operating_a_job(up, tmp_path):
+    cluster = up(2)
+    run = cluster.run
+    assert_refused(["members", run, "remove", "w7"], "w7")
+    assert_refused(["members", run, "remove", "w0", "w1"])
+    assert_refused(["slice", run, "--epoch", 0, "--worker", "w7"], "w7")
+    assert_refused(["status", tmp_path / "nowhere"], "nowhere")
+    assert cluster.status()["members"] == ["w0", "w1"]
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_up_leaves_no_node_behind(up, number):
+    cluster = up(3, "--senders", 2, "--relays", 2)
+    cluster.epoch(0)
+    cluster.signal("w1", signal.SIGSTOP)
+    os.kill(cluster.pid, number)
+    wait_until(lambda: not any(is_running(node["pid"]) for node in cluster.nodes.values()), "all have ended")

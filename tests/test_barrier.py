@@ -1,0 +1,116 @@
+"""When an epoch is released, and under which membership. test_client.py has the rules for local ranks."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import reshuffle
+from cluster import PATIENCE_S, Cluster, assert_whole, wait_until
+
+
+def assert_waits(cluster, worker, epoch, **options):
+    """The request stands afterwards."""
+    with pytest.raises(reshuffle.Timeout):
+        cluster.connect(worker).epoch(epoch, 0.3, **options)
+
+
+def test_the_barrier_waits_for_the_last_member_to_ask(up, corpus):
+    cluster = up(3, "--disk", "1MB")
+    old = cluster.epoch(0)
+    wait_until(lambda: all(worker["ready"] for worker in cluster.status()["workers"]), "all is fetched")
+    assert_waits(cluster, "w0", 1)
+    assert_waits(cluster, "w1", 1)
+    assert cluster.status()["epoch"] == 0
+    with pytest.raises(reshuffle.SliceExpired):
+        old["w0"][0]
+    assert list(old["w2"]) == [corpus[key] for key in old["w2"].keys]
+    assert_whole(cluster.epoch(1), corpus)
+
+
+def test_asking_again_needs_nobody_else_and_keeps_the_membership(up):
+    cluster = up(3)
+    parts = cluster.epoch(4)
+    cluster.command("members", "remove", "w2")
+    for node in ("m0", "w1", "w2", "s0", "r0"):
+        cluster.signal(node, signal.SIGSTOP)
+    again = cluster.connect("w0").epoch(4, PATIENCE_S)
+    assert (again.members, again.keys) == (["w0", "w1", "w2"], parts["w0"].keys)
+    assert list(again) == list(parts["w0"])
+
+
+def test_a_trainer_that_asked_for_the_next_epoch_can_go_back_to_the_current(up, corpus):
+    cluster = up(6)
+    parts = cluster.epoch(0)
+    assert_waits(cluster, "w0", 1)
+    wait_until(lambda: cluster.worker_status("w0")["asking"] == 1, "the master knows")
+    parts["w0"] = cluster.connect("w0").epoch(0, PATIENCE_S)
+    assert_whole(parts, corpus)
+
+
+def test_one_confused_trainer_holds_up_the_release_and_spoils_nothing(up, corpus):
+    cluster = up(3)
+    cluster.epoch(0)
+    for worker, epoch in [("w0", 1), ("w1", 1), ("w2", 9)]:
+        assert_waits(cluster, worker, epoch)
+    assert cluster.status()["epoch"] == 0
+    assert_whole(cluster.epoch(1), corpus)
+
+
+def test_a_redo_waits_for_every_member_to_name_the_membership(up, corpus):
+    cluster, members = up(3), ["w0", "w1"]
+    cluster.epoch(2)
+    cluster.command("members", "remove", "w2")
+    assert_waits(cluster, "w0", 2, members=members)
+    assert cluster.connect("w1").epoch(2, PATIENCE_S).members == ["w0", "w1", "w2"]
+    assert_whole(cluster.epoch(2, members, members=members), corpus)
+
+
+def test_a_joiner_is_told_that_the_current_epoch_is_not_its_own(up, corpus):
+    cluster = up(3)
+    cluster.command("members", "remove", "w2")
+    cluster.epoch(0, ["w0", "w1"])
+    cluster.command("members", "add", "w2")
+    joiner = cluster.connect("w2")
+    job = wait_until(lambda: (job := joiner.job()) and "w2" in job.members and job, "w2 is a member")
+    assert (job.epoch, job.has_slice, cluster.connect("w0").job().has_slice) == (0, False, True)
+
+    def is_told():
+        with pytest.raises(reshuffle.Timeout) as timeout:
+            joiner.epoch(0, 0.5)
+        return "released without w2" in str(timeout.value)
+
+    wait_until(is_told, "the timeout explains")
+    assert_whole(cluster.epoch(1), corpus)
+
+
+def test_eviction_frees_waiting_trainers_and_tells_them_the_membership(up, corpus):
+    cluster = up(3, "--evict-after", "4s")
+    cluster.epoch(0)
+    cluster.signal("w2", signal.SIGSTOP)
+    parts = cluster.epoch(1, ["w0", "w1"])
+    assert [part.members for part in parts.values()] == [["w0", "w1"]] * 2
+    assert_whole(parts, corpus)
+    cluster.signal("w2", signal.SIGCONT)
+    with pytest.raises(reshuffle.Removed):
+        cluster.connect("w2").epoch(1, PATIENCE_S)
+
+
+def test_a_member_added_while_others_wait_is_waited_for(up, corpus):
+    cluster = up(3)
+    cluster.command("members", "remove", "w2")
+    with ThreadPoolExecutor() as threads:
+        early = threads.submit(cluster.epoch, 0, ["w0"])
+        cluster.command("members", "add", "w2")
+        assert_waits(cluster, "w1", 0)
+        assert_whole(cluster.epoch(0, ["w1", "w2"]) | early.result(), corpus)
+
+
+def test_a_job_resumes_on_another_number_of_workers_as_if_it_began_there(up, tmp_path):
+    before, fresh = up(3), up(5)
+    for epoch in range(3):
+        before.epoch(epoch)
+    before.stop()
+    with Cluster(tmp_path / "corpus", before.run, 5) as resumed:
+        for worker, part in resumed.epoch(3).items():
+            assert part.keys == fresh.epoch(3)[worker].keys

@@ -1,0 +1,146 @@
+"""One fault at a time: what it costs in bytes, and what the operator is told."""
+
+import contextlib
+import os
+import random
+import resource
+import shutil
+import signal
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import reshuffle
+from cluster import assert_whole, is_running, peak_memory_bytes, wait_until, write_corpus
+
+
+def others_are_ready(cluster, straggler):
+    status = cluster.status()
+    ready = [worker["name"] for worker in status["workers"] if worker["ready"]]
+    return status["stragglers"] == [straggler] and {*ready, straggler} == set(cluster.workers)
+
+
+@pytest.mark.parametrize("number", [signal.SIGSTOP, signal.SIGKILL])
+def test_a_silent_worker_is_named_and_the_others_get_their_slices(up, corpus, number):
+    cluster = up(6)
+    cluster.epoch(0)
+    cluster.signal("w1", number)
+    with ThreadPoolExecutor() as threads:
+        others = threads.submit(cluster.epoch, 1, [name for name in cluster.workers if name != "w1"])
+        wait_until(lambda: others_are_ready(cluster, "w1"), "only w1 is behind")
+        assert "straggler w1" in cluster.command("status")
+        assert cluster.status()["epoch"] == 0
+        cluster.signal("w1", signal.SIGCONT) if number == signal.SIGSTOP else cluster.restart("w1")
+        assert_whole(cluster.epoch(1, ["w1"]) | others.result(), corpus)
+
+
+def test_a_deaf_worker_is_named_and_the_others_get_their_slices(up, corpus):
+    cluster = up(6, "--loss-for", "w1=1")
+    for worker in cluster.workers:
+        with pytest.raises(reshuffle.Timeout):
+            cluster.connect(worker).epoch(0, 0)
+    wait_until(lambda: others_are_ready(cluster, "w1"), "only w1 is behind")
+    assert cluster.status()["epoch"] is None
+    cluster.command("members", "remove", "w1")
+    assert_whole(cluster.epoch(0, ["w0", "w2", "w3", "w4", "w5"]), corpus)
+
+
+def test_a_full_disk_is_named_never_acknowledged_and_outlived(up, corpus):
+    cluster = up(3)
+    pid = cluster.nodes["w1"]["pid"]
+    roomy = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (10_000, roomy[1]))
+    with ThreadPoolExecutor() as threads:
+        parts = threads.submit(cluster.epoch, 0)
+        wait_until(lambda: "make room" in (cluster.worker_status("w1")["problem"] or ""), "w1 complains")
+        wait_until(lambda: others_are_ready(cluster, "w1"), "only w1 is behind")
+        assert cluster.status()["epoch"] is None
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, roomy)
+        assert_whole(parts.result(), corpus)
+    wait_until(lambda: not cluster.worker_status("w1")["problem"], "the complaint is withdrawn")
+
+
+def test_a_disk_with_room_for_little_more_than_the_slice_never_deadlocks(up, corpus):
+    cluster = up(5)
+    room = sum(map(len, corpus.values())) // 5 * 3 // 2
+    resource.prlimit(cluster.nodes["w1"]["pid"], resource.RLIMIT_FSIZE, (room, room))
+    for epoch in range(4):
+        assert_whole(cluster.epoch(epoch), corpus)
+
+
+def test_a_data_file_deleted_under_a_running_worker_is_replaced(up, corpus):
+    cluster = up(3)
+    parts = cluster.epoch(0)
+    Path(cluster.nodes["w1"]["dir"], "reshuffle.data").unlink()
+    assert_whole(parts, corpus)
+    assert_whole(cluster.epoch(1), corpus)
+
+
+@pytest.mark.parametrize("lose_record", [False, True])
+def test_a_new_master_resumes_the_epoch_and_resends_nothing(up, tmp_path, lose_record):
+    corpus = write_corpus(tmp_path / "larger", 499, 16_000)
+    cluster = up(7, "--disk", "6MB", corpus=tmp_path / "larger")
+    cluster.command("members", "remove", "w6")
+    members = cluster.workers[:6]
+
+    def all_are_ready():
+        workers = cluster.status()["workers"]
+        return [worker["name"] for worker in workers if worker["ready"] and worker["member"]] == members
+
+    cluster.epoch(3, members)
+    wait_until(all_are_ready, "the next epoch is fetched")
+    term = cluster.status()["term"]
+    # With no sender, nothing can be sent again.
+    cluster.kill("s0")
+    for _ in range(2):
+        cluster.kill("m0")
+        if lose_record:
+            shutil.rmtree(cluster.nodes["m0"]["dir"], ignore_errors=True)
+        cluster.restart("m0")
+    assert_whole(cluster.epoch(4, members), corpus)
+    status = cluster.status()
+    assert (status["epoch"], status["members"]) == (4, members)
+    assert status["term"] > term
+
+
+def listening_ports(pid):
+    inodes = set()
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            inodes.add(os.readlink(descriptor))
+    rows = [row.split() for row in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
+    return [int(row[1][-4:], 16) for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in inodes]
+
+
+def test_garbage_on_every_port_harms_nobody(up, corpus):
+    cluster, rng = up(3), random.Random(0)
+    cluster.epoch(0)
+    doors = [(socket.AF_UNIX, cluster.socket("w0"))]
+    for node in cluster.nodes.values():
+        doors += [(socket.AF_INET, ("127.0.0.1", port)) for port in listening_ports(node["pid"])]
+    assert len(doors) >= 3
+
+    def framed(body):
+        return struct.pack("<I", len(body)) + body
+
+    garbage = [b"", b"GET / HTTP/1.1\r\n\r\n", b"\xff" * 64, bytes(100_000), rng.randbytes(1_000_000)]
+    garbage += [framed(bytes([tag]) + b"\xff" * 9 + b"\x01") for tag in range(16)]
+    garbage += [framed(bytes([rng.randrange(12)]) + rng.randbytes(rng.randrange(40))) for _ in range(300)]
+    # These promise a long message, begin it, and stay connected.
+    unfinished = [struct.pack("<I", 30_000_000) + bytes(5_000_000)] * 60
+    with contextlib.ExitStack() as still_open:
+        for family, address in doors:
+            for payload in garbage + unfinished:
+                peer = still_open.enter_context(socket.socket(family))
+                peer.connect(address)
+                with contextlib.suppress(ConnectionError):
+                    peer.sendall(payload)
+                if payload is not unfinished[0]:
+                    peer.close()
+        assert_whole(cluster.epoch(1), corpus)
+    assert all(is_running(node["pid"]) for node in cluster.nodes.values())
+    peaks = {name: peak_memory_bytes(node["pid"]) for name, node in cluster.nodes.items()}
+    assert max(peaks.values()) < 150_000_000, peaks
