@@ -240,7 +240,8 @@ fn a_stranger_cannot_read_samples() {
     let job = Job::start();
     let (relay, hello) =
         (job.relay(), ToRelay::HelloWorker { job: job.status().spec.id(), name: "guest".into() });
-    let fetch = ToRelay::Fetch { number: 1, samples: vec![0] };
+    let fetch =
+        ToRelay::Fetch { number: 1, wanted: reshuffle_wire::relay::Wanted { samples: vec![0], span: None } };
     wait_until(|| {
         let mut link = job.attach(&relay, &hello);
         let is_over = |body: &[u8]| message::decode(body) == Ok(FromRelay::Fetched { number: 1 });
