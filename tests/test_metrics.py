@@ -51,11 +51,11 @@ def prometheus(tmp_path):
         series = json.loads(body)["data"]["result"] if status == 200 else []
         return {one["metric"].get(label): float(one["value"][1]) for one in series}
 
-    def start(targets):
+    def start(targets, **options):
         config = {
             "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
             "rule_files": [str(ROOT / "deploy/prometheus-alerts.yml")],
-            "scrape_configs": [{"job_name": "job", "static_configs": [{"targets": targets}]}],
+            "scrape_configs": [{"job_name": "job", "static_configs": [{"targets": targets}], **options}],
         }
         (tmp_path / "prometheus.yml").write_text(json.dumps(config))
         servers.append(subprocess.Popen(["prometheus", *flags], cwd=tmp_path))
@@ -119,11 +119,14 @@ def test_clients_that_stall_or_babble_spoil_nothing(up):
         assert get(address, "/nowhere")[0] == 404
 
 
-def test_metrics_beyond_loopback_need_an_opt_in():
-    argv = ["reshuffle", "relay", "--master", "127.0.0.1:1", "--metrics", "0.0.0.0:0"]
-    done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
-    assert done.returncode == 2
-    assert "loopback" in done.stderr
+def test_beyond_loopback_prometheus_scrapes_with_the_jobs_credentials(up, prometheus, tmp_path):
+    credentials, address = tmp_path / "credentials", free_address()
+    subprocess.run(["reshuffle", "credentials", credentials], check=True)
+    up(2, "--credentials", credentials, "--metrics", address.replace("127.0.0.1", "0.0.0.0"))
+    files = {"ca_file": "ca.pem", "cert_file": "node.pem", "key_file": "node.key"}
+    tls = {key: str(credentials / name) for key, name in files.items()}
+    query = prometheus([address], scheme="https", tls_config={**tls, "server_name": "node.reshuffle.invalid"})
+    wait_until(lambda: query("reshuffle_members") == {"job": 2}, "Prometheus has scraped over TLS")
 
 
 def test_the_alerts_and_the_guide_name_exactly_the_metrics_that_exist(up):
@@ -139,4 +142,4 @@ def test_the_alerts_and_the_guide_name_exactly_the_metrics_that_exist(up):
         return set(re.findall(r"\breshuffle_\w+", (ROOT / path).read_text()))
 
     wait_until(lambda: "reshuffle_node_missing_samples" in served(), "w0 works on the next epoch")
-    assert named_in("deploy/prometheus-alerts.yml") <= served()
+    assert named_in("deploy/prometheus-alerts.yml") <= served() == named_in("docs/operating.md")
