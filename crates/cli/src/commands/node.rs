@@ -13,7 +13,8 @@ use crate::{flags, logging, security::SecurityFlags};
 #[derive(clap::Args)]
 pub struct MasterFlag {
     /// The master's address; with standbys, all of them, separated by commas
-    #[arg(long = "master", value_name = "HOST:PORT", required = true, value_delimiter = ',', value_parser = flags::address)]
+    // TOML lets no file have both a key `master` and a section `[master]`, hence the alias.
+    #[arg(long = "master", alias = "master-address", value_name = "HOST:PORT", required = true, value_delimiter = ',', value_parser = flags::address)]
     masters: Vec<String>,
 }
 

@@ -36,7 +36,11 @@ impl SettingsFile {
         let table = text.parse::<Table>().map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             let cause = error.message().replace('\n', ", ");
-            anyhow!("line {} is not TOML ({cause}); text needs quotes", before.matches('\n').count() + 1)
+            let remedy = match error.span().and_then(|span| text.get(span)) {
+                Some("master") => "beside a [master] section, write `master-address` for `master`",
+                _ => "write `key = \"value\"`, once for each key",
+            };
+            anyhow!("line {} is not TOML ({cause}); {remedy}", before.matches('\n').count() + 1)
         })?;
         for (key, value) in &table {
             let Value::Table(section) = value else {

@@ -70,3 +70,9 @@ fn a_mistake_anywhere_in_the_file_gets_one_line() {
         assert!(line.starts_with(start) && !line.contains('\n'), "{line}");
     }
 }
+
+#[test]
+fn the_masters_address_can_stand_beside_the_masters_section() {
+    assert!(added("relay", &[], "master = 'a:1'\n[master]").unwrap_err().contains("`master-address`"));
+    assert_eq!(added("relay", &[], "master-address = 'a:1'\n[master]").unwrap(), ["--master=a:1"]);
+}
