@@ -1,12 +1,14 @@
 """What operators look at: `status`, `status --watch` on a terminal, and `report`."""
 
 import contextlib
+import fcntl
 import json
 import os
 import pty
 import re
 import shutil
 import signal
+import struct
 import subprocess
 import termios
 import xml.etree.ElementTree as xml
@@ -24,7 +26,7 @@ FAULT_COLOUR = "#D55E00"
 def watching(cluster, rows, columns):
     """Yields a function that waits for a whole picture that holds some text, and returns its lines."""
     screen, terminal = pty.openpty()
-    termios.tcsetwinsize(terminal, (rows, columns))
+    fcntl.ioctl(terminal, termios.TIOCSWINSZ, struct.pack("4H", rows, columns, 0, 0))
     watch = subprocess.Popen(["reshuffle", "status", cluster.run, "--watch", "--every=0.1"], stdout=terminal)
     os.close(terminal)
     unread = b""

@@ -50,7 +50,7 @@ pub fn draw(axis: &Axis, scale: &Scale, series: &[Series]) -> Result<String> {
     };
     let bar = |place: usize, share: f64, bottom, top, style| {
         // However many epochs there are, one epoch's bar stays wide enough to see.
-        let (x, half) = (place as f64, (share / 2.0).max(count as f64 / 500.0));
+        let (x, half) = (place as f64, (share / 2.0).max(count as f64 / 250.0));
         Rectangle::new([(x - half, bottom), (x + half, top)], style)
     };
 
