@@ -12,7 +12,7 @@ SITE_PACKAGES := -c 'import sysconfig; print(sysconfig.get_path("purelib"))'
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
 
-.PHONY: test lint test-rust test-python faults develop format wheel
+.PHONY: test lint test-rust test-python faults test-schedulers develop format wheel
 
 test: lint test-rust test-python
 
@@ -33,6 +33,10 @@ test-python: develop $(TOOLS)/bin/prometheus
 # A longer fault run: make faults ARGS='--scheme ring --seed 7 --passes 5'
 faults: develop
 	PYTHONPATH=tests $(VENV)/bin/python -m faults.run $(ARGS)
+
+# The Slurm script on a real Slurm, and the systemd units under systemd's own checks. Needs root and Debian.
+test-schedulers: develop
+	tests/schedulers.sh
 
 # Afterwards target/venv/bin holds `reshuffle`, and a `python` that imports this checkout's package.
 develop: $(TOOLS_READY)
