@@ -14,6 +14,8 @@ pub(crate) const HEARTBEAT: Duration = ms(200);
 const REDIAL_AFTER: Duration = ms(100);
 /// Longer than an election takes, so that the next master tried is likely to be the leader.
 const GIVE_UP_AFTER: Duration = ms(4000);
+/// If the election is not over after all, going back to the silent master would cost that long again.
+const AVOID_SILENT_FOR: Duration = ms(1500);
 
 pub(crate) struct MasterLink {
     identity: Identity,
@@ -25,13 +27,25 @@ pub(crate) struct MasterLink {
     /// When to dial if there is no link, or to give the link up if there is.
     deadline: Time,
     heartbeat_at: Time,
+    /// The address last given up for its silence, and until when others are preferred.
+    avoided: Option<(usize, Time)>,
 }
 
 impl MasterLink {
     pub fn new(identity: Identity, addresses: Vec<String>, term: Term) -> Self {
         assert!(!addresses.is_empty(), "a node needs a master's address");
         let (deadline, heartbeat_at) = (Time::ZERO, Time::ZERO);
-        Self { identity, addresses, dials: 0, link: None, welcomed: false, term, deadline, heartbeat_at }
+        Self {
+            identity,
+            addresses,
+            dials: 0,
+            link: None,
+            welcomed: false,
+            term,
+            deadline,
+            heartbeat_at,
+            avoided: None,
+        }
     }
 
     pub fn is(&self, link: LinkId) -> bool {
@@ -57,9 +71,9 @@ impl MasterLink {
     /// Keeps the link up, and returns when to be polled again.
     pub fn poll(&mut self, now: Time, out: &mut Outbox, role: impl FnOnce() -> Role) -> Time {
         if now >= self.deadline {
+            let next = self.next_address(now);
             self.drop_link(now, out);
-            let link = out.dial(&self.addresses[self.dials % self.addresses.len()]);
-            self.dials += 1;
+            let link = out.dial(&self.addresses[next]);
             let Identity { name, incarnation } = self.identity.clone();
             let (version, term_seen, role) = (PROTOCOL_VERSION, self.term, Box::new(role()));
             out.send(link, &ToMaster::Hello { version, term_seen, name, incarnation, role });
@@ -70,6 +84,17 @@ impl MasterLink {
         } else {
             self.deadline
         }
+    }
+
+    fn next_address(&mut self, now: Time) -> usize {
+        let count = self.addresses.len();
+        if self.link.is_some() {
+            self.avoided = Some(((self.dials - 1) % count, now + AVOID_SILENT_FOR));
+        }
+        let is_avoided =
+            self.avoided.is_some_and(|(silent, until)| silent == self.dials % count && now < until);
+        self.dials += 1 + usize::from(is_avoided);
+        (self.dials - 1) % count
     }
 
     /// Returns the order if it is one to act on.
@@ -126,5 +151,29 @@ impl MasterLink {
         if let Some(link) = self.link {
             out.send(link, message);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Action;
+
+    #[test]
+    fn a_silent_master_is_passed_over_while_a_standby_is_being_elected() {
+        let identity = Identity { name: "r0".into(), incarnation: 1 };
+        let mut link = MasterLink::new(identity, vec!["paused".into(), "standby".into()], 0);
+        let dialled = [0, 4000, 4200, 5400, 5600].map(|now| {
+            let mut out = Outbox::default();
+            link.poll(ms(now), &mut out, || Role::Relay { address: String::new() });
+            if now > 0 {
+                link.closed(ms(now));
+            }
+            out.actions.into_iter().find_map(|action| match action {
+                Action::Dial { address, .. } => Some(address),
+                _ => None,
+            })
+        });
+        assert_eq!(dialled.map(Option::unwrap), ["paused", "standby", "standby", "standby", "paused"]);
     }
 }
