@@ -7,7 +7,6 @@ target/venv/bin/python benchmarks/takeover.py target/release/reshuffle
 import argparse
 import random
 import signal
-import statistics
 import sys
 import tempfile
 import time
@@ -38,7 +37,7 @@ def strike(fault, cluster, etcd):
 
 
 def measure(cluster, etcd, faults):
-    """Yields each fault with its epoch's seconds and link bytes."""
+    """Yields each fault with its epoch's seconds."""
     rng = random.Random(0)
     cluster.epoch(0)
     with ThreadPoolExecutor() as threads:
@@ -48,7 +47,7 @@ def measure(cluster, etcd, faults):
             time.sleep(rng.uniform(1, 2))
             undo = strike(fault, cluster, etcd)
             asking.result()
-            yield fault, time.monotonic() - began, cluster.status()["epochs"][-1]["link_bytes"]
+            yield fault, time.monotonic() - began
             undo()
 
 
@@ -65,13 +64,16 @@ def main():
         flags = ("--rate", "48Mbit", "--masters", arguments.masters, "--etcd", etcd.url)
         try:
             with Cluster(folder / "corpus", folder / "run", 48, *flags, program=arguments.program) as cluster:
-                epochs = list(measure(cluster, etcd, FAULTS * arguments.repeats))
+                timed = list(measure(cluster, etcd, FAULTS * arguments.repeats))
+                # Read last, since a relay's count may reach a new master after the release.
+                counted = [figures["link_bytes"] for figures in cluster.status()["epochs"][1:]]
+                epochs = [(*timing, link_bytes) for timing, link_bytes in zip(timed, counted, strict=True)]
         finally:
             etcd.kill()
     for fault in FAULTS:
         seconds, link_bytes = zip(*(figures for name, *figures in epochs if name == fault), strict=True)
         times = " ".join(f"{time:.1f}" for time in sorted(seconds))
-        print(f"{fault:14} median {statistics.median(link_bytes) / 1e6:.1f} MB, seconds: {times}")
+        print(f"{fault:14} {min(link_bytes) / 1e6:.1f} to {max(link_bytes) / 1e6:.1f} MB, seconds: {times}")
 
 
 if __name__ == "__main__":
