@@ -110,6 +110,10 @@ impl MasterLink {
                 return None;
             }
             Order::Alive => true,
+            Order::RollCall { number } => {
+                self.send(&ToMaster::Present { number: *number }, out);
+                true
+            }
             _ if term < self.term => false,
             Order::Welcome { spec, .. } => spec.is_valid(),
             _ => self.welcomed,

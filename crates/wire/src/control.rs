@@ -111,6 +111,9 @@ pub enum ToMaster {
         add: Vec<String>,
         remove: Vec<String>,
     },
+    Present {
+        number: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -229,6 +232,10 @@ pub enum Order {
     },
 
     Status(Box<Status>),
+    /// To a worker whose name another process claims. Answered by `Present` with the same number.
+    RollCall {
+        number: u64,
+    },
 }
 
 /// Names are the bulk of a directive, so those that this link has carried already are left out.

@@ -1,7 +1,5 @@
 //! Who is let in, and what a newcomer can teach the master.
 
-use std::time::Duration;
-
 use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_wire::{
     control::{JobState, Order, PROTOCOL_VERSION, Role, SenderReport, Term, ToMaster},
@@ -14,19 +12,12 @@ use super::{
     GATHER_FOR, Master,
     peers::{NODE_GONE_AFTER, Node, NodeKind, Peer, Told, WorkerSlot, clipped},
 };
-use crate::{LinkId, Outbox, Time, machine::ms};
-
-/// What a dead process left on its way may come late, but it comes all at once. A worker that goes on
-/// speaking for this long after its namesake arrived is alive.
-const ECHO: Duration = ms(1000);
+use crate::{LinkId, Outbox, Time};
 
 pub struct Applicant {
     name: String,
     incarnation: Incarnation,
     disk_bytes: Option<u64>,
-    since: Time,
-    /// When the name's holder was first heard after that.
-    echo_at: Option<Time>,
 }
 
 impl Master {
@@ -95,12 +86,7 @@ impl Master {
             }
             Role::Worker { disk_bytes, remembered } => {
                 self.catch_up(now, term_seen, remembered, out);
-                self.consider(
-                    now,
-                    link,
-                    Applicant { name, incarnation, disk_bytes, since: now, echo_at: None },
-                    out,
-                );
+                self.consider(now, link, Applicant { name, incarnation, disk_bytes }, out);
                 return Ok(());
             }
             Role::Sender { .. } => NodeKind::Sender(SenderReport::default()),
@@ -165,7 +151,9 @@ impl Master {
 
     fn consider(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
         let slot = self.workers.get(&applicant.name);
-        if slot.is_some_and(|slot| slot.link.is_some() && slot.incarnation != Some(applicant.incarnation)) {
+        let holder = slot.filter(|slot| slot.incarnation != Some(applicant.incarnation));
+        if let Some(holder) = holder.and_then(|holder| holder.link) {
+            self.order_worker(holder, Order::RollCall { number: link.0 }, out);
             self.peers.insert(link, Peer::Challenger(Box::new(applicant)));
         } else {
             self.admit(now, link, applicant, out);
@@ -173,7 +161,7 @@ impl Master {
     }
 
     fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
-        let Applicant { name, incarnation, disk_bytes, .. } = applicant;
+        let Applicant { name, incarnation, disk_bytes } = applicant;
         if let Some(old) = self.workers.get(&name).and_then(|slot| slot.link) {
             self.hang_up(now, old, out);
         }
@@ -182,24 +170,30 @@ impl Master {
             self.record.note_as(EventKind::Recovery, now, format!("worker {name} restarted"));
         }
         (slot.link, slot.disk_bytes, slot.heard_at) = (Some(link), disk_bytes, now);
+        let rivals =
+            self.peers.iter().filter(|(_, peer)| matches!(peer, Peer::Challenger(it) if it.name == name));
+        for number in rivals.map(|(rival, _)| rival.0).collect::<Vec<_>>() {
+            self.order_worker(link, Order::RollCall { number }, out);
+        }
         self.peers.insert(link, Peer::Worker(name));
     }
 
-    /// Two processes claim one name. If the first still speaks, the second is a mistake; if it has
-    /// fallen silent, the second is its replacement.
+    /// Two processes claim one name, and the first has answered since the second came: so the second is a
+    /// mistake. Heartbeats would not prove that, as a dead process's can arrive late.
+    pub(super) fn refuse_challenger(&mut self, now: Time, link: LinkId, name: &str, out: &mut Outbox) {
+        if matches!(self.peers.get(&link), Some(Peer::Challenger(applicant)) if applicant.name == name) {
+            let line = format!("a worker named {name} is already running; give this one another --name");
+            self.refuse(now, link, line, out);
+        }
+    }
+
+    /// If the first has fallen silent, the second is its replacement.
     pub(super) fn judge_challengers(&mut self, now: Time, out: &mut Outbox) {
         let challengers = self.peers.iter().filter(|(_, peer)| matches!(peer, Peer::Challenger(_)));
         for link in challengers.map(|(&link, _)| link).collect::<Vec<_>>() {
-            let Some(Peer::Challenger(applicant)) = self.peers.get_mut(&link) else { continue };
+            let Some(Peer::Challenger(applicant)) = self.peers.get(&link) else { continue };
             let holder = self.workers.get(&applicant.name).filter(|slot| slot.link.is_some());
-            let heard_at = holder.map(|holder| holder.heard_at).filter(|&at| at > applicant.since);
-            if heard_at.is_some_and(|at| at >= *applicant.echo_at.get_or_insert(at) + ECHO) {
-                let line = format!(
-                    "a worker named {} is already running; give this one another --name",
-                    applicant.name
-                );
-                self.refuse(now, link, line, out);
-            } else if holder.is_none_or(|holder| now >= holder.heard_at + NODE_GONE_AFTER)
+            if holder.is_none_or(|holder| now >= holder.heard_at + NODE_GONE_AFTER)
                 && let Some(Peer::Challenger(applicant)) = self.peers.remove(&link)
             {
                 self.admit(now, link, *applicant, out);

@@ -141,6 +141,7 @@ impl Master {
                 }
                 slot.report = Some(report);
             }
+            ToMaster::Present { number } => self.refuse_challenger(now, LinkId(number), name, out),
             ToMaster::Needs { goal, needs }
                 if self.pursuit.as_ref().is_some_and(|pursuit| pursuit.goal.id == goal) =>
             {

@@ -65,5 +65,5 @@ impl Fence {
 }
 
 fn binds(order: &Order) -> bool {
-    !matches!(order, Order::Alive | Order::Refused(_) | Order::Status(_))
+    !matches!(order, Order::Alive | Order::Refused(_) | Order::Status(_) | Order::RollCall { .. })
 }
