@@ -12,6 +12,7 @@ mod clients;
 mod corpus;
 mod dice;
 mod faults;
+pub mod fuzz;
 mod judge;
 mod launcher;
 mod ledger;

@@ -1,6 +1,7 @@
-use std::{process::ExitCode, time::Instant};
+use std::{fs, path::PathBuf, process::ExitCode, time::Instant};
 
 use clap::Parser;
+use reshuffle_sim::fuzz::Target;
 
 /// Runs whole jobs under faults on a simulated clock, network and disk, and checks the promises.
 #[derive(Parser)]
@@ -14,6 +15,8 @@ enum Command {
     },
     /// Runs one seed, and prints every message and fault
     Replay { seed: u64 },
+    /// Writes the inputs that a fuzz target starts from
+    Examples { target: Target, dir: PathBuf },
 }
 
 fn main() -> ExitCode {
@@ -31,6 +34,12 @@ fn main() -> ExitCode {
                 total.simulated.as_secs_f64() / 3600.0,
             );
             failures.is_empty()
+        }
+        Command::Examples { target, dir } => {
+            let write = |(number, input)| fs::write(dir.join(format!("example-{number}")), input);
+            let written =
+                fs::create_dir_all(&dir).and_then(|()| (0..).zip(target.examples()).try_for_each(write));
+            written.inspect_err(|error| eprintln!("cannot write to {}: {error}", dir.display())).is_ok()
         }
         Command::Replay { seed } => {
             reshuffle_sim::replay(seed).inspect_err(|breach| println!("seed {seed}: {breach}")).is_ok()

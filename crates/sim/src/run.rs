@@ -53,7 +53,7 @@ pub fn run(seed: u64) -> Result<Outcome, String> {
 /// As [`run`], printing every message and fault.
 pub fn replay(seed: u64) -> Result<Outcome, String> {
     println!("{}", Scenario::draw(seed));
-    play(seed, Trace { prints: true, ..Trace::default() })
+    play(seed, Trace::printing())
 }
 
 pub fn sweep(seeds: Range<u64>) -> Sweep {
@@ -117,9 +117,13 @@ impl World {
         Ok(done(self))
     }
 
-    pub fn weather_the_storm(&mut self) -> Verdict {
+    pub fn run_storm(&mut self) -> Verdict {
         let (lasts, releases) = self.scenario.storm_lasts;
-        self.run_until(self.now + lasts, |world| world.releases() >= releases)?;
+        self.run_until(self.now + lasts, |world| world.releases() >= releases).map(drop)
+    }
+
+    fn weather_the_storm(&mut self) -> Verdict {
+        self.run_storm()?;
         self.storm.is_over = true;
         self.launcher.borrow_mut().restless = false;
         // Epochs that go by while a fault wears off prove nothing, and only make the seed slow.

@@ -1,4 +1,4 @@
-//! All that happens in a run: always as a fingerprint, and on request as text.
+//! All that happens in a run: always as a fingerprint, and on request as text or as a recording.
 
 use std::fmt::{self, Debug};
 
@@ -12,15 +12,37 @@ use reshuffle_wire::{
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::network::{End, Host};
+use crate::{
+    fuzz::{Pieces, Step, body_of},
+    network::{End, Host},
+};
 
 #[derive(Default)]
 pub struct Trace {
-    pub prints: bool,
+    prints: bool,
     pub fingerprint: u64,
+    /// All that one host's machine was told, as an example for fuzzing.
+    pub recorded: Pieces,
+    /// That host, and the time of its last step.
+    recording: Option<(Host, Option<Time>)>,
 }
 
 impl Trace {
+    pub fn printing() -> Self {
+        Self { prints: true, ..Self::default() }
+    }
+
+    pub fn recording(host: Host) -> Self {
+        Self { recording: Some((host, None)), ..Self::default() }
+    }
+
+    pub fn record(&mut self, now: Time, host: Host, step: Step, body: &[u8]) {
+        if let Some((_, last)) = self.recording.as_mut().filter(|(recorded, _)| *recorded == host) {
+            let micros = (now - last.replace(now).unwrap_or(now)).as_micros() as u32;
+            self.recorded.push([&body_of(&(micros, step)), body].concat());
+        }
+    }
+
     pub fn note(&self, now: Time, what: fmt::Arguments) {
         if self.prints {
             println!("{:.6} {what}", now.as_secs_f64());

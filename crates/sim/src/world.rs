@@ -19,6 +19,7 @@ use crate::{
     clients::Folder,
     dice::Dice,
     faults::{Repair, Storm},
+    fuzz::Step,
     judge::{Judge, Verdict},
     launcher::Launcher,
     ledger::Registry,
@@ -162,6 +163,7 @@ impl World {
                 let link = process.out.new_link();
                 process.ends.insert(link, end);
                 *self.network.link(end) = Some(link);
+                self.trace.record(self.now, end.host, Step::Accept, &[]);
             }
             (Some(process), packet) if is_open => {
                 process.inbox.push_back((end, packet));
@@ -187,17 +189,21 @@ impl World {
             let next = self.processes.get_mut(&host).and_then(|process| process.inbox.pop_front());
             let Some((end, packet)) = next else { break };
             let Some(link) = *self.network.link(end) else { continue };
+            let place = self.processes[&host].ends.range(..link).count() as u8;
             if let Packet::Message(body) = packet {
+                self.trace.record(now, host, Step::Receive { link: place }, &body);
                 self.trace.received(now, end, &body);
                 self.judge.received(end, &body)?;
                 self.call(host, |machine, out| machine.receive(now, link, body, out))?;
             } else {
+                self.trace.record(now, host, Step::Close { link: place }, &[]);
                 self.trace.closed(now, end);
                 self.forget(end);
                 self.call(host, |machine, out| machine.closed(now, link, out))?;
             }
         }
         let mut wake = now;
+        self.trace.record(now, host, Step::Poll, &[]);
         self.call(host, |machine, out| wake = machine.poll(now, out))?;
         let has_more = self.processes.get(&host).is_some_and(|process| !process.inbox.is_empty());
         self.wake(host, if has_more { now } else { wake });

@@ -1,0 +1,126 @@
+//! One real machine, told by all its peers whatever the input says.
+
+use std::{sync::LazyLock, time::Duration};
+
+use reshuffle_node::{Action, Identity, LinkId, Machine, Outbox, Time, master::Master};
+use reshuffle_plan::SchemeKind;
+use reshuffle_wire::{
+    control::{FromMaster, Order},
+    frame::{Frame, frames},
+    message,
+    relay::FromRelay,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Pieces, body_of};
+use crate::{
+    clients::Folder,
+    corpus::{InlineSender, MemoryCorpus},
+    dice::Dice,
+    faults::Fault,
+    ledger::Registry,
+    network::Host,
+    scenario::{Scenario, Weather},
+    trace::Trace,
+    world::World,
+};
+
+/// A node's memory grows with the job that its master describes, and a real job may be huge.
+const MAX_JOB_SAMPLES: u32 = 2000;
+
+/// A piece is the microseconds since the last one, then this, then any message. Links are counted among
+/// those that are open.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Step {
+    Poll,
+    Accept,
+    Receive { link: u8 },
+    Close { link: u8 },
+}
+
+/// The first piece of an input picks one.
+static JOBS: LazyLock<Vec<Scenario>> = LazyLock::new(|| (0..).zip(SchemeKind::ALL).map(small_job).collect());
+
+fn small_job((seed, scheme): (u64, SchemeKind)) -> Scenario {
+    let corpus = MemoryCorpus::new((0..14).map(|sample| sample * 3).chain([9500]).collect(), u32::MAX);
+    let mut job = Scenario::plain(corpus, 4, &mut Dice::new(seed, "small job"));
+    (job.weather, job.faults) =
+        (Weather::Storm, vec![Fault::Leave, Fault::Join, Fault::Reset, Fault::FlipBytes]);
+    (job.spec.scheme, job.spec.spare, job.link.loss.rate) = (scheme, 1.5, 0.2);
+    (job.longest_training, job.fault_gap) = (Duration::from_millis(50), Duration::from_millis(500));
+    job.storm_lasts.1 = 3;
+    job
+}
+
+pub fn examples(host: Host) -> Vec<Pieces> {
+    let record = |seed: u64| {
+        let job = seed as usize % JOBS.len();
+        let mut world = World::new(JOBS[job].clone(), seed, Trace::recording(host));
+        world.run_storm().expect("the promises hold");
+        [vec![vec![job as u8]], world.trace.recorded].concat()
+    };
+    (0..8).map(record).collect()
+}
+
+pub fn feed(host: Host, pieces: &Pieces) {
+    let Some((job, steps)) = pieces.split_first() else { return };
+    let job = &JOBS[usize::from(job.first().copied().unwrap_or(0)) % JOBS.len()];
+    let mut now = Time::from_secs(1000);
+    let (mut machine, mut out, mut open) = (start(host, job, now), Outbox::default(), Vec::<LinkId>::new());
+    for ((micros, step), body) in steps.iter().flat_map(|piece| message::decode_head::<(u32, Step)>(piece)) {
+        now += Duration::from_micros(micros.into());
+        match step {
+            Step::Poll => drop(machine.poll(now, &mut out)),
+            Step::Accept => open.push(out.new_link()),
+            _ if open.is_empty() || describes_a_big_job(body) => {}
+            Step::Receive { link } => {
+                machine.receive(now, open[usize::from(link) % open.len()], resealed(body).into(), &mut out)
+            }
+            Step::Close { link } => {
+                machine.closed(now, open.remove(usize::from(link) % open.len()), &mut out)
+            }
+        }
+        for action in out.actions.drain(..) {
+            match action {
+                Action::Dial { link, .. } => open.push(link),
+                Action::Close(closed) => open.retain(|&link| link != closed),
+                Action::Send { .. } => {}
+                Action::Exit(why) => {
+                    // A master's word can end a node; nobody's may end a master.
+                    assert!(!matches!(host, Host::Master(_)), "the master gave up: {why}");
+                    return;
+                }
+            }
+        }
+    }
+    machine.vitals(now);
+}
+
+fn start(host: Host, job: &Scenario, now: Time) -> Box<dyn Machine> {
+    let (identity, dice) = (Identity { name: host.to_string(), incarnation: 1 }, Dice::new(0, "fuzz"));
+    match host {
+        Host::Master(_) => {
+            let ledger = Registry::elect(&Registry::new(dice));
+            Box::new(Master::take_over(job.master_config(), None, ledger, now).expect("the ledger works"))
+        }
+        Host::Sender(_) => Box::new(InlineSender::new(job.sender_config(identity), job.corpus.clone(), dice)),
+        Host::Relay(_) => Box::new(job.relay(identity)),
+        _ => Box::new(job.worker(0, identity, &Folder::default()).expect("an empty disk opens")),
+    }
+}
+
+fn describes_a_big_job(body: &[u8]) -> bool {
+    matches!(message::decode(body), Ok(FromMaster { order: Order::Welcome { spec, .. }, .. })
+        if spec.is_valid() && spec.sizes.samples() > MAX_JOB_SAMPLES)
+}
+
+/// The same message, with the checksums of any frames in it made good.
+pub fn resealed(body: &[u8]) -> Vec<u8> {
+    let Ok((FromRelay::Frames, tail)) = message::decode_head(body) else { return body.to_vec() };
+    let mut sealed = body_of(&FromRelay::Frames);
+    for frame in frames(tail).flatten() {
+        Frame::write(&mut sealed, frame.block, frame.cut, frame.shard, frame.content());
+    }
+    sealed.extend_from_slice(body.get(sealed.len()..).unwrap_or_default());
+    sealed
+}
