@@ -12,7 +12,7 @@ SITE_PACKAGES := -c 'import sysconfig; print(sysconfig.get_path("purelib"))'
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
 
-.PHONY: test lint test-rust test-python faults test-schedulers develop format wheel
+.PHONY: test lint test-rust test-python faults sweep planted-bugs fuzz test-schedulers develop format wheel
 
 test: lint test-rust test-python
 
@@ -37,6 +37,23 @@ faults: develop
 # The Slurm script on a real Slurm, and the systemd units under systemd's own checks. Needs root and Debian.
 test-schedulers: develop
 	tests/schedulers.sh
+
+# 100,000 simulated jobs under faults. Others: make sweep ARGS='--from 100000 --seeds 500000'
+sweep:
+	cargo run --profile sim -p reshuffle-sim -- sweep $(ARGS)
+
+# With the fault run too: make planted-bugs ARGS='--fault-runs 2'
+planted-bugs: $(TOOLS_READY)
+	$(TOOLS)/bin/python tests/planted_bugs.py $(ARGS)
+
+# Needs a nightly toolchain and cargo-fuzz. Longer: make fuzz SECONDS_EACH=3600
+SECONDS_EACH ?= 180
+fuzz: $(addprefix fuzz-,$(basename $(notdir $(wildcard fuzz/targets/*.rs))))
+
+fuzz-%:
+	cargo run --profile sim -p reshuffle-sim -- examples $* fuzz/corpus/$*
+	cargo +nightly fuzz run --debug-assertions --sanitizer none $* -- -max_total_time=$(SECONDS_EACH) \
+		-max_len=200000 -malloc_limit_mb=64 -timeout=20 -print_final_stats=1
 
 # Afterwards target/venv/bin holds `reshuffle`, and a `python` that imports this checkout's package.
 develop: $(TOOLS_READY)
