@@ -241,7 +241,7 @@ impl Shelf {
     }
 
     pub fn poll(&mut self, now: Time) {
-        if self.trouble.as_ref().is_some_and(|trouble| now >= trouble.retry_at) {
+        if self.trouble.as_ref().is_none_or(|trouble| now >= trouble.retry_at) {
             self.intake.squeeze(None);
         }
         if self.shrink_again_at.is_some_and(|at| now >= at) {
