@@ -31,6 +31,7 @@ pub struct Desk {
     local_ranks: u16,
     /// What each local rank wants, where that is not the readable slice.
     asks: BTreeMap<u16, Ask>,
+    asked_on: BTreeMap<u16, LinkId>,
     waiters: BTreeMap<LinkId, Waiter>,
     /// The lease that the asks were last held against.
     known_lease: Option<Lease>,
@@ -64,13 +65,14 @@ impl Ask {
 
 impl Desk {
     pub fn new(name: String, counter: Counter) -> Self {
-        let (asks, waiters, released) = Default::default();
+        let (asks, asked_on, waiters, released) = Default::default();
         Self {
             name,
             counter,
             posted: None,
             local_ranks: 1,
             asks,
+            asked_on,
             waiters,
             known_lease: None,
             let_go: false,
@@ -89,7 +91,12 @@ impl Desk {
             if std::mem::replace(&mut self.local_ranks, *of) != *of {
                 self.asks.clear();
             }
-            self.asks.insert(*index, Ask { epoch: *epoch, members: members.clone() });
+            // What a rank asked on a connection that it has since given up may be read after its next word.
+            let newest = self.asked_on.entry(*index).or_insert(link);
+            if link >= *newest {
+                *newest = link;
+                self.asks.insert(*index, Ask { epoch: *epoch, members: members.clone() });
+            }
         }
         self.waiters
             .insert(link, Waiter { request, attended: false, found: 0, reassure_at: now + REASSURE_EVERY });
