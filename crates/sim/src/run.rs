@@ -22,8 +22,10 @@ use crate::{
 /// Once the faults have ended, so many more epochs must be released and read, each within this time.
 const EPOCHS_TO_FINISH: u64 = 2;
 const EPOCH_DEADLINE: Duration = Duration::from_secs(120);
-/// What may be on its way when a master dies, and so be sent twice: a relay's window and one more burst.
-const IN_FLIGHT_BYTES: u64 = 96 << 10;
+/// What may be sent twice when a master dies, because it was on its way when the workers told the next
+/// what they lack: a relay's window, one more burst, and what the link carries until the sender has found
+/// that master too (a redial and a round trip, 140 ms at 4 Mbit/s).
+const IN_FLIGHT_BYTES: u64 = (64 << 10) + 6000 + 70_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {

@@ -86,9 +86,13 @@ impl DiskWatch {
         self.damaged.extend(&before - &self.recover(&self.visible()));
     }
 
-    /// The samples must come through a power cut that loses every unsynced write.
+    /// What would come through a power cut that loses every unsynced write.
+    pub fn durable(&self) -> BTreeSet<SampleId> {
+        self.recover(&self.disk.snapshot())
+    }
+
     pub fn check_durable(&self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
-        let durable = self.recover(&self.disk.snapshot());
+        let durable = self.durable();
         let missing: Vec<_> = samples.filter(|it| !durable.contains(it) && !self.is_excused(*it)).collect();
         ensure!(
             missing.is_empty(),

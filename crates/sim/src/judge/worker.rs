@@ -1,9 +1,12 @@
 //! What a worker may tell its master and its trainers, given what they have told it and what its disk holds.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use reshuffle_node::Time;
-use reshuffle_plan::{Membership, Needs, SampleId, Wanted};
+use reshuffle_plan::{Epoch, Membership, Needs, SampleId, Wanted};
 use reshuffle_wire::{
     control::{Directive, Goal, Order, Release, ToMaster, WorkerReport},
     local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
@@ -14,13 +17,14 @@ use crate::{
     clients::Folder,
     launcher::Wish,
     network::{End, Host},
-    scenario::{Scenario, WorkerSetup},
+    scenario::{Scenario, Weather, WorkerSetup},
 };
 
 pub struct WorkerWatch {
     worker: usize,
     name: String,
     setup: WorkerSetup,
+    only_master_fails: bool,
     pub disk: DiskWatch,
     /// The release that each lease has stood for.
     leases: BTreeMap<Lease, Release>,
@@ -38,6 +42,8 @@ struct Knowledge {
     coming_bytes: u64,
     /// Its last word to the master was that it holds the coming slice.
     acknowledged: bool,
+    /// As of its first needs for each epoch: copies that it had freed, or that the stream does not offer.
+    wanted_though_held: BTreeMap<Epoch, BTreeSet<SampleId>>,
     /// The latest of each local rank.
     asks: BTreeMap<u16, Wish>,
     /// The latest on each connection, and how many entries have been listed in answer.
@@ -49,7 +55,15 @@ impl WorkerWatch {
         let name = Host::Worker(worker).to_string();
         let disk = DiskWatch::new(folder.disk.clone(), name.clone(), scenario.spec.id());
         let (leases, process) = Default::default();
-        Self { worker, name, setup: scenario.workers[worker], disk, leases, process }
+        Self {
+            worker,
+            name,
+            setup: scenario.workers[worker],
+            only_master_fails: scenario.weather == Weather::MasterCrashes,
+            disk,
+            leases,
+            process,
+        }
     }
 
     pub fn restart(&mut self, scenario: &Scenario) {
@@ -131,6 +145,16 @@ impl WorkerWatch {
             Wanted::AllBut(skipped) => !skipped.contains(sample),
             Wanted::Only(wanted) => wanted.contains(sample),
         };
+        // In a storm a sample can be lost or pushed out, and be wanted again for good reason.
+        if self.only_master_fails {
+            let held = self.disk.durable();
+            let wanted_anyway =
+                self.process.coming.iter().copied().filter(|it| wants(it) && held.contains(it));
+            let wanted_anyway = BTreeSet::from_iter(wanted_anyway);
+            let first = self.process.wanted_though_held.entry(goal.epoch).or_insert(wanted_anyway.clone());
+            let again = &wanted_anyway - first;
+            ensure!(again.is_empty(), "promise 4: {name} has samples {again:?} sent again");
+        }
         let arrivals = arrivals.iter().filter(|arrival| arrival.wants.iter().any(wants));
         let credited = arrivals.flat_map(|arrival| arrival.uses.iter().copied());
         self.disk.check_durable(credited.filter(|used| !needs.lacks.contains(used)), "offered to decode with")
