@@ -171,7 +171,12 @@ impl MemoryDisk {
         if let Some(byte) = contents.durable.get_mut(at) {
             *byte = damaged;
         }
-        contents.change(Change::Write { offset: at, bytes: vec![damaged] });
+        if contents.unsynced.is_empty() {
+            contents.visible[at] = damaged;
+        } else {
+            // Or the writes still to be synced would mend it.
+            contents.change(Change::Write { offset: at, bytes: vec![damaged] });
+        }
     }
 
     /// While set, each write fails after doing part of its work.
