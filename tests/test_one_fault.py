@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import struct
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -31,7 +32,7 @@ def test_a_silent_worker_is_named_and_the_others_get_their_slices(up, corpus, nu
     with ThreadPoolExecutor() as threads:
         others = threads.submit(cluster.epoch, 1, [name for name in cluster.workers if name != "w1"])
         wait_until(lambda: others_are_ready(cluster, "w1"), "only w1 is behind")
-        assert "straggler w1" in cluster.command("status")
+        assert any("w1" in row and "straggler" in row for row in cluster.command("status").splitlines())
         assert cluster.status()["epoch"] == 0
         cluster.signal("w1", signal.SIGCONT) if number == signal.SIGSTOP else cluster.restart("w1")
         assert_whole(cluster.epoch(1, ["w1"]) | others.result(), corpus)
@@ -104,6 +105,21 @@ def test_a_new_master_resumes_the_epoch_and_resends_nothing(up, tmp_path, lose_r
     status = cluster.status()
     assert (status["epoch"], status["members"]) == (4, members)
     assert status["term"] > term
+
+
+def test_a_confirmed_change_of_membership_outlives_the_record(up):
+    cluster = up(3)
+    cluster.epoch(0)
+    for change in ["remove", "add"] * 10:
+        argv = [cluster.program, "members", cluster.run, change, "w2"]
+        with subprocess.Popen(argv, stdout=subprocess.PIPE, text=True) as command:
+            confirmed = command.stdout.readline().strip().split(",")
+            cluster.kill("m0")
+        shutil.rmtree(cluster.nodes["m0"]["dir"])
+        cluster.restart("m0")
+        wait_until((Path(cluster.nodes["m0"]["dir"]) / "master.address").exists, "the master is up")
+        wait_until(lambda: (cluster.status()["next"] or {}).get("epoch") == 1, "the job goes on")
+        assert cluster.status()["members"] == confirmed
 
 
 def listening_ports(pid):

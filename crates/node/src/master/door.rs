@@ -35,7 +35,7 @@ impl Master {
             }
             ToMaster::ChangeMembers { add, remove } => self
                 .change_members(now, &add, &remove, "an operator", out)
-                .map(|()| self.send_status(now, link, out)),
+                .map(|()| _ = self.unconfirmed.insert(link, now)),
             ToMaster::AskStatus => return self.send_status(now, link, out),
             _ => return out.close(link),
         };

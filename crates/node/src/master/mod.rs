@@ -65,6 +65,8 @@ pub struct Master {
     gathering_until: Option<Time>,
     /// Operators' changes that came while gathering.
     deferred: Vec<(LinkId, ToMaster)>,
+    /// Operators whose change is made, and when, but who are not yet told so.
+    unconfirmed: BTreeMap<LinkId, Time>,
     deposed: bool,
     has_news: bool,
     decided_at: Time,
@@ -119,6 +121,7 @@ impl Master {
             accounts: Accounts::default(),
             gathering_until: Some(now + GATHER_FOR),
             deferred: Vec::new(),
+            unconfirmed: BTreeMap::new(),
             deposed: false,
             has_news: true,
             decided_at: now,
@@ -173,6 +176,7 @@ impl Master {
             self.brief_nodes(out);
             self.drive_stream(now, out);
             self.brief_workers(out);
+            self.confirm_changes(now, out);
         }
         if now >= self.speak_at {
             self.speak_at = now + SPEAK_EVERY;

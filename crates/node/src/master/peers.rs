@@ -203,6 +203,7 @@ impl Master {
 
     pub(super) fn forget(&mut self, now: Time, link: LinkId) {
         self.deferred.retain(|(asker, _)| *asker != link);
+        self.unconfirmed.remove(&link);
         if let Some(Peer::Worker(name)) = self.peers.remove(&link) {
             match self.workers.get_mut(&name) {
                 Some(slot) if slot.index.is_some() => {

@@ -1,6 +1,6 @@
 //! Joining, leaving and eviction. A change touches only epochs that are not yet released.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_plan::Membership;
 use reshuffle_wire::{status::EventKind, status::Presence};
@@ -9,6 +9,7 @@ use super::{Master, peers::WorkerSlot};
 use crate::{Outbox, Time};
 
 const REMEMBERED_REMOVALS: usize = 1024;
+const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
 
 impl Master {
     /// Asking for what is already so succeeds, so that a request can be repeated.
@@ -57,6 +58,23 @@ impl Master {
         self.seat_members(now);
         self.save(out);
         Ok(())
+    }
+
+    /// A lost record is restored from the workers, so a change is safe only once one of them knows of it.
+    pub(super) fn confirm_changes(&mut self, now: Time, out: &mut Outbox) {
+        if self.unconfirmed.is_empty() {
+            return;
+        }
+        let live = self.workers.values().filter(|slot| slot.presence(now) == Presence::Live);
+        let newest = live.filter_map(|slot| Some(slot.report.as_ref()?.roster_version)).max();
+        let is_known = newest.is_none_or(|version| version >= self.record.state.roster.version);
+        for (link, made_at) in std::mem::take(&mut self.unconfirmed) {
+            if is_known || now >= made_at + CONFIRM_WITHIN {
+                self.send_status(now, link, out);
+            } else {
+                self.unconfirmed.insert(link, made_at);
+            }
+        }
     }
 
     /// Brings the slots in line with the roster.
