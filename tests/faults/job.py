@@ -20,8 +20,8 @@ LOOK_EVERY_S = 0.05
 class RecordedJob:
     """The first worker has two local ranks, and the last starts outside the membership."""
 
-    def __init__(self, cluster, records, train_s, **settings):
-        self.cluster, self.records, self._train_s = cluster, records, train_s
+    def __init__(self, cluster, records, trainer_flags, **settings):
+        self.cluster, self.records, self._trainer_flags = cluster, records, trainer_flags
         self.record = trainer.Record(records / "operator.jsonl")
         self.members = set(cluster.workers[:-1])
         self.status = None
@@ -54,7 +54,7 @@ class RecordedJob:
 
     def start_trainer(self, worker, rank):
         argv = [sys.executable, trainer.__file__, self.cluster.socket(worker)]
-        argv += [self.records / f"{worker}.{rank}.jsonl", "--train-s", self._train_s]
+        argv += [self.records / f"{worker}.{rank}.jsonl", *self._trainer_flags]
         argv += ["--rank", rank, "--ranks", self.ranks(worker)]
         self._trainers[worker, rank] = subprocess.Popen(list(map(str, argv)))
 

@@ -73,9 +73,11 @@ def run(args, folder):
     flags = ["--rate", args.rate, "--loss", args.loss, "--loss-burst", 1 + args.seed % 3]
     flags += ["--senders", 2, "--relays", 2, "--evict-after", EVICT_AFTER_S]
     flags += ["--disk", args.disk] if args.disk else []
+    flags += ["--masters", 2, "--etcd", args.etcd] if args.etcd else []
+    trainer_flags = ["--train-s", args.train_s, *(["--release"] if args.release else [])]
     with (
         Cluster(corpus, folder / "run", args.workers + 1, *constants, *flags) as cluster,
-        RecordedJob(cluster, records, args.train_s, spare=args.spare, disk=args.disk) as job,
+        RecordedJob(cluster, records, trainer_flags, spare=args.spare, disk=args.disk) as job,
     ):
         try:
             torment(job, random.Random(args.seed), args.passes)
@@ -101,6 +103,8 @@ def parse(argv=None):
     parser.add_argument("--rate", default="120Mbit")
     parser.add_argument("--loss", type=float, default=0.02)
     parser.add_argument("--train-s", type=float, default=0.05)
+    parser.add_argument("--release", action="store_true", help="trainers release what they have read")
+    parser.add_argument("--etcd", metavar="URL", help="adds a standby master, elected there")
     return parser.parse_args(argv)
 
 

@@ -37,9 +37,9 @@ class Record:
 
 
 class Trainer:
-    def __init__(self, socket, record, rank=0, ranks=1):
+    def __init__(self, socket, record, rank=0, ranks=1, release=False):
         self.worker = reshuffle.connect(socket, local_rank=rank, local_ranks=ranks, timeout=None)
-        self.record = record
+        self.record, self._release = record, release
         self.name = self.worker.name()
         self._who = {"worker": self.name, "rank": rank, "ranks": ranks}
         self._part = None
@@ -56,8 +56,10 @@ class Trainer:
         self._try_stale_handle(epoch)
         self._part, hashes = part, []
         try:
-            for sample in part:
+            for position, sample in enumerate(part):
                 hashes.append(hashlib.sha256(sample).hexdigest()[:32])
+                if self._release:
+                    part.release(position)
                 time.sleep(seconds / len(part))
         finally:
             self.note("read", **release, hashes=hashes)
@@ -100,8 +102,9 @@ def main():
     parser.add_argument("--train-s", type=float, default=0.0, help="spreads an epoch's reads over this long")
     parser.add_argument("--rank", type=int, default=0)
     parser.add_argument("--ranks", type=int, default=1)
+    parser.add_argument("--release", action="store_true", help="release each sample once it is read")
     args = parser.parse_args()
-    trainer = Trainer(args.socket, Record(args.record), args.rank, args.ranks)
+    trainer = Trainer(args.socket, Record(args.record), args.rank, args.ranks, args.release)
     trainer.follow_job(args.first, args.first + args.epochs - 1, args.train_s)
 
 
