@@ -88,11 +88,12 @@ impl World {
                 let (label, bytes) = sample(id);
                 self.drafts.remove(&id);
                 self.length_allowed = self.length_allowed.max(self.used_with(id));
+                let was_intact = self.store.verify(id);
                 if self.passed(|store| store.put(&label, &bytes)) {
                     self.held.insert(id);
                 } else if !self.durable.contains(&id) && self.store.size_of(id).is_none() {
                     // The put found a copy that a failed sync had harmed, and could not replace it.
-                    assert!(!self.held.remove(&id) || self.sync_may_fail);
+                    assert!(!self.held.remove(&id) || (self.sync_may_fail && !was_intact));
                 }
             }
             Step::Begin(id) => {
