@@ -42,7 +42,7 @@ test-schedulers: develop
 sweep:
 	cargo run --profile sim -p reshuffle-sim -- sweep $(ARGS)
 
-# With the fault run too: make planted-bugs ARGS='--fault-runs 2'
+# With the fault run too: make planted-bugs ARGS='--fault-runs 3'
 planted-bugs: $(TOOLS_READY)
 	$(TOOLS)/bin/python tests/planted_bugs.py $(ARGS)
 

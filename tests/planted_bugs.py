@@ -1,6 +1,6 @@
 """Plants bugs one at a time in a scratch copy of the source, and shows which tests catch each.
 
-    make planted-bugs ARGS='--fault-runs 2'
+    make planted-bugs ARGS='--fault-runs 3'
 
 Fails if the simulation misses a bug, if the copy fails with none planted, or if a bug no longer applies.
 """
@@ -12,6 +12,8 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -110,18 +112,20 @@ def simulate(tree, seeds):
 
 
 def run_faults(tree, runs):
-    """The last words of each run on real processes that fails."""
+    """The first breach of each run on real processes that fails."""
     shutil.copy(tree / "target/sim/libreshuffle_native.so", tree / "python/reshuffle/_native.abi3.so")
-    failures = []
-    for seed in range(1, runs + 1):
-        with tempfile.TemporaryDirectory() as scratch:
-            paths = {"PATH": f"{tree}/target/sim:{os.environ['PATH']}", "TMPDIR": scratch}
-            environment = {**os.environ, **paths, "PYTHONPATH": f"{tree}/python:{tree}/tests"}
-            argv = [sys.executable, "-m", "faults.run", "--seed", str(seed)]
-            run = subprocess.run(argv, env=environment, capture_output=True, text=True)
-        if run.returncode != 0:
-            failures.append(f"seed {seed}: {(run.stdout.splitlines() or run.stderr.splitlines()[-1:])[0]}")
-    return failures
+    with ThreadPoolExecutor(max_workers=3) as pool:
+        return [words for words in pool.map(partial(run_once, tree), range(1, runs + 1)) if words]
+
+
+def run_once(tree, seed):
+    with tempfile.TemporaryDirectory() as scratch:
+        paths = {"PATH": f"{tree}/target/sim:{os.environ['PATH']}", "TMPDIR": scratch}
+        environment = {**os.environ, **paths, "PYTHONPATH": f"{tree}/python:{tree}/tests"}
+        argv = [sys.executable, "-m", "faults.run", "--seed", str(seed)]
+        run = subprocess.run(argv, env=environment, capture_output=True, text=True)
+    if run.returncode != 0:
+        return f"seed {seed}: {(run.stdout.splitlines() or run.stderr.splitlines()[-1:])[0]}"
 
 
 def try_bug(tree, name, texts, args):
