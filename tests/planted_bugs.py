@@ -154,7 +154,7 @@ def main():
 
     with tempfile.TemporaryDirectory(prefix="reshuffle-planted-") as scratch:
         tree = Path(scratch) / "tree"
-        shutil.copytree(ROOT, tree, ignore=shutil.ignore_patterns("target", ".*", "fuzz"))
+        shutil.copytree(ROOT, tree, ignore=shutil.ignore_patterns("target", ".*"))
         if any(try_bug(tree, "no bug", {}, args)):
             sys.exit("the tests fail with no bug planted; mend that first")
         missed = []
