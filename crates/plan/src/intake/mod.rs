@@ -123,6 +123,7 @@ impl Intake {
         }
 
         let slice = || entries.values().filter(|entry| entry.place == Place::Slice);
+        let pinned_bytes = entries.values().filter(|entry| entry.pinned).map(|entry| entry.size).sum();
         let mut intake = Self {
             sizes: sizes.clone(),
             stream: share.stream,
@@ -135,8 +136,8 @@ impl Intake {
             budget,
             squeezed_to: None,
             used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
-            outgoing_bytes,
-            pinned_bytes: entries.values().filter(|entry| entry.pinned).map(|entry| entry.size).sum(),
+            outgoing_bytes: outgoing_bytes.max(pinned_bytes),
+            pinned_bytes,
             incoming_bytes: slice().map(|entry| entry.size).sum(),
             victims: None,
             entries,
