@@ -19,6 +19,7 @@ use crate::Extents;
 
 /// Records start at multiples of this.
 pub(crate) const CELL_BYTES: u64 = 8;
+pub(crate) const MAX_SEQUENCE: u64 = u64::MAX / 2;
 const PREFIX_BYTES: usize = 12;
 const LEN_BITS: u32 = 20;
 
@@ -115,7 +116,7 @@ impl Record {
         let (job, sequence, sample, hash, key, extents): (_, _, _, _, &[u8], Vec<(u64, u64)>) =
             // Not straight into `Extents`, which would reserve whatever length the bytes claim.
             postcard::from_bytes(fields).ok()?;
-        let sane = sequence < u64::MAX / 2
+        let sane = sequence < MAX_SEQUENCE
             && key.len() <= Label::MAX_KEY_BYTES
             && extents.iter().all(|&(_, len)| len > 0);
         sane.then(|| Self { job, sequence, sample, hash, key: key.to_vec(), extents: extents[..].into() })

@@ -5,10 +5,10 @@ use std::io;
 use reshuffle_plan::JobId;
 
 use crate::{
-    Disk, File, OpenError, Store, data,
+    Disk, File, Location, OpenError, Store, data,
     header::Header,
     index::Index,
-    record::{Slot, job_tag},
+    record::{MAX_SEQUENCE, Slot, job_tag},
     space::Space,
 };
 
@@ -122,10 +122,26 @@ impl Store {
             self.index.erase_holes(&mut *self.disk)?;
             self.sync_files()?;
         }
+        if self.next_sequence > MAX_SEQUENCE / 2 {
+            self.renumber()?;
+        }
         if self.recovery.origin != Origin::Own {
             self.header.write(&mut *self.disk)?;
         }
         Ok(())
+    }
+
+    /// Only a forged record counts this high, but ours that followed it would be taken for damage.
+    fn renumber(&mut self) -> io::Result<()> {
+        self.next_sequence = 0;
+        for (sample, _) in self.samples().collect::<Vec<_>>() {
+            let Some(Location { key, hash, extents }) = self.locate(sample)? else { continue };
+            let slot = self.write_record(sample, hash, key, &extents)?;
+            self.sync_files()?;
+            self.held.remove(sample).into_iter().for_each(|(old, _)| self.index.erase(old));
+            self.held.insert(sample, slot, &extents);
+        }
+        self.sync_files()
     }
 }
 
