@@ -17,16 +17,24 @@ pub struct Accounts {
 }
 
 impl Accounts {
-    pub fn take_tallies(&mut self, relay: Incarnation, tallies: [(u64, Tally); 2], record: &mut Record) {
+    /// Returns whether the last release had been saved without any count from this relay.
+    pub fn take_tallies(
+        &mut self,
+        relay: Incarnation,
+        tallies: [(u64, Tally); 2],
+        record: &mut Record,
+    ) -> bool {
+        let mut was_missing = false;
         for (serial, tally) in tallies {
             if serial == record.state.serial() + 1 {
                 self.tallies.insert((serial, relay), tally);
             } else if Some(serial) == self.closed {
-                self.tallies.insert((serial, relay), tally);
+                was_missing |= self.tallies.insert((serial, relay), tally).is_none() && tally.link_bytes > 0;
                 let figures = record.epochs.last_mut().filter(|figures| figures.serial == serial);
                 figures.into_iter().for_each(|figures| figures.set_tally(self.total(serial)));
             }
         }
+        was_missing
     }
 
     pub fn total(&self, serial: u64) -> Tally {

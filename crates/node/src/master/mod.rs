@@ -194,7 +194,7 @@ impl Machine for Master {
         match (message::decode(&body), self.peers.get(&link)) {
             (Ok(message), None) => self.hear_stranger(now, link, message, out),
             (Ok(message), Some(Peer::Worker(name))) => self.hear_worker(now, &name.clone(), message, out),
-            (Ok(message), Some(Peer::Node)) => self.hear_node(now, link, message),
+            (Ok(message), Some(Peer::Node)) => self.hear_node(now, link, message, out),
             (Ok(_), Some(Peer::Challenger(_))) => {}
             (Err(_), _) => self.turn_away_garbage(now, link, &body, out),
         }

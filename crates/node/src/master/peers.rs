@@ -156,7 +156,7 @@ impl Master {
         }
     }
 
-    pub(super) fn hear_node(&mut self, now: Time, link: LinkId, message: ToMaster) {
+    pub(super) fn hear_node(&mut self, now: Time, link: LinkId, message: ToMaster, out: &mut Outbox) {
         let Some(node) = self.nodes.get_mut(&link) else { return };
         node.heard_at = now;
         match (message, &mut node.kind) {
@@ -169,7 +169,11 @@ impl Master {
                 }
             }
             (ToMaster::Tallies(tallies), NodeKind::Relay { .. }) => {
-                self.accounts.take_tallies(node.incarnation, tallies, &mut self.record);
+                // A new master may release before relays report, and be replaced before it saves again.
+                let was_missing = self.accounts.take_tallies(node.incarnation, tallies, &mut self.record);
+                if was_missing {
+                    self.save(out);
+                }
             }
             _ => {}
         }
