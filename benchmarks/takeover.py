@@ -37,17 +37,22 @@ def strike(fault, cluster, etcd):
 
 
 def measure(cluster, etcd, faults):
-    """Yields each fault with its epoch's seconds."""
+    """Yields each fault, the seconds until the last takeover after it, and the seconds of its epoch."""
     rng = random.Random(0)
     cluster.epoch(0)
     with ThreadPoolExecutor() as threads:
         for epoch, fault in enumerate(faults, start=1):
-            began = time.monotonic()
+            began = time.time()
             asking = threads.submit(cluster.epoch, epoch)
             time.sleep(rng.uniform(1, 2))
+            struck = time.time()
             undo = strike(fault, cluster, etcd)
             asking.result()
-            yield fault, time.monotonic() - began
+            epoch_s = time.time() - began
+            takeovers = [
+                event["unix_s"] for event in cluster.status()["events"] if "took over" in event["text"]
+            ]
+            yield fault, max([struck, *takeovers]) - struck, epoch_s
             undo()
 
 
@@ -55,7 +60,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path)
     parser.add_argument("--masters", type=int, default=3)
-    parser.add_argument("--repeats", type=int, default=6)
+    parser.add_argument("--repeats", type=int, default=8)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
@@ -66,14 +71,14 @@ def main():
             with Cluster(folder / "corpus", folder / "run", 48, *flags, program=arguments.program) as cluster:
                 timed = list(measure(cluster, etcd, FAULTS * arguments.repeats))
                 # Read last, since a relay's count may reach a new master after the release.
-                counted = [figures["link_bytes"] for figures in cluster.status()["epochs"][1:]]
-                epochs = [(*timing, link_bytes) for timing, link_bytes in zip(timed, counted, strict=True)]
+                counted = [figures["link_bytes"] / 1e6 for figures in cluster.status()["epochs"][1:]]
+                epochs = [(*timing, megabytes) for timing, megabytes in zip(timed, counted, strict=True)]
         finally:
             etcd.kill()
+    print(f"{'fault':14} {'takeover s':>14} {'epoch s':>14} {'link MB':>14}")
     for fault in FAULTS:
-        seconds, link_bytes = zip(*(figures for name, *figures in epochs if name == fault), strict=True)
-        times = " ".join(f"{time:.1f}" for time in sorted(seconds))
-        print(f"{fault:14} {min(link_bytes) / 1e6:.1f} to {max(link_bytes) / 1e6:.1f} MB, seconds: {times}")
+        columns = zip(*(figures for name, *figures in epochs if name == fault), strict=True)
+        print(f"{fault:14}", *(f"{min(column):5.1f} to {max(column):5.1f}" for column in columns))
 
 
 if __name__ == "__main__":
