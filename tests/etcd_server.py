@@ -27,15 +27,17 @@ def free_port():
 
 
 class Etcd:
-    def __init__(self, folder, *flags, scheme="http"):
+    def __init__(self, folder, *flags, scheme="http", peers=None):
+        """`peers` gives the peer URL of each member of a cluster, by the name of its folder."""
         self.folder = folder
         self.url = f"{scheme}://127.0.0.1:{free_port()}"
-        peer = f"http://127.0.0.1:{free_port()}"
+        peers = peers or {folder.name: f"http://127.0.0.1:{free_port()}"}
+        peer, members = peers[folder.name], ",".join(f"{name}={url}" for name, url in peers.items())
         self._argv = [
             *(_program("etcd"), "--data-dir", folder, "--log-level", "error"),
             *("--listen-client-urls", self.url, "--advertise-client-urls", self.url),
             *("--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer),
-            *("--initial-cluster", f"default={peer}", *flags),
+            *("--name", folder.name, "--initial-cluster", members, *flags),
         ]
         self.start()
 

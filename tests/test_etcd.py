@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import trustme
 
-from cluster import PATIENCE_S, Cluster, wait_until
+from cluster import PATIENCE_S, Cluster, in_parallel, wait_until
 from etcd_server import Etcd, free_port
 
 
@@ -127,6 +127,23 @@ def test_losing_etcd_only_pauses_the_job(job, etcd, corpus, fault):
     assert (release["epoch"], release["serial"]) == (3, 4)
     if fault != "wiped with the leader":
         assert history(job) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_the_job_goes_on_without_one_of_three_etcd_members(up, corpus, tmp_path, fault):
+    peers = {name: f"http://127.0.0.1:{free_port()}" for name in ("e0", "e1", "e2")}
+    members = in_parallel(lambda name: Etcd(tmp_path / name, peers=peers), peers)
+    try:
+        cluster = up(2, "--masters", 2, "--etcd", ",".join(member.url for member in members))
+        check_epoch(cluster, corpus, 0)
+        members[0].process.send_signal(fault)
+        check_epoch(cluster, corpus, 1)
+        cluster.kill(members[1].value("/leader"))
+        check_epoch(cluster, corpus, 2)
+        assert history(cluster) == [0, 1, 2]
+    finally:
+        for member in members:
+            member.kill()
 
 
 def test_jobs_with_the_same_settings_share_an_etcd_and_each_resumes_its_own(up, etcd, corpus, tmp_path):
