@@ -175,7 +175,8 @@ def test_a_long_history_costs_etcd_little_and_is_put_back_after_a_wipe(up, etcd)
 
 def test_a_standby_with_other_settings_is_refused_before_it_is_needed(job, tmp_path):
     argv = job.nodes["m1"]["argv"][1:]
-    for flag, value in {"--seed": 7, "--dir": tmp_path / "m9", "--listen": "127.0.0.1:0"}.items():
+    own_place = {"--dir": tmp_path / "m9", "--listen": "127.0.0.1:0", "--metrics": "127.0.0.1:0"}
+    for flag, value in {"--seed": 7, **own_place}.items():
         argv[argv.index(flag) + 1] = value
     done = reshuffle(*argv)
     assert done.returncode == 2
