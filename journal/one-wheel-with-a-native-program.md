@@ -16,3 +16,8 @@ Chosen: `python/backend` wraps maturin, builds the program with Cargo and adds i
 **Tests and several checkouts.** PyTorch takes gigabytes, so `make test` installs the tools once for all checkouts.
 Installing the package there too would let one checkout test another's code. Each checkout instead gets an
 environment with no packages of its own, only a `.pth` file naming its `python/` folder and the shared tools.
+
+**What `make test` spends.** From a fresh clone on two cores that others were also using, over nine minutes went on
+compiling. `opt-level = 2` for every dependency also applies to macros and build scripts, even under Clippy. Keeping it
+only for the hashes and the erasure code cut Clippy from 356 to 129 seconds of user CPU and the tests' build from 592 to
+470, while running the tests took 96 against 93 (one run each, one 32-core AMD EPYC VM).
