@@ -5,6 +5,7 @@ The lines that reshuffle needs are marked.
 """
 
 import argparse
+import os
 import time
 from pathlib import Path
 
@@ -86,6 +87,8 @@ def main():
     parser.add_argument("--elastic", action="store_true", help="train on whichever machines torchrun has")
     parser.add_argument("--step-s", type=float, default=0, help="slows each step, to leave time for a kill")
     options = parser.parse_args()
+    if options.elastic and os.environ.get("TORCHELASTIC_USE_AGENT_STORE") == "True":
+        parser.error("start torchrun with TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1, or a restart may hang")
     dist.init_process_group("gloo")
     train(options)
     dist.destroy_process_group()

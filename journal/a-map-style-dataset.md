@@ -26,3 +26,9 @@ already called `set_epoch` for the next. That would have moved the whole job bac
 `set_epoch` changes the epoch. Counting reads in the dataset is wrong too, because loaders read ahead and
 StatefulDataLoader would skip the same samples a second time. So the loop passes `consumed`, and leaving it out warns
 unless torchdata is in use.
+
+**An elastic hang that was not ours.** The elastic example passed twice and then hung on two cores, with no word from
+our wait. Eight more runs, each pinned to two cores, hung twice. Stack dumps showed both survivors inside
+`init_process_group`, and Gloo's log showed refused connections: torchrun keeps one store across restarts, so a new rank
+can read a dead one's address. The recipe now sets `TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1`, and the example refuses
+`--elastic` without it. Sixteen runs of the same kind then all passed, with no refused connection.

@@ -113,7 +113,8 @@ def test_ddp_learns_and_after_a_kill_resumes_to_the_same_weights(up, digits, tmp
     torch.testing.assert_close(torch.load(broken)["model"], torch.load(whole)["model"], rtol=0, atol=1e-5)
 
 
-def test_elastic_training_goes_on_after_losing_a_machine(up, digits, tmp_path):
+def test_elastic_training_goes_on_after_losing_a_machine(up, digits, tmp_path, monkeypatch):
+    monkeypatch.setenv("TORCH_DISABLE_SHARE_RDZV_TCP_STORE", "1")  # as docs/pytorch.md says
     cluster = up(3, corpus=digits / "train")
     agents = (
         "--nnodes 2:3 --max-restarts 3 --local-addr 127.0.0.1 --rdzv-backend c10d "
