@@ -170,8 +170,8 @@ fn sample_sizes(dice: &mut Dice) -> Vec<u64> {
     let equal = dice.scale(1..2000);
     match dice.below(400) {
         // One sample that takes several stripes, with whatever it is coded against.
-        0 => (0..6).map(|_| dice.scale(1..100_000)).chain([MAX_PAYLOAD_BYTES + 1000]).collect(),
-        1..5 => vec![0; count as usize],
+        0 | 1 => (0..6).map(|_| dice.scale(1..100_000)).chain([MAX_PAYLOAD_BYTES + 1000]).collect(),
+        2..5 => vec![0; count as usize],
         // Several frames a sample, so that lost ones are repaired.
         5..50 => (0..count.min(20)).map(|_| dice.scale(4000..40_000)).collect(),
         50..130 => (0..count).map(|_| dice.pick(&[0, 0, 1, equal, equal])).collect(),

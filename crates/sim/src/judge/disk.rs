@@ -79,11 +79,18 @@ impl DiskWatch {
         Ok(())
     }
 
-    pub fn damage(&mut self, harm: impl FnOnce()) {
-        let before = self.recover(&self.visible());
+    pub fn damage(&mut self, has_stripes: bool, harm: impl FnOnce()) {
+        let before = self.visible();
         self.damaged_blindly |= !self.disk.is_synced(File::Data);
         harm();
-        self.damaged.extend(&before - &self.recover(&self.visible()));
+        let (after, mut store) = (self.visible(), self.open(&before));
+        let lost = &self.recover(&before) - &self.recover(&after);
+        // A half-received sample lies in the file, synced or not, with nothing to say where.
+        let extents = lost.iter().filter_map(|&sample| store.locate(sample).ok()?).flat_map(|it| it.extents);
+        let known: Vec<_> = extents.map(|(offset, len)| offset as usize..(offset + len) as usize).collect();
+        let mut changed = (0..before.data.len()).filter(|&at| before.data[at] != after.data[at]);
+        self.damaged_blindly |= has_stripes && changed.any(|at| !known.iter().any(|it| it.contains(&at)));
+        self.damaged.extend(lost);
     }
 
     /// What would come through a power cut that loses every unsynced write.
@@ -125,9 +132,12 @@ impl DiskWatch {
     }
 
     fn recover(&self, contents: &Snapshot) -> BTreeSet<SampleId> {
+        self.open(contents).samples().map(|(sample, _)| sample).collect()
+    }
+
+    fn open(&self, contents: &Snapshot) -> Store {
         let copy = MemoryDisk::new();
         copy.restore(contents);
-        let store = Store::open(Box::new(copy), self.job, &self.name, 1).expect("a healthy disk opens");
-        store.samples().map(|(sample, _)| sample).collect()
+        Store::open(Box::new(copy), self.job, &self.name, 1).expect("a healthy disk opens")
     }
 }

@@ -10,6 +10,7 @@ mod worker;
 
 use reshuffle_node::Time;
 use reshuffle_wire::{
+    block::MAX_PAYLOAD_BYTES,
     control::{FromMaster, JobState, Term, ToMaster},
     message,
 };
@@ -134,7 +135,8 @@ impl Judge {
     }
 
     pub fn damage(&mut self, worker: usize, harm: impl FnOnce()) {
-        self.workers[worker].disk.damage(harm);
+        let has_stripes = self.slices.spec.sizes.largest() > MAX_PAYLOAD_BYTES;
+        self.workers[worker].disk.damage(has_stripes, harm);
     }
 
     pub fn disk_broke(&mut self, worker: usize) {
