@@ -59,7 +59,7 @@ impl Assembler {
             self.open(now, frame.block, cut);
         }
         let partial = self.partial.get_mut(&frame.block).filter(|partial| partial.cut == cut)?;
-        partial.add(frame);
+        partial.add(now, frame);
         if partial.short_by > 0 { None } else { self.close(frame.block)?.into_block() }
     }
 
@@ -134,7 +134,7 @@ impl Assembler {
 }
 
 impl Partial {
-    fn add(&mut self, frame: Frame<'_>) {
+    fn add(&mut self, now: Duration, frame: Frame<'_>) {
         let content = frame.content();
         let is_new = match frame.shard.checked_sub(self.cut.originals) {
             Some(index) => {
@@ -150,6 +150,11 @@ impl Partial {
         if is_new {
             self.short_by -= 1;
             self.silent_requests = 0;
+            // The answer to our own request comes in one piece, so what it lacks now is lost, not late.
+            // Earlier parity may be the answer to another receiver's.
+            if frame.shard.checked_sub(self.cut.originals).is_none_or(|index| index + 1 >= self.asked_to) {
+                self.ask_at = now;
+            }
         }
     }
 
