@@ -149,6 +149,8 @@ pub struct GoalProgress {
     pub slice_samples: u32,
     /// Present once the slice is verified and durable: the bytes of it that had another owner before.
     pub ready: Option<u64>,
+    /// The stream is over and much of it never came. The worker waits for `FetchTheRest`, or a new goal.
+    pub missed_much: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -235,6 +237,10 @@ pub enum Order {
     /// To a worker whose name another process claims. Answered by `Present` with the same number.
     RollCall {
         number: u64,
+    },
+    /// To a worker that missed much of the stream: it will not be sent again.
+    FetchTheRest {
+        goal: GoalId,
     },
 }
 

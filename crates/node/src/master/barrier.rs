@@ -57,9 +57,13 @@ impl Master {
 
     pub(super) fn choose_goal(&mut self, out: &mut Outbox) {
         let wanted = self.epoch_to_pursue().map(|epoch| (epoch, self.stream_to(epoch)));
-        if wanted == self.goal().map(|goal| (goal.epoch, goal.stream)) {
-            return;
+        if wanted != self.goal().map(|goal| (goal.epoch, goal.stream)) {
+            self.pursue(wanted, 0, out);
         }
+    }
+
+    /// Workers that are set the goal they already have carry on, and report what they still need.
+    pub(super) fn pursue(&mut self, wanted: Option<(Epoch, Stream)>, repeats: u32, out: &mut Outbox) {
         self.workers.values_mut().for_each(|slot| slot.needs = None);
         self.goals_set += 1;
         let state = &self.record.state;
@@ -70,6 +74,8 @@ impl Master {
             sweep: Sweep::new(state.spec.sizes.bytes() / if stream == Stream::Step { 4 } else { 1 }),
             over_at: None,
             lagging_since: None,
+            missed_since: None,
+            repeats,
         });
         // Relays first, so that none of the new goal's bytes is charged to the last release.
         self.brief_nodes(out);

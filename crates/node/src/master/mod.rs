@@ -8,6 +8,7 @@ mod delivery;
 mod door;
 mod peers;
 mod record;
+mod repeat;
 mod roster;
 mod status;
 mod sweep;
@@ -82,6 +83,10 @@ struct Pursuit {
     over_at: Option<Time>,
     /// Since when the stream has been held up by only a few.
     lagging_since: Option<Time>,
+    /// Since when a worker that missed much of the stream has been waiting to hear what to do.
+    missed_since: Option<Time>,
+    /// How many times the stream has been sent before.
+    repeats: u32,
 }
 
 impl Master {
@@ -173,6 +178,7 @@ impl Master {
             self.evict(now, out);
             self.release_if_ready(now, out);
             self.choose_goal(out);
+            self.consider_repeating(now, out);
             self.brief_nodes(out);
             self.drive_stream(now, out);
             self.brief_workers(out);

@@ -65,6 +65,9 @@ enum EndOfStream {
     NotAnnounced,
     Announced,
     Probing,
+    /// Others may have missed as much, and then the master sends the stream again.
+    MissedMuch,
+    Final,
 }
 
 impl Question {
@@ -115,6 +118,16 @@ impl Inlet {
 
     pub fn stream_is_over(&mut self) {
         self.end_of_stream = EndOfStream::Announced;
+    }
+
+    pub fn missed_much(&self) -> bool {
+        self.end_of_stream == EndOfStream::MissedMuch
+    }
+
+    pub fn fetch_the_rest(&mut self) {
+        if self.missed_much() {
+            self.end_of_stream = EndOfStream::Final;
+        }
     }
 
     /// Whether the link was a relay's.
@@ -176,6 +189,10 @@ impl Inlet {
         if self.end_of_stream == EndOfStream::Probing
             && self.relays.confirmed().all(|link| link.state.probe.is_none())
         {
+            self.end_of_stream =
+                if shelf.intake.awaits_much() { EndOfStream::MissedMuch } else { EndOfStream::Final };
+        }
+        if self.end_of_stream == EndOfStream::Final {
             self.end_of_stream = EndOfStream::NotAnnounced;
             let unfinished = shelf.drafts().filter(|sample| !self.fetching.contains(sample));
             self.to_mend.extend(unfinished.map(|sample| (sample, None)));

@@ -142,6 +142,7 @@ impl Worker {
                 self.waiting_for.clear();
             }
             Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.inlet.stream_is_over(),
+            Order::FetchTheRest { goal } if self.goal_id() == Some(goal) => self.inlet.fetch_the_rest(),
             Order::WaitingFor(line) => self.waiting_for = line,
             _ => {}
         }
@@ -236,6 +237,7 @@ impl Worker {
                             held_samples,
                             slice_samples,
                             ready: shelf.is_ready().then(moved_bytes),
+                            missed_much: self.inlet.missed_much(),
                         }
                     }),
                 store_identity: shelf.store_identity(),
@@ -247,7 +249,9 @@ impl Worker {
         }
         // Counters ride along with the heartbeat; what the master acts on goes at once.
         let decisive = |report: &WorkerReport| {
-            let progress = report.progress.map(|progress| (progress.goal, progress.horizon, progress.ready));
+            let progress = report
+                .progress
+                .map(|progress| (progress.goal, progress.horizon, progress.ready, progress.missed_much));
             (report.release_serial, report.roster_version, report.asking, progress)
         };
         if decisive(&report) != decisive(&self.report) || self.master.heartbeat_is_due(now) {

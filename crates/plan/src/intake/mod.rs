@@ -293,6 +293,11 @@ impl Intake {
         self.slice_missing == 0 && self.awaited == 0
     }
 
+    /// More than a twentieth of a slice is still expected from the stream.
+    pub fn awaits_much(&self) -> bool {
+        self.awaited > self.slice_samples / 20
+    }
+
     pub fn awaits_stream(&self) -> bool {
         self.awaited > 0
     }

@@ -1,0 +1,54 @@
+//! What to do for workers that missed much of the stream.
+//!
+//! A few fetch their slices plain, and nobody else is disturbed. But when many missed the same packets,
+//! as behind a relay that was cut off, plain costs six times the bytes; then the stream is sent again,
+//! reduced to what they still need.
+
+use std::time::Duration;
+
+use reshuffle_wire::control::{GoalId, Order};
+
+use super::{Master, peers::WorkerSlot};
+use crate::{Outbox, Time, machine::ms};
+
+/// How long those who missed much wait to see whether enough others did.
+const GATHER_FOR: Duration = ms(1000);
+/// Fetching always ends, since each worker paces its own. Repeating might not.
+const MAX_REPEATS: u32 = 3;
+
+impl Master {
+    pub(super) fn consider_repeating(&mut self, now: Time, out: &mut Outbox) {
+        let Some(goal) = self.goal() else { return };
+        let waiting = self.members().filter(|(_, slot)| slot.awaits_verdict(goal.id)).count();
+        let is_open =
+            |slot: &WorkerSlot| !slot.is_ready(goal.id) && slot.told.fetch_the_rest != Some(goal.id);
+        let open = self.members().filter(|(_, slot)| is_open(slot)).count();
+        let many = (self.record.state.roster.members.count() as usize / 8).max(3);
+
+        let Some(pursuit) = &mut self.pursuit else { return };
+        pursuit.missed_since = (waiting > 0).then(|| pursuit.missed_since.unwrap_or(now));
+        let Some(since) = pursuit.missed_since else { return };
+        let (repeats, may_repeat) = (pursuit.repeats, pursuit.repeats < MAX_REPEATS && open >= many);
+        if may_repeat && waiting >= many {
+            self.record
+                .note(now, format!("{waiting} or more workers missed much of the stream; sending it again"));
+            self.pursue(Some((goal.epoch, goal.stream)), repeats + 1, out);
+        } else if !may_repeat || now >= since + GATHER_FOR {
+            let mut links = Vec::new();
+            for slot in self.workers.values_mut().filter(|slot| slot.awaits_verdict(goal.id)) {
+                slot.told.fetch_the_rest = Some(goal.id);
+                links.extend(slot.link);
+            }
+            links
+                .into_iter()
+                .for_each(|link| self.order_worker(link, Order::FetchTheRest { goal: goal.id }, out));
+        }
+    }
+}
+
+impl WorkerSlot {
+    fn awaits_verdict(&self, goal: GoalId) -> bool {
+        self.progress(goal).is_some_and(|progress| progress.missed_much)
+            && self.told.fetch_the_rest != Some(goal)
+    }
+}
