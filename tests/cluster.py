@@ -5,6 +5,7 @@ import json
 import os
 import random
 import signal
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +31,15 @@ def in_parallel(call, items):
     items = list(items)
     with ThreadPoolExecutor(len(items)) as threads:
         return list(threads.map(call, items))
+
+
+def free_port():
+    """From below the range that outgoing connections use, so that it stays free across a restart."""
+    while True:
+        port = random.SystemRandom().randrange(10_000, 32_000)
+        with socket.socket() as probe:
+            if probe.connect_ex(("127.0.0.1", port)) != 0:
+                return port
 
 
 def write_corpus(folder, samples, sample_bytes=2000):

@@ -11,8 +11,8 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, in_parallel, is_running, wait_until
-from test_examples import EXAMPLES, family, free_port
+from cluster import PATIENCE_S, free_port, in_parallel, is_running, wait_until
+from test_examples import EXAMPLES, family
 
 DEPLOY = Path(__file__).parents[1] / "deploy"
 

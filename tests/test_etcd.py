@@ -9,8 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import trustme
 
-from cluster import PATIENCE_S, Cluster, in_parallel, wait_until
-from etcd_server import Etcd, free_port
+from cluster import PATIENCE_S, Cluster, free_port, in_parallel, wait_until
+from etcd_server import Etcd
 
 
 @pytest.fixture

@@ -4,7 +4,6 @@ import contextlib
 import os
 import re
 import signal
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -12,7 +11,7 @@ from pathlib import Path
 import pytest
 import torch
 
-from cluster import PATIENCE_S, wait_until
+from cluster import PATIENCE_S, free_port, wait_until
 
 EXAMPLES = Path(__file__).parent.parent / "examples"
 TRAINING_SAMPLES = 1497
@@ -23,11 +22,6 @@ def digits(tmp_path_factory):
     folder = tmp_path_factory.mktemp("digits")
     subprocess.run([sys.executable, EXAMPLES / "digits.py", folder], check=True)
     return folder
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def family(pid):

@@ -15,8 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, wait_until
-from etcd_server import free_port
+from cluster import PATIENCE_S, free_port, wait_until
 
 
 def reshuffle(*arguments):
