@@ -93,7 +93,7 @@ impl Site {
         samples
     }
 
-    fn wait_until(&self, what: &str, is_so: impl Fn() -> bool) {
+    fn wait_until(&self, what: &str, mut is_so: impl FnMut() -> bool) {
         let began = Instant::now();
         while !is_so() {
             assert!(
@@ -177,10 +177,14 @@ fn a_shard_replaced_under_a_job_is_named_and_never_delivered() {
     site.put_shard("0.tar", 1);
     thread::scope(|scope| {
         let trainers = scope.spawn(|| site.epoch(50));
-        site.wait_until("the change is reported", || {
-            text(&site.path("up.log")).contains("s3://bucket/train/0.tar changed")
-        });
-        assert!(!job.0.wait().unwrap().success());
+        site.wait_until("the job stops", || job.0.try_wait().unwrap().is_some());
+        assert_eq!(job.0.wait().unwrap().code(), Some(2), "a refusal, which no supervisor restarts");
+        let log = text(&site.path("up.log"));
+        let last = log.lines().last().unwrap();
+        assert!(
+            last.contains("s3://bucket/train/0.tar changed") && last.contains("reshuffle index"),
+            "{log}"
+        );
         assert!(!trainers.is_finished());
 
         // The remedy that the error names: undo the change. The same trainers then get the indexed bytes.
