@@ -48,6 +48,8 @@ fi
 # Slices are dealt by name. With names from ranks, the same seed gives the same slices on other machines.
 keep_running worker --name "w$NODE_RANK" --dir "$LOCAL_DIR/w$NODE_RANK" &
 
+# Without this, restarted ranks may hang dialling dead ones. It takes effect with --rdzv-backend c10d.
+export TORCH_DISABLE_SHARE_RDZV_TCP_STORE=${TORCH_DISABLE_SHARE_RDZV_TCP_STORE:-1}
 RESHUFFLE_SOCKET=$LOCAL_DIR/w$NODE_RANK/worker.sock ${PYTHON:-python3} -m torch.distributed.run \
     --nnodes "$NNODES" --node-rank "$NODE_RANK" --master-addr "$MASTER_ADDR" --master-port "$MASTER_PORT" "$@" &
 

@@ -88,7 +88,7 @@ def main():
     parser.add_argument("--step-s", type=float, default=0, help="slows each step, to leave time for a kill")
     options = parser.parse_args()
     if options.elastic and os.environ.get("TORCHELASTIC_USE_AGENT_STORE") == "True":
-        parser.error("start torchrun with TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1, or a restart may hang")
+        parser.error("a restart may hang; use TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1 and --rdzv-backend c10d")
     dist.init_process_group("gloo")
     train(options)
     dist.destroy_process_group()
