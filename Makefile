@@ -12,22 +12,34 @@ SITE_PACKAGES := -c 'import sysconfig; print(sysconfig.get_path("purelib"))'
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
 
-.PHONY: test lint test-rust test-python faults sweep planted-bugs fuzz test-schedulers develop format wheel
+.PHONY: test tools build lint test-rust test-python faults sweep planted-bugs fuzz test-schedulers develop format wheel
 
-test: lint test-rust test-python
+# On a new machine the download and the build take minutes each, so they run side by side.
+test:
+	$(MAKE) --no-print-directory --jobs 2 tools build
+	$(MAKE) --no-print-directory lint test-rust test-python
+
+tools: $(TOOLS_READY) $(TOOLS)/bin/prometheus
+
+# One build serves the Rust tests, the Python tests and the wheel's, as long as no dev-dependency turns on a
+# feature of a crate that the program uses. Cargo would take make's limit on jobs for its own.
+build: | $(TOOLS)/bin/pip
+	env -u MAKEFLAGS cargo build --workspace --all-targets
 
 lint: $(TOOLS_READY)
+	{ cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1 || rustup component add rustfmt clippy
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
 	$(TOOLS)/bin/ruff format --check
 	$(TOOLS)/bin/ruff check
 	$(TOOLS)/bin/mypy
 
-test-rust: $(TOOLS_READY)
+test-rust:
 	cargo test --workspace
 
 # One file or test: make test-python PYTEST_ARGS='tests/test_client.py -k timeout'
-test-python: develop $(TOOLS)/bin/prometheus
+PYTEST_ARGS ?= --numprocesses auto --dist worksteal
+test-python: develop tools
 	$(VENV)/bin/python -m pytest $(PYTEST_ARGS)
 
 # A longer fault run: make faults ARGS='--scheme ring --seed 7 --passes 5'
@@ -62,7 +74,7 @@ develop: $(TOOLS_READY)
 	{ echo $(CURDIR)/python; echo "import site; site.addsitedir('$$($(TOOLS)/bin/python $(SITE_PACKAGES))')"; } \
 		> "$$($(VENV)/bin/python $(SITE_PACKAGES))/checkout.pth"
 	install $(TARGET)/debug/libreshuffle_native.so python/reshuffle/_native.abi3.so
-	ln -sf $(TARGET)/debug/reshuffle $(VENV)/bin/reshuffle
+	install $(TARGET)/debug/reshuffle $(VENV)/bin/reshuffle
 
 format: $(TOOLS_READY)
 	cargo fmt --all
@@ -75,7 +87,9 @@ wheel: $(TOOLS_READY)
 $(TOOLS)/bin/prometheus: | $(TOOLS_READY)
 	tests/install-prometheus.sh $(TOOLS)/bin
 
-$(TOOLS_READY):
-	test -x $(TOOLS)/bin/pip || $(PYTHON) -m venv $(TOOLS)
+$(TOOLS)/bin/pip:
+	$(PYTHON) -m venv $(TOOLS)
+
+$(TOOLS_READY): | $(TOOLS)/bin/pip
 	$(TOOLS)/bin/python -m pip install --no-cache-dir --requirement requirements-dev.txt
 	touch $@

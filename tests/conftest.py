@@ -1,8 +1,16 @@
 """Fixtures for tests on real processes. `make test-python` builds what they run and puts it on PATH."""
 
+import os
+
 import pytest
 
 from cluster import Cluster, write_corpus
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers():
+    """One more than the cores that we may use, since tests often wait. Past 12, the longest sets the time."""
+    return min(len(os.sched_getaffinity(0)) + 1, 12)
 
 
 @pytest.fixture
