@@ -8,11 +8,12 @@ TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 TOOLS := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/reshuffle/venv
 TOOLS_READY := $(TOOLS)/ready-$(firstword $(shell cksum requirements-dev.txt))
 VENV := $(TARGET)/venv
+COMPARE_VENV := $(TARGET)/compare-venv
 SITE_PACKAGES := -c 'import sysconfig; print(sysconfig.get_path("purelib"))'
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
 
-.PHONY: test tools build lint test-rust test-python faults sweep planted-bugs fuzz test-schedulers develop format wheel
+.PHONY: test tools build lint test-rust test-python faults sweep planted-bugs fuzz compare test-schedulers develop format wheel
 
 # On a new machine the download and the build take minutes each, so they run side by side.
 test:
@@ -66,6 +67,19 @@ fuzz-%:
 	cargo run --profile sim -p reshuffle-sim -- examples $* fuzz/corpus/$*
 	cargo +nightly fuzz run --debug-assertions --sanitizer none $* -- -max_total_time=$(SECONDS_EACH) \
 		-max_len=200000 -malloc_limit_mb=64 -timeout=20 -print_final_stats=1
+
+# Against other loaders, as in docs/comparison.md: make compare ARGS='--workers 32 --runs 1'
+# Streaming wants an older numpy, so it gets an environment apart. Naming torch's version keeps pip from
+# fetching a second one.
+compare: $(TOOLS_READY)
+	cargo build --release -p reshuffle -p reshuffle-python
+	install $(TARGET)/release/libreshuffle_native.so python/reshuffle/_native.abi3.so
+	$(TOOLS)/bin/python -m venv --without-pip $(COMPARE_VENV)
+	{ echo $(CURDIR)/python; echo "import site; site.addsitedir('$$($(TOOLS)/bin/python $(SITE_PACKAGES))')"; } \
+		> "$$($(COMPARE_VENV)/bin/python $(SITE_PACKAGES))/checkout.pth"
+	$(COMPARE_VENV)/bin/python -m pip install --quiet --no-cache-dir -r benchmarks/compare/requirements.txt \
+		"$$($(TOOLS)/bin/python -m pip freeze | grep ^torch==)"
+	PATH="$(TARGET)/release:$$PATH" $(COMPARE_VENV)/bin/python -m benchmarks.compare $(ARGS)
 
 # Afterwards target/venv/bin holds `reshuffle`, and a `python` that imports this checkout's package.
 develop: $(TOOLS_READY)
