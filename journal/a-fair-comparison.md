@@ -1,0 +1,50 @@
+# A fair comparison
+
+**The problem.** The aim was a quarter of the time of any peer that really reshuffles, at 16 or more workers. Whoever
+writes the benchmark also sets up the peers, so each choice below was made in the peer's favour. The results are in
+`docs/comparison.md`.
+
+**Which cache DistributedSampler gets.** Passes an epoch at 16 workers with three slices of disk, in epochs 13 to 16,
+against 0.159 for `ring`:
+
+| cache | passes | `ring`'s time over its time |
+|---|---|---|
+| none | 1.002 | 0.16 |
+| LRU | 0.838 | 0.19 |
+| foresight (Belady's rule) | 0.399 | 0.40 |
+
+It is tempting to say that three slices of sixteen can hit only 3/16 of the time. That holds only for a cache that does not
+know the future, and the seed tells it. Our schemes use that knowledge, so a peer should be allowed it too. With it the
+aim is **missed at 16 workers** and met at 64 (0.23). We kept the row, though no library that we compared ships it.
+
+**How many epochs.** A first trial of five epochs showed foresight at 0.854 passes and LRU at 0.873, as if it hardly
+mattered. It pays only once the samples that it kept come round again, so the runs are 17 and 25 epochs, with the last
+four shown apart. To see where it settles, we replayed `sampler.Foresight` for 120 epochs, counting misses with no payload
+(four ranks, 160 samples each):
+
+| workers | epochs 13-16 | epochs 21-24 | epochs 40-119 |
+|---|---|---|---|
+| 16 | 0.399 | 0.487 | 0.474 |
+| 32 | 0.627 | 0.612 | 0.616 |
+| 64 | 0.803 | 0.705 | 0.722 |
+| 240 | 0.939 | 0.918 | 0.848 |
+
+So the epochs that we show apart are a little better for it than a long job. `ring` sent 0.159 at both 16 and 64 workers,
+which is a quarter of 0.636: against this peer the aim would be met from a little over 32 workers.
+
+**Streaming's settings.** Its global shuffle cost 0.89, 1.70, 3.36 and 6.64 passes at 1, 2, 4 and 8 samples a shard. We
+stopped there, and swept with no cap, since time follows bytes. Its index is added to its cache limit, because at one sample
+a shard it would take up to 0.9 of a slice. It fetches one batch ahead instead of eight, which with large shards would be
+more than the small cache holds. Its default is also run on a corpus shuffled when written, which takes its batches from
+5.27 classes to 8.14: showing only the sorted corpus would have blamed it for something that its users can avoid.
+
+**Streaming has no HTTP client.** We could have registered one of ours, but then the fetching would not be Streaming's. Its
+S3 client needs only HEAD and GET, so it uses the same server as the sampler. That costs CPU: at 64 workers and 80 Mbit/s
+its link was busy only 86% of the worst run, against 99% at 16 workers and 40 Mbit/s. The page gives the ratio by bytes too.
+
+**Side by side.** One after another, three runs would take about an hour. Side by side on separate links they take 15
+minutes, and all meet the same noise. The column *link busy* is there to show when that goes wrong; `--at-once 1` avoids it.
+
+**What failed.** Streaming's first runs died of missing shards, which looked like its cache thrashing. It was the harness:
+a forked trainer ran the exit handlers to free Streaming's shared memory, and among them was the parent's, which deleted
+the temporary folder with the corpus in it.
