@@ -141,11 +141,12 @@ impl Desk {
         {
             self.let_go = false;
             self.released.clear();
-            for waiter in self.waiters.values_mut() {
+            for (link, waiter) in &mut self.waiters {
                 (waiter.attended, waiter.found) = (false, 0);
                 // It was waiting for the slice before this one, which now takes a release of its own.
                 if let Request::Epoch { epoch, members, rank } = &waiter.request
                     && rank.of == self.local_ranks
+                    && self.asked_on.get(&rank.index) == Some(link)
                 {
                     self.asks.entry(rank.index).or_insert(Ask { epoch: *epoch, members: members.clone() });
                 }
