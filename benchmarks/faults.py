@@ -206,6 +206,23 @@ def loss(job, bytes_limit=1.05):
     return row(job, [*job.lossy, recovered], bytes_limit, against(worst, 1.10))
 
 
+def together(job):
+    """1% loss, a wiped worker and a master crash in one epoch."""
+
+    def action():
+        job.cluster.kill(VICTIM)
+        job.cluster.kill("m0")
+        shutil.rmtree(job.cluster.nodes[VICTIM]["dir"])
+        job.cluster.restart("m0")
+        job.cluster.restart(VICTIM)
+
+    job.set_loss(0.01)
+    struck = job.mid_epoch(action)
+    job.set_loss(0)
+    period = (struck["period_s"] - struck["observed"]) / job.period_s
+    return row(job, [struck, *job.recover()], 1.5, against(period, 1.5))
+
+
 def plan(args, *flags):
     argv = [args.program, "plan", "--scheme", args.scheme, "--loss", 0.01, "--json", *flags]
     return json.loads(subprocess.check_output(list(map(str, argv))))
@@ -223,7 +240,8 @@ def loss_1mb(job):
 
 # In this order, since the standby's etcd does not outlive its row.
 ROWS = {
-    row.__name__.replace("_", "-"): row for row in [wipe, pause, master, leave, join, loss, standby, loss_1mb]
+    row.__name__.replace("_", "-"): row
+    for row in [wipe, pause, master, leave, join, loss, together, standby, loss_1mb]
 }
 
 
