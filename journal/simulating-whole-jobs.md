@@ -1,0 +1,98 @@
+# Simulating whole jobs
+
+**The problem.** Master, sender, relay and worker had run only without faults. A fault run on real processes takes tens of
+seconds, cannot cut power, and cannot be repeated exactly. The bugs that matter need two or three faults in one order.
+
+**What was built.** `crates/sim` runs the four real state machines, with trainers and an operator that speak the real protocols,
+on one thread and one clock. A seed fixes the job and its faults. `make sweep` runs 100,000 seeds, `make test` 600, and
+`cargo run --profile sim -p reshuffle-sim -- replay SEED` prints every message of one. A seed replays exactly on the same
+source; any change to what nodes send gives it another story, so a fixed bug gets no pinned seed.
+
+## Choices
+
+- **Tiny jobs, many of them.** Up to 120 samples and mostly up to 8 workers; a seed costs about 31 ms. A profile showed 30% of the
+  time in permutations, while jobs could start at epoch 1,000, to which `structured` replays its layout. They now start at 30 or less.
+- **A few kinds of fault a seed**, of 27, so that those few meet often. Durations are drawn by order of magnitude, from 20 ms to 10 s.
+  Half of the faults strike after a number of messages instead of at a time, because the busy moments are short.
+- **Partitions hold bytes back; they do not drop them**, as with TCP. That is what found bug 2: a dead process can go on talking.
+- **The judge sees only boundaries**: messages, saves and disks. Looking inside the nodes would have been shorter, but would share
+  their mistakes and break with every change. It checks a claim when it is made, not when harm follows: at each acknowledgement it
+  recovers a copy of the disk with all unsynced writes lost. So acknowledging before the sync fails 587 of 600 seeds, with no need for
+  a power cut in the right millisecond. It does take slices from the planner (a fresh one, checking that they share out the corpus); the
+  fault run's checker is the one that knows no planner.
+- **Damage is excused by the sample.** A byte flipped under a running worker may reach a trainer's own hash check, so the judge works
+  out which samples a flip harmed and forgives only those. Otherwise a worker that skips its hash would hide behind the fault.
+- **A node that exits fails the seed**, unless its disk is really broken or really too small.
+- **An old master learns nothing from its lease** for up to 8 s after it wakes. Even so a node's own fence is never reached, because the
+  master steps down on the node's hello. So one fault replays an old order on a live link.
+
+## What it found
+
+In the order found. The counts are failing seeds in the sweep that showed each.
+
+| | seeds | bug | fix |
+|---|---|---|---|
+| 1 | 13 of 2,000 | One failed corpus read stopped the job for good: a sender with a problem got no work, and only work cleared the problem. | An idle sender drops its problem. |
+| 2 | 1 of 2,000 | A restarted worker was refused as a duplicate, and exited, when its dead predecessor's heartbeats came late. | Asking for two heartbeats a second apart still failed 6 of 40,000. Now a roll call, which the dead cannot answer. |
+| 3 | 1 of 2,000 | Between its welcome and its cap, a relay took "no cap yet" for "no cap" and gave senders a 16 MB window. A master crash then resent much of it. | No window before the cap is known. |
+| 4 | 1 of 2,000 | With no fault, workers that were last to reach a new relay missed epoch 0's stream, and epoch 1 broke promise 5. | A new relay waits for all workers, not half. |
+| 5 | several of 2,000 | A wiped worker with no spare guessed its old slice's size from below, and had no room for the last sample. Its trainer waited for ever. | The guess grows as sizes are learnt. |
+| 6 | 1 of 3,000 | A shrink that a failing disk refused was not tried again, so the store stayed over its budget. | Tried every second. |
+| 7 | 1 of 40,000 | A full disk's lower limit stayed for ever if the trouble ended between two polls. | Lifted whenever there is no trouble. |
+| 8 | 3 of 40,000 | An ask on a connection that the trainer had given up, read late, replaced its newer ask. The barrier never opened. | The newest connection wins. |
+| 9 | 1 of 60,000 | After bug 5's repair a change of goal used the old guess again, shed nothing, and overran the budget. | The size is counted anew. |
+| 10 | 1 of 6,000, all with striped samples | A repair that itself lost frames was asked for again only after a full timeout: two minutes for one sample, on a slow link with 20% loss. | Ask again at once. A repair that is lost whole still waits. |
+| 11 | 1 of 100,000 | A release revived the ask that bug 8's fix had set aside, and took a slice from its reader. | Only the newest connection's ask is revived. |
+
+None gave a trainer wrong bytes or a wrong slice: the hashes and the worker's own count of its slice held throughout. Four were hangs.
+Rare shapes hide their bugs: 10 showed only when the scenario was forced, for one sweep, to stripe a sample in every seed.
+
+## Where the simulation was wrong
+
+Most of the first failures were its own: local sockets left half open, connections to a dark machine that nobody retried, and a
+deposed master writing to a record that had been replaced. Four later changes were to what the judge accepts:
+
+- Serials may repeat once the record and every member's copy of it are lost. Nothing could prevent that.
+- The bytes that a master crash may send twice were bounded by a relay's window. That forgot what the link carries until the sender
+  finds the new master (1 seed of 40,000). The bound rose from 98 to 142 kB, in a corpus of 1.2 MB, and the judge now also checks sample
+  by sample that no worker asks a new master for what it holds.
+- A flip cannot be pinned on a sample while writes are unsynced, or when it lands in a half-received striped sample. Then all of that
+  process's samples are excused.
+- A file that a failing disk would not let shrink may keep its old length, until 2 s after the disk recovers.
+
+The simulated disk also counted a flip as an unsynced write, so a crash could bring back one that a second flip had undone.
+
+Not simulated: the shell (sockets, TLS, etcd), the real client, and memory. Bookkeeping bytes are not checked, since jobs this small
+cannot reach that allowance.
+
+## The sweep
+
+`RAYON_NUM_THREADS=12 make sweep` at commit 6cd907e, on a busy 32-core AMD EPYC VM: **none of 100,000 seeds failed**, in 261 s. They held
+965,268 faults and 806,532 epochs, in 236.5 simulated hours. The sweep before it, one fix earlier, found bug 11, so rarer bugs are likely to
+remain: run fresh seeds with `ARGS='--from 100000'`. The 600 seeds of `make test`, with the test of replay, take 21 s on two cores.
+
+## Planted bugs
+
+`make planted-bugs ARGS='--fault-runs 3'` edits a scratch copy, one bug at a time. With no bug, nothing fails.
+
+| bug | of 600 seeds | of 3 fault runs |
+|---|---|---|
+| acknowledge before sync | 587 | 0 |
+| skip the hash after decoding | 4 | 3 |
+| skip the hash after a restart | 51 | 3 |
+| ignore the term | 35 | 0 |
+| ignore the term, in nodes only | 16 | 0 |
+| trust a wiped worker's old map | 31 | 0 |
+| release before all have asked | 460 | 3 |
+| release before all hold their slices | 599 | 0 |
+| release before all local ranks have asked | 499 | 3 |
+| release without saving the record | 600 | 0 |
+| overrun the disk budget | 252 | 3 |
+| resend what was acknowledged | 91 | 0 |
+
+The fault run sees only what trainers get. It cuts no power, has one master and counts no bytes; and a worker hands over no slice until it
+holds it, so a master that trusts an old map or releases early costs it only time. The two hash bugs also switch off the client's check,
+which would otherwise hide them from it. The thinnest catch is the hash after decoding: side information must be damaged between its write and its use.
+
+One planted bug was no bug. Replacing every coded step by plain broadcasts kept promise 5 in all of 600 seeds, because a ring's sample is
+still sent once for several owners. It was taken off the list.
