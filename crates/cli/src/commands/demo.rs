@@ -38,7 +38,7 @@ pub fn run(args: Args) -> Result<()> {
         .context("cannot make a temporary folder")?;
     CORPUS.write_folder(folder.path())?;
     println!(
-        "{} files ({}), {} worker processes with {} slices of spare disk, one shared link of {}.",
+        "{} files ({}), {} worker processes with {} slices of spare disk,\nand one shared link of {}.",
         CORPUS.samples,
         show_bytes(CORPUS.sizes().bytes()),
         nodes.workers.count(),
@@ -58,11 +58,12 @@ pub fn run(args: Args) -> Result<()> {
         ));
     }
 
-    println!("\nscheme       first epoch   each later epoch: link bytes     time   fewer bytes   faster");
+    println!("\n                           each later epoch");
+    println!("scheme       first epoch   link bytes     time   fewer bytes   faster");
     let uncoded = &rows[0].2;
     for (scheme, first_s, steady) in &rows {
         println!(
-            "{scheme:<12} {first_s:>9.2} s {:>30} {:>6.2} s {:>12.1}x {:>7.1}x",
+            "{scheme:<12} {first_s:>9.2} s {:>12} {:>6.2} s {:>12.1}x {:>7.1}x",
             show_bytes(steady.mean_link_bytes),
             steady.median_period_s,
             uncoded.mean_link_bytes as f64 / steady.mean_link_bytes as f64,
