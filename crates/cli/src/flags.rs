@@ -114,8 +114,10 @@ pub struct NodeFlags {
     /// Each worker's budget for samples [default: its slice plus the spare]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     pub disk: Option<u64>,
+    /// How many senders share the reading and coding
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub senders: u8,
+    /// How many relays share the link
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub relays: u8,
     /// One leads and the others stand by; more than one needs --etcd

@@ -14,6 +14,7 @@ pub struct LogFlags {
     /// error, warn, info, debug or trace
     #[arg(long, alias = "log", global = true, value_name = "LEVEL", default_value = "info")]
     log_level: Level,
+    /// Lines for people, or one JSON object a line
     #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
     log_format: Format,
 }

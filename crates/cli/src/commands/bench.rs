@@ -18,6 +18,7 @@ pub struct Args {
     /// How many epochs to run, counting the first, which starts from empty disks
     #[arg(long, value_name = "E", value_parser = clap::value_parser!(u64).range(1..))]
     epochs: u64,
+    /// The epoch to start at
     #[arg(long, value_name = "T", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..1 << 62))]
     first_epoch: u64,
     /// Seconds that each trainer spends on an epoch, reading its slice at an even pace
@@ -32,6 +33,7 @@ pub struct Args {
     /// Keep the job's folder here [default: a temporary one]
     #[arg(long, value_name = "RUN")]
     dir: Option<PathBuf>,
+    /// Print JSON, for programs
     #[arg(long)]
     json: bool,
     #[command(flatten)]

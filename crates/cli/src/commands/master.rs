@@ -30,11 +30,13 @@ const STAND_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// A name that no other master of the job has
     #[arg(long, default_value = "m0", value_parser = flags::node_name)]
     name: String,
     /// Where the job record is kept; with --etcd, this master's own copy of it
     #[arg(long)]
     dir: PathBuf,
+    /// Where the other nodes and operators reach it
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400", value_parser = flags::address)]
     listen: String,
     /// The first members are w0, w1 and so on

@@ -7,7 +7,9 @@ use crate::{flags, run::Run};
 pub struct Args {
     #[command(flatten)]
     run: Run,
+    /// Whether they join or leave
     change: Change,
+    /// The workers' names
     #[arg(value_name = "NAME", required = true, value_parser = flags::node_name)]
     names: Vec<String>,
 }

@@ -6,6 +6,7 @@ use crate::{flags, monitor::MetricsFlag, security::SecurityFlags};
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// A name that no other relay of the job has
     #[arg(long, default_value = "r0", value_parser = flags::node_name)]
     name: String,
     #[command(flatten)]

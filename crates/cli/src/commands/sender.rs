@@ -10,6 +10,7 @@ use crate::{flags, indexing, monitor::MetricsFlag, security::SecurityFlags};
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// A name that no other sender of the job has
     #[arg(long, default_value = "s0", value_parser = flags::node_name)]
     name: String,
     #[command(flatten)]

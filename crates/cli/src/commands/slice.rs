@@ -13,8 +13,10 @@ use crate::{flags, run::Run};
 pub struct Args {
     #[command(flatten)]
     run: Run,
+    /// The epoch, counting from 0
     #[arg(long, value_name = "T", allow_negative_numbers = true)]
     epoch: Epoch,
+    /// The worker whose slice it is
     #[arg(long, value_name = "NAME")]
     worker: String,
     /// The membership, separated by commas [default: the job's]

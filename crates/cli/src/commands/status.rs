@@ -15,6 +15,7 @@ use crate::{
 pub struct Args {
     #[command(flatten)]
     run: Run,
+    /// Print JSON, for programs
     #[arg(long)]
     json: bool,
     /// Every epoch, event and slow worker, and not only the latest and the slowest
