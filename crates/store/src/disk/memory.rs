@@ -159,10 +159,6 @@ impl MemoryDisk {
         });
     }
 
-    pub fn wipe(&self) {
-        self.restore(&Snapshot::default());
-    }
-
     /// Damages the byte at `offset` modulo the file's length, if the file has any.
     pub fn flip_byte(&self, file: File, offset: u64) {
         let contents = &mut self.state().files[file as usize];
