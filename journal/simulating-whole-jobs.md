@@ -73,7 +73,8 @@ remain: run fresh seeds with `ARGS='--from 100000'`. The 600 seeds of `make test
 
 ## Planted bugs
 
-`make planted-bugs ARGS='--fault-runs 3'` edits a scratch copy, one bug at a time. With no bug, nothing fails.
+`make planted-bugs ARGS='--fault-runs 3'` edits a scratch copy, one bug at a time. With no bug, nothing fails. The counts of
+seeds move a little whenever the nodes change; these are from before bug 10 was fixed, and all twelve were caught again at 6cd907e.
 
 | bug | of 600 seeds | of 3 fault runs |
 |---|---|---|
