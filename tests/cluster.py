@@ -34,12 +34,14 @@ def in_parallel(call, items):
 
 
 def free_port():
-    """From below the range that outgoing connections use, so that it stays free across a restart."""
+    """Chosen and claimed as `up` does, so that it stays free until it is used, and across a restart."""
     while True:
         port = random.SystemRandom().randrange(10_000, 32_000)
-        with socket.socket() as probe:
-            if probe.connect_ex(("127.0.0.1", port)) != 0:
-                return port
+        with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as claim:
+            claim.bind(f"\0reshuffle-port-{port}")
+            socket.create_server(("127.0.0.1", port)).close()
+            claim.detach()  # held until this process ends
+            return port
 
 
 def write_corpus(folder, samples, sample_bytes=2000):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, wait_until
+from cluster import PATIENCE_S, free_port, wait_until
 
 ROOT = Path(__file__).parents[1]
 
@@ -28,8 +28,7 @@ def get(address, path):
 
 
 def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return f"127.0.0.1:{probe.getsockname()[1]}"
+    return f"127.0.0.1:{free_port()}"
 
 
 def restart_with_metrics(cluster, name):

@@ -1,6 +1,13 @@
 //! Where the masters of a job on this machine listen, and how one is elected.
 
-use std::{collections::BTreeSet, net::TcpListener};
+use std::{
+    mem,
+    net::TcpListener,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixDatagram},
+    },
+};
 
 use anyhow::{Result, anyhow, ensure};
 use reshuffle_shell::ledger::etcd::Etcd;
@@ -48,7 +55,26 @@ pub fn metrics_address(nodes: &NodeFlags, master: usize) -> Result<String> {
 
 /// From below the range that outgoing connections use, so that none takes one while its master is down.
 fn free_ports() -> impl Iterator<Item = u16> {
-    let mut tried = BTreeSet::new();
     let candidates = (0..1000).map(|_| 10_000 + (node::random() % 22_000) as u16);
-    candidates.filter(move |&port| tried.insert(port) && TcpListener::bind(("127.0.0.1", port)).is_ok())
+    candidates.filter(|&port| claim(port) && TcpListener::bind(("127.0.0.1", port)).is_ok())
+}
+
+/// A port looks free until its master starts, and whenever that is down. So jobs on one machine also hold a
+/// name for each port, which the kernel frees when this process ends.
+fn claim(port: u16) -> bool {
+    let name = SocketAddr::from_abstract_name(format!("reshuffle-port-{port}"));
+    name.and_then(|name| UnixDatagram::bind_addr(&name)).map(mem::forget).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_port_is_not_offered_twice_though_nobody_listens_on_it_yet() {
+        let ports: BTreeSet<_> = (0..600).filter_map(|_| free_ports().next()).collect();
+        assert_eq!(ports.len(), 600);
+    }
 }
