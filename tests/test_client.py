@@ -148,9 +148,7 @@ def test_damage_under_a_reader_is_repaired(up, corpus):
     cluster = up(2)
     part = cluster.epoch(0)["w0"]
     marker = corpus[part.keys[5]][:32]
-    files = [file for file in Path(cluster.nodes["w0"]["dir"]).rglob("*") if file.is_file()]
-    [data_file] = [file for file in files if marker in file.read_bytes()]
-    with data_file.open("r+b") as file:
+    with Path(cluster.nodes["w0"]["dir"], "reshuffle.data").open("r+b") as file:
         file.seek(file.read().index(marker))
         file.write(bytes(32))
     assert list(part) == [corpus[key] for key in part.keys]

@@ -98,8 +98,10 @@ def test_a_job_with_credentials_outlives_restarts_and_writes_its_key_nowhere(up,
     # The record in the folder must not pass for the status of a job that is running.
     assert "give --credentials" in refusal("status", cluster.run)
 
+    cluster.stop()  # running nodes replace their files
     key = (ours / "node.key").read_bytes().splitlines()[2]
     written = [cluster.log, *(path for path in cluster.run.rglob("*") if path.is_file())]
+    assert cluster.run / "cluster.json" in written
     assert not [path for path in written if key in path.read_bytes()]
 
 
@@ -192,21 +194,20 @@ def test_a_workers_folder_is_closed_to_other_users_unless_opened_to_its_group(up
     cluster.epoch(0)
     worker = cluster.nodes["w0"]
 
-    def access():
+    def kill_and_see_access():
+        cluster.kill("w0")  # a running worker replaces its files
         return {
             path.name: mode(path) & 0o077 for path in [Path(worker["dir"]), *Path(worker["dir"]).iterdir()]
         }
 
-    assert set(access().values()) == {0}
-    cluster.kill("w0")
+    assert set(kill_and_see_access().values()) == {0}
     worker["argv"].append("--allow-group")
     cluster.restart("w0")
     cluster.epoch(1)
-    opened = access()
+    opened = kill_and_see_access()
     assert (opened.pop("w0"), opened.pop("worker.sock"), set(opened.values())) == (0o050, 0o060, {0o040})
 
-    cluster.kill("w0")
     worker["argv"].pop()
     cluster.restart("w0")
     cluster.epoch(2)
-    assert set(access().values()) == {0}
+    assert set(kill_and_see_access().values()) == {0}
