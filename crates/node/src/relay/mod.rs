@@ -143,10 +143,10 @@ impl Relay {
             }
             ToRelay::Fetched { ticket } => Cargo::Fetched { ticket },
             ToRelay::Burst(envelope) => {
-                if feeder.received_bytes - feeder.forwarded_bytes > wire::MAX_WINDOW_BYTES {
-                    return Err(Malformed("burst beyond the window"));
-                }
                 if envelope.purpose != Purpose::Repair {
+                    if feeder.received_bytes - feeder.forwarded_bytes > wire::MAX_WINDOW_BYTES {
+                        return Err(Malformed("burst beyond the window"));
+                    }
                     feeder.received_bytes += tail.len() as u64;
                 }
                 Cargo::burst(envelope, tail)?
@@ -307,5 +307,32 @@ impl Machine for Relay {
 
     fn vitals(&self, _: Time) -> Option<Vitals> {
         Some(Vitals::Follower(self.master.vitals()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_wire::relay::{Receivers, frames_message};
+
+    use super::*;
+
+    #[test]
+    fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
+        let identity = Identity { name: "r0".into(), incarnation: 1 };
+        let mut relay =
+            Relay::new(RelayConfig { identity, masters: vec!["m0".into()], address: "r0".into() });
+        let (link, now) = (LinkId(1), Time::ZERO);
+        // A sender's last burst may reach past the window's end.
+        let received_bytes = wire::MAX_WINDOW_BYTES + 1;
+        relay.senders.insert(
+            link,
+            Feeder { incarnation: 2, heard_at: now, received_bytes, forwarded_bytes: 0, ack_is_due: false },
+        );
+        let mut send = |purpose| {
+            let burst = ToRelay::Burst(Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 });
+            relay.hear_sender(now, link, burst, frames_message(0).into())
+        };
+        assert!(send(Purpose::Repair).is_ok());
+        assert!(send(Purpose::Stream).is_err());
     }
 }
