@@ -148,7 +148,7 @@ impl Sender {
                 if spec.corpus != self.corpus || known.as_ref().is_some_and(|known| *known != *spec) {
                     return out.fail("the master now runs another job; restart this sender");
                 }
-                self.recent.link_loses |= link.loss.rate > 0.0 || !link.loss.by_worker.is_empty();
+                self.recent.suit(&link);
                 (self.spec, self.repair_mode) = (Some(*spec), link.repair);
                 self.abandon_stream();
             }
