@@ -22,8 +22,8 @@ def assert_refused(arguments, *words):
     assert all(str(word) in line for word in words), line
 
 
-def contents(folder):
-    files = (path for path in folder.rglob("*") if path.is_file() and path.suffix not in (".log", ".address"))
+def contents(folder, but=()):
+    files = (path for path in folder.rglob("*") if path.is_file() and path.suffix not in but)
     return {path: path.read_bytes() for path in files}
 
 
@@ -90,8 +90,10 @@ def test_a_file_changed_under_a_running_job_is_named_and_never_delivered(up, tmp
     (tmp_path / "corpus" / key).write_bytes(bytes(len(corpus[key])))
     with pytest.raises(reshuffle.Timeout):
         cluster.connect("w0").epoch(0, 1)
-    wait_until(lambda: not is_running(cluster.pid), "the job has stopped")
-    assert f"{key} changed" in cluster.log.read_text().splitlines()[-1]
+    assert cluster.wait() == 2, "a refusal"
+    last = cluster.log.read_text().splitlines()[-1]
+    assert f"{key} changed" in last
+    assert "reshuffle index" in last
     (tmp_path / "corpus" / key).write_bytes(corpus[key])
     with Cluster(tmp_path / "corpus", cluster.run, 1) as resumed:
         assert_whole(resumed.epoch(0), corpus)
@@ -122,12 +124,14 @@ def test_a_run_folder_of_another_job(up, start, tmp_path, corpus):
     cluster.epoch(0)
     assert_refused(start, "already running")
     cluster.stop()
-    before = contents(cluster.run)
+    # Every start writes these anew, and a stopped job needs neither.
+    passing = (".log", ".address")
+    before = contents(cluster.run, but=passing)
     write_corpus(tmp_path / "other", 5)
     for other in (["--seed", 1], ["--scheme", "uncoded"], ["--spare", 1]):
         assert_refused([*start, *other], "another job")
     assert_refused(["up", "--corpus", tmp_path / "other", *start[3:]], "another job")
-    assert contents(cluster.run) == before
+    assert contents(cluster.run, but=passing) == before
     with Cluster(tmp_path / "corpus", cluster.run, 2) as resumed:
         assert_whole(resumed.epoch(0), corpus)
 
