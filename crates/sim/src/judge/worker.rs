@@ -148,9 +148,9 @@ impl WorkerWatch {
         // In a storm a sample can be lost or pushed out, and be wanted again for good reason.
         if self.only_master_fails {
             let held = self.disk.durable();
-            let wanted_anyway =
-                self.process.coming.iter().copied().filter(|it| wants(it) && held.contains(it));
-            let wanted_anyway = BTreeSet::from_iter(wanted_anyway);
+            let offered = arrivals.iter().flat_map(|arrival| arrival.wants.iter());
+            let samples = self.process.coming.iter().chain(offered).copied();
+            let wanted_anyway = BTreeSet::from_iter(samples.filter(|it| wants(it) && held.contains(it)));
             let first = self.process.wanted_though_held.entry(goal.epoch).or_insert(wanted_anyway.clone());
             let again = &wanted_anyway - first;
             ensure!(again.is_empty(), "promise 4: {name} has samples {again:?} sent again");
