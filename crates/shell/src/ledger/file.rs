@@ -4,6 +4,7 @@ use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
     net::SocketAddr,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -87,10 +88,16 @@ impl FileLedger {
     }
 
     fn replace(&self, record: &Record) -> io::Result<()> {
-        let mut next = File::create(self.dir.join(NEXT_RECORD))?;
+        // The lock is on the folder, not its name. If the name now leads elsewhere, another master may be there.
+        let identity = |folder: fs::Metadata| (folder.dev(), folder.ino());
+        if identity(fs::metadata(&self.dir)?) != identity(self.locked_dir.metadata()?) {
+            return Err(io::Error::other("the folder was replaced under this master"));
+        }
+        let dir = Path::new("/proc/self/fd").join(self.locked_dir.as_raw_fd().to_string());
+        let mut next = File::create(dir.join(NEXT_RECORD))?;
         next.write_all(&serde_json::to_vec(record)?)?;
         next.sync_all()?;
-        fs::rename(self.dir.join(NEXT_RECORD), self.dir.join(RECORD))?;
+        fs::rename(dir.join(NEXT_RECORD), dir.join(RECORD))?;
         self.locked_dir.sync_all()
     }
 }
@@ -104,5 +111,33 @@ impl Ledger for FileLedger {
         let failed =
             |error| format!("cannot save the job record in {}: {error}; check that disk", self.dir.display());
         self.replace(record).map_err(failed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
+    use reshuffle_wire::control::{JobState, Roster};
+
+    use super::*;
+
+    fn record(term: u64) -> Record {
+        let sizes = SizeProfile::of(4, |_| 10);
+        let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
+        let roster = Roster { version: 1, members: Membership::numbered(2).unwrap(), removed: Vec::new() };
+        let (link, corpus, epochs, events) = Default::default();
+        Record { term, state: JobState { spec, roster, release: None }, link, corpus, epochs, events }
+    }
+
+    #[test]
+    fn a_master_whose_folder_was_replaced_cannot_overwrite_its_successor() {
+        let scratch = tempfile::tempdir().unwrap();
+        let dir = scratch.path().join("master");
+        let mut old = FileLedger::lock(&dir).unwrap();
+        old.save(&record(1)).unwrap();
+        fs::remove_dir_all(&dir).unwrap();
+        FileLedger::lock(&dir).unwrap().save(&record(2)).unwrap();
+        assert!(old.save(&record(1)).is_err());
+        assert_eq!(FileLedger::read(&dir).unwrap().unwrap().term, 2);
     }
 }
