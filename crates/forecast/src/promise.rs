@@ -15,6 +15,11 @@ pub enum Caveat {
          epoch may cost more than half of uncoded delivery; split them, use fewer workers or raise --disk"
     )]
     HugeSamples { percent: f64 },
+    #[error(
+        "a --disk of {slices:.1} slices cannot hold the layout, so an epoch may cost more than half of uncoded \
+         delivery; raise it, or lower --spare to what fits"
+    )]
+    SmallDisk { slices: f64 },
 }
 
 /// What a sample costs besides its bytes whenever it is sent: its label, with a key of usual length, and
@@ -29,6 +34,9 @@ const PAYLOAD_SHARE: f64 = 0.25;
 /// So few bytes can go plain every epoch and still leave the total under a half.
 const HARMLESS_HUGE_PERCENT: f64 = 5.0;
 
+/// Disks of two slices were forecast to gain 2.26 with uneven epochs, so the line is drawn above that.
+const LEAST_DISK_SLICES: f64 = 2.5;
+
 /// Needs no planning, so a job can ask as it starts. `None` for the schemes and spares of which nothing is promised.
 pub fn caveat(spec: &JobSpec, workers: u32, disk: Option<u64>) -> Option<Caveat> {
     if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || Budget::holds_whole_corpus(disk, spec, workers)
@@ -42,10 +50,30 @@ pub fn caveat(spec: &JobSpec, workers: u32, disk: Option<u64>) -> Option<Caveat>
     if mean_bytes * PAYLOAD_SHARE + OVERHEAD_BYTES * SENT_SHARE > allowed {
         return Some(Caveat::TinySamples { mean_bytes: mean_bytes as u64 });
     }
+    if let Some(slices) =
+        disk.map(|disk| disk as f64 * workers / bytes).filter(|&slices| slices < LEAST_DISK_SLICES)
+    {
+        return Some(Caveat::SmallDisk { slices });
+    }
     let quarter_slice = bytes / workers / 4.0;
     let huge =
         sizes.runs(0..sizes.samples()).filter(|(run, _)| sizes.bounds(run.start).1 as f64 > quarter_slice);
     let huge_bytes: u64 = huge.map(|(run, _)| sizes.estimate_range(run)).sum();
     let percent = 100.0 * huge_bytes as f64 / bytes;
     (percent > HARMLESS_HUGE_PERCENT).then_some(Caveat::HugeSamples { percent })
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::SizeProfile;
+
+    use super::*;
+
+    #[test]
+    fn disks_far_below_the_layout_are_warned_of() {
+        let sizes = SizeProfile::of(1200, |_| 10_000);
+        let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
+        assert_eq!(caveat(&spec, 12, Some(1_300_000)), Some(Caveat::SmallDisk { slices: 1.3 }));
+        assert_eq!(caveat(&spec, 12, Some(3_000_000)), None);
+    }
 }
