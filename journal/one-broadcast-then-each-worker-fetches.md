@@ -24,12 +24,22 @@ The third has one catch-up path for every fault, no retry state in the master, a
 Only the *slice* is fetched. A missing copy that is due later is fetched when it is due, at the same price, so a
 wiped worker costs one slice an epoch for a period (2.6% on the scaled job) and not three at once.
 
-## What it gives up
+## Where that was not enough
 
-If most workers miss most of a sweep (a long partition between the relays and everybody, with the senders still
-connected), they catch up plain: up to one pass for that epoch, where a second coded sweep would cost a sixth.
-The master lessens this by waiting 10 s for many silent workers and only 1 s for a few. A new master does sweep
-again, against the workers' fresh exceptions.
+The first version had no second sweep at all, on the guess that many workers rarely miss the same stream. On
+[real machines](on-real-machines.md) one relay of four was cut off from the workers, one way, for 10 s. It went on
+swallowing its share, and because a ring's deliveries fall due over four epochs, the loss was paid for plain, again and
+again: 2,067, 2,077, 411 and 151 MB fetched, in epochs that normally cost 1,151 MB in all.
+
+So a worker that finds more than a twentieth of a slice missing now says so before it fetches. If an eighth of the
+workers (and at least three) say so within a second, the master sets the same goal again, and the stream is repeated
+against their new exceptions, three times at most. When too few are left to reach that number the answer comes at once,
+so a lone straggler loses nothing. With a third of the workers cut off for 18 s, the epoch then cost 1,926 MB with nothing
+fetched, and the next was normal. That is a different fault from the first: when the relay's was repeated it struck at
+another moment and little was missed, so there is no like-for-like pair of figures.
+
+Rejected: a relay that stops taking work when most of its workers stop reading. With one relay and a majority of workers
+paused, it would starve the rest.
 
 ## When is the stream over?
 

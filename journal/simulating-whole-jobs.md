@@ -52,7 +52,8 @@ Rare shapes hide their bugs: 10 showed only when the scenario was forced, for on
 Most of the first failures were its own: local sockets left half open, connections to a dark machine that nobody retried, and a
 deposed master writing to a record that had been replaced. Four later changes were to what the judge accepts:
 
-- Serials may repeat once the record and every member's copy of it are lost. Nothing could prevent that.
+- Serials may repeat once the record and every member's copy of it are lost. They can also repeat if those who know better are
+  unreachable while a master with no record gathers reports. Leases name the epoch and members, so no wrong slice follows.
 - The bytes that a master crash may send twice were bounded by a relay's window. That forgot what the link carries until the sender
   finds the new master (1 seed of 40,000). The bound rose from 98 to 142 kB, in a corpus of 1.2 MB, and the judge now also checks sample
   by sample that no worker asks a new master for what it holds.
