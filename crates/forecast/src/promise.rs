@@ -16,7 +16,7 @@ pub enum Caveat {
     )]
     HugeSamples { percent: f64 },
     #[error(
-        "a --disk of {slices:.1} slices cannot hold the layout, so an epoch may cost more than half of uncoded \
+        "a --disk of {slices:.2} slices cannot hold the layout, so an epoch may cost more than half of uncoded \
          delivery; raise it, or lower --spare to what fits"
     )]
     SmallDisk { slices: f64 },
@@ -50,8 +50,10 @@ pub fn caveat(spec: &JobSpec, workers: u32, disk: Option<u64>) -> Option<Caveat>
     if mean_bytes * PAYLOAD_SHARE + OVERHEAD_BYTES * SENT_SHARE > allowed {
         return Some(Caveat::TinySamples { mean_bytes: mean_bytes as u64 });
     }
-    if let Some(slices) =
-        disk.map(|disk| disk as f64 * workers / bytes).filter(|&slices| slices < LEAST_DISK_SLICES)
+    // Less than one slice is an error, which gets a line of its own.
+    if let Some(slices) = disk
+        .map(|disk| disk as f64 * workers / bytes)
+        .filter(|slices| (1.0..LEAST_DISK_SLICES).contains(slices))
     {
         return Some(Caveat::SmallDisk { slices });
     }
