@@ -1,14 +1,13 @@
 //! One request and its answer, on a connection of their own, asked again if the worker goes away.
 
 use std::{
-    fs::File,
     io::{self, ErrorKind, Read},
-    os::fd::AsRawFd,
     path::Path,
     thread,
     time::{Duration, Instant},
 };
 
+use reshuffle_folder::Folder;
 use reshuffle_wire::{
     local::{Entry, Progress, Request, Response, SliceHeader},
     message::{self, LENGTH_BYTES},
@@ -203,11 +202,9 @@ fn dial(path: &Path) -> io::Result<Socket> {
     stream.set_write_timeout(Some(TICK))?;
     match (SockAddr::unix(path), path.parent().zip(path.file_name())) {
         (Ok(address), _) => stream.connect(&address)?,
-        // An address holds only 107 bytes, so a deep folder is named by a descriptor instead.
-        (Err(_), Some((folder, name))) => {
-            let folder = File::open(folder)?;
-            let short = Path::new("/proc/self/fd").join(folder.as_raw_fd().to_string()).join(name);
-            stream.connect(&SockAddr::unix(short)?)?;
+        (Err(_too_long), Some((folder, name))) => {
+            let folder = Folder::open(folder)?;
+            stream.connect(&SockAddr::unix(folder.entry(name))?)?;
         }
         (Err(error), None) => return Err(error),
     }

@@ -1,10 +1,9 @@
 //! The kinds of socket that a node listens on and dials.
 
 use std::{
-    fs::{self, File},
+    fs,
     io::{self, Read, Write},
     net::{SocketAddr, ToSocketAddrs},
-    os::fd::AsRawFd,
     path::Path,
     time::Duration,
 };
@@ -13,6 +12,7 @@ use mio::{
     event::Source,
     net::{TcpListener, TcpStream, UnixListener, UnixStream},
 };
+use reshuffle_folder::Folder;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::security::Security;
@@ -62,10 +62,8 @@ impl Listener {
     pub fn unix(path: &Path) -> io::Result<Self> {
         let (folder, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
         _ = fs::remove_file(path);
-        // An address holds only 107 bytes, so the folder is named by a descriptor.
-        let folder = File::open(folder)?;
-        let short = Path::new("/proc/self/fd").join(folder.as_raw_fd().to_string()).join(name);
-        UnixListener::bind(short).map(Self::Unix)
+        let folder = Folder::open(folder)?;
+        UnixListener::bind(folder.entry(name)).map(Self::Unix)
     }
 
     pub fn source(&mut self) -> &mut dyn Source {

@@ -5,12 +5,13 @@
 //! ```
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{self, File},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, anyhow, bail};
 use reshuffle_corpus::{IndexOptions, Location, Manifest, default_manifest_path};
+use reshuffle_folder::{ClaimError, Folder};
 
 use crate::{commands::node, indexing};
 
@@ -19,7 +20,7 @@ const MARKER: &str = "reshuffle.run";
 
 pub struct RunFolder {
     pub path: PathBuf,
-    _lock: File,
+    _lock: Folder,
 }
 
 impl RunFolder {
@@ -29,20 +30,15 @@ impl RunFolder {
         let unusable = |error| {
             anyhow!("cannot use {shown} as the job's folder: {error}; give --dir one you can write to")
         };
-        fs::create_dir_all(path).map_err(unusable)?;
-        let lock = File::open(path).map_err(unusable)?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => {
+        let lock = Folder::claim(path, |_| path.join(MARKER).exists()).map_err(|error| match error {
+            ClaimError::InUse => {
                 anyhow!("a job is already running in {shown}; stop it, or give another --dir")
             }
-            TryLockError::Error(error) => unusable(error),
-        })?;
-        if !path.join(MARKER).exists() {
-            let mut names = fs::read_dir(path).map_err(unusable)?.flatten().map(|entry| entry.file_name());
-            if let Some(name) = names.find(|name| name != "lost+found") {
-                bail!("{shown} holds {name:?}, which is not a job's file; give --dir an empty folder");
+            ClaimError::Foreign(name) => {
+                anyhow!("{shown} holds {name:?}, which is not a job's file; give --dir an empty folder")
             }
-        }
+            ClaimError::Unusable(error) => unusable(error),
+        })?;
         Ok(Self { path: path.canonicalize().map_err(unusable)?, _lock: lock })
     }
 

@@ -1,50 +1,45 @@
 //! The default ledger: a file in the master's folder. Holding the folder's lock is the election.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{self, DirEntry, File},
     io::{self, Write},
     net::SocketAddr,
-    os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
+use reshuffle_folder::{ClaimError, Folder};
 use reshuffle_node::master::{Ledger, Record};
 
 const RECORD: &str = "job.json";
 const NEXT_RECORD: &str = "job.json.next";
 const DAMAGED_RECORD: &str = "job.json.damaged";
 const ADDRESS: &str = "master.address";
-const OWN_FILES: [&str; 5] = [RECORD, NEXT_RECORD, DAMAGED_RECORD, ADDRESS, "lost+found"];
+const OWN_FILES: [&str; 4] = [RECORD, NEXT_RECORD, DAMAGED_RECORD, ADDRESS];
 
 #[derive(Clone)]
 pub struct FileLedger {
     dir: PathBuf,
-    locked_dir: Arc<File>,
+    locked_dir: Arc<Folder>,
 }
 
 impl FileLedger {
     /// Refuses, touching nothing, a folder that is in use or holds someone's files.
     pub fn lock(dir: &Path) -> Result<Self, String> {
         let shown = dir.display();
-        let unusable = |error| {
-            format!("cannot use {shown} as the master's folder: {error}; give --dir one you can write to")
-        };
-        fs::create_dir_all(dir).map_err(unusable)?;
-        let locked_dir = File::open(dir).map_err(unusable)?;
-        locked_dir.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => {
+        let is_ours = |entry: &DirEntry| OWN_FILES.iter().any(|own| entry.file_name() == *own);
+        let locked_dir = Folder::claim(dir, is_ours).map_err(|error| match error {
+            ClaimError::InUse => {
                 format!("another master is running in {shown}; stop it first, or use --etcd for standbys")
             }
-            TryLockError::Error(error) => unusable(error),
+            ClaimError::Foreign(name) => {
+                format!("{shown} holds {name:?}, which is not a master's file; give --dir an empty folder")
+            }
+            ClaimError::Unusable(error) => {
+                format!("cannot use {shown} as the master's folder: {error}; give --dir one you can write to")
+            }
         })?;
-        let mut names = fs::read_dir(dir).map_err(unusable)?.flatten().map(|entry| entry.file_name());
-        match names.find(|name| OWN_FILES.iter().all(|own| name != own)) {
-            Some(name) => Err(format!(
-                "{shown} holds {name:?}, which is not a master's file; give --dir an empty folder"
-            )),
-            None => Ok(Self { dir: dir.into(), locked_dir: Arc::new(locked_dir) }),
-        }
+        Ok(Self { dir: dir.into(), locked_dir: Arc::new(locked_dir) })
     }
 
     /// A damaged record is set aside and counts as lost, since the workers can restore it.
@@ -89,16 +84,15 @@ impl FileLedger {
 
     fn replace(&self, record: &Record) -> io::Result<()> {
         // The lock is on the folder, not its name. If the name now leads elsewhere, another master may be there.
-        let identity = |folder: fs::Metadata| (folder.dev(), folder.ino());
-        if identity(fs::metadata(&self.dir)?) != identity(self.locked_dir.metadata()?) {
+        let dir = &self.locked_dir;
+        if !dir.is_at(&self.dir)? {
             return Err(io::Error::other("the folder was replaced under this master"));
         }
-        let dir = Path::new("/proc/self/fd").join(self.locked_dir.as_raw_fd().to_string());
-        let mut next = File::create(dir.join(NEXT_RECORD))?;
+        let mut next = File::create(dir.entry(NEXT_RECORD))?;
         next.write_all(&serde_json::to_vec(record)?)?;
         next.sync_all()?;
-        fs::rename(dir.join(NEXT_RECORD), dir.join(RECORD))?;
-        self.locked_dir.sync_all()
+        fs::rename(dir.entry(NEXT_RECORD), dir.entry(RECORD))?;
+        dir.sync()
     }
 }
 

@@ -1,10 +1,12 @@
 //! A real disk: one folder, locked for as long as its worker lives.
 
 use std::{
-    fs::{self, TryLockError},
+    fs::{self, DirEntry},
     io::{self, Read, Write},
     path::{Path, PathBuf},
 };
+
+use reshuffle_folder::{ClaimError, Folder};
 
 use super::{Disk, File, synced_file::SyncedFile};
 use crate::OpenError;
@@ -16,14 +18,13 @@ const HEADER: &str = "reshuffle.header";
 const NEXT_HEADER: &str = "reshuffle.header.next";
 const OWN_FILES: [&str; 4] = [DATA, INDEX, HEADER, NEXT_HEADER];
 
-/// What the worker itself, or the file system, keeps beside the store.
-const NEIGHBOURS: [&str; 3] = ["worker.sock", "lease", "lost+found"];
+/// What the worker itself keeps beside the store.
+const NEIGHBOURS: [&str; 2] = ["worker.sock", "lease"];
 
 #[derive(Debug)]
 pub struct FolderDisk {
     dir: PathBuf,
-    /// The lock is on the folder itself: it needs no file, and the kernel frees it however we die.
-    locked_dir: fs::File,
+    locked_dir: Folder,
     files: [SyncedFile; 2],
 }
 
@@ -31,20 +32,15 @@ impl FolderDisk {
     /// Creates the folder if need be. Refuses, touching nothing, one that is in use or is not a worker's.
     pub fn open(dir: &Path) -> Result<Self, OpenError> {
         let unusable = |source| OpenError::Folder { dir: dir.to_owned(), source };
-        create_durably(&std::path::absolute(dir).map_err(unusable)?).map_err(unusable)?;
+        let locked_dir = Folder::claim(dir, is_a_workers).map_err(|error| match error {
+            ClaimError::InUse => OpenError::InUse(dir.into()),
+            ClaimError::Foreign(entry) => OpenError::ForeignFile { dir: dir.into(), entry: entry.into() },
+            ClaimError::Unusable(source) => unusable(source),
+        })?;
         let dir = dir.canonicalize().map_err(unusable)?;
-        let locked_dir = fs::File::open(&dir).map_err(unusable)?;
-        match locked_dir.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(OpenError::InUse(dir)),
-            Err(TryLockError::Error(source)) => return Err(unusable(source)),
-        }
-        if let Some(entry) = first_foreign_entry(&dir).map_err(unusable)? {
-            return Err(OpenError::ForeignFile { dir, entry });
-        }
         let open = |name| SyncedFile::open(&dir.join(name), name == DATA).map_err(unusable);
         let files = [open(DATA)?, open(INDEX)?];
-        locked_dir.sync_all().map_err(unusable)?;
+        locked_dir.sync().map_err(unusable)?;
         Ok(Self { dir, locked_dir, files })
     }
 
@@ -94,27 +90,12 @@ impl Disk for FolderDisk {
         file.write_all(bytes)?;
         file.sync_data()?;
         fs::rename(next, self.dir.join(HEADER))?;
-        self.locked_dir.sync_all()
+        self.locked_dir.sync()
     }
 }
 
-/// A new folder outlives a power cut only once its parent has been synced.
-fn create_durably(dir: &Path) -> io::Result<()> {
-    let missing = dir.ancestors().take_while(|path| !path.exists()).count();
-    fs::create_dir_all(dir)?;
-    dir.ancestors().skip(1).take(missing).try_for_each(|parent| fs::File::open(parent)?.sync_all())
-}
-
-fn first_foreign_entry(dir: &Path) -> io::Result<Option<PathBuf>> {
-    for entry in fs::read_dir(dir)? {
-        let entry = entry?;
-        let name = entry.file_name();
-        let among = |names: &[&str]| names.iter().any(|known| name == *known);
-        // A link under one of our names would lead our writes into somebody's file.
-        let ours = among(&OWN_FILES) && entry.file_type()?.is_file();
-        if !ours && !among(&NEIGHBOURS) {
-            return Ok(Some(name.into()));
-        }
-    }
-    Ok(None)
+fn is_a_workers(entry: &DirEntry) -> bool {
+    let among = |names: &[&str]| names.iter().any(|known| entry.file_name() == *known);
+    // A link under one of our names would lead our writes into somebody's file.
+    among(&NEIGHBOURS) || (among(&OWN_FILES) && entry.file_type().is_ok_and(|kind| kind.is_file()))
 }

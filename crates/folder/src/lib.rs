@@ -1,0 +1,74 @@
+//! Folders that are held open: a job's, a master's and a worker's.
+
+use std::{
+    ffi::OsString,
+    fs::{self, DirEntry, File, TryLockError},
+    io,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
+    path::{Path, PathBuf},
+};
+
+#[derive(Debug)]
+pub struct Folder(File);
+
+#[derive(Debug)]
+pub enum ClaimError {
+    InUse,
+    /// The name of an entry that is somebody else's.
+    Foreign(OsString),
+    Unusable(io::Error),
+}
+
+impl From<io::Error> for ClaimError {
+    fn from(error: io::Error) -> Self {
+        Self::Unusable(error)
+    }
+}
+
+impl Folder {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        File::open(path).map(Self)
+    }
+
+    /// Creates the folder if need be. Refuses, touching nothing, one that is in use or holds someone's files.
+    /// The lock is on the folder itself: it needs no file, and the kernel frees it however we die.
+    pub fn claim(path: &Path, is_ours: impl Fn(&DirEntry) -> bool) -> Result<Self, ClaimError> {
+        create_durably(&std::path::absolute(path)?)?;
+        let folder = Self::open(path)?;
+        folder.0.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => ClaimError::InUse,
+            TryLockError::Error(error) => error.into(),
+        })?;
+        for entry in fs::read_dir(path)? {
+            let entry = entry?;
+            if entry.file_name() != "lost+found" && !is_ours(&entry) {
+                return Err(ClaimError::Foreign(entry.file_name()));
+            }
+        }
+        Ok(folder)
+    }
+
+    /// A path through the descriptor, good for as long as `self` lives. It leads into this very folder even
+    /// if another has taken its name, and is short enough for a socket's address, which holds 107 bytes.
+    pub fn entry(&self, name: impl AsRef<Path>) -> PathBuf {
+        Path::new("/proc/self/fd").join(self.0.as_raw_fd().to_string()).join(name)
+    }
+
+    /// Whether `path` still leads here.
+    pub fn is_at(&self, path: &Path) -> io::Result<bool> {
+        let identity = |folder: fs::Metadata| (folder.dev(), folder.ino());
+        Ok(identity(fs::metadata(path)?) == identity(self.0.metadata()?))
+    }
+
+    /// Makes the names in it durable.
+    pub fn sync(&self) -> io::Result<()> {
+        self.0.sync_all()
+    }
+}
+
+/// A new folder outlives a power cut only once its parent has been synced.
+fn create_durably(dir: &Path) -> io::Result<()> {
+    let missing = dir.ancestors().take_while(|path| !path.exists()).count();
+    fs::create_dir_all(dir)?;
+    dir.ancestors().skip(1).take(missing).try_for_each(|parent| Folder::open(parent)?.sync())
+}
