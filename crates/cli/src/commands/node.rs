@@ -8,21 +8,29 @@ use reshuffle_node::{Identity, Machine};
 use reshuffle_shell::{Network, security::Distrust};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::{flags, logging, security::SecurityFlags};
+use crate::{flags, logging, monitor::MetricsFlag, security::SecurityFlags};
 
+/// For every node but the master.
 #[derive(clap::Args)]
-pub struct MasterFlag {
+pub struct FollowerFlags {
     /// The master's address; with standbys, all of them, separated by commas
     // TOML lets no file have both a key `master` and a section `[master]`, hence the alias.
     #[arg(long = "master", alias = "master-address", value_name = "HOST:PORT", required = true, value_delimiter = ',', value_parser = flags::address)]
     masters: Vec<String>,
+    #[command(flatten)]
+    metrics: MetricsFlag,
+    #[command(flatten)]
+    security: SecurityFlags,
 }
 
-impl MasterFlag {
-    /// A standby that may not be dialled is better found now than when it is needed.
-    pub fn addresses(self, network: &Network) -> Result<Vec<String>> {
+impl FollowerFlags {
+    /// As [`begin`], and returns the masters' addresses too.
+    pub fn begin(self, role: &'static str, name: String) -> Result<(Identity, Network, Vec<String>)> {
+        let (identity, network) = begin(name, &self.security)?;
+        // A standby that may not be dialled is better found now than when it is needed.
         self.masters.iter().try_for_each(|master| network.security().permit_later(master))?;
-        Ok(self.masters)
+        self.metrics.serve(role, &identity.name, &network)?;
+        Ok((identity, network, self.masters))
     }
 }
 

@@ -2,15 +2,13 @@ use anyhow::{Result, bail};
 use reshuffle_node::relay::{Relay, RelayConfig};
 
 use super::node;
-use crate::{flags, monitor::MetricsFlag, security::SecurityFlags};
+use crate::flags;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A name that no other relay of the job has
     #[arg(long, default_value = "r0", value_parser = flags::node_name)]
     name: String,
-    #[command(flatten)]
-    master: node::MasterFlag,
     /// Port 0 takes a free one; the master tells everybody which
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0", value_parser = flags::address)]
     listen: String,
@@ -18,15 +16,11 @@ pub struct Args {
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
     #[command(flatten)]
-    metrics: MetricsFlag,
-    #[command(flatten)]
-    security: SecurityFlags,
+    node: node::FollowerFlags,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (identity, mut network) = node::begin(args.name, &args.security)?;
-    let masters = args.master.addresses(&network)?;
-    args.metrics.serve("relay", &identity.name, &network)?;
+    let (identity, mut network, masters) = args.node.begin("relay", args.name)?;
     let bound = node::listen(&mut network, &args.listen)?;
     let address = match args.advertise {
         Some(host) => format!("{host}:{}", bound.port()),

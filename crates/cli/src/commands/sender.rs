@@ -6,7 +6,7 @@ use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::EncoderThreads;
 
 use super::node;
-use crate::{flags, indexing, monitor::MetricsFlag, security::SecurityFlags};
+use crate::{flags, indexing};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -14,22 +14,16 @@ pub struct Args {
     #[arg(long, default_value = "s0", value_parser = flags::node_name)]
     name: String,
     #[command(flatten)]
-    master: node::MasterFlag,
-    #[command(flatten)]
     corpus: node::CorpusFlags,
     /// Threads that read, hash and encode [default: what suits the corpus]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroU16>,
     #[command(flatten)]
-    metrics: MetricsFlag,
-    #[command(flatten)]
-    security: SecurityFlags,
+    node: node::FollowerFlags,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (identity, network) = node::begin(args.name, &args.security)?;
-    let masters = args.master.addresses(&network)?;
-    args.metrics.serve("sender", &identity.name, &network)?;
+    let (identity, network, masters) = args.node.begin("sender", args.name)?;
     let (location, manifest) = args.corpus.resolve()?;
     // Every sample is hashed as it is read, so a manifest that exists needs no checking now.
     let manifest = Manifest::open(&manifest)

@@ -12,7 +12,7 @@ use reshuffle_wire::local::{Lease, NO_LEASE};
 use rustix::{fs::Mode, process::umask};
 
 use super::{node, worker_folder::Watched};
-use crate::{flags, monitor::MetricsFlag, security::SecurityFlags, units};
+use crate::{flags, units};
 
 pub const SOCKET: &str = "worker.sock";
 const LEASE: &str = "lease";
@@ -32,18 +32,12 @@ pub struct Args {
     #[arg(long)]
     allow_group: bool,
     #[command(flatten)]
-    master: node::MasterFlag,
-    #[command(flatten)]
-    metrics: MetricsFlag,
-    #[command(flatten)]
-    security: SecurityFlags,
+    node: node::FollowerFlags,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (identity, mut network) = node::begin(args.name, &args.security)?;
-    let masters = args.master.addresses(&network)?;
+    let (identity, mut network, masters) = args.node.begin("worker", args.name)?;
     umask(Mode::from_raw_mode(if args.allow_group { 0o027 } else { 0o077 }));
-    args.metrics.serve("worker", &identity.name, &network)?;
     let disk = node::outlast_predecessor(
         || FolderDisk::open(&args.dir),
         |error| matches!(error, OpenError::InUse(_)),
