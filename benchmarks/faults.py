@@ -8,7 +8,9 @@ share their disks, so the first epoch is paid for once. Trainers read and verify
 """
 
 import argparse
+import contextlib
 import json
+import math
 import multiprocessing
 import shutil
 import signal
@@ -26,7 +28,7 @@ import reshuffle
 ROOT = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(ROOT / "tests"))
 
-from cluster import Cluster, in_parallel  # noqa: E402
+from cluster import Cluster, in_parallel, wait_until  # noqa: E402
 from etcd_server import Etcd  # noqa: E402
 
 NORMAL_EPOCHS = 4
@@ -84,14 +86,17 @@ class Job:
         self.epoch += 1
         with ThreadPoolExecutor(1) as thread:
             observed = thread.submit(meanwhile)
-            sockets = [(worker, self.cluster.socket(worker)) for worker in self.members]
-            shares = [(self.epoch, sockets[at::PROCESSES]) for at in range(min(PROCESSES, len(sockets)))]
-            self.keys = dict(chain(*self.args.trainers.starmap(train, shares, chunksize=1)))
+            self.read_epoch()
         dealt = [key for keys in self.keys.values() for key in keys]
         assert len(dealt) == len(set(dealt)) == self.samples, "the slices are not the corpus"
         figures = self.cluster.status()["epochs"][-1]
         print(f"epoch {self.epoch}: {figures['link_bytes']} bytes, {figures['period_s']:.2f} s", flush=True)
         return {**figures, "observed": observed.result()}
+
+    def read_epoch(self):
+        sockets = [(worker, self.cluster.socket(worker)) for worker in self.members]
+        shares = [(self.epoch, sockets[at::PROCESSES]) for at in range(min(PROCESSES, len(sockets)))]
+        self.keys = dict(chain(*self.args.trainers.starmap(train, shares, chunksize=1)))
 
     def mid_epoch(self, action):
         def later():
@@ -223,6 +228,33 @@ def together(job):
     return row(job, [struck, *job.recover()], 1.5, against(period, 1.5))
 
 
+def blackout(job, goes_back=True):
+    """All workers and trainers die part of the way to an epoch. The trainers then ask for the one before."""
+
+    def ask(worker):
+        with contextlib.suppress(reshuffle.Timeout):
+            job.cluster.connect(worker).epoch(job.epoch + 1, 0, progress=False)
+
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(in_parallel, ask, job.members)
+        wait_until(lambda: job.cluster.status()["next"]["sent"] >= job.args.blackout_at, "the link is there")
+        in_parallel(job.cluster.kill, job.members)
+    for worker in job.members:
+        job.cluster.restart(worker)
+    if goes_back:
+        job.read_epoch()
+    epochs = [job.step(), *job.recover()]
+    extra = sum(it["link_bytes"] / job.bytes - 1 for it in epochs)
+    fetched = sum(it["fetch_bytes"] for it in epochs) / job.bytes
+    note = f"in all {extra:.2f} epochs' bytes more, {fetched:.2f} fetched"
+    return row(job, epochs, math.inf, f"{epochs[0]['period_s'] / job.period_s:.3f}x", note)
+
+
+def blackout_and_on(job):
+    """The same, but the trainers ask again for the epoch that they were waiting for."""
+    return blackout(job, goes_back=False)
+
+
 def plan(args, *flags):
     argv = [args.program, "plan", "--scheme", args.scheme, "--loss", 0.01, "--json", *flags]
     return json.loads(subprocess.check_output(list(map(str, argv))))
@@ -239,10 +271,8 @@ def loss_1mb(job):
 
 
 # In this order, since the standby's etcd does not outlive its row.
-ROWS = {
-    row.__name__.replace("_", "-"): row
-    for row in [wipe, pause, master, leave, join, loss, together, standby, loss_1mb]
-}
+IN_ORDER = [wipe, pause, master, leave, join, loss, together, blackout, blackout_and_on, standby, loss_1mb]
+ROWS = {row.__name__.replace("_", "-"): row for row in IN_ORDER}
 
 
 def measure(args, rows, *sizes):
@@ -272,6 +302,7 @@ def main():
     parser.add_argument("--sample-size", type=int, default=125_000)
     parser.add_argument("--rate", default="800Mbit")
     parser.add_argument("--scheme", default="ring")
+    parser.add_argument("--blackout-at", type=float, default=0.5, help="the share of the stream sent by then")
     parser.add_argument("--program", default=ROOT / "target/release/reshuffle")
     parser.add_argument("--dir", help="for the workers' disks [default: the temporary folder]")
     args = parser.parse_args()
