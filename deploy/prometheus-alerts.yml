@@ -12,6 +12,10 @@ groups:
         for: 1m
         annotations:
           summary: The job has no live {{ $labels.role }}.
+      - alert: ReshuffleIsBlocked
+        expr: reshuffle_blocked == 1
+        annotations:
+          summary: The job waits for somebody to act; `reshuffle status` gives the cause and the remedy.
       - alert: ReshuffleStraggler
         expr: reshuffle_worker_straggling == 1
         for: 2m

@@ -52,6 +52,12 @@ impl SizeProfile {
         self.runs.last().map_or(0, |run| run.largest)
     }
 
+    /// The least disk that every one of so many workers needs, since any may be dealt the heaviest slice.
+    pub fn least_disk(&self, workers: u32) -> u64 {
+        let fullest = self.bounds(0).0.saturating_mul(self.samples().div_ceil(workers).into());
+        self.bytes().div_ceil(workers.into()).max(self.largest()).max(fullest)
+    }
+
     /// The least and the most that the sample's size can be.
     pub fn bounds(&self, sample: SampleId) -> (u64, u64) {
         let run = self.runs.get(self.runs.partition_point(|run| run.end <= sample));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshuffle_node::{
-    Exit, Identity, Machine,
+    Exit, Follower, Identity, Machine, Vitals,
     master::{Master, MasterConfig},
     relay::{Relay, RelayConfig},
     sender::SenderConfig,
@@ -25,6 +25,7 @@ use crate::{
 
 const RESTART_AFTER: Duration = Duration::from_millis(500);
 const ELECTION_EVERY: Duration = Duration::from_millis(250);
+const ROUNDS_EVERY: Duration = Duration::from_secs(2);
 
 impl Scenario {
     fn master_addresses(&self) -> Vec<String> {
@@ -129,7 +130,7 @@ impl World {
         self.note(format_args!("{host} exits: {why}"));
         match (host, &why) {
             (Host::Master(_), Exit::Deposed(_)) => {}
-            (Host::Worker(worker), _) if self.judge.slice_exceeds_disk(worker) => {
+            (Host::Worker(worker), _) if self.judge.first_slice_exceeds_disk(worker) => {
                 self.scenario.workers[worker].disk_bytes = None;
             }
             (Host::Worker(worker), Exit::Fatal(line))
@@ -142,6 +143,21 @@ impl World {
         self.processes.entry(host).or_insert_with(|| Process::new(None));
         self.stop(host, RESTART_AFTER, true);
         Ok(())
+    }
+
+    /// An operator restarts a worker with more disk, if it says that it needs that and really does.
+    pub fn do_the_rounds(&mut self) {
+        self.after(ROUNDS_EVERY, Event::Rounds);
+        for worker in 0..self.folders.len() {
+            let host = Host::Worker(worker);
+            let vitals = self.processes.get(&host).and_then(|it| it.machine.as_ref()?.vitals(self.now));
+            let complains = matches!(vitals, Some(Vitals::Follower(Follower { worker: Some(report), .. })) if report.is_blocked);
+            if complains && self.judge.slice_exceeds_disk(worker) {
+                self.note(format_args!("{host} is given more disk"));
+                self.scenario.workers[worker].disk_bytes = None;
+                self.stop(host, RESTART_AFTER, true);
+            }
+        }
     }
 
     pub fn hold_election(&mut self) -> Verdict {

@@ -36,6 +36,7 @@ pub enum Event {
     Turn(Host),
     Start(Host),
     Election,
+    Rounds,
     Fault,
     Repair(Repair),
 }
@@ -106,6 +107,7 @@ impl World {
             world.after(delay, Event::Start(host));
         }
         world.after(Duration::ZERO, Event::Election);
+        world.after(Duration::ZERO, Event::Rounds);
         world.after(world.scenario.fault_gap / 2, Event::Fault);
         world
     }
@@ -127,6 +129,7 @@ impl World {
             Event::Turn(host) => self.take_turn(host)?,
             Event::Start(host) => self.start(host)?,
             Event::Election => self.hold_election()?,
+            Event::Rounds => self.do_the_rounds(),
             Event::Fault => self.plan_fault()?,
             Event::Repair(repair) => self.repair(repair)?,
         }

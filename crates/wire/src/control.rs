@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{frame::Incarnation, repair::RepairMode, status::Status};
 
 /// Raised whenever any message changes shape.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// Each master that takes over has a higher one. Orders of an older term are refused.
 pub type Term = u64;
@@ -138,6 +138,8 @@ pub struct WorkerReport {
     /// Samples that failed their hash since the worker started.
     pub damaged_samples: u64,
     pub problem: Option<String>,
+    /// The problem will not pass until somebody acts.
+    pub is_blocked: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

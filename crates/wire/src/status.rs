@@ -80,6 +80,8 @@ pub struct NextEpoch {
     pub link_bytes: u64,
     pub elapsed_s: f64,
     pub waiting_for: String,
+    /// Why the job cannot go on until somebody acts, and what they can do.
+    pub blocked: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

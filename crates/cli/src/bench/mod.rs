@@ -125,6 +125,11 @@ fn watch(
             peak.cover(dir);
         }
         let Some(Status { epochs, next: Some(next), .. }) = cluster.status() else { continue };
+        // What only the epoch after the last runs into spoils nothing.
+        if let Some(why) = next.blocked.filter(|_| next.epoch.is_none_or(|it| training.epochs.contains(&it)))
+        {
+            bail!("{why}");
+        }
         for figures in epochs.iter().filter(|figures| figures.serial > shown) {
             let EpochFigures { epoch, link_bytes, period_s, .. } = *figures;
             bar.suspend(|| {

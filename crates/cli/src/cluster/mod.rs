@@ -35,6 +35,8 @@ use crate::{
 };
 
 const CHECK_EVERY: Duration = Duration::from_millis(20);
+const ASK_IF_BLOCKED_EVERY: Duration = Duration::from_secs(2);
+const ASK_WITHIN: Duration = Duration::from_secs(5);
 
 pub struct Cluster {
     processes: Vec<Process>,
@@ -166,11 +168,29 @@ impl Cluster {
     }
 
     fn ask(&self, request: &ToMaster) -> Option<Status> {
-        operator::ask(&self.masters, request, &self.security, Duration::from_secs(5)).ok()
+        operator::ask(&self.masters, request, &self.security, ASK_WITHIN).ok()
     }
 
     pub fn status(&self) -> Option<Status> {
         self.ask(&ToMaster::AskStatus)
+    }
+
+    /// Says when the job comes to wait for somebody to act, and when it goes on. A thread does the asking,
+    /// since a master may be slow to answer.
+    pub fn tell_when_blocked(&self) {
+        let (masters, security, mut told) = (self.masters.clone(), self.security.clone(), None);
+        thread::spawn(move || {
+            loop {
+                thread::sleep(ASK_IF_BLOCKED_EVERY);
+                let status = operator::ask(&masters, &ToMaster::AskStatus, &security, ASK_WITHIN);
+                let Ok(Status { next: Some(next), .. }) = status else { continue };
+                if next.blocked != told {
+                    told = next.blocked;
+                    let line = told.as_ref().map(|why| format!("the job waits: {why}"));
+                    logging::tell(line.as_deref().unwrap_or("the job goes on"));
+                }
+            }
+        });
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Description> {
@@ -210,10 +230,7 @@ impl Drop for Cluster {
 }
 
 fn check_disk(manifest: &Manifest, nodes: &NodeFlags) -> Result<()> {
-    let sizes = manifest.sizes();
-    let workers = nodes.workers.count();
-    let fullest = sizes.bounds(0).0 * u64::from(sizes.samples().div_ceil(workers));
-    let least = sizes.bytes().div_ceil(workers.into()).max(sizes.largest()).max(fullest);
+    let least = manifest.sizes().least_disk(nodes.workers.count());
     match nodes.disk {
         Some(disk) if disk < least => bail!(
             "--disk {disk} is too small for a slice, which needs {least} bytes or more; raise it, or add workers"

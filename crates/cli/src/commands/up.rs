@@ -39,6 +39,7 @@ pub fn run(args: Args) -> Result<()> {
     for address in cluster.nodes().filter_map(|node| node.metrics.as_ref()) {
         logging::tell(&format!("/metrics and /health are on {address}"));
     }
+    cluster.tell_when_blocked();
     while !cluster.is_interrupted() {
         cluster.ended_nodes()?.iter().for_each(|ending| logging::tell(ending));
         thread::sleep(Duration::from_millis(100));

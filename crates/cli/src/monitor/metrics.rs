@@ -97,6 +97,7 @@ impl Page {
                 "The share of the next epoch's stream that is sent",
                 next.sent,
             );
+            self.gauge("blocked", "1 while the job waits for somebody to act", next.blocked.is_some().into());
         }
         if let Some(rate) = status.link.bits_per_second {
             self.gauge("link_cap_bytes_per_second", "The cap on the shared link", rate as f64 / 8.0);

@@ -53,6 +53,8 @@ pub struct Master {
     record: Record,
     ledger: Box<dyn Ledger>,
     evict_after: Duration,
+    /// Why members that are overdue are still members.
+    eviction_withheld: Option<String>,
     peers: BTreeMap<LinkId, Peer>,
     workers: BTreeMap<String, WorkerSlot>,
     /// Senders and relays.
@@ -117,6 +119,7 @@ impl Master {
             record,
             ledger,
             evict_after,
+            eviction_withheld: None,
             peers: BTreeMap::new(),
             workers: BTreeMap::new(),
             nodes: BTreeMap::new(),

@@ -91,14 +91,39 @@ impl Master {
         self.nodes.values_mut().for_each(|node| node.told.directive = None);
     }
 
-    /// A master that hears nobody is more likely cut off itself, and evicts nobody.
     pub(super) fn evict(&mut self, now: Time, out: &mut Outbox) {
-        let lost = self.members().filter(|(_, slot)| slot.presence(now) != Presence::Live);
-        let lost = lost.filter(|(_, slot)| now.saturating_sub(slot.heard_at) >= self.evict_after);
-        let lost: Vec<_> = lost.map(|(name, _)| name.clone()).collect();
-        if !lost.is_empty() && self.members().any(|(_, slot)| slot.presence(now) == Presence::Live) {
+        let lost = self.overdue(now);
+        let objection = self.objection_to_evicting(&lost);
+        if let Some(line) = objection.as_ref().filter(|_| self.eviction_withheld.is_none()) {
+            self.record.note(now, line.clone());
+        }
+        self.eviction_withheld = objection;
+        if !lost.is_empty() && self.eviction_withheld.is_none() {
             let evicted = self.change_members(now, &[], &lost, "--evict-after", out);
             debug_assert!(evicted.is_ok(), "a live member remains");
         }
+    }
+
+    /// Sorted. A master that hears nobody is more likely cut off itself, and blames nobody.
+    fn overdue(&self, now: Time) -> Vec<String> {
+        let is_live = |slot: &WorkerSlot| slot.presence(now) == Presence::Live;
+        let hears_some = self.members().any(|(_, slot)| is_live(slot));
+        let lost = self.members().filter(|(_, slot)| hears_some && !is_live(slot));
+        let lost = lost.filter(|(_, slot)| now.saturating_sub(slot.heard_at) >= self.evict_after);
+        lost.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// If the rest could not go on anyway, the lost had better stay members: then their return is enough.
+    fn objection_to_evicting(&self, lost: &[String]) -> Option<String> {
+        lost.first()?;
+        let mut rest = self.members().filter(|(name, _)| lost.binary_search(name).is_err());
+        let needed = self.record.state.spec.sizes.least_disk(rest.clone().count() as u32);
+        let (name, disk) =
+            rest.find_map(|(name, slot)| Some((name, slot.disk_bytes.filter(|&disk| disk < needed)?)))?;
+        Some(format!(
+            "cannot evict {}: slices would need {needed} bytes, and the --disk of {name} is {disk}; \
+             bring back what is lost, add workers, or raise --disk",
+            super::status::some_of(lost.iter())
+        ))
     }
 }

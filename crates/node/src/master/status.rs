@@ -38,6 +38,7 @@ impl Master {
                 .last()
                 .map_or(0.0, |last| (now.as_secs_f64() - last.released_unix_s).max(0.0)),
             waiting_for: self.waiting_for(now),
+            blocked: self.blocked(),
         });
         let stragglers = self.members().filter(|(_, slot)| self.is_straggling(now, slot));
         status.stragglers = stragglers.map(|(name, _)| name.clone()).collect();
@@ -78,6 +79,14 @@ impl Master {
             || slot.report.as_ref().is_some_and(|report| report.problem.is_some())
     }
 
+    fn blocked(&self) -> Option<String> {
+        let worker = self.members().find_map(|(name, slot)| {
+            let report = slot.report.as_ref().filter(|report| report.is_blocked)?;
+            Some(format!("worker {name} {}", report.problem.as_ref()?))
+        });
+        worker.or_else(|| self.eviction_withheld.clone())
+    }
+
     /// Everything that stands between now and the next release, most alarming first.
     fn waiting_for(&self, now: Time) -> String {
         let mut reasons = Vec::new();
@@ -96,6 +105,7 @@ impl Master {
             Some(format!("{name} ({})", slot.report.as_ref()?.problem.as_ref()?))
         };
         reasons.extend(self.members().find_map(problem));
+        reasons.extend(self.eviction_withheld.as_ref().map(|line| format!("an operator ({line})")));
 
         let goal = self.goal();
         let mut name = |what: &str, test: &dyn Fn(&WorkerSlot) -> bool| {

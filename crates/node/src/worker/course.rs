@@ -21,6 +21,8 @@ pub struct Course {
     scheme: Option<(Membership, Box<dyn Scheme>)>,
     /// Our slice of the last release, if we were part of it.
     pub readable: Option<Readable>,
+    /// Why this worker cannot reach the goal, and the remedy. Meanwhile it keeps what it holds.
+    pub shortfall: Option<String>,
     /// The samples of the coming slice that were not ours before.
     newcomers: Vec<SampleId>,
 }
@@ -50,6 +52,7 @@ impl Course {
             aim: None,
             scheme: None,
             readable: None,
+            shortfall: None,
             newcomers: Vec::new(),
         }
     }
@@ -61,6 +64,11 @@ impl Course {
 
     pub fn is_member(&self) -> bool {
         self.state.roster.members.contains(&self.name)
+    }
+
+    /// Nothing has happened to the job yet, so a shortfall is a mistake in how it was started.
+    pub fn is_at_the_start(&self) -> bool {
+        self.state.release.is_none() && self.state.roster.version == 1
     }
 
     pub fn follow(&mut self, now: Time, directive: Directive, shelf: &mut Shelf) {
@@ -83,21 +91,51 @@ impl Course {
         if self.aim.as_ref() == Some(&aim) || (aim.goal.is_none() && !is_new_release) {
             return;
         }
-        let demanded =
-            if is_new_release || self.readable.is_none() { Vec::new() } else { shelf.intake.pinned() };
+        let mut demanded = if self.readable.is_none() { Vec::new() } else { shelf.intake.pinned() };
         if is_new_release {
             self.readable = aim.release.clone().and_then(|release| self.slice_of(release, shelf));
+            demanded.clear();
         }
         // With no goal and no release there is nothing to go by yet, and all that is held is kept.
         if aim.goal.is_some() || aim.release.is_some() {
-            let share = self.share_of(&aim);
-            let readable = self.readable.as_ref();
-            let pinned = readable.filter(|_| is_new_release).map_or(&demanded, |readable| &readable.samples);
-            let budget = Budget::new(self.disk_bytes, &self.state.spec, aim.members.count());
-            shelf.aim(now, share, budget, pinned, readable.map_or(0, |readable| readable.bytes));
+            let share = self.share_of(&aim, shelf);
+            self.turn_shelf(now, share, is_new_release, demanded, shelf);
         }
-        demanded.into_iter().for_each(|sample| shelf.intake.pin(sample));
         self.aim = Some(aim);
+    }
+
+    /// Sizes are known only roughly until samples arrive, so a slice may prove too big late.
+    pub fn watch_slice_size(&mut self, now: Time, shelf: &mut Shelf) {
+        if let Some(line) = shelf.intake.oversized_slice().and_then(|bytes| self.disk_shortfall(bytes)) {
+            self.turn_shelf(now, Err(line), false, shelf.intake.pinned(), shelf);
+        }
+    }
+
+    /// `demanded` stays pinned even where it is not held.
+    fn turn_shelf(
+        &mut self,
+        now: Time,
+        share: Result<Share, String>,
+        is_new_release: bool,
+        demanded: Vec<SampleId>,
+        shelf: &mut Shelf,
+    ) {
+        self.shortfall = share.as_ref().err().cloned();
+        self.shortfall.iter().for_each(|line| tracing::info!("this worker {line}"));
+        let share = share.unwrap_or_else(|_| Share::keeping(shelf.intake.held()));
+        let readable = self.readable.as_ref();
+        let pinned = readable.filter(|_| is_new_release).map_or(&demanded, |readable| &readable.samples);
+        let budget = Budget::new(self.disk_bytes, &self.state.spec, self.state.roster.members.count());
+        shelf.aim(now, share, budget, pinned, readable.map_or(0, |readable| readable.bytes));
+        demanded.into_iter().for_each(|sample| shelf.intake.pin(sample));
+    }
+
+    fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {
+        let disk = self.disk_bytes.filter(|&disk| disk < slice_bytes)?;
+        Some(format!(
+            "needs {slice_bytes} bytes or more for its slice, but its --disk is {disk}; \
+             restart it with more, or add workers"
+        ))
     }
 
     fn slice_of(&mut self, release: Release, shelf: &Shelf) -> Option<Readable> {
@@ -110,18 +148,17 @@ impl Course {
             release.epoch,
             worker,
         );
-        let size = |&sample: &SampleId| shelf.size_of(sample).unwrap_or_else(|| spec.sizes.bounds(sample).0);
         let named =
             postcard::to_stdvec(&(spec.id(), &release, &self.name)).expect("writing to a Vec cannot fail");
         Some(Readable {
             lease: xxh3_64(&named).max(NO_LEASE + 1),
-            bytes: samples.iter().map(size).sum(),
+            bytes: samples.iter().map(|&sample| self.least_size(sample, shelf)).sum(),
             release,
             samples,
         })
     }
 
-    fn share_of(&mut self, aim: &Aim) -> Share {
+    fn share_of(&mut self, aim: &Aim, shelf: &Shelf) -> Result<Share, String> {
         let samples = self.state.spec.sizes.samples();
         let share = match (aim.goal, aim.members.index_of(&self.name)) {
             (Some((epoch, stream)), Some(worker)) => {
@@ -131,10 +168,13 @@ impl Course {
         };
         let mut ours = self.readable.as_ref().map_or(Vec::new(), |readable| readable.samples.clone());
         ours.sort_unstable();
-        let slice =
-            share.holdings.iter().filter(|holding| holding.due == Some(0)).map(|holding| holding.sample);
-        self.newcomers = slice.filter(|sample| ours.binary_search(sample).is_err()).collect();
-        share
+        self.newcomers = share.slice().filter(|sample| ours.binary_search(sample).is_err()).collect();
+        let least_bytes = share.slice().map(|sample| self.least_size(sample, shelf));
+        self.disk_shortfall(least_bytes.fold(0, u64::saturating_add)).map_or(Ok(share), Err)
+    }
+
+    fn least_size(&self, sample: SampleId, shelf: &Shelf) -> u64 {
+        shelf.size_of(sample).unwrap_or_else(|| self.state.spec.sizes.bounds(sample).0)
     }
 
     fn scheme_for(&mut self, members: &Membership) -> &mut dyn Scheme {

@@ -180,19 +180,17 @@ impl Worker {
 
     /// Returns when to be polled again.
     fn work(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
-        let course = self.course.as_ref().filter(|course| course.is_directed())?;
+        let course = self.course.as_mut().filter(|course| course.is_directed())?;
         let shelf = self.shelf.as_mut()?;
+        course.watch_slice_size(now, shelf);
+        if let Some(line) = course.shortfall.as_ref().filter(|_| course.is_at_the_start()) {
+            out.fail(format!("worker {} {line}", self.name));
+        }
         self.desk.serve(now, course, shelf, out);
         let hello = || ToRelay::HelloWorker { job: course.state.spec.id(), name: self.name.clone() };
         let wake = self.inlet.poll(now, hello, shelf, out);
         shelf.poll(now);
 
-        if let Some(bytes) = shelf.intake.oversized_slice() {
-            let (name, disk) = (&self.name, self.disk_bytes.unwrap_or_default());
-            out.fail(format!(
-                "the slice of worker {name} needs {bytes} bytes or more, but its --disk is {disk}; raise it"
-            ));
-        }
         if let Some(goal) = course.goal
             && self.needs_due.take_if(|due| now >= *due || self.inlet.hears_all_relays()).is_some()
         {
@@ -236,14 +234,15 @@ impl Worker {
                             horizon: self.horizon.0,
                             held_samples,
                             slice_samples,
-                            ready: shelf.is_ready().then(moved_bytes),
+                            ready: (shelf.is_ready() && course.shortfall.is_none()).then(moved_bytes),
                             missed_much: self.inlet.missed_much(),
                         }
                     }),
                 store_identity: shelf.store_identity(),
                 disk_used_bytes: shelf.intake.used_bytes(),
                 damaged_samples: shelf.damaged_samples,
-                problem: shelf.problem(),
+                problem: course.shortfall.clone().or_else(|| shelf.problem()),
+                is_blocked: course.shortfall.is_some(),
                 ..report
             };
         }

@@ -266,6 +266,10 @@ impl Intake {
         self.sorted(|entry| entry.pinned)
     }
 
+    pub fn held(&self) -> Vec<SampleId> {
+        self.sorted(|entry| entry.held)
+    }
+
     pub fn has_spent(&self) -> bool {
         !self.spent.is_empty()
     }

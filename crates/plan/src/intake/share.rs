@@ -1,6 +1,6 @@
 //! One worker's part in one stream.
 
-use crate::{Arrival, Epoch, Holding, Scheme, Stream, WorkerIx};
+use crate::{Arrival, Epoch, Holding, SampleId, Scheme, Stream, WorkerIx};
 
 #[derive(Clone, Debug)]
 pub struct Share {
@@ -14,6 +14,18 @@ pub struct Share {
 impl Share {
     /// For a worker that is no member.
     pub const NONE: Self = Self { stream: Stream::Step, holdings: Vec::new(), arrivals: Vec::new() };
+
+    /// For a worker that cannot take part: it wants nothing, and keeps what it has for when it can.
+    pub fn keeping(held: Vec<SampleId>) -> Self {
+        Self {
+            holdings: held.into_iter().map(|sample| Holding { sample, due: None }).collect(),
+            ..Self::NONE
+        }
+    }
+
+    pub fn slice(&self) -> impl Iterator<Item = SampleId> {
+        self.holdings.iter().filter(|holding| holding.due == Some(0)).map(|holding| holding.sample)
+    }
 
     pub fn new(
         scheme: &mut dyn Scheme,

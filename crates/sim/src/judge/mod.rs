@@ -151,6 +151,10 @@ impl Judge {
         self.workers[worker].disk.faults > 0
     }
 
+    pub fn first_slice_exceeds_disk(&self, worker: usize) -> bool {
+        self.slice_exceeds_disk(worker) && !self.workers[worker].knows_a_release()
+    }
+
     pub fn slice_exceeds_disk(&self, worker: usize) -> bool {
         self.workers[worker].slice_exceeds_disk()
     }

@@ -95,6 +95,10 @@ impl WorkerWatch {
         Ok(())
     }
 
+    pub fn knows_a_release(&self) -> bool {
+        self.process.release.is_some()
+    }
+
     pub fn slice_exceeds_disk(&self) -> bool {
         self.setup.disk_bytes.is_some_and(|disk| self.process.coming_bytes > disk)
     }
