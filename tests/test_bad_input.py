@@ -7,7 +7,6 @@ import subprocess
 
 import pytest
 
-import reshuffle
 from cluster import PATIENCE_S, Cluster, assert_whole, is_running, wait_until, write_corpus
 
 
@@ -83,20 +82,6 @@ def test_a_file_changed_after_indexing(up, start, tmp_path, corpus):
     key = min(corpus)
     (tmp_path / "corpus" / key).write_bytes(bytes(len(corpus[key])))
     assert_refused(start, key)
-
-
-def test_a_file_changed_under_a_running_job_is_named_and_never_delivered(up, tmp_path, corpus):
-    cluster, key = up(1), min(corpus)
-    (tmp_path / "corpus" / key).write_bytes(bytes(len(corpus[key])))
-    with pytest.raises(reshuffle.Timeout):
-        cluster.connect("w0").epoch(0, 1)
-    assert cluster.wait() == 2, "a refusal"
-    last = cluster.log.read_text().splitlines()[-1]
-    assert f"{key} changed" in last
-    assert "reshuffle index" in last
-    (tmp_path / "corpus" / key).write_bytes(corpus[key])
-    with Cluster(tmp_path / "corpus", cluster.run, 1) as resumed:
-        assert_whole(resumed.epoch(0), corpus)
 
 
 def test_two_workers_with_one_name_or_folder(up, tmp_path, corpus):

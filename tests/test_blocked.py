@@ -1,6 +1,8 @@
 """Faults that last until somebody acts: the job says so, loses nothing, and carries on afterwards."""
 
+import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -78,6 +80,63 @@ def test_a_worker_that_is_too_small_from_the_start_fails_at_once(up):
     done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 2
     assert "--disk is 1000" in done.stderr.splitlines()[-1]
+
+
+@pytest.mark.parametrize("senders", [1, 3])
+@pytest.mark.parametrize("change", ["rewritten", "deleted"])
+def test_a_changed_file_is_named_never_delivered_and_waited_for(up, tmp_path, corpus, senders, change):
+    cluster, key = up(3, "--senders", senders), min(corpus)
+    path = tmp_path / "corpus" / key
+    path.write_bytes(bytes(len(corpus[key]))) if change == "rewritten" else path.unlink()
+    for name in cluster.workers:
+        assert_blocked(cluster, name, 0, key, "reshuffle index")
+
+    def link_is_quiet():
+        before = cluster.status()["next"]
+        time.sleep(1.5)  # longer than between a sender's attempts
+        after = cluster.status()["next"]
+        assert after["blocked"]
+        return after["link_bytes"] - before["link_bytes"] < 1000
+
+    wait_until(link_is_quiet, "nothing is sent in vain")
+    assert cluster.status()["epoch"] is None
+    path.write_bytes(corpus[key])
+    assert_whole(cluster.epoch(0), corpus)
+    wait_until(lambda: "the job goes on" in cluster.log.read_text(), "`up` says so")
+
+
+def test_a_sample_of_several_blocks_is_read_from_its_start_once_it_is_put_back(up, tmp_path):
+    corpus = write_corpus(tmp_path / "large", 1, 20_000_000)
+    ((key, sample),) = corpus.items()
+    cluster = up(1, corpus=tmp_path / "large")
+    (tmp_path / "large" / key).write_bytes(bytes(100) + sample[100:])
+    assert_blocked(cluster, "w0", 0, f"{key} changed")
+    (tmp_path / "large" / key).write_bytes(sample)
+    assert_whole(cluster.epoch(0), corpus)
+
+
+def test_a_file_that_only_a_repair_needs_is_waited_for_too(up, tmp_path, corpus):
+    cluster = up(1)
+    parts, key = cluster.epoch(0), min(corpus)
+    (tmp_path / "corpus" / key).unlink()
+    cluster.kill("w0")
+    shutil.rmtree(cluster.nodes["w0"]["dir"])
+    cluster.restart("w0")
+    assert_blocked(cluster, "w0", 0, f"{key} went missing")
+    (tmp_path / "corpus" / key).write_bytes(corpus[key])
+    assert_whole(parts, corpus)
+
+
+def test_bench_ends_when_a_file_changes(tmp_path, corpus):
+    argv = ["reshuffle", "bench", "--corpus", tmp_path / "corpus", "--workers", 5, "--epochs", 10**6]
+    with subprocess.Popen(list(map(str, argv)), stderr=subprocess.PIPE, text=True) as bench:
+        try:
+            assert any("epoch 0:" in line for line in bench.stderr)
+            (tmp_path / "corpus" / min(corpus)).unlink()
+            assert f"{min(corpus)} went missing" in bench.communicate(timeout=PATIENCE_S)[1].splitlines()[-1]
+            assert bench.returncode == 2
+        finally:
+            bench.terminate()
 
 
 def test_bench_ends_when_a_later_slice_outgrows_the_disk(tmp_path):

@@ -172,13 +172,12 @@ fn a_job_rides_out_an_outage_that_outlasts_the_retries() {
 fn a_shard_replaced_under_a_job_is_named_and_never_delivered() {
     let site = Site::new();
     let samples = site.put_shard("0.tar", 0);
-    let mut job = site.up();
+    let _job = site.up();
     assert!(site.epoch(0) == samples);
     site.put_shard("0.tar", 1);
     thread::scope(|scope| {
         let trainers = scope.spawn(|| site.epoch(50));
-        site.wait_until("the job stops", || job.0.try_wait().unwrap().is_some());
-        assert_eq!(job.0.wait().unwrap().code(), Some(2), "a refusal, which no supervisor restarts");
+        site.wait_until("the job waits", || text(&site.path("up.log")).contains("the job waits"));
         let log = text(&site.path("up.log"));
         let last = log.lines().last().unwrap();
         assert!(
@@ -189,7 +188,6 @@ fn a_shard_replaced_under_a_job_is_named_and_never_delivered() {
 
         // The remedy that the error names: undo the change. The same trainers then get the indexed bytes.
         site.put_shard("0.tar", 0);
-        let _job = site.up();
         assert!(trainers.join().unwrap() == samples);
     });
 }

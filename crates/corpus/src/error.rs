@@ -61,6 +61,11 @@ impl CorpusError {
         matches!(self, Self::Unavailable { .. })
     }
 
+    /// Whether the same call may succeed once somebody has put a file back, or made it readable.
+    pub fn can_be_undone(&self) -> bool {
+        matches!(self, Self::Changed { .. } | Self::Unusable { .. })
+    }
+
     pub(crate) fn unusable(name: String, problem: impl Into<String>, remedy: &'static str) -> Self {
         Self::Unusable { name, problem: problem.into(), remedy }
     }

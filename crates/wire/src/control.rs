@@ -159,6 +159,8 @@ pub struct GoalProgress {
 pub struct SenderReport {
     pub reaches_a_relay: bool,
     pub problem: Option<String>,
+    /// The problem will not pass until somebody acts.
+    pub is_blocked: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

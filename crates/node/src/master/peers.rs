@@ -162,7 +162,11 @@ impl Master {
         node.heard_at = now;
         match (message, &mut node.kind) {
             (ToMaster::Sender(report), NodeKind::Sender(last)) => {
-                *last = SenderReport { problem: report.problem.map(clipped), ..report };
+                let problem = report.problem.map(clipped);
+                if let Some(problem) = problem.as_ref().filter(|_| report.is_blocked && !last.is_blocked) {
+                    self.record.note(now, format!("sender {}: {problem}", node.name));
+                }
+                *last = SenderReport { problem, ..report };
             }
             (ToMaster::Sent { goal, segments }, NodeKind::Sender(_)) => {
                 if let Some(pursuit) = self.pursuit.as_mut().filter(|pursuit| pursuit.goal.id == goal) {
@@ -233,5 +237,6 @@ impl Told {
 
 /// A peer's words end up in the record, so their length is ours to choose.
 pub fn clipped(text: String) -> String {
-    if text.len() <= 400 { text } else { text.chars().take(400).collect() }
+    // Enough for two long paths and a remedy.
+    if text.len() <= 1000 { text } else { text.chars().take(1000).collect() }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reshuffle_plan::SEGMENTS;
 use reshuffle_wire::{
-    control::Order,
+    control::{Order, SenderReport},
     status::{NextEpoch, NodeStatus, Presence, Status, WorkerStatus},
 };
 
@@ -79,25 +79,31 @@ impl Master {
             || slot.report.as_ref().is_some_and(|report| report.problem.is_some())
     }
 
+    fn senders(&self) -> impl Iterator<Item = (&String, &SenderReport)> {
+        self.nodes.values().filter_map(|node| match &node.kind {
+            NodeKind::Sender(report) => Some((&node.name, report)),
+            NodeKind::Relay { .. } => None,
+        })
+    }
+
     fn blocked(&self) -> Option<String> {
         let worker = self.members().find_map(|(name, slot)| {
             let report = slot.report.as_ref().filter(|report| report.is_blocked)?;
             Some(format!("worker {name} {}", report.problem.as_ref()?))
         });
-        worker.or_else(|| self.eviction_withheld.clone())
+        // One sender with a good copy of the corpus is enough.
+        let all_senders = self.senders().all(|(_, report)| report.is_blocked);
+        let sender = self.senders().find_map(|(_, report)| report.problem.clone()).filter(|_| all_senders);
+        sender.or(worker).or_else(|| self.eviction_withheld.clone())
     }
 
     /// Everything that stands between now and the next release, most alarming first.
     fn waiting_for(&self, now: Time) -> String {
         let mut reasons = Vec::new();
-        let senders = self.nodes.values().filter_map(|node| match &node.kind {
-            NodeKind::Sender(report) => Some((&node.name, report)),
-            NodeKind::Relay { .. } => None,
-        });
-        reasons.extend(senders.clone().next().is_none().then(|| "a sender to start".to_owned()));
+        reasons.extend(self.senders().next().is_none().then(|| "a sender to start".to_owned()));
         reasons.extend(self.relays.is_empty().then(|| "a relay to start".to_owned()));
         reasons.extend(
-            senders
+            self.senders()
                 .filter_map(|(name, report)| Some(format!("sender {name} ({})", report.problem.as_ref()?)))
                 .take(1),
         );

@@ -30,6 +30,7 @@ pub trait Encoders {
     fn finished(&mut self) -> Option<Batch>;
 }
 
+#[derive(Clone)]
 pub(super) struct Item {
     pub samples: SmallVec<[SampleId; 4]>,
     pub packets: SmallVec<[Mask; 4]>,
@@ -90,6 +91,8 @@ impl Encoder {
                     batch.encoded.push(encoded);
                 }
                 Err(error) => {
+                    // The stripes that were hashed so far may be the ones that changed.
+                    batch.partway.take_if(|_| !error.is_transient());
                     batch.error = Some(error);
                     return;
                 }

@@ -4,6 +4,7 @@
 mod encode;
 mod recent;
 mod share;
+mod snag;
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -23,6 +24,7 @@ use self::{
     encode::{Encoded, Item},
     recent::RecentBlocks,
     share::Share,
+    snag::Snag,
 };
 use crate::{
     Follower, Identity, LinkId, Machine, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
@@ -62,6 +64,7 @@ pub struct Sender {
     read_again_at: Time,
     report: SenderReport,
     problem: Option<String>,
+    snag: Option<Snag>,
 }
 
 /// Why a batch is being sent.
@@ -73,6 +76,8 @@ enum Errand {
         relay: LinkId,
         ticket: u64,
     },
+    /// Read only to see whether a [`Snag`] is over.
+    Trial,
 }
 
 #[derive(Default)]
@@ -139,6 +144,7 @@ impl Sender {
             read_again_at: Time::ZERO,
             report: SenderReport::default(),
             problem: None,
+            snag: None,
         }
     }
 
@@ -225,6 +231,7 @@ impl Sender {
         match errand {
             Errand::Chunk(chunk) => self.share.as_ref().is_some_and(|share| share.has(chunk)),
             Errand::Fetch { relay, .. } => self.relays.confirmed().any(|link| link.id == relay),
+            Errand::Trial => false,
         }
     }
 
@@ -233,9 +240,16 @@ impl Sender {
         let (queue, purpose) = match errand {
             Errand::Chunk(_) => (&mut self.stream, Purpose::Stream),
             Errand::Fetch { .. } => (&mut self.fetches, Purpose::Fetch),
+            Errand::Trial => return self.snag = self.snag.take().and_then(|snag| snag.after(now, batch)),
         };
         queue.encoding -= 1;
         match batch.error.take() {
+            Some(error) if error.can_be_undone() => {
+                let item = Item { span: None, ..batch.items[0].clone() };
+                self.snag.get_or_insert_with(|| Snag::new(now, error.to_string(), item));
+                // The worker will ask again, and other fetches must not wait behind this one.
+                batch.items.pop_front_if(|_| purpose == Purpose::Fetch);
+            }
             Some(error) if !error.is_transient() => return out.fail(error),
             Some(error) => {
                 tracing::warn!(%error, "will read again");
@@ -279,7 +293,7 @@ impl Sender {
     }
 
     fn feed_encoders(&mut self) {
-        while self.stream.waiting.is_empty() && self.stream.has_room(&*self.encoders) {
+        while self.snag.is_none() && self.stream.waiting.is_empty() && self.stream.has_room(&*self.encoders) {
             let Some(batches) = self.share.as_mut().and_then(Share::plan) else { break };
             self.stream.waiting.extend(batches);
             self.submit_waiting();
@@ -288,7 +302,8 @@ impl Sender {
     }
 
     fn submit_waiting(&mut self) {
-        for queue in [&mut self.fetches, &mut self.stream] {
+        let stream = self.snag.is_none().then_some(&mut self.stream);
+        for queue in [&mut self.fetches].into_iter().chain(stream) {
             while queue.has_room(&*self.encoders) {
                 let Some(batch) = queue.waiting.pop_front() else { break };
                 queue.encoding += 1;
@@ -367,6 +382,7 @@ impl Machine for Sender {
             self.collect(now, batch, out);
         }
         self.feed_relays(out);
+        self.snag.iter_mut().for_each(|snag| snag.poll(now, &mut *self.encoders));
         if now >= self.read_again_at {
             self.feed_encoders();
             // A sender with a problem is given no work, so with nothing left to retry it must drop the claim.
@@ -380,7 +396,8 @@ impl Machine for Sender {
         }
         let report = SenderReport {
             reaches_a_relay: self.relays.confirmed().next().is_some(),
-            problem: self.problem.clone(),
+            problem: self.snag.as_ref().map(|snag| snag.line.clone()).or_else(|| self.problem.clone()),
+            is_blocked: self.snag.is_some(),
         };
         if report != self.report || self.master.heartbeat_is_due(now) {
             self.master.report(now, &ToMaster::Sender(report.clone()), out);
