@@ -2,6 +2,7 @@
 
 mod connection;
 mod encoders;
+mod incoming;
 pub mod ledger;
 mod network;
 pub mod operator;

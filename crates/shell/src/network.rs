@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     connection::Connection,
+    incoming::Buffers,
     probe::{Probe, Reading, Traffic},
     security::{Distrust, Handshakes, Security},
     socket::{self, Listener, Stream},
@@ -108,7 +109,7 @@ impl Network {
 
     /// Runs until the machine exits. Its links are then closed; the listener stays.
     pub fn run(&mut self, machine: &mut dyn Machine) -> io::Result<Exit> {
-        let (mut events, mut scratch) = (Events::with_capacity(4096), vec![0; 64 << 10]);
+        let (mut events, mut buffers) = (Events::with_capacity(4096), Buffers::default());
         let mut wake = Time::ZERO;
         self.probe.set_running(true);
         loop {
@@ -116,7 +117,7 @@ impl Network {
             self.wait(&mut events, if is_idle { wake.saturating_sub(self.now()) } else { Duration::ZERO })?;
             // The time from before the reads: if they take long, that is not the peers' silence.
             let now = self.now();
-            let exit = self.take_in(machine, now, &mut scratch).or_else(|| {
+            let exit = self.take_in(machine, now, &mut buffers).or_else(|| {
                 wake = machine.poll(now, &mut self.out).min(self.handshakes.next_deadline());
                 self.carry_out()
             });
@@ -210,12 +211,12 @@ impl Network {
         }
     }
 
-    fn take_in(&mut self, machine: &mut dyn Machine, now: Time, scratch: &mut [u8]) -> Option<Exit> {
+    fn take_in(&mut self, machine: &mut dyn Machine, now: Time, buffers: &mut Buffers) -> Option<Exit> {
         let (mut messages, mut strangers_grew) = (Vec::new(), false);
         for link in std::mem::take(&mut self.readable) {
             let Some(connection) = self.connections.get_mut(&link) else { continue };
             let was_handshaking = connection.stream.is_handshaking();
-            let outcome = connection.read(READ_BYTES_A_TURN, scratch, &mut messages);
+            let outcome = connection.read(READ_BYTES_A_TURN, buffers, &mut messages);
             if was_handshaking {
                 connection.blocked = false;
                 self.unflushed.insert(link);

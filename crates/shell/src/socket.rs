@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{self, Read, Write},
     net::{SocketAddr, ToSocketAddrs},
+    os::fd::AsRawFd,
     path::Path,
     time::Duration,
 };
@@ -19,6 +20,8 @@ use crate::security::Security;
 
 /// A thousand workers may find a new master at the same instant.
 const BACKLOG: i32 = 4096;
+/// The kernel grows a socket's buffer to hold what is awaited.
+const MAX_AWAITED_BYTES: usize = 2 << 20;
 
 pub trait Stream: Read + Write {
     fn source(&mut self) -> &mut dyn Source;
@@ -27,11 +30,33 @@ pub trait Stream: Read + Write {
     fn is_handshaking(&self) -> bool {
         false
     }
+
+    /// Lets the poll stay silent until this many bytes can be read, or the stream ends. With 0, any will do.
+    fn wake_after(&mut self, _bytes: usize) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// A socket that is still connecting may say either.
+pub fn is_not_ready(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::NotConnected)
 }
 
 impl Stream for TcpStream {
     fn source(&mut self) -> &mut dyn Source {
         self
+    }
+
+    /// The kernel wakes us sooner if its buffer or its window runs out.
+    fn wake_after(&mut self, bytes: usize) -> io::Result<()> {
+        let mark = bytes.clamp(1, MAX_AWAITED_BYTES) as libc::c_int;
+        let (value, size) = ((&raw const mark).cast(), size_of_val(&mark) as libc::socklen_t);
+        // SAFETY: the descriptor is open, and `value` points to `size` bytes that outlive the call.
+        match unsafe { libc::setsockopt(self.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, size) }
+        {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 }
 

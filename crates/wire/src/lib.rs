@@ -10,6 +10,7 @@ pub mod control;
 pub mod frame;
 pub mod local;
 pub mod message;
+pub mod pool;
 pub mod relay;
 pub mod repair;
 pub mod status;

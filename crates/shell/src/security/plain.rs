@@ -56,4 +56,8 @@ impl Stream for Plain {
     fn source(&mut self) -> &mut dyn Source {
         &mut self.socket
     }
+
+    fn wake_after(&mut self, bytes: usize) -> io::Result<()> {
+        self.socket.wake_after(bytes)
+    }
 }

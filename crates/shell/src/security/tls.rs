@@ -18,6 +18,8 @@ const HANDSHAKE_BYTES: usize = 12 << 10;
 /// rustls reads 4 KiB at a time, which would be many system calls.
 const READ_AHEAD_BYTES: usize = 64 << 10;
 const WRITE_AHEAD_BYTES: usize = 256 << 10;
+/// Of plaintext.
+const MAX_RECORD_BYTES: usize = 16 << 10;
 
 pub struct Tls<S> {
     socket: S,
@@ -148,5 +150,10 @@ impl Stream for Tls<TcpStream> {
 
     fn is_handshaking(&self) -> bool {
         self.session.is_handshaking()
+    }
+
+    /// Some of those bytes may have left the socket already, in a record that is not yet whole.
+    fn wake_after(&mut self, bytes: usize) -> io::Result<()> {
+        self.socket.wake_after(bytes.saturating_sub(MAX_RECORD_BYTES))
     }
 }

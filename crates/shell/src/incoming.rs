@@ -1,0 +1,124 @@
+//! Cutting what arrives on a stream into messages.
+
+use std::io::{self, ErrorKind};
+
+use bytes::{Buf, Bytes};
+use reshuffle_wire::{
+    message::{LENGTH_BYTES, body_length},
+    pool::Pool,
+};
+
+use crate::socket::{Stream, is_not_ready};
+
+const SCRATCH_BYTES: usize = 64 << 10;
+/// Longer messages are read straight into their own buffers, and shorter ones many at a time.
+const SHORT_BYTES: usize = 4096;
+
+/// What all of a node's links share to read with.
+pub struct Buffers {
+    scratch: Vec<u8>,
+    pool: Pool,
+}
+
+impl Default for Buffers {
+    fn default() -> Self {
+        Self { scratch: vec![0; SCRATCH_BYTES], pool: Pool::default() }
+    }
+}
+
+#[derive(Default)]
+pub struct Incoming {
+    prefix: [u8; LENGTH_BYTES],
+    /// Once the prefix is whole.
+    body: Option<Vec<u8>>,
+    filled: usize,
+    /// The last message was long, so the next probably is, and is better kept out of the scratch buffer.
+    expects_long: bool,
+    /// As last given to [`Stream::wake_after`].
+    awaited_bytes: usize,
+}
+
+impl Incoming {
+    /// The memory set aside for a message that has begun to arrive.
+    pub fn unfinished_bytes(&self) -> usize {
+        self.body.as_ref().map_or(0, Vec::len)
+    }
+
+    /// Reads about `budget` bytes, and returns whether there may be more. Messages that came before an
+    /// error are still added.
+    pub fn read(
+        &mut self,
+        stream: &mut dyn Stream,
+        mut budget: usize,
+        buffers: &mut Buffers,
+        messages: &mut Vec<Bytes>,
+    ) -> io::Result<bool> {
+        // Stopping inside long messages would have a busy node hold one for each of its links.
+        while budget > 0 || self.is_long() {
+            match self.read_once(stream, buffers, messages) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(bytes) => budget = budget.saturating_sub(bytes),
+                Err(error) if is_not_ready(&error) => return self.await_rest(stream).map(|()| false),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
+    }
+
+    fn is_long(&self) -> bool {
+        self.unfinished_bytes() > SHORT_BYTES
+    }
+
+    /// Part of a message is of no use, and waking for each packet costs both ends more than copying it.
+    fn await_rest(&mut self, stream: &mut dyn Stream) -> io::Result<()> {
+        let lacking = Some(self.gap().len()).filter(|&bytes| bytes > SCRATCH_BYTES).unwrap_or(0);
+        if std::mem::replace(&mut self.awaited_bytes, lacking) != lacking {
+            stream.wake_after(lacking)?;
+        }
+        Ok(())
+    }
+
+    fn read_once(
+        &mut self,
+        stream: &mut dyn Stream,
+        Buffers { scratch, pool }: &mut Buffers,
+        messages: &mut Vec<Bytes>,
+    ) -> io::Result<usize> {
+        if self.is_long() {
+            let bytes = stream.read(self.gap())?;
+            if let Some(message) = self.advance(bytes, pool)? {
+                self.expects_long = message.len() > SCRATCH_BYTES;
+                messages.push(message);
+            }
+            return Ok(bytes);
+        }
+        let limit = if self.expects_long { SHORT_BYTES } else { SCRATCH_BYTES };
+        let bytes = stream.read(&mut scratch[..limit])?;
+        self.expects_long = false;
+        let mut fresh = &scratch[..bytes];
+        while !fresh.is_empty() {
+            let gap = self.gap();
+            let taken = gap.len().min(fresh.len());
+            fresh.copy_to_slice(&mut gap[..taken]);
+            messages.extend(self.advance(taken, pool)?);
+        }
+        Ok(bytes)
+    }
+
+    /// Where the next bytes belong.
+    fn gap(&mut self) -> &mut [u8] {
+        &mut self.body.as_deref_mut().unwrap_or(&mut self.prefix)[self.filled..]
+    }
+
+    fn advance(&mut self, bytes: usize, pool: &Pool) -> io::Result<Option<Bytes>> {
+        self.filled += bytes;
+        if self.body.is_none() && self.filled == LENGTH_BYTES {
+            let length = body_length(self.prefix).map_err(io::Error::other)?;
+            (self.body, self.filled) = (Some(pool.take(length)), 0);
+        }
+        let Some(body) = self.body.take_if(|body| body.len() == self.filled) else { return Ok(None) };
+        self.filled = 0;
+        Ok(Some(pool.share(body)))
+    }
+}

@@ -1,0 +1,99 @@
+//! Memory for long messages, used over and over. A fresh buffer costs a page fault and a zero-fill for
+//! every page, which is more than the copy that then fills it.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use bytes::Bytes;
+
+/// The allocator does as well below this.
+const LEAST_POOLED_BYTES: usize = 16 << 10;
+const MAX_IDLE_BYTES: usize = 24 << 20;
+const MAX_IDLE_BUFFERS: usize = 64;
+
+/// Clones share their buffers, across threads too.
+#[derive(Clone, Default)]
+pub struct Pool {
+    /// The warmest last.
+    idle: Arc<Mutex<VecDeque<Vec<u8>>>>,
+}
+
+impl Pool {
+    /// A buffer of this length, which holds whatever its last user left in it.
+    pub fn take(&self, bytes: usize) -> Vec<u8> {
+        if bytes < LEAST_POOLED_BYTES {
+            return vec![0; bytes];
+        }
+        let mut idle = self.idle();
+        let fitting = idle.iter().rposition(|buffer| (bytes..2 * bytes).contains(&buffer.capacity()));
+        // Rounded up, so that it also suits messages that are a little longer.
+        let fresh = || vec![0; bytes.next_multiple_of(bytes.next_power_of_two() / 16)];
+        let mut buffer = fitting.and_then(|at| idle.remove(at)).unwrap_or_else(fresh);
+        drop(idle);
+        buffer.resize(bytes, 0);
+        buffer
+    }
+
+    /// The buffer comes back to the pool when the last slice of it is dropped.
+    pub fn share(&self, buffer: Vec<u8>) -> Bytes {
+        if buffer.len() < LEAST_POOLED_BYTES {
+            return buffer.into();
+        }
+        Bytes::from_owner(Loan { buffer, pool: self.clone() })
+    }
+
+    fn idle(&self) -> MutexGuard<'_, VecDeque<Vec<u8>>> {
+        self.idle.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+struct Loan {
+    buffer: Vec<u8>,
+    pool: Pool,
+}
+
+impl AsRef<[u8]> for Loan {
+    fn as_ref(&self) -> &[u8] {
+        &self.buffer
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        let mut idle = self.pool.idle();
+        idle.push_back(std::mem::take(&mut self.buffer));
+        while idle.len() > MAX_IDLE_BUFFERS || idle.iter().map(Vec::capacity).sum::<usize>() > MAX_IDLE_BYTES
+        {
+            idle.pop_front();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buffer_is_lent_again_only_once_its_last_slice_is_gone() {
+        let pool = Pool::default();
+        let mut buffer = pool.take(100_000);
+        buffer.fill(7);
+        let slice = pool.share(buffer).slice(10..20);
+        assert_eq!(pool.take(100_000)[0], 0);
+        drop(slice);
+        assert_eq!(pool.take(90_000), [7; 90_000]);
+    }
+
+    #[test]
+    fn idle_memory_is_bounded() {
+        let pool = Pool::default();
+        for bytes in [LEAST_POOLED_BYTES, 1 << 20] {
+            drop(Vec::from_iter((0..100).map(|_| pool.share(pool.take(bytes)))));
+            let idle = pool.idle();
+            assert!(idle.len() <= MAX_IDLE_BUFFERS);
+            assert!(idle.iter().map(Vec::capacity).sum::<usize>() <= MAX_IDLE_BYTES);
+        }
+    }
+}
