@@ -16,7 +16,7 @@ use reshuffle_wire::{
     control::{FromMaster, Order, PROTOCOL_VERSION, Role, ToMaster},
     frame::{BlockId, Cut, Frame},
     message,
-    relay::{Envelope, FromRelay, Purpose, Receivers, ToRelay, burst_head, frames_message},
+    relay::{Envelope, FromRelay, Purpose, Receivers, ToRelay, burst_head, frames_head},
     status::Status,
 };
 use rustls::{
@@ -260,7 +260,7 @@ fn a_stranger_cannot_inject_frames() {
     let hello = ToRelay::HelloSender { job: id, incarnation: 1 };
     let burst = |payload: &[u8]| {
         let cut = Cut::of(payload.len());
-        let mut frames = frames_message(cut.framed_bytes());
+        let mut frames = frames_head(cut.framed_bytes());
         Frame::write(&mut frames, BlockId { sender: 1, number: 0 }, cut, 0, payload);
         let frames = frames.into();
         let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Repair, payload_bytes: 0 };

@@ -6,7 +6,7 @@ use reshuffle_plan::{Broadcast, Label, Mask, SampleId};
 use reshuffle_wire::{
     block::Header,
     frame::{Cut, HEADER_BYTES},
-    relay::{Address, frames_message},
+    relay::{Address, frames_head},
 };
 use rustc_hash::FxHashMap;
 
@@ -53,7 +53,7 @@ pub(crate) struct Scales<'a> {
 impl<'a> Scales<'a> {
     pub fn new(job: &'a Job<'a>) -> Self {
         let header = Header { labels: Vec::new(), packets: Default::default(), stripe: 0 };
-        Self { job, header, message_head_bytes: frames_message(0).len(), repair_frames: FxHashMap::default() }
+        Self { job, header, message_head_bytes: frames_head(0).len(), repair_frames: FxHashMap::default() }
     }
 
     /// `addressed` is false for a stream that goes to everybody, and so names no receivers.

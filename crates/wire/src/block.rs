@@ -77,35 +77,39 @@ impl Header {
     }
 }
 
-/// Builds a block in `block`. `read(sample, offset, into)` is called once for each sample, in order.
-pub fn encode<E>(
+/// Builds a block at the start of `buffer`. `read(sample, offset, into)` is called once for each sample.
+pub fn encode<'a, E>(
     header: &Header,
-    block: &mut Vec<u8>,
+    buffer: &'a mut Vec<u8>,
     scratch: &mut Vec<u8>,
     mut read: impl FnMut(usize, u64, &mut [u8]) -> Result<(), E>,
-) -> Result<(), E> {
-    block.clear();
-    *block = postcard::to_extend(header, std::mem::take(block)).expect("writing to a Vec cannot fail");
-    let (start, ranges) = (block.len(), header.packet_ranges());
-    block.resize(start + header.payload_bytes(), 0);
-    let payload = &mut block[start..];
-    for (sample, label) in header.labels.iter().enumerate() {
-        let (offset, length) = (header.span(sample).start, header.span_bytes(label.size));
-        let mut parts = header.packets.iter().zip(&ranges).filter(|(packet, _)| *packet >> sample & 1 == 1);
-        let only_part = parts.clone().count() == 1;
-        match parts.clone().next() {
-            // The first sample of a packet can be read straight into place.
-            Some((packet, range)) if only_part && packet.trailing_zeros() as usize == sample => {
-                read(sample, offset, &mut payload[range.start..][..length])?;
-            }
-            _ => {
-                let bytes = grown(scratch, length);
-                read(sample, offset, bytes)?;
-                parts.by_ref().for_each(|(_, range)| xor(&mut payload[range.clone()], bytes));
-            }
+) -> Result<&'a [u8], E> {
+    let head = postcard::to_stdvec(header).expect("writing to a Vec cannot fail");
+    let block = grown(buffer, head.len() + header.payload_bytes());
+    block[..head.len()].copy_from_slice(&head);
+    let (payload, ranges) = (&mut block[head.len()..], header.packet_ranges());
+    let length = |sample: usize| header.span_bytes(header.labels[sample].size);
+    let parts = |sample: usize| {
+        header.packets.iter().zip(&ranges).filter(move |(packet, _)| *packet >> sample & 1 == 1)
+    };
+
+    // A packet starts as a sample that is in no other, read straight into place.
+    let mut placed: Mask = 0;
+    for (&packet, range) in header.packets.iter().zip(&ranges) {
+        let mut padding = range.clone();
+        if let Some(sample) = bits(packet).find(|&sample| parts(sample).count() == 1) {
+            padding.start += length(sample);
+            read(sample, header.span(sample).start, &mut payload[range.start..padding.start])?;
+            placed |= 1 << sample;
         }
+        payload[padding].fill(0);
     }
-    Ok(())
+    for sample in (0..header.labels.len()).filter(|sample| placed >> sample & 1 == 0) {
+        let bytes = grown(scratch, length(sample));
+        read(sample, header.span(sample).start, bytes)?;
+        parts(sample).for_each(|(_, range)| xor(&mut payload[range.clone()], bytes));
+    }
+    Ok(block)
 }
 
 /// A received block. Decoding works in place: a packet turns into the sample that it yields.
@@ -210,11 +214,11 @@ mod tests {
         let label = |(sample, &size)| Label { sample, size, hash: [0; 32], key: vec![] };
         let packets = (1..sizes.len()).map(|link| 0b11 << (link - 1)).collect();
         let mut header = Header { labels: (0..).zip(sizes).map(label).collect(), packets, stripe: 0 };
-        let (mut bytes, mut scratch, mut received) = (vec![], vec![], vec![vec![]; sizes.len()]);
+        let (mut buffer, mut scratch, mut received) = (vec![0xaa; 500], vec![], vec![vec![]; sizes.len()]);
         for stripe in 0..header.stripes() {
             header.stripe = stripe;
-            encode(&header, &mut bytes, &mut scratch, |sample, at, into| content(sample as u32, at, into))
-                .unwrap();
+            let read = |sample, at, into: &mut [u8]| content(sample as u32, at, into);
+            let mut bytes = encode(&header, &mut buffer, &mut scratch, read).unwrap().to_vec();
             assert!(bytes.len() <= MAX_BLOCK_BYTES);
             let mut block = Block::parse(&mut bytes).unwrap();
             let read = |label: &Label, at, into: &mut [u8]| {

@@ -12,12 +12,12 @@ pub struct Malformed(pub &'static str);
 
 /// A whole message, length included.
 pub fn encode(value: &impl Serialize) -> Bytes {
-    encode_head(value, 0, 0).into()
+    encode_head(value, 0).into()
 }
 
 /// The start of a message whose last `tail_bytes` are raw, so that payload is never serialised.
-pub fn encode_head(value: &impl Serialize, tail_bytes: usize, reserve: usize) -> Vec<u8> {
-    let mut head = Vec::with_capacity(64 + reserve);
+pub fn encode_head(value: &impl Serialize, tail_bytes: usize) -> Vec<u8> {
+    let mut head = Vec::with_capacity(64);
     head.extend([0; LENGTH_BYTES]);
     let mut head = postcard::to_extend(value, head).expect("writing to a Vec cannot fail");
     let length = (head.len() - LENGTH_BYTES + tail_bytes) as u32;

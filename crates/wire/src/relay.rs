@@ -115,12 +115,12 @@ pub enum FromRelay {
     },
 }
 
-/// The start of a [`FromRelay::Frames`] message, with room for the frames.
-pub fn frames_message(frame_bytes: usize) -> Vec<u8> {
-    encode_head(&FromRelay::Frames, frame_bytes, frame_bytes)
+/// The start of a [`FromRelay::Frames`] message.
+pub fn frames_head(frame_bytes: usize) -> Vec<u8> {
+    encode_head(&FromRelay::Frames, frame_bytes)
 }
 
 /// What goes before `message` to make it a burst.
 pub fn burst_head(envelope: Envelope, message: &Bytes) -> Bytes {
-    encode_head(&ToRelay::Burst(envelope), message.len(), 0).into()
+    encode_head(&ToRelay::Burst(envelope), message.len()).into()
 }

@@ -5,7 +5,7 @@ use reshuffle_wire::{
     control::Loss,
     frame::frames,
     message::{LENGTH_BYTES, decode_head},
-    relay::{FromRelay, frames_message},
+    relay::{FromRelay, frames_head},
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -46,7 +46,7 @@ impl LossyPath {
         if bytes == sent.len() {
             return Some(message.clone());
         }
-        let mut thinned = frames_message(bytes);
+        let mut thinned = frames_head(bytes);
         arrived.into_iter().for_each(|frame| thinned.extend_from_slice(frame));
         (bytes > 0).then(|| thinned.into())
     }

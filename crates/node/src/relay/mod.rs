@@ -312,7 +312,7 @@ impl Machine for Relay {
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_wire::relay::{Receivers, frames_message};
+    use reshuffle_wire::relay::{Receivers, frames_head};
 
     use super::*;
 
@@ -330,7 +330,7 @@ mod tests {
         );
         let mut send = |purpose| {
             let burst = ToRelay::Burst(Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 });
-            relay.hear_sender(now, link, burst, frames_message(0).into())
+            relay.hear_sender(now, link, burst, frames_head(0).into())
         };
         assert!(send(Purpose::Repair).is_ok());
         assert!(send(Purpose::Stream).is_err());

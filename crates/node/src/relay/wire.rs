@@ -156,13 +156,13 @@ impl Wire {
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_wire::relay::frames_message;
+    use reshuffle_wire::relay::frames_head;
 
     use super::*;
     use crate::machine::ms;
 
     fn burst(purpose: Purpose, arrived: Time) -> Parcel {
-        let mut message = frames_message(995);
+        let mut message = frames_head(995);
         message.resize(1000, 0);
         let envelope = Envelope { to: Receivers::Everybody, purpose, payload_bytes: 900 };
         Parcel { sender: LinkId(1), arrived, cargo: Cargo::burst(envelope, message.into()).unwrap() }

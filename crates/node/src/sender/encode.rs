@@ -15,6 +15,7 @@ use reshuffle_plan::{Mask, SampleId};
 use reshuffle_wire::{
     block::{self, Header, MAX_PAYLOAD_BYTES},
     frame::{BlockId, Incarnation},
+    pool::Pool,
     relay::Receivers,
     repair::SentBlock,
 };
@@ -71,13 +72,15 @@ pub struct Encoder {
     corpus: Arc<dyn Corpus>,
     sender: Incarnation,
     blocks_made: Arc<AtomicU32>,
+    pool: Pool,
     block: Vec<u8>,
     scratch: Vec<u8>,
 }
 
 impl Encoder {
     pub fn new(corpus: Arc<dyn Corpus>, sender: Incarnation) -> Self {
-        Self { corpus, sender, blocks_made: Arc::default(), block: Vec::new(), scratch: Vec::new() }
+        let (blocks_made, pool, block, scratch) = Default::default();
+        Self { corpus, sender, blocks_made, pool, block, scratch }
     }
 
     /// Encodes a few megabytes at most, so that a huge sample never sits in memory whole. After an
@@ -118,7 +121,7 @@ impl Encoder {
         };
 
         let Partway { header, hashers } = partway;
-        block::encode(header, &mut self.block, &mut self.scratch, |sample, offset, into| {
+        let block = block::encode(header, &mut self.block, &mut self.scratch, |sample, offset, into| {
             let label = &header.labels[sample];
             corpus.read_at(label, offset, into)?;
             let intact = match hashers.get_mut(sample) {
@@ -135,7 +138,7 @@ impl Encoder {
         })?;
 
         let id = BlockId { sender: self.sender, number: self.blocks_made.fetch_add(1, Ordering::Relaxed) };
-        let (block, payload_bytes) = (SentBlock::new(id, &self.block), header.payload_bytes() as u32);
+        let (block, payload_bytes) = (SentBlock::new(id, block, &self.pool), header.payload_bytes() as u32);
         let encoded = Encoded { block, to: item.to.clone(), payload_bytes };
         header.stripe += 1;
         let is_past_span = item.span.as_ref().is_some_and(|span| header.span(0).start >= span.end);

@@ -11,6 +11,7 @@ use reshuffle_wire::{
     frame::{BlockId, frames},
     local::{Request, Response},
     message::{decode, decode_head},
+    pool::Pool,
     relay::{FromRelay, ToRelay},
     repair::{Assembler, RepairMode, SentBlock},
 };
@@ -74,7 +75,7 @@ pub fn feed_frames(pieces: &Pieces) {
 /// Also shows a sender the requests for what is missing.
 fn assemble(messages: &Pieces) -> Pieces {
     let (mut assembler, mut blocks) = (Assembler::default(), Vec::new());
-    let mut sent = SentBlock::new(BlockId { sender: 0, number: 0 }, &[1; 10_000]);
+    let mut sent = SentBlock::new(BlockId { sender: 0, number: 0 }, &[1; 10_000], &Pool::default());
     for (seconds, message) in (0..).zip(messages) {
         let (now, message) = (Duration::from_secs(seconds), resealed(message));
         let frames = frames(message.get(1..).unwrap_or_default()).flatten();

@@ -5,7 +5,8 @@ use bytes::Bytes;
 use super::{RepairMode, RepairRequest};
 use crate::{
     frame::{BlockId, Cut, Frame, HEADER_BYTES},
-    relay::frames_message,
+    pool::Pool,
+    relay::frames_head,
 };
 
 /// Who should hear a repair.
@@ -26,13 +27,16 @@ pub struct SentBlock {
 }
 
 impl SentBlock {
-    pub fn new(id: BlockId, block: &[u8]) -> Self {
+    pub fn new(id: BlockId, block: &[u8], pool: &Pool) -> Self {
         let cut = Cut::of(block.len());
-        let mut message = frames_message(cut.framed_bytes());
+        let head = frames_head(cut.framed_bytes());
+        let mut message = pool.take(head.len() + cut.framed_bytes());
+        message.clear();
+        message.extend(head);
         for (shard, content) in (0..).zip(block.chunks(cut.shard_bytes)) {
             Frame::write(&mut message, id, cut, shard, content);
         }
-        Self { id, cut, message: message.into(), parity: Vec::new(), parity_sent: 0 }
+        Self { id, cut, message: pool.share(message), parity: Vec::new(), parity_sent: 0 }
     }
 
     pub fn message(&self) -> &Bytes {
@@ -80,7 +84,8 @@ impl SentBlock {
 
     fn frame<'a>(&self, shards: impl Iterator<Item = (u16, &'a [u8])> + Clone) -> Option<Bytes> {
         let bytes = shards.clone().map(|(_, content)| HEADER_BYTES + content.len()).sum();
-        let mut message = frames_message(bytes);
+        let mut message = frames_head(bytes);
+        message.reserve_exact(bytes);
         shards.for_each(|(shard, content)| Frame::write(&mut message, self.id, self.cut, shard, content));
         (bytes > 0).then(|| message.into())
     }

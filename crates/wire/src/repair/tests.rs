@@ -8,6 +8,7 @@ use super::*;
 use crate::{
     frame::{MAX_FRAME_BYTES, frames},
     message::{LENGTH_BYTES, decode_head},
+    pool::Pool,
     relay::FromRelay,
 };
 
@@ -17,7 +18,7 @@ const PATIENCE: Duration = Duration::from_millis(100);
 /// returns how many frames the repair took.
 fn deliver(block_bytes: usize, loss_percent: u64, mode: RepairMode, seed: u64) -> usize {
     let block: Vec<u8> = (0..block_bytes).map(|at| (at * 31 % 253) as u8).collect();
-    let mut sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &block);
+    let mut sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &block, &Pool::default());
     let mut receivers: Vec<_> = (0..6).map(|_| (Assembler::default(), None)).collect();
     let mut queue: Vec<(Option<usize>, Bytes)> = vec![(None, sent.message().clone())];
     let (mut now, mut draws, mut repair_frames) = (Duration::ZERO, 0u64, 0);
@@ -62,7 +63,7 @@ fn parity_costs_less_than_resending() {
 
 #[test]
 fn a_damaged_frame_counts_as_lost() {
-    let sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &[5; 10_000]);
+    let sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &[5; 10_000], &Pool::default());
     let mut message = sent.message().to_vec();
     *message.last_mut().unwrap() ^= 1;
     let (_, tail) = decode_head::<FromRelay>(&message[LENGTH_BYTES..]).unwrap();
