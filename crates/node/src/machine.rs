@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use reshuffle_wire::{frame::Incarnation, message};
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use crate::Vitals;
 
@@ -36,6 +37,8 @@ pub trait Machine {
     }
 }
 
+pub type Pieces = SmallVec<[Bytes; 1]>;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Messages may be sent at once; they wait for the connection.
@@ -43,11 +46,11 @@ pub enum Action {
         link: LinkId,
         address: String,
     },
-    /// One message, length included, in two pieces so that payload is shared and never copied.
+    /// One message, length included, in pieces so that payload is shared and never copied.
     Send {
         link: LinkId,
         head: Bytes,
-        tail: Bytes,
+        tail: Pieces,
     },
     /// Nothing more is received from the link. What was sent before still goes out if it can.
     Close(LinkId),
@@ -86,12 +89,12 @@ impl Outbox {
     pub(crate) fn send(&mut self, link: LinkId, value: &impl Serialize) -> u64 {
         let message = message::encode(value);
         let bytes = message.len() as u64;
-        self.send_parts(link, message, Bytes::new());
+        self.send_parts(link, message, []);
         bytes
     }
 
-    pub(crate) fn send_parts(&mut self, link: LinkId, head: Bytes, tail: Bytes) {
-        self.actions.push(Action::Send { link, head, tail });
+    pub(crate) fn send_parts(&mut self, link: LinkId, head: Bytes, tail: impl IntoIterator<Item = Bytes>) {
+        self.actions.push(Action::Send { link, head, tail: tail.into_iter().collect() });
     }
 
     pub(crate) fn close(&mut self, link: LinkId) {

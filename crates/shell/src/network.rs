@@ -274,9 +274,10 @@ impl Network {
                 Action::Dial { link, address } => self.adopt(link, socket::dial(&address, &self.security)),
                 Action::Send { link, head, tail } => {
                     if let Some(connection) = self.connections.get_mut(&link) {
-                        self.traffic.sent_bytes += (head.len() + tail.len()) as u64;
-                        connection.queue(head);
-                        connection.queue(tail);
+                        for piece in std::iter::once(head).chain(tail) {
+                            self.traffic.sent_bytes += piece.len() as u64;
+                            connection.queue(piece);
+                        }
                         self.unflushed.insert(link);
                     }
                 }

@@ -14,7 +14,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 fn send(link: LinkId, body: Bytes, out: &mut Outbox) {
     let head = Bytes::copy_from_slice(&(body.len() as u32).to_le_bytes());
-    out.actions.push(Action::Send { link, head, tail: body });
+    out.actions.push(Action::Send { link, head, tail: [body].into() });
 }
 
 fn exit(line: &str, out: &mut Outbox) {

@@ -208,5 +208,5 @@ fn dial(address: &str, out: &mut Outbox) -> LinkId {
 }
 
 fn send(link: LinkId, value: &impl Serialize, out: &mut Outbox) {
-    out.actions.push(Action::Send { link, head: message::encode(value), tail: Bytes::new() });
+    out.actions.push(Action::Send { link, head: message::encode(value), tail: Default::default() });
 }

@@ -224,7 +224,7 @@ impl World {
         for action in actions {
             match action {
                 Action::Dial { link, address } => self.dial(host, link, &address),
-                Action::Send { link, head, tail } => self.send(host, link, head, tail)?,
+                Action::Send { link, head, tail } => self.send(host, link, head, &tail)?,
                 Action::Close(link) => {
                     if let Some(&end) = self.processes[&host].ends.get(&link) {
                         self.forget(end);
@@ -255,9 +255,9 @@ impl World {
         self.transmit(end.other(), Packet::Open);
     }
 
-    fn send(&mut self, host: Host, link: LinkId, head: Bytes, tail: Bytes) -> Verdict {
+    fn send(&mut self, host: Host, link: LinkId, head: Bytes, tail: &[Bytes]) -> Verdict {
         let Some(&end) = self.processes[&host].ends.get(&link) else { return Ok(()) };
-        let whole = if tail.is_empty() { head } else { [head, tail].concat().into() };
+        let whole = if tail.is_empty() { head } else { [&[head], tail].concat().concat().into() };
         let body = whole.slice(LENGTH_BYTES..);
         assert_eq!(whole.first_chunk().map(|&prefix| message::body_length(prefix)), Some(Ok(body.len())));
         self.judge.sent(self.now, end, &body).inspect_err(|_| self.trace.unsent(self.now, end, &body))?;

@@ -103,12 +103,13 @@ impl Audience {
             worker.sent_at = now;
             if worker.backlog() >= full_at {
                 overflows += 1;
-            } else if let Some(message) = worker.path.carry(message) {
+            } else if let Some((head, tail)) = worker.path.carry(message) {
                 if worker.backlog() == 0 {
                     worker.moved_at = now;
                 }
-                worker.sent_bytes += (message.len() - LENGTH_BYTES) as u64;
-                out.send_parts(link, message, Bytes::new());
+                worker.sent_bytes +=
+                    (head.len() - LENGTH_BYTES + tail.iter().map(Bytes::len).sum::<usize>()) as u64;
+                out.send_parts(link, head, tail);
             }
         };
         match to {

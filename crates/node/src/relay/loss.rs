@@ -1,5 +1,7 @@
 //! Frame loss on the path to one worker: a two-state chain whose bad state drops every frame.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use reshuffle_wire::{
     control::Loss,
@@ -8,6 +10,8 @@ use reshuffle_wire::{
     relay::{FromRelay, frames_head},
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::machine::Pieces;
 
 #[derive(Default)]
 pub struct LossyPath {
@@ -34,21 +38,24 @@ impl LossyPath {
         };
     }
 
-    /// What arrives of a message of frames.
-    pub fn carry(&mut self, message: &Bytes) -> Option<Bytes> {
+    /// What arrives of a message of frames: a head, and the runs of frames between the losses.
+    pub fn carry(&mut self, message: &Bytes) -> Option<(Bytes, Pieces)> {
         if self.chance_after_delivery <= 0.0 {
-            return Some(message.clone());
+            return Some((message.clone(), Pieces::new()));
         }
         let (_, sent) = decode_head::<FromRelay>(&message[LENGTH_BYTES..]).ok()?;
-        let arrived: Vec<_> =
-            frames(sent).flatten().filter(|_| !self.loses_next()).map(|frame| frame.bytes).collect();
-        let bytes = arrived.iter().map(|frame| frame.len()).sum();
-        if bytes == sent.len() {
-            return Some(message.clone());
+        let (mut runs, mut run) = (Pieces::new(), 0..0);
+        let mut keep =
+            |run: Range<usize>| runs.extend((!run.is_empty()).then(|| message.slice_ref(&sent[run])));
+        for frame in frames(sent).flatten() {
+            let end = run.end + frame.bytes.len();
+            if self.loses_next() {
+                keep(std::mem::replace(&mut run, end..end));
+            }
+            run.end = end;
         }
-        let mut thinned = frames_head(bytes);
-        arrived.into_iter().for_each(|frame| thinned.extend_from_slice(frame));
-        (bytes > 0).then(|| thinned.into())
+        keep(run);
+        (!runs.is_empty()).then(|| (frames_head(runs.iter().map(Bytes::len).sum()).into(), runs))
     }
 
     fn loses_next(&mut self) -> bool {
@@ -63,6 +70,8 @@ impl LossyPath {
 
 #[cfg(test)]
 mod tests {
+    use reshuffle_wire::{frame::BlockId, pool::Pool, repair::SentBlock};
+
     use super::*;
 
     /// The rate and the mean length of a run of losses.
@@ -72,6 +81,21 @@ mod tests {
         let lost: Vec<bool> = (0..1_000_000).map(|_| path.loses_next()).collect();
         let losses = lost.iter().filter(|lost| **lost).count() as f64;
         (losses / 1e6, losses / lost.windows(2).filter(|pair| pair == &[true, false]).count() as f64)
+    }
+
+    #[test]
+    fn exactly_the_frames_that_are_not_lost_arrive_and_none_is_copied() {
+        let block = SentBlock::new(BlockId { sender: 1, number: 2 }, &[3; 500_000], &Pool::default());
+        let [mut path, mut twin] = [7, 7].map(LossyPath::new);
+        let loss = Loss { rate: 0.3, ..Loss::default() };
+        [&mut path, &mut twin].into_iter().for_each(|path| path.configure(&loss, "w0"));
+        let (_, sent) = decode_head::<FromRelay>(&block.message()[LENGTH_BYTES..]).unwrap();
+        let spared = frames(sent).flatten().filter(|_| !twin.loses_next());
+        let spared = spared.map(|frame| frame.bytes).collect::<Vec<_>>().concat();
+
+        let (head, runs) = path.carry(block.message()).unwrap();
+        assert!(head == frames_head(spared.len()) && runs.concat() == spared);
+        assert!(runs.iter().all(|run| sent.as_ptr_range().contains(&run.as_ptr())));
     }
 
     #[test]

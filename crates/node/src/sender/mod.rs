@@ -193,7 +193,7 @@ impl Sender {
             Ok(FromRelay::Repair { from, request }) => {
                 if let Some((to, message)) = self.recent.repair(from, &request, self.repair_mode) {
                     let envelope = Envelope { to, purpose: Purpose::Repair, payload_bytes: 0 };
-                    out.send_parts(link, burst_head(envelope, &message), message);
+                    out.send_parts(link, burst_head(envelope, &message), [message]);
                 }
             }
             Ok(FromRelay::Fetch { from, ticket, wanted }) => self.take_fetch(link, from, ticket, wanted, out),
@@ -332,7 +332,7 @@ impl Sender {
         if let (Some(Outgoing { head, tail, .. }), Some(link)) = (self.fetches.pop(), link) {
             link.state.sent_bytes += tail.len() as u64;
             self.fetch_credit = self.fetch_credit.max(0) - tail.len() as i64 * STREAM_BYTES_PER_FETCH_BYTE;
-            out.send_parts(relay, head, tail);
+            out.send_parts(relay, head, [tail]);
         }
         true
     }
@@ -343,7 +343,7 @@ impl Sender {
         let Some(outgoing) = self.stream.pop() else { return false };
         link.state.sent_bytes += outgoing.tail.len() as u64;
         self.fetch_credit = (self.fetch_credit + outgoing.tail.len() as i64).min(0);
-        out.send_parts(link.id, outgoing.head.clone(), outgoing.tail.clone());
+        out.send_parts(link.id, outgoing.head.clone(), [outgoing.tail.clone()]);
         link.state.unconfirmed.push_back((link.state.sent_bytes, outgoing));
         true
     }
