@@ -190,7 +190,7 @@ fn grown(scratch: &mut Vec<u8>, length: usize) -> &mut [u8] {
 }
 
 /// Stops at the end of the shorter, which is what padding with zeros comes to.
-fn xor(target: &mut [u8], source: &[u8]) {
+pub(crate) fn xor(target: &mut [u8], source: &[u8]) {
     target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
 }
 

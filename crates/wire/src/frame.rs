@@ -12,7 +12,9 @@ use crate::{block::MAX_BLOCK_BYTES, message::Malformed};
 pub const MAX_FRAME_BYTES: usize = 9000;
 pub const HEADER_BYTES: usize = 18;
 const CHECKSUM_BYTES: usize = 4;
-const MAX_SHARD_BYTES: usize = MAX_FRAME_BYTES - HEADER_BYTES;
+/// Parity is worked out in pieces of this size.
+pub(crate) const SHARD_UNIT_BYTES: usize = 64;
+const MAX_SHARD_BYTES: usize = (MAX_FRAME_BYTES - HEADER_BYTES) / SHARD_UNIT_BYTES * SHARD_UNIT_BYTES;
 
 /// Drawn at random when a process starts, so that a restarted node never passes for its old self.
 pub type Incarnation = u32;
@@ -35,8 +37,7 @@ pub struct Cut {
 impl Cut {
     pub fn of(block_bytes: usize) -> Self {
         let originals = block_bytes.div_ceil(MAX_SHARD_BYTES).max(1);
-        // Reed-Solomon works on pairs of bytes.
-        let shard_bytes = block_bytes.div_ceil(originals).next_multiple_of(2);
+        let shard_bytes = block_bytes.div_ceil(originals).next_multiple_of(SHARD_UNIT_BYTES);
         Self { block_bytes, originals: originals as u16, shard_bytes }
     }
 

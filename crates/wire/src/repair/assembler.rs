@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use super::RepairRequest;
+use super::{RepairRequest, parity::Basis};
 use crate::frame::{BlockId, Cut, Frame};
 
 /// Past these limits the oldest unfinished block is given up; its samples are fetched later.
@@ -60,7 +60,7 @@ impl Assembler {
         }
         let partial = self.partial.get_mut(&frame.block).filter(|partial| partial.cut == cut)?;
         partial.add(now, frame);
-        if partial.short_by > 0 { None } else { self.close(frame.block)?.into_block() }
+        if partial.short_by > 0 { None } else { self.close(frame.block).map(Partial::into_block) }
     }
 
     /// Hands a block's memory back, which spares the next one an allocation.
@@ -167,19 +167,18 @@ impl Partial {
         RepairRequest { block, missing: missing.take(self.short_by.into()).collect(), parity_from }
     }
 
-    fn into_block(mut self) -> Option<Vec<u8>> {
+    fn into_block(mut self) -> Vec<u8> {
         if !self.parity.is_empty() {
-            let Cut { originals, shard_bytes, .. } = self.cut;
-            let present =
-                self.bytes.chunks(shard_bytes).enumerate().filter(|(shard, _)| self.present[*shard]);
-            let parity = self.parity.iter().map(|(&index, content)| (usize::from(index), content));
-            let restored =
-                reed_solomon_simd::decode(originals.into(), self.cut.parities().into(), present, parity);
-            for (shard, content) in restored.ok()? {
-                self.bytes[shard * shard_bytes..][..shard_bytes].copy_from_slice(&content);
-            }
+            let shards = (0..).zip(self.bytes.chunks_mut(self.cut.shard_bytes));
+            let (heard, lost): (Vec<_>, Vec<_>) =
+                shards.partition(|(shard, _)| self.present[usize::from(*shard)]);
+            let heard = heard.into_iter().map(|(shard, content)| (shard, &*content));
+            let parity =
+                self.parity.iter().map(|(index, content)| (self.cut.originals + index, &content[..]));
+            let basis = Basis::new(&heard.chain(parity).collect::<Vec<_>>());
+            lost.into_iter().for_each(|(shard, into)| basis.derive(shard, into));
         }
         self.bytes.truncate(self.cut.block_bytes);
-        Some(self.bytes)
+        self.bytes
     }
 }

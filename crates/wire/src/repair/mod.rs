@@ -4,6 +4,7 @@
 //! stands in for any lost one, so parity pays only for the worst receiver's.
 
 mod assembler;
+mod parity;
 mod sent;
 #[cfg(test)]
 mod tests;

@@ -1,8 +1,10 @@
 //! The sender's side: framing a block, and answering requests for it.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
-use super::{RepairMode, RepairRequest};
+use super::{RepairMode, RepairRequest, parity::Basis};
 use crate::{
     frame::{BlockId, Cut, Frame, HEADER_BYTES},
     pool::Pool,
@@ -21,8 +23,6 @@ pub struct SentBlock {
     cut: Cut,
     /// The message that carries all original frames to a worker.
     message: Bytes,
-    /// Worked out at the first request.
-    parity: Vec<Vec<u8>>,
     parity_sent: u16,
 }
 
@@ -36,7 +36,7 @@ impl SentBlock {
         for (shard, content) in (0..).zip(block.chunks(cut.shard_bytes)) {
             Frame::write(&mut message, id, cut, shard, content);
         }
-        Self { id, cut, message: pool.share(message), parity: Vec::new(), parity_sent: 0 }
+        Self { id, cut, message: pool.share(message), parity_sent: 0 }
     }
 
     pub fn message(&self) -> &Bytes {
@@ -60,13 +60,11 @@ impl SentBlock {
             let shards = request.missing.iter().map(|&shard| (shard, self.original(shard)));
             return Some((Audience::Asker, self.frame(shards)?));
         }
-        if self.parity.is_empty() {
-            self.parity = self.make_parity().ok()?;
-        }
         let fresh = self.parity_sent..parity_to;
         self.parity_sent = self.parity_sent.max(parity_to);
-        let shards = fresh.map(|index| (originals + index, &self.parity[usize::from(index)][..]));
-        Some((Audience::AllReceivers, self.frame(shards)?))
+        let shards = originals + fresh.start..originals + fresh.end;
+        let parity = self.parity(shards.clone())?;
+        Some((Audience::AllReceivers, self.frame(shards.zip(parity.chunks(self.cut.shard_bytes)))?))
     }
 
     fn original(&self, shard: u16) -> &[u8] {
@@ -75,11 +73,17 @@ impl SentBlock {
         &frames[start..][..self.cut.bytes_of(shard)]
     }
 
-    fn make_parity(&self) -> Result<Vec<Vec<u8>>, reed_solomon_simd::Error> {
-        let mut last = self.original(self.cut.originals - 1).to_vec();
-        last.resize(self.cut.shard_bytes, 0);
-        let shards = (0..self.cut.originals - 1).map(|shard| self.original(shard)).chain([&last[..]]);
-        reed_solomon_simd::encode(self.cut.originals.into(), self.cut.parities().into(), shards)
+    /// These shards end to end, unless there are none.
+    fn parity(&self, shards: Range<u16>) -> Option<Vec<u8>> {
+        if shards.is_empty() {
+            return None;
+        }
+        let originals: Vec<_> = (0..self.cut.originals).map(|shard| (shard, self.original(shard))).collect();
+        let (basis, mut parity) = (Basis::new(&originals), vec![0; shards.len() * self.cut.shard_bytes]);
+        shards
+            .zip(parity.chunks_mut(self.cut.shard_bytes))
+            .for_each(|(shard, into)| basis.derive(shard, into));
+        Some(parity)
     }
 
     fn frame<'a>(&self, shards: impl Iterator<Item = (u16, &'a [u8])> + Clone) -> Option<Bytes> {
