@@ -51,7 +51,9 @@ pub struct Batch {
 
 pub(super) struct Encoded {
     pub block: SentBlock,
-    pub to: Receivers,
+    /// With `stripe`, all that it takes to make the block again.
+    pub item: Item,
+    pub stripe: u32,
     pub payload_bytes: u32,
 }
 
@@ -111,6 +113,9 @@ impl Encoder {
                 let labels =
                     item.samples.iter().map(|&sample| corpus.label(sample)).collect::<Result<_, _>>()?;
                 let mut header = Header { labels, packets: item.packets.clone(), stripe: 0 };
+                if let Errand::Remake { stripe, .. } = batch.errand {
+                    header.stripe = stripe;
+                }
                 let start = item.span.as_ref().map_or(0, |span| span.start);
                 while start > 0 && header.span(0).end <= start && header.stripe + 1 < header.stripes() {
                     header.stripe += 1;
@@ -137,12 +142,16 @@ impl Encoder {
             if intact { Ok(()) } else { Err(corpus.changed(label)) }
         })?;
 
-        let id = BlockId { sender: self.sender, number: self.blocks_made.fetch_add(1, Ordering::Relaxed) };
+        let (number, is_remake) = match batch.errand {
+            Errand::Remake { number, .. } => (number, true),
+            _ => (self.blocks_made.fetch_add(1, Ordering::Relaxed), false),
+        };
+        let id = BlockId { sender: self.sender, number };
         let (block, payload_bytes) = (SentBlock::new(id, block, &self.pool), header.payload_bytes() as u32);
-        let encoded = Encoded { block, to: item.to.clone(), payload_bytes };
+        let encoded = Encoded { block, item: item.clone(), stripe: header.stripe, payload_bytes };
         header.stripe += 1;
         let is_past_span = item.span.as_ref().is_some_and(|span| header.span(0).start >= span.end);
-        if header.stripe == header.stripes() || is_past_span {
+        if header.stripe == header.stripes() || is_past_span || is_remake {
             batch.partway = None;
             batch.items.pop_front();
         }

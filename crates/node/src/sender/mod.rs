@@ -15,14 +15,13 @@ use reshuffle_wire::{
     frame::Incarnation,
     message,
     relay::{Address, Envelope, FromRelay, Purpose, Receivers, ToRelay, Wanted, burst_head},
-    repair::RepairMode,
 };
 use smallvec::smallvec;
 
 pub use self::encode::{Batch, Encoder, Encoders};
 use self::{
-    encode::{Encoded, Item},
-    recent::RecentBlocks,
+    encode::Item,
+    recent::{Ask, RecentBlocks},
     share::Share,
     snag::Snag,
 };
@@ -51,7 +50,6 @@ pub struct Sender {
     incarnation: Incarnation,
     corpus: [u8; 32],
     spec: Option<JobSpec>,
-    repair_mode: RepairMode,
     relays: RelayLinks<Outlet>,
     encoders: Box<dyn Encoders>,
     share: Option<Share>,
@@ -78,6 +76,11 @@ enum Errand {
     },
     /// Read only to see whether a [`Snag`] is over.
     Trial,
+    /// A block that was sent and shed is needed for a repair.
+    Remake {
+        number: u32,
+        stripe: u32,
+    },
 }
 
 #[derive(Default)]
@@ -132,7 +135,6 @@ impl Sender {
             master: MasterLink::new(config.identity, config.masters, 0),
             corpus: config.corpus,
             spec: None,
-            repair_mode: RepairMode::default(),
             relays: RelayLinks::new(),
             encoders,
             share: None,
@@ -155,7 +157,7 @@ impl Sender {
                     return out.fail("the master now runs another job; restart this sender");
                 }
                 self.recent.suit(&link);
-                (self.spec, self.repair_mode) = (Some(*spec), link.repair);
+                self.spec = Some(*spec);
                 self.abandon_stream();
             }
             (Order::Relays(listed), ..) => self.relays.list(listed, out),
@@ -191,10 +193,7 @@ impl Sender {
                 }
             }
             Ok(FromRelay::Repair { from, request }) => {
-                if let Some((to, message)) = self.recent.repair(from, &request, self.repair_mode) {
-                    let envelope = Envelope { to, purpose: Purpose::Repair, payload_bytes: 0 };
-                    out.send_parts(link, burst_head(envelope, &message), [message]);
-                }
+                self.recent.answer(Ask { relay: link, from, request }, out)
             }
             Ok(FromRelay::Fetch { from, ticket, wanted }) => self.take_fetch(link, from, ticket, wanted, out),
             _ => {
@@ -232,6 +231,7 @@ impl Sender {
             Errand::Chunk(chunk) => self.share.as_ref().is_some_and(|share| share.has(chunk)),
             Errand::Fetch { relay, .. } => self.relays.confirmed().any(|link| link.id == relay),
             Errand::Trial => false,
+            Errand::Remake { .. } => true,
         }
     }
 
@@ -241,6 +241,7 @@ impl Sender {
             Errand::Chunk(_) => (&mut self.stream, Purpose::Stream),
             Errand::Fetch { .. } => (&mut self.fetches, Purpose::Fetch),
             Errand::Trial => return self.snag = self.snag.take().and_then(|snag| snag.after(now, batch)),
+            Errand::Remake { number, .. } => return self.recent.remade(number, batch.encoded.pop(), out),
         };
         queue.encoding -= 1;
         match batch.error.take() {
@@ -262,9 +263,10 @@ impl Sender {
             return;
         }
         let bursts = batch.encoded.len();
-        for Encoded { block, to, payload_bytes } in batch.encoded.drain(..) {
-            let tail = block.message().clone();
-            self.recent.keep(block, &to);
+        for encoded in batch.encoded.drain(..) {
+            let (to, payload_bytes) = (encoded.item.to.clone(), encoded.payload_bytes);
+            let tail = encoded.block.message().clone();
+            self.recent.keep(encoded);
             queue.push(Outgoing {
                 errand,
                 head: burst_head(Envelope { to, purpose, payload_bytes }, &tail),
@@ -383,6 +385,7 @@ impl Machine for Sender {
         }
         self.feed_relays(out);
         self.snag.iter_mut().for_each(|snag| snag.poll(now, &mut *self.encoders));
+        self.recent.feed(&mut *self.encoders);
         if now >= self.read_again_at {
             self.feed_encoders();
             // A sender with a problem is given no work, so with nothing left to retry it must drop the claim.

@@ -18,10 +18,15 @@ pub enum Audience {
     Asker,
 }
 
+enum Remedy {
+    Resend,
+    ParityUpTo(u16),
+}
+
 pub struct SentBlock {
     pub id: BlockId,
     cut: Cut,
-    /// The message that carries all original frames to a worker.
+    /// The message that carries all original frames to a worker. Empty while the block is shed.
     message: Bytes,
     parity_sent: u16,
 }
@@ -48,23 +53,54 @@ impl SentBlock {
         self.cut.originals > 1
     }
 
+    /// Lets go of the frames, but remembers which parity has been sent.
+    pub fn shed(&mut self) {
+        self.message = Bytes::new();
+    }
+
+    /// Takes the frames of the same block, made anew.
+    pub fn refill(&mut self, remade: Self) {
+        if (remade.id, remade.cut) == (self.id, self.cut) {
+            self.message = remade.message;
+        }
+    }
+
+    /// Whether the request calls for frames, and the block must be refilled first.
+    pub fn lacks_frames_for(&self, request: &RepairRequest, mode: RepairMode) -> bool {
+        self.message.is_empty() && self.remedy(request, mode).is_some()
+    }
+
     /// A message of frames, or nothing if what was asked for is already on its way.
     pub fn repair(&mut self, request: &RepairRequest, mode: RepairMode) -> Option<(Audience, Bytes)> {
+        match self.remedy(request, mode).filter(|_| !self.message.is_empty())? {
+            Remedy::Resend => {
+                let shards = request.missing.iter().map(|&shard| (shard, self.original(shard)));
+                Some((Audience::Asker, self.frame(shards)))
+            }
+            Remedy::ParityUpTo(end) => {
+                let originals = self.cut.originals;
+                let shards = originals + std::mem::replace(&mut self.parity_sent, end)..originals + end;
+                let parity = self.parity(shards.clone());
+                Some((Audience::AllReceivers, self.frame(shards.zip(parity.chunks(self.cut.shard_bytes)))))
+            }
+        }
+    }
+
+    fn remedy(
+        &self,
+        RepairRequest { missing, parity_from, .. }: &RepairRequest,
+        mode: RepairMode,
+    ) -> Option<Remedy> {
         let originals = self.cut.originals;
-        if request.missing.len() > originals.into() || request.missing.iter().any(|&shard| shard >= originals)
+        if !(1..=originals.into()).contains(&missing.len()) || missing.iter().any(|&shard| shard >= originals)
         {
             return None;
         }
-        let parity_to = request.parity_from.saturating_add(request.missing.len() as u16);
-        if mode == RepairMode::Resend || parity_to > self.cut.parities() {
-            let shards = request.missing.iter().map(|&shard| (shard, self.original(shard)));
-            return Some((Audience::Asker, self.frame(shards)?));
+        let end = parity_from.saturating_add(missing.len() as u16);
+        if mode == RepairMode::Resend || end > self.cut.parities() {
+            return Some(Remedy::Resend);
         }
-        let fresh = self.parity_sent..parity_to;
-        self.parity_sent = self.parity_sent.max(parity_to);
-        let shards = originals + fresh.start..originals + fresh.end;
-        let parity = self.parity(shards.clone())?;
-        Some((Audience::AllReceivers, self.frame(shards.zip(parity.chunks(self.cut.shard_bytes)))?))
+        (end > self.parity_sent).then_some(Remedy::ParityUpTo(end))
     }
 
     fn original(&self, shard: u16) -> &[u8] {
@@ -73,24 +109,21 @@ impl SentBlock {
         &frames[start..][..self.cut.bytes_of(shard)]
     }
 
-    /// These shards end to end, unless there are none.
-    fn parity(&self, shards: Range<u16>) -> Option<Vec<u8>> {
-        if shards.is_empty() {
-            return None;
-        }
+    /// These shards end to end.
+    fn parity(&self, shards: Range<u16>) -> Vec<u8> {
         let originals: Vec<_> = (0..self.cut.originals).map(|shard| (shard, self.original(shard))).collect();
         let (basis, mut parity) = (Basis::new(&originals), vec![0; shards.len() * self.cut.shard_bytes]);
         shards
             .zip(parity.chunks_mut(self.cut.shard_bytes))
             .for_each(|(shard, into)| basis.derive(shard, into));
-        Some(parity)
+        parity
     }
 
-    fn frame<'a>(&self, shards: impl Iterator<Item = (u16, &'a [u8])> + Clone) -> Option<Bytes> {
+    fn frame<'a>(&self, shards: impl Iterator<Item = (u16, &'a [u8])> + Clone) -> Bytes {
         let bytes = shards.clone().map(|(_, content)| HEADER_BYTES + content.len()).sum();
         let mut message = frames_head(bytes);
         message.reserve_exact(bytes);
         shards.for_each(|(shard, content)| Frame::write(&mut message, self.id, self.cut, shard, content));
-        (bytes > 0).then(|| message.into())
+        message.into()
     }
 }

@@ -1,0 +1,163 @@
+//! A worker that asks for a repair long after the block was sent.
+
+use std::{
+    cell::RefCell,
+    collections::VecDeque,
+    rc::Rc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use reshuffle_corpus::{Corpus, CorpusError};
+use reshuffle_node::{
+    Action, Identity, LinkId, Machine, Outbox, Time,
+    sender::{Batch, Encoder, Encoders, Sender, SenderConfig},
+};
+use reshuffle_plan::{JobSpec, Label, SampleId, SchemeKind, SizeProfile};
+use reshuffle_wire::{
+    block::Block,
+    control::{FromMaster, LinkSettings, Loss, Order, RelayAddress},
+    frame::frames,
+    message::{self, LENGTH_BYTES},
+    relay::{FromRelay, Wanted},
+    repair::Assembler,
+};
+use serde::Serialize;
+
+const MASTER: LinkId = LinkId(1);
+const RELAY: LinkId = LinkId(2);
+/// Two stripes each, and a little more in all than a sender keeps whole.
+const SAMPLE_BYTES: u64 = 5_000_000;
+const SAMPLES: u32 = 23;
+
+/// Every sample is the same.
+struct CountingCorpus {
+    bytes: Vec<u8>,
+    label: Label,
+    reads: AtomicUsize,
+}
+
+impl Corpus for CountingCorpus {
+    fn digest(&self) -> [u8; 32] {
+        [0; 32]
+    }
+
+    fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
+        Ok(Label { sample, ..self.label.clone() })
+    }
+
+    fn read_at(&self, _: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+        self.reads.fetch_add(1, Ordering::Relaxed);
+        into.copy_from_slice(&self.bytes[offset as usize..][..into.len()]);
+        Ok(())
+    }
+
+    fn changed(&self, _: &Label) -> CorpusError {
+        panic!("the sender took a good sample for a bad one")
+    }
+
+    fn useful_concurrency(&self) -> usize {
+        1
+    }
+}
+
+struct AtOnce {
+    encoder: Encoder,
+    finished: Rc<RefCell<VecDeque<Batch>>>,
+}
+
+impl Encoders for AtOnce {
+    fn width(&self) -> usize {
+        1
+    }
+
+    fn submit(&mut self, mut batch: Batch) {
+        self.encoder.advance(&mut batch);
+        self.finished.borrow_mut().push_back(batch);
+    }
+
+    fn finished(&mut self) -> Option<Batch> {
+        self.finished.borrow_mut().pop_front()
+    }
+}
+
+struct Rig {
+    sender: Sender,
+    out: Outbox,
+    corpus: Arc<CountingCorpus>,
+    finished: Rc<RefCell<VecDeque<Batch>>>,
+}
+
+impl Rig {
+    fn on_a_lossy_link() -> Self {
+        let bytes: Vec<u8> = (0..SAMPLE_BYTES).map(|at| (at % 251) as u8).collect();
+        let corpus = Arc::new(CountingCorpus { label: Label::of(0, "", &bytes), bytes, reads: 0.into() });
+        let (identity, finished) = (Identity { name: "s0".into(), incarnation: 1 }, Rc::default());
+        let encoders = AtOnce { encoder: Encoder::new(corpus.clone(), 1), finished: Rc::clone(&finished) };
+        let config = SenderConfig { identity, masters: vec!["m0".into()], corpus: [0; 32] };
+        let mut rig = Self {
+            sender: Sender::new(config, Box::new(encoders)),
+            out: Outbox::default(),
+            corpus,
+            finished,
+        };
+        rig.sender.poll(Time::ZERO, &mut rig.out);
+
+        let sizes = SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES);
+        let spec =
+            Box::new(JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] });
+        let link = LinkSettings { loss: Loss { rate: 0.01, ..Loss::default() }, ..LinkSettings::default() };
+        let relays = vec![RelayAddress { address: "r0".into(), incarnation: 2 }];
+        for order in [Order::Welcome { spec, link }, Order::Relays(relays)] {
+            rig.say(MASTER, &FromMaster { term: 1, order });
+        }
+        rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX });
+        rig
+    }
+
+    /// Returns the frames of each burst that comes of it.
+    fn say(&mut self, link: LinkId, value: &impl Serialize) -> Vec<Bytes> {
+        self.sender.receive(Time::ZERO, link, message::encode(value).slice(LENGTH_BYTES..), &mut self.out);
+        self.sender.poll(Time::ZERO, &mut self.out);
+        while !self.finished.borrow().is_empty() {
+            self.sender.poll(Time::ZERO, &mut self.out);
+        }
+        let burst = |action| match action {
+            Action::Send { link: RELAY, mut tail, .. } => tail.pop().filter(|burst| !burst.is_empty()),
+            _ => None,
+        };
+        self.out.actions.drain(..).filter_map(burst).map(|burst| burst.slice(LENGTH_BYTES + 1..)).collect()
+    }
+
+    /// Loses three frames of a sample's second stripe, and returns the reads that their repair took.
+    fn reads_to_repair(&mut self, burst: &[u8]) -> usize {
+        let (mut assembler, reads_before) = (Assembler::default(), self.corpus.reads.load(Ordering::Relaxed));
+        frames(burst)
+            .skip(3)
+            .for_each(|frame| assert!(assembler.accept(Time::ZERO, frame.unwrap()).is_none()));
+        let request = assembler.requests(Time::ZERO, Time::ZERO).remove(0);
+        let ask = |from| FromRelay::Repair { from, request: request.clone() };
+        let repair = self.say(RELAY, &ask(7)).concat();
+        assert!(self.say(RELAY, &ask(8)).is_empty(), "the same parity was sent twice");
+
+        let mut bytes =
+            frames(&repair).find_map(|frame| assembler.accept(Time::ZERO, frame.unwrap())).unwrap();
+        let mut block = Block::parse(&mut bytes).unwrap();
+        block.decode(0, 1, &mut Vec::new(), |_, _, _| Err(())).unwrap();
+        assert!(block.decoded(0).unwrap() == &self.corpus.bytes[SAMPLE_BYTES as usize / 2..]);
+        self.corpus.reads.load(Ordering::Relaxed) - reads_before
+    }
+}
+
+#[test]
+fn an_old_block_is_made_again_from_the_corpus_and_a_new_one_is_not() {
+    let mut rig = Rig::on_a_lossy_link();
+    let wanted = Wanted { samples: (0..SAMPLES).collect(), span: None };
+    let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
+    assert_eq!(bursts.len(), 2 * SAMPLES as usize);
+    assert_eq!(rig.reads_to_repair(&bursts[1]), 1);
+    assert_eq!(rig.reads_to_repair(bursts.last().unwrap()), 0);
+}
