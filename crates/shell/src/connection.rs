@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes, BytesMut};
+use reshuffle_node::Time;
 
 use crate::{
     incoming::{Buffers, Incoming},
@@ -29,6 +30,8 @@ pub struct Connection {
     pub blocked: bool,
     /// A whole message has come, which the machine has had the chance to judge.
     pub has_spoken: bool,
+    /// Of the message that is arriving now, if any.
+    pub message_began: Time,
 }
 
 impl Connection {
@@ -42,6 +45,7 @@ impl Connection {
             unsent_bytes: 0,
             blocked: false,
             has_spoken: false,
+            message_began: Time::ZERO,
         }
     }
 

@@ -9,6 +9,7 @@ pub mod operator;
 pub mod probe;
 pub mod security;
 mod socket;
+mod unfinished;
 
 pub use encoders::EncoderThreads;
 pub use network::Network;

@@ -21,6 +21,7 @@ use crate::{
     probe::{Probe, Reading, Traffic},
     security::{Distrust, Handshakes, Security},
     socket::{self, Listener, Stream},
+    unfinished::{RECOUNT_AFTER_BYTES, Unfinished, beyond_bounds},
 };
 
 const WAKER: Token = Token(usize::MAX);
@@ -28,7 +29,6 @@ const LISTENER: Token = Token(usize::MAX - 1);
 /// What one link may bring in before the others, and the machine's timers, have their turn.
 const READ_BYTES_A_TURN: usize = 512 << 10;
 const ACCEPTS_A_TURN: usize = 256;
-const MAX_STRANGERS_BYTES: usize = 32 << 20;
 const CHECK_WORK_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Network {
@@ -42,6 +42,8 @@ pub struct Network {
     readable: BTreeSet<LinkId>,
     unflushed: BTreeSet<LinkId>,
     broken: Vec<LinkId>,
+    /// Set aside for unfinished messages since they were last counted.
+    uncounted_bytes: usize,
     out: Outbox,
     /// Why the shell itself ends the run.
     verdict: Option<Exit>,
@@ -69,6 +71,7 @@ impl Network {
             readable,
             unflushed,
             broken,
+            uncounted_bytes: 0,
             out,
             started,
             probe,
@@ -212,10 +215,11 @@ impl Network {
     }
 
     fn take_in(&mut self, machine: &mut dyn Machine, now: Time, buffers: &mut Buffers) -> Option<Exit> {
-        let (mut messages, mut strangers_grew) = (Vec::new(), false);
+        let mut messages = Vec::new();
         for link in std::mem::take(&mut self.readable) {
             let Some(connection) = self.connections.get_mut(&link) else { continue };
             let was_handshaking = connection.stream.is_handshaking();
+            let was_between_messages = connection.unfinished_bytes() == 0;
             let outcome = connection.read(READ_BYTES_A_TURN, buffers, &mut messages);
             if was_handshaking {
                 connection.blocked = false;
@@ -225,7 +229,10 @@ impl Network {
                 }
             }
             connection.has_spoken |= !messages.is_empty();
-            strangers_grew |= !connection.has_spoken && connection.unfinished_bytes() > 0;
+            if was_between_messages || !messages.is_empty() {
+                connection.message_began = now;
+                self.uncounted_bytes += connection.unfinished_bytes();
+            }
             for body in messages.drain(..) {
                 self.traffic.received_bytes += (message::LENGTH_BYTES + body.len()) as u64;
                 if self.connections.contains_key(&link) {
@@ -240,12 +247,10 @@ impl Network {
                 Err(error) if self.connections.contains_key(&link) => self.break_link(link, &error),
                 Err(_) => {}
             }
+            self.bound_unfinished();
         }
         while let Some(stranger) = self.handshakes.pop_overdue(now) {
             self.connections.remove(&stranger);
-        }
-        if strangers_grew {
-            self.shed_strangers();
         }
         while let Some(link) = self.broken.pop() {
             machine.closed(now, link, &mut self.out);
@@ -253,17 +258,19 @@ impl Network {
         None
     }
 
-    /// Anybody can begin a long message on each of many links. An honest first message is short.
-    fn shed_strangers(&mut self) {
-        let strangers = self.connections.iter().filter(|(_, connection)| !connection.has_spoken);
-        let mut strangers: Vec<_> = strangers.map(|(&link, it)| (it.unfinished_bytes(), link)).collect();
-        strangers.sort_unstable();
-        let mut total = 0;
-        for (bytes, link) in strangers {
-            total += bytes;
-            if total > MAX_STRANGERS_BYTES {
-                self.break_link(link, &io::Error::other("its first message is too long"));
-            }
+    fn bound_unfinished(&mut self) {
+        if self.uncounted_bytes < RECOUNT_AFTER_BYTES {
+            return;
+        }
+        self.uncounted_bytes = 0;
+        let messages = self.connections.iter().map(|(&link, connection)| Unfinished {
+            link,
+            bytes: connection.unfinished_bytes(),
+            began: connection.message_began,
+            has_spoken: connection.has_spoken,
+        });
+        for link in beyond_bounds(messages) {
+            self.break_link(link, &io::Error::other("too many long messages are unfinished"));
         }
     }
 
