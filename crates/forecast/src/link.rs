@@ -5,7 +5,7 @@ use std::{iter::Sum, ops::Add};
 use reshuffle_plan::{Broadcast, Label, Mask, SampleId};
 use reshuffle_wire::{
     block::Header,
-    frame::{Cut, HEADER_BYTES},
+    frame::Cut,
     relay::{Address, frames_head},
 };
 use rustc_hash::FxHashMap;
@@ -97,7 +97,7 @@ impl<'a> Scales<'a> {
             let frames = *frames.or_insert_with(|| repair_frames(cut, receivers, loss));
             // A receiver that loses every frame never hears of the block, and later asks for its samples.
             let unheard = loss.powi(cut.originals.into());
-            repair = frames * (envelope_bytes + HEADER_BYTES + cut.shard_bytes) as f64
+            repair = frames * (envelope_bytes + cut.header_bytes() + cut.shard_bytes) as f64
                 + receivers as f64 * unheard / (1.0 - unheard) * sent;
         }
         Traffic { link: sent + repair, payload: payload as f64, repair }

@@ -1,8 +1,11 @@
 //! Frames: what the link carries and may lose. Each stands alone, as a datagram would.
 //!
 //! ```text
-//! checksum u32 | sender u32 | block number u32 | block bytes u32 | shard u16 | the shard's bytes
+//! checksum u32 | shard u16 | sender u32 | block number u32 | block bytes u32 | the shard's bytes
+//! checksum u32 | 0x8000 + block bytes, u16 | the block
 //! ```
+//!
+//! The second form is for a block of one frame. Nobody assembles or asks about that, so it needs no id.
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -10,7 +13,9 @@ use twox_hash::XxHash3_64;
 use crate::{block::MAX_BLOCK_BYTES, message::Malformed};
 
 pub const MAX_FRAME_BYTES: usize = 9000;
-pub const HEADER_BYTES: usize = 18;
+const HEADER_BYTES: usize = 18;
+const LONE_HEADER_BYTES: usize = 6;
+const LONE: u16 = 0x8000;
 const CHECKSUM_BYTES: usize = 4;
 /// Parity is worked out in pieces of this size.
 pub(crate) const SHARD_UNIT_BYTES: usize = 64;
@@ -19,7 +24,7 @@ const MAX_SHARD_BYTES: usize = (MAX_FRAME_BYTES - HEADER_BYTES) / SHARD_UNIT_BYT
 /// Drawn at random when a process starts, so that a restarted node never passes for its old self.
 pub type Incarnation = u32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlockId {
     pub sender: Incarnation,
     pub number: u32,
@@ -53,7 +58,11 @@ impl Cut {
 
     /// What the block's original frames weigh on the link.
     pub fn framed_bytes(&self) -> usize {
-        self.block_bytes + usize::from(self.originals) * HEADER_BYTES
+        self.block_bytes + usize::from(self.originals) * self.header_bytes()
+    }
+
+    pub fn header_bytes(&self) -> usize {
+        if self.originals == 1 { LONE_HEADER_BYTES } else { HEADER_BYTES }
     }
 }
 
@@ -70,30 +79,35 @@ impl<'a> Frame<'a> {
     pub fn write(out: &mut Vec<u8>, block: BlockId, cut: Cut, shard: u16, content: &[u8]) {
         let start = out.len();
         out.extend([0; CHECKSUM_BYTES]);
-        out.extend([block.sender, block.number, cut.block_bytes as u32].map(u32::to_le_bytes).as_flattened());
-        out.extend(shard.to_le_bytes());
+        if cut.originals == 1 {
+            out.extend((LONE + cut.block_bytes as u16).to_le_bytes());
+        } else {
+            out.extend(shard.to_le_bytes());
+            out.extend(
+                [block.sender, block.number, cut.block_bytes as u32].map(u32::to_le_bytes).as_flattened(),
+            );
+        }
         out.extend_from_slice(content);
         let (checksum, rest) = out[start..].split_at_mut(CHECKSUM_BYTES);
         checksum.copy_from_slice(&(XxHash3_64::oneshot(rest) as u32).to_le_bytes());
     }
 
     fn read(bytes: &'a [u8]) -> Option<Self> {
-        let header = bytes.first_chunk::<HEADER_BYTES>()?;
-        let word =
-            |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
-        let (block_bytes, shard) = (word(12) as usize, u16::from_le_bytes([header[16], header[17]]));
+        let lead = u16::from_le_bytes(*bytes.get(CHECKSUM_BYTES..)?.first_chunk()?);
+        let word = |at: usize| Some(u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
+        let (block, block_bytes, shard) = match lead.checked_sub(LONE) {
+            Some(block_bytes) => (BlockId::default(), block_bytes.into(), 0),
+            None => (BlockId { sender: word(6)?, number: word(10)? }, word(14)? as usize, lead),
+        };
         let cut = (1..=MAX_BLOCK_BYTES).contains(&block_bytes).then(|| Cut::of(block_bytes))?;
-        let length = (shard < cut.originals + cut.parities()).then(|| HEADER_BYTES + cut.bytes_of(shard))?;
-        Some(Self {
-            block: BlockId { sender: word(4), number: word(8) },
-            cut,
-            shard,
-            bytes: bytes.get(..length)?,
-        })
+        if (cut.originals == 1) != (lead >= LONE) || shard >= cut.originals + cut.parities() {
+            return None;
+        }
+        Some(Self { block, cut, shard, bytes: bytes.get(..cut.header_bytes() + cut.bytes_of(shard))? })
     }
 
     pub fn content(&self) -> &'a [u8] {
-        &self.bytes[HEADER_BYTES..]
+        &self.bytes[self.cut.header_bytes()..]
     }
 
     pub fn is_intact(&self) -> bool {
@@ -112,4 +126,26 @@ pub fn frames(mut bytes: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malfor
         bytes = frame.map_or(&[], |frame| &bytes[frame.bytes.len()..]);
         Some(frame.ok_or(Malformed("frame")))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_of_either_form_reads_back_and_shows_any_flipped_bit() {
+        for (block_bytes, header_bytes) in [(1, 6), (MAX_SHARD_BYTES, 6), (MAX_SHARD_BYTES + 1, 18)] {
+            let (cut, mut bytes) = (Cut::of(block_bytes), Vec::new());
+            let content = vec![9; cut.bytes_of(0)];
+            Frame::write(&mut bytes, BlockId { sender: 1, number: 2 }, cut, 0, &content);
+            let frame = Frame::read(&bytes).unwrap();
+            assert!(frame.is_intact() && frame.cut == cut && frame.content() == content);
+            assert_eq!(bytes.len(), header_bytes + content.len());
+            for bit in 0..(header_bytes + 1) * 8 {
+                let mut damaged = bytes.clone();
+                damaged[bit / 8] ^= 1 << (bit % 8);
+                assert!(Frame::read(&damaged).is_none_or(|frame| !frame.is_intact()));
+            }
+        }
+    }
 }

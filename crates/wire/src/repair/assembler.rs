@@ -49,8 +49,8 @@ impl Assembler {
         if cut.originals == 1 {
             let mut block = std::mem::take(&mut self.recycled);
             block.clear();
-            block.extend_from_slice(&frame.content()[..cut.block_bytes]);
-            return (frame.shard == 0).then_some(block);
+            block.extend_from_slice(frame.content());
+            return Some(block);
         }
         if !self.partial.contains_key(&frame.block) {
             if frame.shard >= cut.originals || self.closed.contains(&frame.block) {

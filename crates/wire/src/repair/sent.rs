@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::{RepairMode, RepairRequest, parity::Basis};
 use crate::{
-    frame::{BlockId, Cut, Frame, HEADER_BYTES},
+    frame::{BlockId, Cut, Frame},
     pool::Pool,
     relay::frames_head,
 };
@@ -105,7 +105,8 @@ impl SentBlock {
 
     fn original(&self, shard: u16) -> &[u8] {
         let frames = &self.message[self.message.len() - self.cut.framed_bytes()..];
-        let start = usize::from(shard) * (HEADER_BYTES + self.cut.shard_bytes) + HEADER_BYTES;
+        let header_bytes = self.cut.header_bytes();
+        let start = usize::from(shard) * (header_bytes + self.cut.shard_bytes) + header_bytes;
         &frames[start..][..self.cut.bytes_of(shard)]
     }
 
@@ -120,7 +121,7 @@ impl SentBlock {
     }
 
     fn frame<'a>(&self, shards: impl Iterator<Item = (u16, &'a [u8])> + Clone) -> Bytes {
-        let bytes = shards.clone().map(|(_, content)| HEADER_BYTES + content.len()).sum();
+        let bytes = shards.clone().map(|(_, content)| self.cut.header_bytes() + content.len()).sum();
         let mut message = frames_head(bytes);
         message.reserve_exact(bytes);
         shards.for_each(|(shard, content)| Frame::write(&mut message, self.id, self.cut, shard, content));
