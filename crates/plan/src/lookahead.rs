@@ -26,10 +26,10 @@ pub(crate) struct Lookahead {
 
 impl Lookahead {
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
-        let (sizes, samples) = (&spec.sizes, spec.sizes.samples());
+        let sizes = &spec.sizes;
         let mean_window = (1.0 + 2.0 * usable_spare(spec, members)).min(MAX_WINDOW.into());
         let (window, longer_before) = (mean_window.floor(), sizes.smallest_share(mean_window.fract()));
-        let step_segments = Segments::weighted(samples, |end| {
+        let step_segments = Segments::weighted(sizes, |end| {
             let cut = end.min(longer_before);
             link_bytes(sizes, 0..cut) / (window + 1.0) + link_bytes(sizes, cut..end) / window
         });

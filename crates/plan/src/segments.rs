@@ -7,35 +7,59 @@ use crate::{SEGMENTS, SampleId, SizeProfile};
 /// About what a sample costs on the link besides its bytes. It also spreads empty samples evenly.
 const HEADER_BYTES: u64 = 64;
 
-/// Ranges of ids with about equal bytes. The biggest samples come first, while disks have most room.
+/// Samples of this many times the mean size are sent first, while disks have most room.
+const GIANT: u64 = 32;
+
+/// Ranges of ids with about equal bytes, in an order that jumps about the corpus. Small samples cost a
+/// worker more for each byte than large ones, so every stretch of the stream gets its share of both.
 pub(crate) struct Segments {
-    /// Descending: segment `s` is `bounds[s + 1]..bounds[s]`.
+    /// Descending: the range of rank `r` is `bounds[r + 1]..bounds[r]`.
     bounds: Vec<SampleId>,
+    rank_of_segment: Vec<u16>,
+    segment_of_rank: Vec<u16>,
 }
 
 impl Segments {
     /// For a stream that carries each sample once.
     pub fn new(sizes: &SizeProfile) -> Self {
-        Self::weighted(sizes.samples(), |end| link_bytes(sizes, 0..end))
+        Self::weighted(sizes, |end| link_bytes(sizes, 0..end))
     }
 
     /// `weight_before` is what the stream spends on all samples before an id. It must not decrease.
-    pub fn weighted(samples: u32, weight_before: impl Fn(SampleId) -> f64) -> Self {
+    pub fn weighted(sizes: &SizeProfile, weight_before: impl Fn(SampleId) -> f64) -> Self {
+        let samples = sizes.samples();
         let total = weight_before(samples);
-        let bound = |segment: u32| {
-            let target = total * f64::from(SEGMENTS - segment) / f64::from(SEGMENTS);
+        let bound = |rank: u32| {
+            let target = total * f64::from(SEGMENTS - rank) / f64::from(SEGMENTS);
             first_where(0..samples, |end| weight_before(end) >= target)
         };
-        Self { bounds: [samples].into_iter().chain((1..=SEGMENTS).map(bound)).collect() }
+        let bounds: Vec<_> = [samples].into_iter().chain((1..=SEGMENTS).map(bound)).collect();
+
+        let mean_bytes = sizes.bytes() / u64::from(samples);
+        let giants = bounds[1..].partition_point(|&first| sizes.estimate(first) / GIANT > mean_bytes);
+        let rank_of_segment = ranks_in_order((giants as u16).min(SEGMENTS as u16 / 4));
+        let mut segment_of_rank = vec![0; SEGMENTS as usize];
+        (0..).zip(&rank_of_segment).for_each(|(segment, &rank)| segment_of_rank[usize::from(rank)] = segment);
+        Self { bounds, rank_of_segment, segment_of_rank }
     }
 
     pub fn samples(&self, segment: u32) -> Range<SampleId> {
-        self.bounds[segment as usize + 1]..self.bounds[segment as usize]
+        let rank = usize::from(self.rank_of_segment[segment as usize]);
+        self.bounds[rank + 1]..self.bounds[rank]
     }
 
     pub fn of(&self, sample: SampleId) -> u32 {
-        self.bounds.partition_point(|&bound| bound > sample) as u32 - 1
+        self.segment_of_rank[self.bounds.partition_point(|&bound| bound > sample) - 1].into()
     }
+}
+
+/// The first ranks lead. The rest count down with their bits reversed, so that any run of them is spread
+/// evenly over the sizes, and what little trend remains leaves the fewest samples for the end.
+fn ranks_in_order(leading: u16) -> Vec<u16> {
+    const { assert!(SEGMENTS.is_power_of_two()) };
+    let spread =
+        (0..SEGMENTS as u16).rev().map(|index| index.reverse_bits() >> (u16::BITS - SEGMENTS.ilog2()));
+    (0..leading).chain(spread.filter(|&rank| rank >= leading)).collect()
 }
 
 /// The cost of sending each of `samples` once.

@@ -88,6 +88,21 @@ fn segments_carry_about_equal_bytes() {
 }
 
 #[test]
+fn samples_arrive_all_along_the_stream_and_do_not_crowd_its_end() {
+    for kind in [SchemeKind::Ring, SchemeKind::Lookahead, SchemeKind::Uncoded] {
+        for sizes in [equal(), uneven()] {
+            let (mut planner, mut eighths) = (planner(&spec(kind, 2.0, sizes)), [0; 8]);
+            for arrival in (0..WORKERS).flat_map(|worker| planner.arrivals(1, worker)) {
+                eighths[(arrival.segment * 8 / SEGMENTS) as usize] += arrival.wants.len();
+            }
+            let mean = eighths.iter().sum::<usize>() / 8;
+            assert!(eighths.iter().all(|&samples| samples < 2 * mean), "{kind}: {eighths:?}");
+            assert!(eighths[7] * 10 < mean * 11, "{kind}: {eighths:?}");
+        }
+    }
+}
+
+#[test]
 fn one_worker_leaving_moves_under_two_percent() {
     let owners = |spec: &JobSpec, gone: Option<u32>| {
         let names = (0..WORKERS).filter(|&number| Some(number) != gone).map(|number| format!("w{number}"));

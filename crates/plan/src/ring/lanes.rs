@@ -99,7 +99,7 @@ impl Lanes {
                 link_bytes(sizes, block.samples.clone()) / f64::from(self.parts[block.part].shape.gain());
             totals.push(totals[totals.len() - 1] + cost);
         }
-        Segments::weighted(sizes.samples(), |end| {
+        Segments::weighted(sizes, |end| {
             let index = self.block_index(end);
             let Some(Block { samples, .. }) = self.blocks.get(index) else { return totals[index] };
             let share = f64::from(end - samples.start) / samples.len() as f64;
