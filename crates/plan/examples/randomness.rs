@@ -165,12 +165,26 @@ mod tests {
         (0..STATISTICS.len()).filter(fails).map(|index| STATISTICS[index]).collect()
     }
 
-    #[test]
-    fn the_ring_shuffle_passes_beside_the_independent_one() {
+    fn both_shuffles_pass(workers: u32, samples: u32, sigma: f64, epochs: u64) {
         for scheme in [SchemeKind::Ring, SchemeKind::Uncoded] {
-            let failures = failures(&planned(&common::spec(scheme, SAMPLES, 0.0), WORKERS, EPOCHS));
+            let failures = failures(&planned(&common::spec(scheme, samples, sigma), workers, epochs));
             assert!(failures.is_empty(), "{scheme}: {failures:?}");
         }
+    }
+
+    #[test]
+    fn the_ring_shuffle_passes_beside_the_independent_one() {
+        both_shuffles_pass(WORKERS, SAMPLES, 0.0, EPOCHS);
+    }
+
+    #[test]
+    fn it_passes_with_uneven_sizes() {
+        both_shuffles_pass(WORKERS, SAMPLES, 1.0, 2 * EPOCHS);
+    }
+
+    #[test]
+    fn it_passes_with_forty_samples_a_worker() {
+        both_shuffles_pass(96, 40 * 96, 0.0, 4 * EPOCHS);
     }
 
     #[test]

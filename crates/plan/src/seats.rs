@@ -22,8 +22,9 @@ const MAX_CELLS: u32 = 1 << 16;
 #[derive(Clone, Debug)]
 pub(crate) struct Stratum {
     pub seats: Range<Seat>,
-    /// Workers also get nearly equal shares of every phase, which is a seat's number modulo this.
-    pub phases: u32,
+    /// Seats go to workers so many at a time, evenly spaced over the stratum. Longer cells even out what
+    /// lies within the stratum too, and move more seats when the membership changes.
+    pub cell_len: u32,
 }
 
 pub(crate) struct Seats {
@@ -50,7 +51,13 @@ impl Seats {
             };
             Shares::new(Cells::new(stratum), claimants.iter().zip(quotas).map(claim).collect())
         };
-        Self { strata: strata.into_iter().enumerate().map(share).collect() }
+        // A change of membership shifts a stratum's remainder by its seats a worker, and with it the
+        // remainders of all that follow. So the shortest go first.
+        let mut strata: Vec<_> = strata.into_iter().collect();
+        strata.sort_by_key(|stratum| stratum.seats.len());
+        let mut strata: Vec<Shares> = strata.into_iter().enumerate().map(share).collect();
+        strata.sort_by_key(|shares| shares.cells.seats.start);
+        Self { strata }
     }
 
     pub fn worker(&self, seat: Seat) -> WorkerIx {
@@ -94,24 +101,25 @@ struct Cells {
 }
 
 impl Cells {
-    fn new(Stratum { seats, phases }: Stratum) -> Self {
-        let most = (seats.len() as u32).div_ceil(phases).min(MAX_CELLS - phases);
-        // With one more than a multiple of `phases`, each seat of a cell is one phase after the last.
-        Self { seats, count: (most - 1).next_multiple_of(phases) + 1 }
+    fn new(Stratum { seats, cell_len }: Stratum) -> Self {
+        Self { count: (seats.len() as u32).div_ceil(cell_len).min(MAX_CELLS), seats }
     }
 
     fn len(&self, cell: u32) -> u32 {
         (self.seats.len() as u32).saturating_sub(cell).div_ceil(self.count)
     }
 
+    /// Cells start at different points of the stratum, so that what is left of half-taken ones differs.
     fn seat(&self, cell: u32, place: u32) -> Seat {
-        self.seats.start + place * self.count + cell
+        self.seats.start + (place + cell) % self.len(cell) * self.count + cell
     }
 
     /// The inverse of `seat`.
     fn locate(&self, seat: Seat) -> (u32, u32) {
         let offset = seat - self.seats.start;
-        (offset % self.count, offset / self.count)
+        let (cell, row) = (offset % self.count, offset / self.count);
+        let len = self.len(cell);
+        (cell, (row + len - cell % len) % len)
     }
 }
 
@@ -188,7 +196,7 @@ mod tests {
     #[test]
     fn both_directions_agree_and_every_stratum_is_balanced() {
         let strata = [(0..5, 4), (5..1_000, 6), (1_000..1_001, 1), (1_001..300_000, 4)]
-            .map(|(seats, phases)| Stratum { seats, phases });
+            .map(|(seats, cell_len)| Stratum { seats, cell_len });
         for workers in [1, 2, 7, 240, 2_000] {
             let seats = Seats::new(1, &Membership::numbered(workers).unwrap(), strata.clone());
             let mut total = 0;

@@ -59,7 +59,7 @@ fn every_epoch_costs_under_a_sixth_of_the_corpus_and_fits_every_disk() {
 #[test]
 fn bands_keep_padding_small() {
     for (gain, mean, _) in measure(&spec(SchemeKind::Ring, 2.0, uneven())) {
-        assert!(gain > 5.7 && mean < 3.0, "gain {gain}, {mean} slices");
+        assert!(gain > 6.0 && mean < 3.0, "gain {gain}, {mean} slices");
     }
 }
 

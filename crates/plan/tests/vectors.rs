@@ -54,7 +54,7 @@ fn slices_of_a_tiny_job() {
     }
     assert_eq!(
         slices(&spec(SchemeKind::Ring, 2.0, equal(12)), &members, 5),
-        [[7, 2, 3, 1], [6, 5, 4, 11], [10, 9, 0, 8]]
+        [[9, 2, 6, 1], [8, 5, 0, 10], [11, 7, 3, 4]]
     );
 }
 
@@ -62,7 +62,7 @@ fn slices_of_a_tiny_job() {
 fn slices_of_the_independent_shuffle() {
     // The larger job has more seats than there are cells.
     let digests = [1_000, 70_001].map(|samples| digest(&spec(SchemeKind::Uncoded, 2.0, equal(samples))));
-    assert_eq!(digests, ["b0af101191db2bc7", "fd20c4789bccd2ec"]);
+    assert_eq!(digests, ["b0af101191db2bc7", "ca141f7e97571d6d"]);
 }
 
 #[test]
@@ -72,11 +72,11 @@ fn slices_of_the_ring_shuffle() {
     };
     assert_eq!(
         digests(equal(5_000)),
-        ["44ec73a3b2bdefb2", "1a68b5f031e63f3c", "c31908434957e3c3", "35282779cfb2d0a3"]
+        ["b3352e19f06e97d8", "e4ea148b67f26efb", "a2cda4a6a286634b", "85fdf4abd3b36d34"]
     );
     assert_eq!(
         digests(uneven(5_000)),
-        ["7504c1df67ad14a5", "8714c030bbdad406", "58182e73824e5f41", "3a2e08eab2817fb3"]
+        ["9110497f91a49f11", "96ea7335e5b12956", "c27decb51375f947", "278746b4ab3528c2"]
     );
 }
 
@@ -86,6 +86,6 @@ fn slices_of_a_ring_job_with_many_blocks() {
         (spec(SchemeKind::Ring, 2.0, uneven(2_000_000)), Membership::numbered(1_000).unwrap());
     assert_eq!(
         slice(&mut *scheme(&spec, &members), &spec, &members, 100, 7)[..6],
-        [1932966, 623448, 199337, 1667506, 1050534, 1095142]
+        [1933481, 630042, 204603, 1666050, 1065909, 1114725]
     );
 }

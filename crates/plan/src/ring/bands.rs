@@ -2,47 +2,105 @@
 
 use std::ops::Range;
 
-use crate::{SampleId, SizeProfile};
+use crate::{
+    SampleId, SizeProfile,
+    segments::{first_where, link_bytes},
+};
 
-/// A cut that saves less than this share of the corpus's bytes is not worth the thinner lanes.
-const LEAST_SAVING: f64 = 0.0002;
+/// A sample only ever visits the seats of its lane, so no saving may make a lane thinner than this.
+const THIN_LANE: u32 = 16;
 
-struct Band {
-    samples: Range<SampleId>,
-    /// The best place to cut it, and the padding which that saves.
-    best_cut: Option<(SampleId, f64)>,
+/// A corpus too small even for lanes of this length does without some phases.
+const SHORTEST_LANE: u32 = 4;
+
+/// A cut that saves this share of the corpus's bytes is made however small the corpus is.
+const GREAT_SAVING: f64 = 0.06;
+
+/// Samples that cost the same in every epoch, because each phase has an equal share of their bytes.
+pub(super) struct Band {
+    pub samples: Range<SampleId>,
+    /// One range for each phase. Together they are `samples`.
+    pub shares: Vec<Range<SampleId>>,
+    /// A share holds the samples with its own numbers, and so is a narrower band for free. Otherwise it
+    /// holds as many, drawn at random from the whole band.
+    pub is_sorted: bool,
+    pub period: u32,
+    padding: f64,
 }
 
-/// Up to `count` further cuts in `parts`, the most useful first. Each leaves `min_len` samples either side.
-pub(super) fn cuts(
-    sizes: &SizeProfile,
-    parts: &[Range<SampleId>],
-    min_len: u32,
-    count: usize,
-) -> Vec<SampleId> {
-    let band =
-        |samples: Range<SampleId>| Band { best_cut: best_cut(sizes, samples.clone(), min_len), samples };
-    let mut bands: Vec<Band> = parts.iter().cloned().map(band).collect();
-    let mut cuts = Vec::new();
-    while cuts.len() < count {
-        let choices = bands.iter().enumerate().filter_map(|(index, band)| Some((index, band.best_cut?)));
-        let Some((index, (cut, _))) = choices.max_by(|(_, (_, a)), (_, (_, b))| a.total_cmp(b)) else {
-            break;
+impl Band {
+    pub fn new(sizes: &SizeProfile, samples: Range<SampleId>, period: u32) -> Self {
+        let phases = (samples.len() as u32 / SHORTEST_LANE).clamp(1, period);
+        let mixed = Self {
+            shares: equal_pieces(samples.clone(), phases).collect(),
+            is_sorted: false,
+            padding: padding(sizes, samples.clone()),
+            samples,
+            period,
         };
-        let whole = bands.remove(index).samples;
-        bands.extend([band(whole.start..cut), band(cut..whole.end)]);
-        cuts.push(cut);
+        let shares = equal_bytes(sizes, mixed.samples.clone(), period);
+        let padding = shares.iter().map(|share| padding(sizes, share.clone())).sum();
+        let is_thin = shares.iter().any(|share| share.len() < THIN_LANE as usize);
+        if is_thin || !is_worthwhile(sizes, mixed.padding - padding) {
+            return mixed;
+        }
+        Self { shares, is_sorted: true, padding, ..mixed }
     }
-    cuts
+
+    /// The two bands that pad least, and what they save.
+    fn best_cut(&self, sizes: &SizeProfile) -> Option<([Self; 2], f64)> {
+        let (Range { start, end }, min_len) = (self.samples.clone(), THIN_LANE * self.period);
+        let cut_at = |cut| {
+            let halves = [start..cut, cut..end].map(|half| Self::new(sizes, half, self.period));
+            let saving = self.padding - halves[0].padding - halves[1].padding;
+            (halves, saving)
+        };
+        let allowed = start.saturating_add(min_len)..end.saturating_sub(min_len - 1);
+        let choices = sizes.runs(allowed).map(|(run, _)| cut_at(run.start));
+        choices.filter(|(_, saving)| is_worthwhile(sizes, *saving)).max_by(|(_, a), (_, b)| a.total_cmp(b))
+    }
 }
 
-fn best_cut(sizes: &SizeProfile, samples: Range<SampleId>, min_len: u32) -> Option<(SampleId, f64)> {
-    let allowed = samples.start.saturating_add(min_len)..samples.end.saturating_sub(min_len - 1);
-    let whole = padding(sizes, samples.clone());
-    let saving = |cut| whole - padding(sizes, samples.start..cut) - padding(sizes, cut..samples.end);
-    let choices = sizes.runs(allowed).map(|(run, _)| (run.start, saving(run.start)));
-    let worthwhile = choices.filter(|(_, saving)| *saving > LEAST_SAVING * sizes.bytes() as f64);
-    worthwhile.max_by(|(_, a), (_, b)| a.total_cmp(b))
+/// Makes the most useful cuts first. The bands stay in order.
+pub(super) fn cut(sizes: &SizeProfile, bands: Vec<Band>) -> Vec<Band> {
+    let with_best_cut = |band: Band| (band.best_cut(sizes), band);
+    let mut bands: Vec<_> = bands.into_iter().map(with_best_cut).collect();
+    for made in 0.. {
+        let savings = bands.iter().enumerate().filter_map(|(index, (cut, _))| Some((index, cut.as_ref()?.1)));
+        let best = savings.max_by(|(_, a), (_, b)| a.total_cmp(b));
+        let is_allowed = |&(_, saving): &(usize, f64)| {
+            made < most_cuts(sizes.samples()) || saving > GREAT_SAVING * sizes.bytes() as f64
+        };
+        let Some((index, _)) = best.filter(is_allowed) else { break };
+        let (halves, _) = bands[index].0.take().expect("it has a saving");
+        bands.splice(index..=index, halves.map(with_best_cut));
+    }
+    bands.into_iter().map(|(_, band)| band).collect()
+}
+
+/// Every lane of like sizes bends the shuffle's statistics by about one part in the length of a slice.
+/// Lanes may not depend on the workers, so this guesses that length from the corpus.
+fn most_cuts(samples: u32) -> u32 {
+    (samples.isqrt() / 96).max((samples / 4_000).min(2))
+}
+
+/// Whether more lanes of like sizes save as large a share of the bytes as each bends the statistics.
+fn is_worthwhile(sizes: &SizeProfile, saving: f64) -> bool {
+    saving * f64::from(sizes.samples().isqrt()) > sizes.bytes() as f64
+}
+
+pub(super) fn equal_pieces(range: Range<SampleId>, count: u32) -> impl Iterator<Item = Range<SampleId>> {
+    let len = range.len() as u64;
+    let bound = move |index: u32| range.start + (len * u64::from(index) / u64::from(count)) as u32;
+    (0..count).map(move |index| bound(index)..bound(index + 1))
+}
+
+fn equal_bytes(sizes: &SizeProfile, samples: Range<SampleId>, count: u32) -> Vec<Range<SampleId>> {
+    let bytes_before = |end| link_bytes(sizes, samples.start..end);
+    let share = bytes_before(samples.end) / f64::from(count);
+    let bound = |index| first_where(samples.clone(), |end| bytes_before(end) >= share * f64::from(index));
+    let bounds: Vec<_> = (0..count).map(bound).chain([samples.end]).collect();
+    bounds.windows(2).map(|pair| pair[0]..pair[1]).collect()
 }
 
 /// A ring of three costs its two larger samples, so padding goes by how far the least of three random
@@ -66,11 +124,23 @@ mod tests {
     #[test]
     fn cuts_fall_on_the_jumps_in_size_and_nowhere_else() {
         let sizes = SizeProfile::of(9_000, |sample| match sample {
-            0..1_234 => 1_000,
-            1_234..7_000 => 30_000,
+            0..3_210 => 1_000,
+            3_210..7_000 => 100_000,
             _ => 1_000_000,
         });
-        assert_eq!(cuts(&sizes, &[0..500, 500..9_000], 100, 10), [7_000, 1_234]);
-        assert_eq!(cuts(&sizes, &[0..500, 500..9_000], 100, 1), [7_000]);
+        let parts = [0..500, 500..9_000].map(|samples| Band::new(&sizes, samples, 1));
+        let starts: Vec<_> = cut(&sizes, parts.into()).iter().map(|band| band.samples.start).collect();
+        assert_eq!(starts, [0, 500, 3_210, 7_000]);
+    }
+
+    #[test]
+    fn a_band_is_sorted_into_equal_bytes_only_where_that_saves_padding() {
+        let rising = SizeProfile::of(4_000, |sample| 1_000 + 10 * u64::from(sample));
+        let band = Band::new(&rising, 0..4_000, 4);
+        assert!(band.is_sorted);
+        for share in band.shares {
+            assert!((rising.estimate_range(share) * 4).abs_diff(rising.bytes()) < rising.bytes() / 100);
+        }
+        assert!(!Band::new(&SizeProfile::of(4_000, |_| 1_000), 0..4_000, 4).is_sorted);
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::shape::{Shape, Step};
-use crate::{Epoch, Key, Permutation, SampleId};
+use crate::{Epoch, Key, Permutation, SampleId, seats::Seat};
 
 /// The number of a sample, or of a seat, within its lane.
 pub(super) type Slot = u16;
@@ -17,17 +17,24 @@ const ERA_PERIODS: u64 = 256;
 /// No lane restarts before this, so most jobs never pay for it.
 const FIRST_RESTART: Epoch = 1024;
 
-/// The samples `first`, `first + stride` and so on, and the seats with the same numbers.
+/// `len` consecutive seats, and the samples with the same numbers unless a `mix` draws others.
 #[derive(Clone, Copy)]
 pub(super) struct Lane<'a> {
     pub key: Key,
-    pub first: SampleId,
-    pub stride: u32,
+    pub first: Seat,
     pub len: u32,
+    pub mix: Option<&'a Mix>,
     /// The step of its first period at which the lane stands in epoch 0.
     pub phase: u32,
     pub shape: Shape,
     pub route: &'a [Step],
+}
+
+/// Deals the samples of a band to its lanes at random.
+#[derive(Clone, Copy)]
+pub(super) struct Mix {
+    pub first: SampleId,
+    pub order: Permutation,
 }
 
 /// What a lane's key is used for.
@@ -38,17 +45,23 @@ enum Purpose {
 }
 
 impl Lane<'_> {
-    pub fn id(&self, slot: Slot) -> SampleId {
-        self.first + u32::from(slot) * self.stride
+    pub fn sample(&self, slot: Slot) -> SampleId {
+        let number = self.seat(slot);
+        self.mix.map_or(number, |mix| mix.first + mix.order.forward(number - mix.first))
     }
 
-    pub fn slot(&self, id: SampleId) -> Slot {
-        ((id - self.first) / self.stride) as Slot
+    pub fn seat(&self, slot: Slot) -> Seat {
+        self.first + u32::from(slot)
     }
 
-    /// How many of the lane's samples come before `id`.
-    pub fn slots_before(&self, id: SampleId) -> u32 {
-        id.saturating_sub(self.first).div_ceil(self.stride).min(self.len)
+    pub fn slot(&self, seat: Seat) -> Slot {
+        (seat - self.first) as Slot
+    }
+
+    /// The slots of those of `seats` that are in this lane.
+    pub fn slots(&self, seats: Range<Seat>) -> Range<u32> {
+        let before = |seat: Seat| seat.saturating_sub(self.first).min(self.len);
+        before(seats.start)..before(seats.end)
     }
 
     /// The period that `epoch` falls in, and its step within that.
@@ -82,6 +95,9 @@ impl Lane<'_> {
 }
 
 /// A lane's samples in one period's random order, cut into rings. The last ring takes the remainder too.
+///
+/// The first sample is a ring by itself and keeps its own seats. Without it no sample could, and so every
+/// seat of the lane is as likely as any other, whichever seat the sample had before.
 pub(super) struct Rings {
     order: Permutation,
     ring_len: u32,
@@ -106,22 +122,25 @@ impl Rings {
     }
 
     pub fn around(&self, position: u32) -> Ring {
-        self.ring((position / self.ring_len).min(self.count() - 1))
+        self.ring(self.first_index(position + 1) - 1)
     }
 
     pub fn starting_in(&self, positions: Range<u32>) -> impl Iterator<Item = Ring> {
-        let indices =
-            positions.start.div_ceil(self.ring_len)..positions.end.div_ceil(self.ring_len).min(self.count());
-        indices.map(|index| self.ring(index))
+        (self.first_index(positions.start)..self.first_index(positions.end)).map(|index| self.ring(index))
+    }
+
+    /// Of the first ring that starts at `position` or later.
+    fn first_index(&self, position: u32) -> u32 {
+        if position == 0 { 0 } else { (1 + (position - 1).div_ceil(self.ring_len)).min(self.count()) }
     }
 
     fn count(&self) -> u32 {
-        (self.lane_len / self.ring_len).max(1)
+        1 + (self.lane_len - 1) / self.ring_len
     }
 
     fn ring(&self, index: u32) -> Ring {
-        let start = index * self.ring_len;
-        start..if index + 1 == self.count() { self.lane_len } else { start + self.ring_len }
+        let start = |index: u32| (index * self.ring_len).saturating_sub(self.ring_len - 1);
+        start(index)..if index + 1 == self.count() { self.lane_len } else { start(index + 1) }
     }
 }
 

@@ -1,18 +1,19 @@
 //! Divides the corpus into lanes, from the seed, the sizes and the spare alone.
 //!
 //! Two neighbouring shapes share the corpus so as to fill the spare. Each part is cut into size bands,
-//! each band into blocks of bounded length, and each block is dealt into one lane for every phase.
+//! each band into one share for every phase, and each share into lanes of bounded length.
 
 use std::ops::Range;
 
 use super::{
-    bands,
-    lane::{Lane, MAX_LANE_LEN},
+    bands::{self, Band, equal_pieces},
+    lane::{Lane, MAX_LANE_LEN, Mix},
     shape::{Shape, Step},
+    strata::strata,
 };
 use crate::{
-    JobSpec, Key, SampleId, SizeProfile,
-    seats::Stratum,
+    Epoch, JobSpec, Key, Permutation, SampleId, SizeProfile,
+    seats::{Seat, Stratum},
     segments::{Segments, link_bytes},
 };
 
@@ -20,20 +21,15 @@ use crate::{
 /// What is left over also lets a worker write a few samples before it frees those that decoded them.
 const USABLE_SPARE: f64 = 0.975;
 
-/// A sample only ever visits the seats of its lane, so no saving may make a lane thinner than this.
-const THIN_LANE: u32 = 64;
-
-/// A corpus too small even for lanes of this length does without some phases.
-const SHORTEST_LANE: u32 = 4;
-
-/// Of the cuts between bands, so many also divide the seats into strata. More would balance bytes
-/// better, but move more seats when the membership changes.
-const STRATUM_CUTS: usize = 3;
+/// A shape is mixed in only if it gets so many samples. Its lanes would otherwise be thin for little gain.
+const LEAST_SAMPLES_A_PHASE: u32 = 64;
 
 pub(super) struct Lanes {
     key: Key,
+    sizes: SizeProfile,
     parts: Vec<Part>,
-    blocks: Vec<Block>,
+    /// In the order of their seats.
+    lanes: Vec<Outline>,
     strata: Vec<Stratum>,
 }
 
@@ -44,83 +40,93 @@ struct Part {
     route: Vec<Step>,
 }
 
-struct Block {
-    samples: Range<SampleId>,
+/// What tells one lane from the others of its part.
+struct Outline {
+    seats: Range<Seat>,
     part: usize,
+    phase: u32,
+    mix: Option<Mix>,
+    /// What it would cost to send each of its samples once.
+    link_bytes: f64,
 }
 
 impl Lanes {
     pub fn new(spec: &JobSpec) -> Self {
-        let parts = mix_shapes(&spec.sizes, 1.0 + USABLE_SPARE * spec.spare);
-        let ranges: Vec<_> = parts.iter().map(|part| part.samples.clone()).collect();
-        let min_band = THIN_LANE * parts[0].shape.period();
-        let cuts = bands::cuts(&spec.sizes, &ranges, min_band, most_cuts(spec.sizes.samples()));
-        let (mut blocks, mut strata) = (Vec::new(), Vec::new());
-        for (index, part) in parts.iter().enumerate() {
-            let phases = part.shape.period();
-            let pieces =
-                split(&part.samples, &cuts).into_iter().flat_map(|band| divide(band, phases * MAX_LANE_LEN));
-            blocks.extend(pieces.map(|samples| Block { samples, part: index }));
-            let seats = split(&part.samples, &cuts[..cuts.len().min(STRATUM_CUTS)]);
-            strata.extend(seats.into_iter().map(|seats| Stratum { seats, phases }));
+        let (sizes, key) = (&spec.sizes, Key::new(spec.seed, "ring"));
+        let parts = mix_shapes(sizes, 1.0 + USABLE_SPARE * spec.spare);
+        let whole = |part: &Part| Band::new(sizes, part.samples.clone(), part.shape.period());
+        let bands = bands::cut(sizes, parts.iter().map(whole).collect());
+        let mut lanes = Vec::new();
+        for (number, band) in (0..).zip(&bands) {
+            let part = parts.partition_point(|part| part.samples.end <= band.samples.start);
+            let order = Permutation::new(key.named("mix").with(number.into()), band.samples.len() as u32);
+            let mix = (!band.is_sorted).then_some(Mix { first: band.samples.start, order });
+            let phases = band.shares.len() as u32;
+            for (index, share) in (0..).zip(&band.shares) {
+                // Each band's widest share, which pads most, falls in another phase than the last band's.
+                let phase = (index + number) % phases * band.period / phases;
+                for seats in equal_pieces(share.clone(), (share.len() as u32).div_ceil(MAX_LANE_LEN)) {
+                    let like = if band.is_sorted { &seats } else { &band.samples };
+                    let link_bytes = link_bytes(sizes, like.clone()) / like.len() as f64 * seats.len() as f64;
+                    lanes.push(Outline { seats, part, phase, mix, link_bytes });
+                }
+            }
         }
-        Self { key: Key::new(spec.seed, "ring"), parts, blocks, strata }
+        Self { key, parts, lanes, strata: strata(sizes, &bands), sizes: sizes.clone() }
     }
 
     pub fn strata(&self) -> Vec<Stratum> {
         self.strata.clone()
     }
 
-    /// The lane of a sample, or of a seat.
-    pub fn of(&self, id: SampleId) -> Lane<'_> {
-        let block = &self.blocks[self.block_index(id)];
-        self.lane(block, (id - block.samples.start) % self.stride(block))
+    pub fn of(&self, seat: Seat) -> Lane<'_> {
+        self.lane(&self.lanes[self.index(seat)])
     }
 
-    /// Every lane of the blocks that `ids` reaches into.
-    pub fn near(&self, ids: Range<SampleId>) -> impl Iterator<Item = Lane<'_>> {
-        let blocks = if ids.is_empty() {
-            &[]
-        } else {
-            &self.blocks[self.block_index(ids.start)..=self.block_index(ids.end - 1)]
-        };
-        blocks
-            .iter()
-            .rev()
-            .flat_map(move |block| (0..self.stride(block)).map(move |offset| self.lane(block, offset)))
+    /// Every lane that has some of `seats`.
+    pub fn within(&self, seats: Range<Seat>) -> impl Iterator<Item = Lane<'_>> {
+        let from_first = self.lanes[self.index(seats.start)..].iter();
+        from_first
+            .take_while(move |outline| outline.seats.start.max(seats.start) < seats.end)
+            .map(|outline| self.lane(outline))
     }
 
-    /// The segments of a step. A ring counts as the id with the number of its first position, and all
-    /// rings of a block cost about the same, whichever samples they draw.
-    pub fn segments(&self, sizes: &SizeProfile) -> Segments {
+    /// For filling empty disks. A sample counts as the seat with its slot.
+    pub fn layout_segments(&self) -> Segments {
+        self.segments(|_| 1.0)
+    }
+
+    /// For the step to `epoch`. A ring counts as the seat whose slot is its first position.
+    pub fn step_segments(&self, epoch: Epoch) -> Segments {
+        self.segments(|lane| match lane.clock(epoch) {
+            (_, 0) => f64::from(lane.shape.period()) / f64::from(lane.shape.gain()),
+            _ => 0.0,
+        })
+    }
+
+    /// A lane's bytes are spread evenly over its seats, since its samples come in random order.
+    fn segments(&self, share_sent: impl Fn(&Lane) -> f64) -> Segments {
         let mut totals = vec![0.0];
-        for block in &self.blocks {
-            let cost =
-                link_bytes(sizes, block.samples.clone()) / f64::from(self.parts[block.part].shape.gain());
-            totals.push(totals[totals.len() - 1] + cost);
+        for outline in &self.lanes {
+            totals.push(totals[totals.len() - 1] + outline.link_bytes * share_sent(&self.lane(outline)));
         }
-        Segments::weighted(sizes, |end| {
-            let index = self.block_index(end);
-            let Some(Block { samples, .. }) = self.blocks.get(index) else { return totals[index] };
-            let share = f64::from(end - samples.start) / samples.len() as f64;
+        Segments::weighted(&self.sizes, |end| {
+            let index = self.index(end);
+            let Some(Outline { seats, .. }) = self.lanes.get(index) else { return totals[index] };
+            let share = f64::from(end - seats.start) / seats.len() as f64;
             totals[index] + share * (totals[index + 1] - totals[index])
         })
     }
 
-    fn block_index(&self, id: SampleId) -> usize {
-        self.blocks.partition_point(|block| block.samples.end <= id)
+    fn index(&self, seat: Seat) -> usize {
+        self.lanes.partition_point(|outline| outline.seats.end <= seat)
     }
 
-    fn stride(&self, block: &Block) -> u32 {
-        (block.samples.len() as u32 / SHORTEST_LANE).clamp(1, self.parts[block.part].shape.period())
-    }
-
-    fn lane(&self, block: &Block, offset: u32) -> Lane<'_> {
-        let (Part { shape, route, .. }, stride) = (&self.parts[block.part], self.stride(block));
-        let first = block.samples.start + offset;
-        let len = (block.samples.end - first).div_ceil(stride);
-        let phase = first % stride * shape.period() / stride;
-        Lane { key: self.key.with(first.into()), first, stride, len, phase, shape: *shape, route }
+    fn lane<'a>(&'a self, outline: &'a Outline) -> Lane<'a> {
+        let Part { shape, route, .. } = &self.parts[outline.part];
+        let (first, len) = (outline.seats.start, outline.seats.len() as u32);
+        let (key, mix) = (self.key.with(first.into()), outline.mix.as_ref());
+        Lane { key, first, len, mix, phase: outline.phase, shape: *shape, route }
     }
 }
 
@@ -128,7 +134,7 @@ impl Lanes {
 /// for the same bytes they are more numerous, so they spread more evenly over the workers.
 fn mix_shapes(sizes: &SizeProfile, disk: f64) -> Vec<Part> {
     let samples = sizes.samples();
-    let least_samples = |shape: Shape| THIN_LANE * shape.period();
+    let least_samples = |shape: Shape| LEAST_SAMPLES_A_PHASE * shape.period();
     // Shapes of up to two sources are always allowed, as even a tiny corpus should halve its bytes.
     let ladder = Shape::ladder().take_while(|&shape| shape.sources <= 2 || least_samples(shape) <= samples);
     let (fitting, beyond): (Vec<_>, Vec<_>) = ladder.partition(|shape| shape.disk() <= disk);
@@ -142,25 +148,4 @@ fn mix_shapes(sizes: &SizeProfile, disk: f64) -> Vec<Part> {
         }
     }
     vec![part(0..samples, lean)]
-}
-
-/// More bands mean less padding but thinner lanes; a larger corpus can improve on both.
-fn most_cuts(samples: u32) -> usize {
-    (samples.isqrt() as usize / 64).max(STRATUM_CUTS)
-}
-
-/// The pieces into which those of `cuts` that fall inside it divide `range`.
-fn split(range: &Range<SampleId>, cuts: &[SampleId]) -> Vec<Range<SampleId>> {
-    let mut bounds = vec![range.start, range.end];
-    bounds.extend(cuts.iter().filter(|cut| range.contains(cut)));
-    bounds.sort_unstable();
-    bounds.windows(2).map(|pair| pair[0]..pair[1]).collect()
-}
-
-/// The fewest equal pieces of at most `max_len`.
-fn divide(range: Range<SampleId>, max_len: u32) -> impl Iterator<Item = Range<SampleId>> {
-    let len = range.len() as u64;
-    let count = len.div_ceil(max_len.into());
-    let bound = move |index: u64| range.start + (len * index / count) as u32;
-    (0..count).map(move |index| bound(index)..bound(index + 1))
 }

@@ -13,12 +13,15 @@ mod lane;
 mod lanes;
 mod sender;
 mod shape;
+mod strata;
 mod worker;
 
 use self::{cache::Cache, lanes::Lanes, sender::LaneCursor, worker::OwnSeats};
 use crate::{
-    Arrival, Epoch, Group, Holding, JobSpec, Membership, SampleId, Scheme, WorkerIx, scheme::merge_holdings,
-    seats::Seats, segments::Segments,
+    Arrival, Epoch, Group, Holding, JobSpec, Membership, SampleId, Scheme, WorkerIx,
+    scheme::merge_holdings,
+    seats::{Seat, Seats},
+    segments::Segments,
 };
 
 /// For each of the two views. Past it a job still runs, but replays some lanes from the start of their era.
@@ -27,11 +30,12 @@ const CACHE_BYTES: usize = 256 << 20;
 pub(crate) struct RingScheme {
     lanes: Lanes,
     seats: Seats,
-    step_segments: Segments,
+    /// Of the latest epoch that was asked for.
+    step_segments: (Epoch, Segments),
     layout_segments: Segments,
     workers: Cache<WorkerIx, Vec<OwnSeats>>,
-    /// By the lane's first sample.
-    seatings: Cache<SampleId, LaneCursor>,
+    /// By the lane's first seat.
+    seatings: Cache<Seat, LaneCursor>,
 }
 
 impl RingScheme {
@@ -39,11 +43,17 @@ impl RingScheme {
         let lanes = Lanes::new(spec);
         Self {
             seats: Seats::new(spec.seed, members, lanes.strata()),
-            step_segments: lanes.segments(&spec.sizes),
-            layout_segments: Segments::new(&spec.sizes),
+            step_segments: (0, lanes.step_segments(0)),
+            layout_segments: lanes.layout_segments(),
             workers: Cache::new(CACHE_BYTES),
             seatings: Cache::new(CACHE_BYTES),
             lanes,
+        }
+    }
+
+    fn cut_step(&mut self, epoch: Epoch) {
+        if self.step_segments.0 != epoch {
+            self.step_segments = (epoch, self.lanes.step_segments(epoch));
         }
     }
 }
@@ -60,28 +70,30 @@ impl Scheme for RingScheme {
     fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Arrival> {
         let mut arrivals = Vec::new();
         if epoch > 0 {
+            self.cut_step(epoch);
             for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
-                own.arrivals(&self.lanes, &self.step_segments, epoch, &mut arrivals);
+                own.arrivals(&self.lanes, &self.step_segments.1, epoch, &mut arrivals);
             }
         }
         arrivals
     }
 
     fn groups(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(&Group)) {
-        let ids = self.step_segments.samples(segment);
-        for lane in self.lanes.near(ids.clone()) {
+        self.cut_step(epoch);
+        let numbers = self.step_segments.1.samples(segment);
+        for lane in self.lanes.within(numbers.clone()) {
             if let (period @ 1.., 0) = lane.clock(epoch) {
                 let cursor = self.seatings.get(lane.first, || LaneCursor::new(&lane));
-                cursor.groups(&lane, &self.seats, period, ids.clone(), emit);
+                cursor.groups(&lane, &self.seats, period, numbers.clone(), emit);
             }
         }
     }
 
     fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx])) {
-        let ids = self.layout_segments.samples(segment);
-        for lane in self.lanes.near(ids.clone()) {
+        let numbers = self.layout_segments.samples(segment);
+        for lane in self.lanes.within(numbers.clone()) {
             let cursor = self.seatings.get(lane.first, || LaneCursor::new(&lane));
-            cursor.holders(&lane, &self.seats, epoch, ids.clone(), emit);
+            cursor.holders(&lane, &self.seats, epoch, numbers.clone(), emit);
         }
     }
 }

@@ -8,7 +8,11 @@ use super::{
     cursor::{Cursor, Seating},
     lane::{Lane, Ring, Rings, Slot, round},
 };
-use crate::{Epoch, Group, Mask, Receiver, SampleId, WorkerIx, scheme::distinct, seats::Seats};
+use crate::{
+    Epoch, Group, Mask, Receiver, SampleId, WorkerIx,
+    scheme::distinct,
+    seats::{Seat, Seats},
+};
 
 /// The cursors of one lane.
 pub(super) struct LaneCursor {
@@ -24,13 +28,13 @@ impl LaneCursor {
         (Self { current: Cursor::new(Seating::new(lane)), before_restart: None }, bytes)
     }
 
-    /// The groups that start `period`, for the rings whose first positions have the numbers of `ids`.
+    /// The groups that start `period`, for the rings that count as the seats with these `numbers`.
     pub fn groups(
         &mut self,
         lane: &Lane,
         seats: &Seats,
         period: u64,
-        ids: Range<SampleId>,
+        numbers: Range<Seat>,
         emit: &mut dyn FnMut(&Group),
     ) {
         if lane.era_start(period) != period {
@@ -39,7 +43,7 @@ impl LaneCursor {
             self.before_restart = Some((period, self.current.after(lane, period - 1)));
         }
         let view = View { lane, seats, rings: lane.rings(period), seating: self.current.seek(lane, period) };
-        for ring in view.rings.starting_in(lane.slots_before(ids.start)..lane.slots_before(ids.end)) {
+        for ring in view.rings.starting_in(lane.slots(numbers)) {
             match &self.before_restart {
                 None => view.coded_group(&ring, emit),
                 Some((_, held)) => view.plain_groups(&ring, held, emit),
@@ -52,14 +56,14 @@ impl LaneCursor {
         lane: &Lane,
         seats: &Seats,
         epoch: Epoch,
-        ids: Range<SampleId>,
+        numbers: Range<Seat>,
         emit: &mut dyn FnMut(SampleId, &[WorkerIx]),
     ) {
         let (period, now) = lane.clock(epoch);
         let view = View { lane, seats, rings: lane.rings(period), seating: self.current.seek(lane, period) };
-        for sample in (lane.slots_before(ids.start)..lane.slots_before(ids.end)).map(|slot| slot as Slot) {
+        for sample in lane.slots(numbers).map(|slot| slot as Slot) {
             let times = (now..lane.shape.period()).chain(lane.shape.first_holder(now)..now);
-            emit(lane.id(sample), &view.owners(view.rings.position(sample), times));
+            emit(lane.sample(sample), &view.owners(view.rings.position(sample), times));
         }
     }
 }
@@ -74,7 +78,7 @@ struct View<'a> {
 
 impl View<'_> {
     fn worker(&self, seating: &Seating, source: u32, sample: Slot) -> WorkerIx {
-        self.seats.worker(self.lane.id(seating.seat(source, sample)))
+        self.seats.worker(self.lane.seat(seating.seat(source, sample)))
     }
 
     /// The distinct owners of the sample at `position`, in some steps of the period.
@@ -94,9 +98,11 @@ impl View<'_> {
     /// that the largest sample pads only one packet.
     fn coded_group(&self, ring: &Ring, emit: &mut dyn FnMut(&Group)) {
         let members: SmallVec<[Slot; 8]> = ring.clone().map(|position| self.rings.sample(position)).collect();
+        let samples: SmallVec<[SampleId; 4]> =
+            members.iter().map(|&member| self.lane.sample(member)).collect();
         let bit = |position: u32| -> Mask {
-            let member = members[(position - ring.start) as usize];
-            1 << members.iter().filter(|&&other| other < member).count()
+            let sample = samples[(position - ring.start) as usize];
+            1 << samples.iter().filter(|&&other| other < sample).count()
         };
         let mut group = Group::default();
         for (position, &member) in ring.clone().zip(&members) {
@@ -117,7 +123,7 @@ impl View<'_> {
             receiver.wants != 0
         });
         if !group.receivers.is_empty() {
-            group.samples.extend(members.iter().map(|&member| self.lane.id(member)));
+            group.samples = samples;
             group.samples.sort_unstable();
             group.packets.extend((1..members.len()).map(|link| 0b11 << (link - 1)));
             emit(&group);
@@ -134,7 +140,7 @@ impl View<'_> {
                 receivers.retain(|worker| *worker != holder);
             }
             if !receivers.is_empty() {
-                emit(&Group::plain(self.lane.id(sample), receivers));
+                emit(&Group::plain(self.lane.sample(sample), receivers));
             }
         }
     }

@@ -11,7 +11,7 @@ use crate::{Arrival, Epoch, Holding, SampleId, seats::Seat, segments::Segments};
 
 /// One worker's seats in one lane.
 pub(super) struct OwnSeats {
-    lane_first: SampleId,
+    lane_first: Seat,
     cursor: Cursor<Occupants>,
 }
 
@@ -41,7 +41,7 @@ impl OwnSeats {
             holdings.extend(occupants.of_source(step.source).iter().map(|&occupant| {
                 let position = rings.position(occupant);
                 let heir = round(&rings.around(position), position, -(step.mate as i32));
-                Holding { sample: lane.id(rings.sample(heir)), due }
+                Holding { sample: lane.sample(rings.sample(heir)), due }
             }));
         }
     }
@@ -65,12 +65,12 @@ impl OwnSeats {
         positions.dedup();
         for own in positions.chunk_by(|&a, &b| rings.around(a) == rings.around(b)) {
             let ring = rings.around(own[0]);
-            let segment = segments.of(lane.id(ring.start as Slot));
+            let segment = segments.of(lane.seat(ring.start as Slot));
             let is_heir = |&position: &u32| {
                 (1..lane.shape.ring_len).any(|mate| own.contains(&round(&ring, position, mate as i32)))
             };
             let heirs = ring.clone().filter(is_heir);
-            let id = |position: u32| lane.id(rings.sample(position));
+            let id = |position: u32| lane.sample(rings.sample(position));
             if restarts {
                 let wanted = heirs.map(id).filter(|sample| held.binary_search(sample).is_err());
                 arrivals.extend(wanted.map(|sample| Arrival {
@@ -90,7 +90,7 @@ impl OwnSeats {
     /// Sorted.
     fn held_at_end(&mut self, lane: &Lane, period: u64) -> Vec<SampleId> {
         let mut held: Vec<_> =
-            self.cursor.after(lane, period).all().iter().map(|&sample| lane.id(sample)).collect();
+            self.cursor.after(lane, period).all().iter().map(|&sample| lane.sample(sample)).collect();
         held.sort_unstable();
         held
     }
