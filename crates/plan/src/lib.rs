@@ -17,7 +17,7 @@ mod sizes;
 mod structured;
 mod uncoded;
 
-pub use intake::{Budget, Intake, Share};
+pub use intake::{Budget, Cohort, Cohorts, Departure, Intake, Share};
 pub use job::{JobId, JobSpec, SchemeKind};
 pub use label::Label;
 pub use membership::{Membership, MembershipError};

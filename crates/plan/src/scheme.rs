@@ -33,6 +33,12 @@ pub trait Scheme: Send {
     /// One segment of the layout at `epoch`, for filling empty disks. Over all segments each sample
     /// comes once, with its distinct holders, the owner first.
     fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx]));
+
+    /// For a holding of `epoch` that will be kept to decode with and then freed: how many epochs later,
+    /// and in which segment of that step. Only the speed of the worker's disk depends on it.
+    fn last_use(&self, _epoch: Epoch, _holding: Holding) -> Option<(u32, u32)> {
+        None
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -16,7 +16,7 @@ pub(crate) struct Draft {
 impl Store {
     /// Sets aside the whole sample's space. Any earlier copy or draft of it is removed.
     pub fn begin(&mut self, label: &Label) -> io::Result<()> {
-        let extents = self.make_room(label)?;
+        let extents = self.make_room(label, None)?;
         self.drafts.insert(label.sample, Draft { label: label.clone(), extents, hasher: Box::default() });
         Ok(())
     }

@@ -20,6 +20,7 @@ mod holdings;
 mod index;
 mod record;
 mod recover;
+mod runs;
 mod shrink;
 mod space;
 mod store;

@@ -84,6 +84,7 @@ impl Store {
             recovery: Recovery { origin, kept: 0, dropped: damaged },
             index,
             space,
+            runs: Default::default(),
             growth_limit: 0,
             held: Default::default(),
             drafts: Default::default(),

@@ -41,6 +41,7 @@ impl Store {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the store holds more than that"));
         }
         self.growth_limit = self.growth_limit.min(bytes);
+        self.runs.close(&mut self.space);
         if self.space.used_end() > bytes {
             self.vacate_data_from(bytes)?;
         }

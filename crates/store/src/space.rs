@@ -1,6 +1,9 @@
 //! Which bytes of a file are free. Pure: it never touches the file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use smallvec::SmallVec;
 
@@ -71,13 +74,22 @@ impl Space {
         Some(offset)
     }
 
-    /// Grows, if that makes room for `len` bytes in one piece without passing `limit`.
-    pub fn grow_to_fit(&mut self, len: u64, limit: u64) {
-        let fits = self.by_len.last().is_some_and(|&(largest, _)| largest >= len);
-        let wanted_end = self.used_end().saturating_add(len);
-        if !fits && wanted_end <= limit {
-            self.grow(wanted_end - self.end);
-        }
+    /// Takes `len` bytes in one piece, or else all of the largest hole.
+    pub fn take_most(&mut self, len: u64) -> Option<Range<u64>> {
+        let len = len.min(self.by_len.last()?.0);
+        self.take_whole(len).map(|offset| offset..offset + len)
+    }
+
+    /// Takes up to `len` bytes of the hole that starts at `offset`, if one does.
+    pub fn take_from(&mut self, offset: u64, len: u64) -> Option<Range<u64>> {
+        let len = len.min(*self.len_by_offset.get(&offset)?);
+        self.claim(offset, len).then_some(offset..offset + len)
+    }
+
+    /// Where the file would have to end for a hole of `len` bytes, if it has none.
+    pub fn end_to_fit(&self, len: u64) -> Option<u64> {
+        let largest = self.by_len.last().map_or(0, |&(largest, _)| largest);
+        (largest < len).then(|| self.used_end().saturating_add(len))
     }
 
     /// Takes `len` bytes in as few extents as the holes allow, growing by only what they lack in all.

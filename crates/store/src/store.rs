@@ -5,7 +5,7 @@ use std::{
     io, mem,
 };
 
-use reshuffle_plan::{JobId, Label, SampleId};
+use reshuffle_plan::{Cohort, JobId, Label, SampleId};
 
 use crate::{
     Disk, Extents, File, OpenError, PutError, Recovery, SyncError, data,
@@ -14,6 +14,7 @@ use crate::{
     holdings::Holdings,
     index::Index,
     record::{Record, Slot, job_tag},
+    runs::Runs,
     space::Space,
 };
 
@@ -27,6 +28,7 @@ pub struct Store {
     pub(crate) index: Index,
     /// Of the data file.
     pub(crate) space: Space,
+    pub(crate) runs: Runs,
     /// See [`Store::allow_growth_to`].
     pub(crate) growth_limit: u64,
     pub(crate) held: Holdings,
@@ -87,7 +89,7 @@ impl Store {
     /// The bytes of held samples and open drafts. The data file never grows beyond this, unless
     /// [`allow_growth_to`](Self::allow_growth_to) lets it.
     pub fn used_bytes(&self) -> u64 {
-        self.space.used()
+        self.space.used() - self.runs.unused_bytes()
     }
 
     /// Lets the data file grow to this length rather than split a sample. Samples of uneven size split ever
@@ -100,6 +102,11 @@ impl Store {
     /// Checks the bytes against the label, then writes them. A good copy that is already held stays where
     /// it is; a damaged copy or a draft is replaced.
     pub fn put(&mut self, label: &Label, bytes: &[u8]) -> Result<(), PutError> {
+        self.put_among(None, label, bytes)
+    }
+
+    /// As [`put`](Self::put), and behind the last sample of the same cohort where there is room.
+    pub fn put_among(&mut self, cohort: Option<Cohort>, label: &Label, bytes: &[u8]) -> Result<(), PutError> {
         if !label.matches(bytes) {
             return Err(PutError::WrongHash);
         }
@@ -109,7 +116,7 @@ impl Store {
         {
             return Ok(());
         }
-        let extents = self.make_room(label)?;
+        let extents = self.make_room(label, cohort)?;
         let outcome = self.write(&extents, 0, bytes).and_then(|()| self.commit(label, &extents));
         Ok(outcome.inspect_err(|_| self.give_back(&extents))?)
     }
@@ -164,13 +171,18 @@ impl Store {
         })
     }
 
+    /// Has the disk begin on what was put, so that the next sync finds little left. Waits for nothing.
+    pub fn start_writeback(&mut self) {
+        self.disk.start_writeback(File::Data);
+    }
+
     pub(crate) fn sync_files(&mut self) -> io::Result<()> {
         self.index.flush(&mut *self.disk)?;
         File::ALL.into_iter().try_for_each(|file| self.disk.sync(file))
     }
 
     /// Removes any earlier copy of the sample and finds space for a new one.
-    pub(crate) fn make_room(&mut self, label: &Label) -> io::Result<Extents> {
+    pub(crate) fn make_room(&mut self, label: &Label, cohort: Option<Cohort>) -> io::Result<Extents> {
         if label.key.len() > Label::MAX_KEY_BYTES {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the sample's key is over 4,096 bytes"));
         }
@@ -178,8 +190,31 @@ impl Store {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         self.remove(label.sample);
-        self.space.grow_to_fit(label.size, self.growth_limit);
-        Ok(self.space.take(label.size))
+        let Some(cohort) = cohort else {
+            if self.space.end_to_fit(label.size).is_some() {
+                self.runs.close(&mut self.space);
+            }
+            self.grow_to_fit(label.size, label.size);
+            return Ok(self.space.take(label.size));
+        };
+        if let Some(len) = self.runs.wanted_len(label.size, cohort, self.growth_limit) {
+            self.grow_to_fit(len, label.size);
+        }
+        Ok(self.runs.take(&mut self.space, label.size, cohort, self.growth_limit))
+    }
+
+    /// Grows towards a hole of `len` bytes, by as many `unit`s as the limit allows. The file system must
+    /// give the room now, lest an unwritten stretch pass for a hole when it is full.
+    fn grow_to_fit(&mut self, len: u64, unit: u64) {
+        let Some(wanted_end) = self.space.end_to_fit(len) else { return };
+        let start = self.space.used_end();
+        let end = wanted_end.min(start + self.growth_limit.saturating_sub(start) / unit * unit);
+        if end > self.space.end() {
+            match self.disk.set_len(File::Data, end) {
+                Ok(()) => self.space.grow(end - self.space.end()),
+                Err(_) => self.growth_limit = 0,
+            }
+        }
     }
 
     pub(crate) fn write(&mut self, extents: &[(u64, u64)], offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -190,6 +225,7 @@ impl Store {
     /// lest it pass for a hole while the disk is full.
     pub(crate) fn give_back(&mut self, extents: &[(u64, u64)]) {
         self.space.release_all(extents);
+        self.runs.close(&mut self.space);
         if let Ok(len) = self.disk.len(File::Data) {
             self.space.trim(len);
         }

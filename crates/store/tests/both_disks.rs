@@ -5,6 +5,7 @@ mod common;
 use std::{fs, io::ErrorKind};
 
 use common::{JOB, OTHER_JOB, ids, put, sample};
+use reshuffle_plan::{Cohort, Departure};
 use reshuffle_store::{
     Disk, File, FolderDisk, Label, MemoryDisk, OpenError, Origin, PutError, Recovery, Store,
 };
@@ -74,6 +75,7 @@ on_both_disks!(
     bad_input_stores_nothing,
     holes_are_filled_before_the_file_grows,
     allowed_growth_keeps_a_sample_whole,
+    cohorts_that_arrive_mixed_lie_apart,
     parts_come_in_any_order,
     a_draft_is_judged_by_what_is_on_disk,
     another_job_is_refused_and_another_worker_adopted,
@@ -149,6 +151,20 @@ fn allowed_growth_keeps_a_sample_whole(rig: impl Rig) {
     put(&mut store, 11, 200);
     let extents = [10, 11].map(|id| store.locate(id).unwrap().unwrap().extents.len());
     assert_eq!((extents, rig.data().len()), ([1, 2], 1200));
+}
+
+fn cohorts_that_arrive_mixed_lie_apart(rig: impl Rig) {
+    let mut store = rig.open();
+    store.allow_growth_to(1 << 20);
+    for id in 0..30 {
+        let departure = Departure { epochs: id as u16 % 3, part: 0 };
+        let (cohort, (label, bytes)) =
+            (Cohort { departure, bytes_to_come: u64::from(9 - id / 3) * 100 }, sample(id, 100));
+        store.put_among(Some(cohort), &label, &bytes).unwrap();
+        assert_eq!(store.used_bytes(), u64::from(id + 1) * 100);
+    }
+    let by_cohort = (0..3).flat_map(|first| (first..30).step_by(3));
+    assert_eq!(rig.data(), by_cohort.flat_map(|id| sample(id, 100).1).collect::<Vec<_>>());
 }
 
 fn parts_come_in_any_order(rig: impl Rig) {

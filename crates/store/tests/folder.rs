@@ -2,10 +2,14 @@
 
 mod common;
 
-use std::{fs, os::unix::fs::symlink, path::Path};
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, symlink},
+    path::Path,
+};
 
 use common::{JOB, ids, put};
-use reshuffle_store::{FolderDisk, OpenError, Store};
+use reshuffle_store::{Disk, File, FolderDisk, OpenError, Store};
 
 fn open(dir: &Path) -> Store {
     Store::open(Box::new(FolderDisk::open(dir).unwrap()), JOB, "w0", 1).unwrap()
@@ -56,4 +60,13 @@ fn any_file_may_go_missing() {
         drop(store);
         assert_eq!(ids(&open(dir.path())), kept, "without {name}");
     }
+}
+
+/// A gap would pass for a hole when the file system is full, and every write to it would fail.
+#[test]
+fn room_set_aside_is_really_taken() {
+    let root = tempfile::tempdir().unwrap();
+    let mut disk = FolderDisk::open(root.path()).unwrap();
+    disk.set_len(File::Data, 1 << 20).unwrap();
+    assert!(fs::metadata(disk.data_path()).unwrap().blocks() * 512 >= 1 << 20);
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
-use reshuffle_plan::{JobId, SampleId};
+use reshuffle_plan::{Cohort, Departure, JobId, SampleId};
 use reshuffle_store::{File, Label, MemoryDisk, Origin, Store};
 
 const JOB: JobId = JobId([7; 16]);
@@ -19,7 +19,7 @@ fn sample(id: SampleId) -> (Label, Vec<u8>) {
 
 #[derive(Clone, Debug)]
 enum Step {
-    Put(SampleId),
+    Put(SampleId, Option<Cohort>),
     Begin(SampleId),
     /// Each of these picks one of the open drafts.
     WritePart(usize, usize),
@@ -41,15 +41,24 @@ enum Step {
     Heal,
 }
 
+/// What is said to be coming has nothing to do with what comes.
+fn cohort() -> impl Strategy<Value = Cohort> {
+    (0..4u16, prop_oneof![Just(0), 0..3000u64, Just(u64::MAX)]).prop_map(|(epochs, bytes_to_come)| Cohort {
+        departure: Departure { epochs, part: 0 },
+        bytes_to_come,
+    })
+}
+
 fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
-        30 => (0..SAMPLES).prop_map(Step::Put),
+        30 => (0..SAMPLES, prop::option::of(cohort())).prop_map(|(id, cohort)| Step::Put(id, cohort)),
         3 => (0..SAMPLES).prop_map(Step::Begin),
         10 => (0..8usize, 0..PARTS).prop_map(|(draft, part)| Step::WritePart(draft, part)),
         3 => (0..8usize).prop_map(Step::Finish),
         20 => (0..SAMPLES).prop_map(Step::Remove),
         10 => Just(Step::Sync),
         1 => (0..6000u64).prop_map(Step::AllowGrowth),
+        1 => (0..60_000u64).prop_map(Step::AllowGrowth),
         8 => prop_oneof![Just(0), 0..200u64].prop_map(|slack_bytes| Step::Shrink { slack_bytes }),
         5 => any::<Option<u64>>().prop_map(Step::Crash),
         1 => Just(Step::FailWrites),
@@ -84,12 +93,12 @@ impl World {
 
     fn take(&mut self, step: Step) {
         match step {
-            Step::Put(id) => {
+            Step::Put(id, cohort) => {
                 let (label, bytes) = sample(id);
                 self.drafts.remove(&id);
                 self.length_allowed = self.length_allowed.max(self.used_with(id));
                 let was_intact = self.store.verify(id);
-                if self.passed(|store| store.put(&label, &bytes)) {
+                if self.passed(|store| store.put_among(cohort, &label, &bytes)) {
                     self.held.insert(id);
                 } else if !self.durable.contains(&id) && self.store.size_of(id).is_none() {
                     // The put found a copy that a failed sync had harmed, and could not replace it.

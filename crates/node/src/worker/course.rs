@@ -1,6 +1,6 @@
 //! What the master's word means for this worker: which slice trainers may read, and which comes next.
 
-use reshuffle_plan::{Budget, Epoch, Membership, SampleId, Scheme, Share, Stream};
+use reshuffle_plan::{Budget, Cohorts, Epoch, Membership, SampleId, Scheme, Share, Stream};
 use reshuffle_wire::{
     control::{Directive, Goal, JobState, Release},
     local::{Lease, NO_LEASE},
@@ -158,11 +158,15 @@ impl Course {
         })
     }
 
-    fn share_of(&mut self, aim: &Aim, shelf: &Shelf) -> Result<Share, String> {
-        let samples = self.state.spec.sizes.samples();
+    fn share_of(&mut self, aim: &Aim, shelf: &mut Shelf) -> Result<Share, String> {
+        let sizes = self.state.spec.sizes.clone();
         let share = match (aim.goal, aim.members.index_of(&self.name)) {
             (Some((epoch, stream)), Some(worker)) => {
-                Share::new(self.scheme_for(&aim.members), stream, epoch, worker, samples)
+                let scheme = self.scheme_for(&aim.members);
+                let share = Share::new(scheme, stream, epoch, worker, sizes.samples());
+                let missing = share.holdings.iter().filter(|it| shelf.size_of(it.sample).is_none());
+                shelf.cohorts = Cohorts::new(scheme, &sizes, epoch, missing.copied());
+                share
             }
             _ => Share::NONE,
         };

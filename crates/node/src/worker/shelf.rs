@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 
-use reshuffle_plan::{Budget, Intake, Label, Mask, SampleId, Share, SizeProfile, bits};
+use reshuffle_plan::{Budget, Cohorts, Intake, Label, Mask, SampleId, Share, SizeProfile, bits};
 use reshuffle_store::{PutError, Store};
 use reshuffle_wire::{block::Block, local::Entry, message::Malformed};
 
@@ -10,16 +10,22 @@ use crate::{Time, machine::ms};
 
 /// Bounds what a crash costs, and how long the epoch's last sync takes.
 const SYNC_EVERY: Duration = ms(1000);
+/// The disk is set to work on what has piled up once that is an eighth of what is still to come, within
+/// these bounds. Early on it gets long writes, and at the end it has little left while everybody waits.
+const WRITEBACK_BYTES: (u64, u64) = (64 << 10, 2 << 20);
 const RETRY_DISK_AFTER: Duration = ms(1000);
 
 pub struct Shelf {
     store: Store,
     pub intake: Intake,
+    pub cohorts: Cohorts,
     sizes: SizeProfile,
     /// Samples that come in stripes, with the byte ranges that are still to come.
     drafts: BTreeMap<SampleId, Vec<Range<u64>>>,
     /// When the oldest write that is not yet durable was made.
     unsynced_since: Option<Time>,
+    /// Written since the disk was last set to work.
+    piled_up_bytes: u64,
     /// Something has happened that may call for a fetch.
     pub lacks_more: bool,
     /// The horizon may have moved.
@@ -53,7 +59,9 @@ impl Shelf {
             damaged_samples: store.recovery().dropped as u64,
             store,
             intake,
+            cohorts: Cohorts::default(),
             sizes,
+            piled_up_bytes: 0,
             drafts: BTreeMap::new(),
             unsynced_since: None,
             lacks_more: false,
@@ -150,9 +158,9 @@ impl Shelf {
         if !self.make_room(now, label) {
             return Ok(false);
         }
-        self.store.put(label, bytes)?;
+        self.store.put_among(self.cohorts.arrive(label.sample), label, bytes)?;
         self.intake.stored(label.sample, label.size);
-        self.wrote(now);
+        self.wrote(now, label.size);
         Ok(true)
     }
 
@@ -168,6 +176,7 @@ impl Shelf {
                 return Ok(false);
             }
             self.store.begin(label)?;
+            self.cohorts.arrive(label.sample);
             self.intake.stored(label.sample, label.size);
         }
         let to_come =
@@ -184,7 +193,7 @@ impl Shelf {
             self.store.finish(label.sample)?;
             self.intake.stop_awaiting(label.sample);
         }
-        self.wrote(now);
+        self.wrote(now, bytes.len() as u64);
         Ok(true)
     }
 
@@ -197,7 +206,13 @@ impl Shelf {
         true
     }
 
-    fn wrote(&mut self, now: Time) {
+    fn wrote(&mut self, now: Time, bytes: u64) {
+        self.piled_up_bytes += bytes;
+        let (least, most) = WRITEBACK_BYTES;
+        if self.piled_up_bytes >= least && self.piled_up_bytes >= most.min(self.cohorts.bytes_to_come() / 8) {
+            self.piled_up_bytes = 0;
+            self.store.start_writeback();
+        }
         self.unsynced_since.get_or_insert(now);
         self.trouble.iter_mut().for_each(|trouble| trouble.easing = now >= trouble.retry_at);
     }
@@ -222,6 +237,7 @@ impl Shelf {
     /// Makes what was written durable, or forgets it, and then frees what it was decoded from.
     pub fn sync(&mut self, now: Time) {
         if self.unsynced_since.take().is_some() {
+            self.piled_up_bytes = 0;
             match self.store.sync() {
                 Ok(()) => self.trouble = self.trouble.take().filter(|trouble| !trouble.easing),
                 Err(error) => {

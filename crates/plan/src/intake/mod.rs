@@ -3,6 +3,7 @@
 //!
 //! It only keeps accounts. The caller stores and removes samples as it is told.
 
+mod cohorts;
 mod room;
 mod share;
 #[cfg(test)]
@@ -12,7 +13,11 @@ use std::collections::BinaryHeap;
 
 use rustc_hash::FxHashMap;
 
-pub use self::{room::Budget, share::Share};
+pub use self::{
+    cohorts::{Cohort, Cohorts, Departure},
+    room::Budget,
+    share::Share,
+};
 use crate::{Arrival, Needs, SEGMENTS, SampleId, SizeProfile, Stream, Wanted};
 
 pub struct Intake {

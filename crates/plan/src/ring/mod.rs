@@ -89,6 +89,16 @@ impl Scheme for RingScheme {
         }
     }
 
+    fn last_use(&self, epoch: Epoch, holding: Holding) -> Option<(u32, u32)> {
+        let lane = self.lanes.of(holding.sample);
+        let ((period, now), steps) = (lane.clock(epoch), lane.shape.period());
+        (now + holding.due? >= steps - lane.shape.sources).then(|| {
+            let rings = lane.rings(period + 1);
+            let ring = rings.around(rings.position(lane.slot(holding.sample)));
+            (steps - now, self.step_segments.of(lane.id(ring.start as lane::Slot)))
+        })
+    }
+
     fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx])) {
         let numbers = self.layout_segments.samples(segment);
         for lane in self.lanes.within(numbers.clone()) {

@@ -38,7 +38,7 @@ impl FolderDisk {
             ClaimError::Unusable(source) => unusable(source),
         })?;
         let dir = dir.canonicalize().map_err(unusable)?;
-        let open = |name| SyncedFile::open(&dir.join(name), name == DATA).map_err(unusable);
+        let open = |name| SyncedFile::open(&dir.join(name)).map_err(unusable);
         let files = [open(DATA)?, open(INDEX)?];
         locked_dir.sync().map_err(unusable)?;
         Ok(Self { dir, locked_dir, files })
@@ -69,6 +69,10 @@ impl Disk for FolderDisk {
 
     fn sync(&mut self, file: File) -> io::Result<()> {
         self.files[file as usize].sync()
+    }
+
+    fn start_writeback(&mut self, file: File) {
+        self.files[file as usize].start_writeback();
     }
 
     fn drop_cache(&mut self, file: File) {

@@ -30,10 +30,14 @@ pub trait Disk: Send {
     /// Extends the file if need be. A failed write may have been done in part.
     fn write_at(&mut self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// What a file gains is zeros, and takes up room at once.
     fn set_len(&mut self, file: File, len: u64) -> io::Result<()>;
 
     /// After a failure the unsynced changes may be gone, even though a later sync succeeds.
     fn sync(&mut self, file: File) -> io::Result<()>;
+
+    /// Begins to write out the changes so far, and promises nothing.
+    fn start_writeback(&mut self, _file: File) {}
 
     /// Makes the next reads come from the device, so that no cache vouches for bytes it failed to write.
     fn drop_cache(&mut self, _file: File) {}

@@ -3,36 +3,25 @@
 
 use std::{collections::BTreeMap, fs, io, mem, os::unix::fs::FileExt, path::Path};
 
-/// Writing starts in the background whenever this much has piled up, so that a sync finds little left.
-const WRITEBACK_BYTES: usize = 2 << 20;
-/// A disk writes a block like this in about the time that it takes over one page.
-const BLOCK_BYTES: u64 = 64 << 10;
-/// Below this, a write's pages are likely to be written again before the next sync.
+const PAGE_BYTES: u64 = 4096;
+/// A disk writes a block of this many pages in about the time that it takes over one.
+const BLOCK_PAGES: u64 = u16::BITS as u64;
+/// Longer writes are worth a request each.
 const SMALL_WRITE_BYTES: usize = 16 << 10;
 
 #[derive(Debug)]
 pub(super) struct SyncedFile {
     handle: fs::File,
     dirty: bool,
-    /// Absent for a file that is not written back early.
-    piled_up_bytes: Option<usize>,
-    /// For each block with unsynced small writes, whether it has had several that were not back to back.
-    scattered: BTreeMap<u64, bool>,
-    last_write_end: u64,
+    /// For each block, the pages that small writes have touched since the disk was last set to work.
+    touched: BTreeMap<u64, u16>,
 }
 
 impl SyncedFile {
-    /// `write_early` suits a file whose big writes are each made once between syncs.
-    pub fn open(path: &Path, write_early: bool) -> io::Result<Self> {
+    pub fn open(path: &Path) -> io::Result<Self> {
         let handle = fs::File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         // A worker that was killed may have left unsynced writes in the page cache.
-        Ok(Self {
-            handle,
-            dirty: true,
-            piled_up_bytes: write_early.then_some(0),
-            scattered: BTreeMap::new(),
-            last_write_end: 0,
-        })
+        Ok(Self { handle, dirty: true, touched: BTreeMap::new() })
     }
 
     pub fn len(&self) -> io::Result<u64> {
@@ -46,35 +35,33 @@ impl SyncedFile {
     pub fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.dirty = true;
         self.handle.write_all_at(bytes, offset)?;
-        match &mut self.piled_up_bytes {
-            Some(piled_up) if bytes.len() > SMALL_WRITE_BYTES => {
-                *piled_up += bytes.len();
-                if *piled_up >= WRITEBACK_BYTES {
-                    *piled_up = 0;
-                    hints::start_writeback(&self.handle);
-                }
-            }
-            _ if offset == self.last_write_end => {}
-            _ => {
-                self.scattered.entry(offset / BLOCK_BYTES).and_modify(|several| *several = true).or_default();
+        if bytes.len() <= SMALL_WRITE_BYTES {
+            for page in offset / PAGE_BYTES..(offset + bytes.len() as u64).div_ceil(PAGE_BYTES) {
+                *self.touched.entry(page / BLOCK_PAGES).or_default() |= 1 << (page % BLOCK_PAGES);
             }
         }
-        self.last_write_end = offset + bytes.len() as u64;
         Ok(())
     }
 
     pub fn set_len(&mut self, len: u64) -> io::Result<()> {
         self.dirty = true;
+        let old_len = self.len()?;
+        if len > old_len {
+            hints::allocate(&self.handle, old_len, len - old_len)?;
+        }
         self.handle.set_len(len)
+    }
+
+    pub fn start_writeback(&mut self) {
+        self.join_scattered_writes();
+        hints::start_writeback(&self.handle);
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
         if self.dirty {
-            // Only speed depends on this, and the sync reports any fault that touches the real changes.
-            let _ = self.join_scattered_writes();
+            self.join_scattered_writes();
             self.handle.sync_data()?;
             self.dirty = false;
-            self.piled_up_bytes = self.piled_up_bytes.and(Some(0));
         }
         Ok(())
     }
@@ -83,26 +70,38 @@ impl SyncedFile {
         hints::drop_cache(&self.handle);
     }
 
-    /// Tiny samples leave dirty pages scattered among clean ones, each a request of its own to the disk.
-    /// Writing a block back over itself turns all of its requests into one.
-    fn join_scattered_writes(&mut self) -> io::Result<()> {
+    /// Tiny samples can leave dirty pages scattered among clean ones, each a request of its own to the disk.
+    /// Writing the stretch back over itself turns them into one.
+    fn join_scattered_writes(&mut self) {
         let mut bytes = Vec::new();
-        for (block, _) in mem::take(&mut self.scattered).into_iter().filter(|&(_, several)| several) {
-            bytes.resize(BLOCK_BYTES as usize, 0);
-            let len = self.handle.read_at(&mut bytes, block * BLOCK_BYTES)?;
-            self.handle.write_all_at(&bytes[..len], block * BLOCK_BYTES)?;
+        for (block, pages) in mem::take(&mut self.touched) {
+            let (first, end) = (pages.trailing_zeros(), u16::BITS - pages.leading_zeros());
+            if pages.count_ones() < end - first {
+                let offset = (block * BLOCK_PAGES + u64::from(first)) * PAGE_BYTES;
+                bytes.resize((end - first) as usize * PAGE_BYTES as usize, 0);
+                // Only speed depends on this, and the sync reports any fault that touches the real changes.
+                let read = self.handle.read_at(&mut bytes, offset);
+                _ = read.and_then(|len| self.handle.write_all_at(&bytes[..len], offset));
+            }
         }
-        Ok(())
     }
 }
 
 #[cfg(target_os = "linux")]
 mod hints {
-    use std::{fs::File, os::fd::AsRawFd};
+    use std::{fs::File, io, os::fd::AsRawFd};
+
+    /// Where the file system cannot set room aside, the caller's file is left with a gap.
+    pub fn allocate(file: &File, offset: u64, len: u64) -> io::Result<()> {
+        // SAFETY: the descriptor is open, and the call touches no memory of ours.
+        let failed = unsafe { libc::fallocate(file.as_raw_fd(), 0, offset as i64, len as i64) } != 0;
+        let error = failed.then(io::Error::last_os_error);
+        error.filter(|error| error.raw_os_error() != Some(libc::EOPNOTSUPP)).map_or(Ok(()), Err)
+    }
 
     /// Waits for nothing, and so leaves any error for the next sync to report.
     pub fn start_writeback(file: &File) {
-        // SAFETY: the descriptor is open, and the call touches no memory of ours.
+        // SAFETY: as above.
         unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
     }
 
@@ -114,6 +113,10 @@ mod hints {
 
 #[cfg(not(target_os = "linux"))]
 mod hints {
+    pub fn allocate(_: &std::fs::File, _: u64, _: u64) -> std::io::Result<()> {
+        Ok(())
+    }
+
     pub fn start_writeback(_: &std::fs::File) {}
 
     pub fn drop_cache(_: &std::fs::File) {}

@@ -1,0 +1,79 @@
+//! Which of the samples that are on their way will leave the disk together.
+//!
+//! A disk that is nearly full can be written in long runs only if it is freed in long runs, so such
+//! samples should lie side by side. The scheme knows when each will go before it has come.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use crate::{Epoch, Holding, SEGMENTS, SampleId, Scheme, SizeProfile};
+
+/// Side information goes bit by bit during a stream, and a cohort's room is whole only once its last
+/// member has gone. Room gets scarcer towards the stream's end, so the cohorts there are shorter.
+const ENDS_PERCENT: [u32; 4] = [40, 65, 80, 90];
+
+/// When a cohort leaves, counted from the epoch that it comes for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Departure {
+    /// On the way to the epoch that is this much later.
+    pub epochs: u16,
+    /// 0 is before that epoch's stream, and the others are parts of the stream.
+    pub part: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cohort {
+    pub departure: Departure,
+    /// About how much more of it will come after this sample.
+    pub bytes_to_come: u64,
+}
+
+#[derive(Default)]
+pub struct Cohorts {
+    /// With the size that each was counted at.
+    expected: FxHashMap<SampleId, (Departure, u64)>,
+    bytes_to_come: BTreeMap<Departure, u64>,
+}
+
+impl Departure {
+    fn of(scheme: &dyn Scheme, epoch: Epoch, holding: Holding) -> Self {
+        let (epochs, part) = match scheme.last_use(epoch, holding) {
+            Some((epochs, segment)) => {
+                (epochs, 1 + ENDS_PERCENT.partition_point(|end| end * SEGMENTS <= segment * 100))
+            }
+            None => (holding.due.map_or(u32::MAX, |due| due + 1), 0),
+        };
+        Self { epochs: epochs.try_into().unwrap_or(u16::MAX), part: part as u8 }
+    }
+}
+
+impl Cohorts {
+    /// `missing` are the holdings of `epoch` that the worker has yet to get.
+    pub fn new(
+        scheme: &dyn Scheme,
+        sizes: &SizeProfile,
+        epoch: Epoch,
+        missing: impl Iterator<Item = Holding>,
+    ) -> Self {
+        let mut cohorts = Self::default();
+        for holding in missing {
+            let (departure, size) = (Departure::of(scheme, epoch, holding), sizes.estimate(holding.sample));
+            cohorts.expected.insert(holding.sample, (departure, size));
+            *cohorts.bytes_to_come.entry(departure).or_default() += size;
+        }
+        cohorts
+    }
+
+    /// Counts the sample as come. One that was not expected, or comes a second time, has no cohort.
+    pub fn arrive(&mut self, sample: SampleId) -> Option<Cohort> {
+        let (departure, size) = self.expected.remove(&sample)?;
+        let bytes_to_come = self.bytes_to_come.get_mut(&departure)?;
+        *bytes_to_come -= size;
+        Some(Cohort { departure, bytes_to_come: *bytes_to_come })
+    }
+
+    pub fn bytes_to_come(&self) -> u64 {
+        self.bytes_to_come.values().sum()
+    }
+}

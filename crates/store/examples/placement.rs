@@ -1,0 +1,102 @@
+//! How long are the runs in which a worker writes its disk, with and without cohorts?
+//!
+//!     cargo run --release -p reshuffle-store --example placement
+//!
+//! One of 240 workers follows the real planner and disk policy at a spare of 2, syncing 12 times an epoch.
+//! A run ends wherever a write does not begin at the end of an earlier one of the same epoch.
+
+use std::{collections::BTreeSet, f64::consts::TAU, thread};
+
+use reshuffle_plan::{
+    Budget, Cohorts, Intake, JobSpec, Membership, SEGMENTS, SchemeKind, Share, SizeProfile, Stream,
+};
+use reshuffle_store::{File, Label, MemoryDisk, Store};
+use xxhash_rust::xxh3::xxh3_64;
+
+const WORKERS: u32 = 240;
+const EPOCHS: u64 = 200;
+const SYNCS_AN_EPOCH: u32 = 12;
+const MEAN_BYTES: f64 = 1000.0;
+
+fn main() {
+    println!("scheme      slice  sigma  cohorts  samples a run  extents a sample  bookkeeping of allowance");
+    for scheme in [SchemeKind::Ring, SchemeKind::Lookahead] {
+        let jobs = [(240, 0.0), (240, 1.0), (1000, 0.0), (1000, 1.0), (1000, 2.0), (10_000, 1.0)];
+        let cases = jobs.into_iter().flat_map(|job| [(job, false), (job, true)]);
+        let start = |((slice, sigma), cohorts)| thread::spawn(move || run(scheme, slice, sigma, cohorts));
+        cases.map(start).collect::<Vec<_>>().into_iter().for_each(|it| println!("{}", it.join().unwrap()));
+    }
+}
+
+fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> String {
+    let samples = WORKERS * slice_samples;
+    let mut sizes: Vec<_> = (0..samples).map(|sample| log_normal(sample, sigma)).collect();
+    sizes.sort_unstable();
+    let profile = SizeProfile::of(samples, |sample| sizes[sample as usize]);
+    let spec = JobSpec { seed: 0, scheme: kind, spare: 2.0, corpus: [0; 32], sizes: profile };
+    let members = Membership::numbered(WORKERS as usize).unwrap();
+    let (mut scheme, disk) = (reshuffle_plan::scheme(&spec, &members), MemoryDisk::new());
+    let mut store = Store::open(Box::new(disk.clone()), spec.id(), "w0", 1).unwrap();
+    let (mut written, mut extents, mut runs, mut outgoing_bytes) = (0, 0, 0, 0);
+    for epoch in 0..EPOCHS {
+        let stream = if epoch == 0 { Stream::Fill } else { Stream::Step };
+        let share = Share::new(&mut *scheme, stream, epoch, 0, samples);
+        let missing = share.holdings.iter().copied().filter(|it| store.size_of(it.sample).is_none());
+        let mut cohorts = Cohorts::new(&*scheme, &spec.sizes, epoch, missing.clone());
+        let arriving = share.arrivals.iter().flat_map(|it| it.wants.iter().map(|&want| (it.segment, want)));
+        let mut coming: Vec<_> = arriving.collect();
+        coming.sort_by_key(|&(segment, _)| segment);
+        coming.extend(missing.map(|holding| (SEGMENTS, holding.sample)));
+        let slice_bytes = share.slice().map(|sample| sizes[sample as usize]).sum();
+
+        let budget = Budget::new(None, &spec, WORKERS);
+        let mut intake = Intake::new(share, &spec.sizes, budget, store.samples(), [], outgoing_bytes);
+        [intake.take_spent(), intake.shed_excess()].concat().into_iter().for_each(|it| store.remove(it));
+        store.shrink_to(intake.limit().max(store.used_bytes())).unwrap();
+        store.allow_growth_to(intake.limit());
+        let (mut ends, mut syncs) = (BTreeSet::new(), 0);
+        for (segment, sample) in coming {
+            let bytes = vec![0; sizes[sample as usize] as usize];
+            let is_wanted = intake.wants(sample);
+            intake.stop_awaiting(sample);
+            if segment * SYNCS_AN_EPOCH / SEGMENTS > syncs || !intake.has_room(bytes.len() as u64) {
+                syncs = segment * SYNCS_AN_EPOCH / SEGMENTS;
+                store.sync().unwrap();
+                intake.take_spent().into_iter().for_each(|spent| store.remove(spent));
+            }
+            let Some(victims) = is_wanted.then(|| intake.make_room(sample, bytes.len() as u64)).flatten()
+            else {
+                continue;
+            };
+            victims.into_iter().for_each(|victim| store.remove(victim));
+            let cohort = cohorts.arrive(sample).filter(|_| with_cohorts);
+            store.put_among(cohort, &Label::of(sample, [b'k'; 40], &bytes), &bytes).unwrap();
+            intake.stored(sample, bytes.len() as u64);
+            if epoch >= EPOCHS / 2 {
+                written += 1;
+                for (offset, len) in store.locate(sample).unwrap().unwrap().extents {
+                    (extents, runs) = (extents + 1, runs + u32::from(!ends.contains(&offset)));
+                    ends.insert(offset + len);
+                }
+            }
+        }
+        assert!(disk.file_len(File::Data) <= intake.limit());
+        intake.take_spent().into_iter().for_each(|spent| store.remove(spent));
+        outgoing_bytes = slice_bytes;
+    }
+    let allowance = 128 * store.samples().count() + (256 << 10);
+    format!(
+        "{:10} {slice_samples:6} {sigma:6} {with_cohorts:>8} {:14.1} {:17.2} {:24.0}%",
+        kind.to_string(),
+        f64::from(written) / f64::from(runs),
+        f64::from(extents) / f64::from(written),
+        100.0 * disk.bookkeeping_bytes() as f64 / allowance as f64,
+    )
+}
+
+fn log_normal(sample: u32, sigma: f64) -> u64 {
+    let uniform =
+        |stream: u8| (xxh3_64(&[&sample.to_le_bytes()[..], &[stream]].concat()) as f64 + 1.0) / 2f64.powi(64);
+    let normal = (-2.0 * uniform(0).ln()).sqrt() * (TAU * uniform(1)).cos();
+    (MEAN_BYTES * (sigma * normal - sigma * sigma / 2.0).exp()) as u64
+}

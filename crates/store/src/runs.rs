@@ -1,0 +1,80 @@
+//! Room set aside in the data file for each cohort, so that its samples are written end to end and are
+//! later freed as one hole. Pure, like [`Space`], in which the room counts as taken.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use reshuffle_plan::{Cohort, Departure};
+
+use crate::{Extents, space::Space};
+
+/// Disks gain nothing from longer runs.
+const MAX_RUN_BYTES: u64 = 16 << 20;
+/// No cohort may take so much at once that the others find only scraps.
+const MIN_RUNS_A_FILE: u64 = 32;
+
+#[derive(Debug, Default)]
+pub(crate) struct Runs {
+    /// What is left of each. An empty one still says where the next would best begin.
+    open: BTreeMap<Departure, Range<u64>>,
+}
+
+impl Runs {
+    pub fn unused_bytes(&self) -> u64 {
+        self.open.values().map(|run| run.end - run.start).sum()
+    }
+
+    /// How long a run the cohort would open for a sample of this size, if its present one is too short.
+    pub fn wanted_len(&self, size: u64, cohort: Cohort, file_limit: u64) -> Option<u64> {
+        let left = self.open.get(&cohort.departure).map_or(0, |run| run.end - run.start);
+        // Whole samples, so that samples of one size never leave scraps.
+        let longest = (file_limit / MIN_RUNS_A_FILE).min(MAX_RUN_BYTES).max(size).checked_div(size)? * size;
+        (left < size).then(|| (size - left).saturating_add(cohort.bytes_to_come).min(longest))
+    }
+
+    /// Takes `size` bytes, and grows the file only if the holes and all runs together lack them.
+    pub fn take(&mut self, space: &mut Space, size: u64, cohort: Cohort, file_limit: u64) -> Extents {
+        let run_len = self.wanted_len(size, cohort, file_limit).unwrap_or(size);
+        let (mut run, mut extents) = (self.open.remove(&cohort.departure).unwrap_or(0..0), Extents::new());
+        let mut left = size;
+        while left > 0 {
+            if run.is_empty() {
+                run = self.next_run(space, run.end, run_len, left);
+            }
+            let piece = left.min(run.end - run.start);
+            match extents.last_mut() {
+                Some((offset, len)) if *offset + *len == run.start => *len += piece,
+                _ => extents.push((run.start, piece)),
+            }
+            (run.start, left) = (run.start + piece, left - piece);
+        }
+        if cohort.bytes_to_come > 0 {
+            self.open.insert(cohort.departure, run);
+        } else {
+            space.release(run.start, run.end - run.start);
+        }
+        extents
+    }
+
+    fn next_run(&mut self, space: &mut Space, last_end: u64, len: u64, least_len: u64) -> Range<u64> {
+        let found = space.take_from(last_end, len).or_else(|| space.take_most(len));
+        found.or_else(|| self.halve_longest(least_len)).unwrap_or_else(|| {
+            space.grow(least_len);
+            space.take_most(least_len).expect("the file has just grown")
+        })
+    }
+
+    fn halve_longest(&mut self, unit: u64) -> Option<Range<u64>> {
+        let run =
+            self.open.values_mut().filter(|run| !run.is_empty()).max_by_key(|run| run.end - run.start)?;
+        let (len, end) = (run.end - run.start, run.end);
+        run.end -= (len / 2 / unit * unit).max(unit).min(len);
+        Some(run.end..end)
+    }
+
+    /// Makes holes of what is left of them.
+    pub fn close(&mut self, space: &mut Space) {
+        std::mem::take(&mut self.open)
+            .into_values()
+            .for_each(|run| space.release(run.start, run.end - run.start));
+    }
+}
