@@ -23,7 +23,7 @@ pub use label::Label;
 pub use membership::{Membership, MembershipError};
 pub use needs::{Broadcast, Needs, StorageMap, Stream, Wanted, bits, peel};
 pub use permutation::{Key, Permutation};
-pub use scheme::{Arrival, Group, Holding, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme};
+pub use scheme::{Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme};
 pub use sizes::SizeProfile;
 
 /// A sample's rank when the corpus is sorted by size, with ties broken by a hash of the key.

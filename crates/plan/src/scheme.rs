@@ -34,11 +34,19 @@ pub trait Scheme: Send {
     /// comes once, with its distinct holders, the owner first.
     fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx]));
 
-    /// For a holding of `epoch` that will be kept to decode with and then freed: how many epochs later,
-    /// and in which segment of that step. Only the speed of the worker's disk depends on it.
-    fn last_use(&self, _epoch: Epoch, _holding: Holding) -> Option<(u32, u32)> {
-        None
+    /// Those holdings of `epoch` that a later step will decode with and then free. Only the speed of the
+    /// worker's disk depends on it.
+    fn last_uses(&mut self, _epoch: Epoch, _worker: WorkerIx) -> Vec<LastUse> {
+        Vec::new()
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LastUse {
+    pub sample: SampleId,
+    /// In the step to the epoch that is this much later.
+    pub epochs: u32,
+    pub segment: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

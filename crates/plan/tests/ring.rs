@@ -149,15 +149,15 @@ fn a_copy_is_due_when_it_is_next_trained_on_or_decoded_with() {
 fn samples_leave_the_disk_when_they_were_said_to() {
     for kind in [SchemeKind::Ring, SchemeKind::Lookahead] {
         let mut planner = planner(&spec(kind, 2.0, uneven()));
-        let holdings = planner.holdings(5, 0);
+        let (holdings, last_uses) = (planner.holdings(5, 0), planner.last_uses(5, 0));
         let mut as_said = 0;
         for &holding in &holdings {
-            let last_use = planner.last_use(5, holding);
-            let gone = 5 + u64::from(last_use.map_or(holding.due.unwrap() + 1, |(epochs, _)| epochs));
+            let last_use = last_uses.iter().find(|it| it.sample == holding.sample);
+            let gone = 5 + u64::from(last_use.map_or(holding.due.unwrap() + 1, |it| it.epochs));
             let mut holds = |epoch| planner.holdings(epoch, 0).iter().any(|it| it.sample == holding.sample);
             let leaves = holds(gone - 1) && !holds(gone);
             let arrival = planner.arrivals(gone, 0).into_iter().find(|it| it.uses.contains(&holding.sample));
-            as_said += usize::from(leaves && arrival.map(|it| it.segment) == last_use.map(|it| it.1));
+            as_said += usize::from(leaves && arrival.map(|it| it.segment) == last_use.map(|it| it.segment));
         }
         // The rest are those that pass between two seats of this one worker.
         assert!(as_said * 100 >= holdings.len() * 95, "{kind}: {as_said} of {}", holdings.len());

@@ -42,7 +42,7 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
         let stream = if epoch == 0 { Stream::Fill } else { Stream::Step };
         let share = Share::new(&mut *scheme, stream, epoch, 0, samples);
         let missing = share.holdings.iter().copied().filter(|it| store.size_of(it.sample).is_none());
-        let mut cohorts = Cohorts::new(&*scheme, &spec.sizes, epoch, missing.clone());
+        let mut cohorts = Cohorts::new(&spec.sizes, missing.clone(), scheme.last_uses(epoch, 0));
         let arriving = share.arrivals.iter().flat_map(|it| it.wants.iter().map(|&want| (it.segment, want)));
         let mut coming: Vec<_> = arriving.collect();
         coming.sort_by_key(|&(segment, _)| segment);

@@ -165,7 +165,7 @@ impl Course {
                 let scheme = self.scheme_for(&aim.members);
                 let share = Share::new(scheme, stream, epoch, worker, sizes.samples());
                 let missing = share.holdings.iter().filter(|it| shelf.size_of(it.sample).is_none());
-                shelf.cohorts = Cohorts::new(scheme, &sizes, epoch, missing.copied());
+                shelf.cohorts = Cohorts::new(&sizes, missing.copied(), scheme.last_uses(epoch, worker));
                 share
             }
             _ => Share::NONE,

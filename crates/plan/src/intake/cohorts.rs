@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use crate::{Epoch, Holding, SEGMENTS, SampleId, Scheme, SizeProfile};
+use crate::{Holding, LastUse, SEGMENTS, SampleId, SizeProfile};
 
 /// Side information goes bit by bit during a stream, and a cohort's room is whole only once its last
 /// member has gone. Room gets scarcer towards the stream's end, so the cohorts there are shorter.
@@ -37,10 +37,10 @@ pub struct Cohorts {
 }
 
 impl Departure {
-    fn of(scheme: &dyn Scheme, epoch: Epoch, holding: Holding) -> Self {
-        let (epochs, part) = match scheme.last_use(epoch, holding) {
-            Some((epochs, segment)) => {
-                (epochs, 1 + ENDS_PERCENT.partition_point(|end| end * SEGMENTS <= segment * 100))
+    fn of(holding: Holding, last_use: Option<&LastUse>) -> Self {
+        let (epochs, part) = match last_use {
+            Some(LastUse { epochs, segment, .. }) => {
+                (*epochs, 1 + ENDS_PERCENT.partition_point(|end| end * SEGMENTS <= segment * 100))
             }
             None => (holding.due.map_or(u32::MAX, |due| due + 1), 0),
         };
@@ -49,16 +49,13 @@ impl Departure {
 }
 
 impl Cohorts {
-    /// `missing` are the holdings of `epoch` that the worker has yet to get.
-    pub fn new(
-        scheme: &dyn Scheme,
-        sizes: &SizeProfile,
-        epoch: Epoch,
-        missing: impl Iterator<Item = Holding>,
-    ) -> Self {
+    /// `missing` are the holdings that the worker has yet to get.
+    pub fn new(sizes: &SizeProfile, missing: impl Iterator<Item = Holding>, last_uses: Vec<LastUse>) -> Self {
+        let last_uses: FxHashMap<_, _> = last_uses.into_iter().map(|it| (it.sample, it)).collect();
         let mut cohorts = Self::default();
         for holding in missing {
-            let (departure, size) = (Departure::of(scheme, epoch, holding), sizes.estimate(holding.sample));
+            let departure = Departure::of(holding, last_uses.get(&holding.sample));
+            let size = sizes.estimate(holding.sample);
             cohorts.expected.insert(holding.sample, (departure, size));
             *cohorts.bytes_to_come.entry(departure).or_default() += size;
         }

@@ -3,7 +3,7 @@
 //! Two neighbouring shapes share the corpus so as to fill the spare. Each part is cut into size bands,
 //! each band into one share for every phase, and each share into lanes of bounded length.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use super::{
     bands::{self, Band, equal_pieces},
@@ -97,7 +97,7 @@ impl Lanes {
     }
 
     /// For the step to `epoch`. A ring counts as the seat whose slot is its first position.
-    pub fn step_segments(&self, epoch: Epoch) -> Segments {
+    fn step_segments(&self, epoch: Epoch) -> Segments {
         self.segments(|lane| match lane.clock(epoch) {
             (_, 0) => f64::from(lane.shape.period()) / f64::from(lane.shape.gain()),
             _ => 0.0,
@@ -127,6 +127,20 @@ impl Lanes {
         let (first, len) = (outline.seats.start, outline.seats.len() as u32);
         let (key, mix) = (self.key.with(first.into()), outline.mix.as_ref());
         Lane { key, first, len, mix, phase: outline.phase, shape: *shape, route }
+    }
+}
+
+/// The segments of the steps that were lately asked for.
+#[derive(Default)]
+pub(super) struct Steps(BTreeMap<Epoch, Segments>);
+
+impl Steps {
+    pub fn to(&mut self, lanes: &Lanes, epoch: Epoch) -> &Segments {
+        if !self.0.contains_key(&epoch) {
+            let longest = lanes.parts.iter().map(|part| part.shape.period()).max().unwrap_or(0);
+            self.0.retain(|kept, _| kept.abs_diff(epoch) <= longest.into());
+        }
+        self.0.entry(epoch).or_insert_with(|| lanes.step_segments(epoch))
     }
 }
 

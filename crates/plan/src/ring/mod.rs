@@ -16,9 +16,14 @@ mod shape;
 mod strata;
 mod worker;
 
-use self::{cache::Cache, lanes::Lanes, sender::LaneCursor, worker::OwnSeats};
+use self::{
+    cache::Cache,
+    lanes::{Lanes, Steps},
+    sender::LaneCursor,
+    worker::OwnSeats,
+};
 use crate::{
-    Arrival, Epoch, Group, Holding, JobSpec, Membership, SampleId, Scheme, WorkerIx,
+    Arrival, Epoch, Group, Holding, JobSpec, LastUse, Membership, SampleId, Scheme, WorkerIx,
     scheme::merge_holdings,
     seats::{Seat, Seats},
     segments::Segments,
@@ -30,8 +35,7 @@ const CACHE_BYTES: usize = 256 << 20;
 pub(crate) struct RingScheme {
     lanes: Lanes,
     seats: Seats,
-    /// Of the latest epoch that was asked for.
-    step_segments: (Epoch, Segments),
+    steps: Steps,
     layout_segments: Segments,
     workers: Cache<WorkerIx, Vec<OwnSeats>>,
     /// By the lane's first seat.
@@ -43,17 +47,11 @@ impl RingScheme {
         let lanes = Lanes::new(spec);
         Self {
             seats: Seats::new(spec.seed, members, lanes.strata()),
-            step_segments: (0, lanes.step_segments(0)),
+            steps: Steps::default(),
             layout_segments: lanes.layout_segments(),
             workers: Cache::new(CACHE_BYTES),
             seatings: Cache::new(CACHE_BYTES),
             lanes,
-        }
-    }
-
-    fn cut_step(&mut self, epoch: Epoch) {
-        if self.step_segments.0 != epoch {
-            self.step_segments = (epoch, self.lanes.step_segments(epoch));
         }
     }
 }
@@ -70,17 +68,16 @@ impl Scheme for RingScheme {
     fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Arrival> {
         let mut arrivals = Vec::new();
         if epoch > 0 {
-            self.cut_step(epoch);
+            let segments = self.steps.to(&self.lanes, epoch);
             for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
-                own.arrivals(&self.lanes, &self.step_segments.1, epoch, &mut arrivals);
+                own.arrivals(&self.lanes, segments, epoch, &mut arrivals);
             }
         }
         arrivals
     }
 
     fn groups(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(&Group)) {
-        self.cut_step(epoch);
-        let numbers = self.step_segments.1.samples(segment);
+        let numbers = self.steps.to(&self.lanes, epoch).samples(segment);
         for lane in self.lanes.within(numbers.clone()) {
             if let (period @ 1.., 0) = lane.clock(epoch) {
                 let cursor = self.seatings.get(lane.first, || LaneCursor::new(&lane));
@@ -89,14 +86,12 @@ impl Scheme for RingScheme {
         }
     }
 
-    fn last_use(&self, epoch: Epoch, holding: Holding) -> Option<(u32, u32)> {
-        let lane = self.lanes.of(holding.sample);
-        let ((period, now), steps) = (lane.clock(epoch), lane.shape.period());
-        (now + holding.due? >= steps - lane.shape.sources).then(|| {
-            let rings = lane.rings(period + 1);
-            let ring = rings.around(rings.position(lane.slot(holding.sample)));
-            (steps - now, self.step_segments.of(lane.id(ring.start as lane::Slot)))
-        })
+    fn last_uses(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<LastUse> {
+        let mut uses = Vec::new();
+        for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
+            own.last_uses(&self.lanes, &mut self.steps, epoch, &mut uses);
+        }
+        uses
     }
 
     fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx])) {

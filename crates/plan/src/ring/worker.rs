@@ -5,9 +5,9 @@ use smallvec::{SmallVec, smallvec};
 use super::{
     cursor::{Cursor, Occupants},
     lane::{Lane, Slot, round},
-    lanes::Lanes,
+    lanes::{Lanes, Steps},
 };
-use crate::{Arrival, Epoch, Holding, SampleId, seats::Seat, segments::Segments};
+use crate::{Arrival, Epoch, Holding, LastUse, SampleId, seats::Seat, segments::Segments};
 
 /// One worker's seats in one lane.
 pub(super) struct OwnSeats {
@@ -44,6 +44,18 @@ impl OwnSeats {
                 Holding { sample: lane.sample(rings.sample(heir)), due }
             }));
         }
+    }
+
+    pub fn last_uses(&mut self, lanes: &Lanes, steps: &mut Steps, epoch: Epoch, uses: &mut Vec<LastUse>) {
+        let lane = lanes.of(self.lane_first);
+        let (period, now) = lane.clock(epoch);
+        let epochs = lane.shape.period() - now;
+        let (segments, rings) =
+            (steps.to(lanes, epoch.saturating_add(epochs.into())), lane.rings(period + 1));
+        uses.extend(self.cursor.after(&lane, period).all().iter().map(|&slot| {
+            let ring = rings.around(rings.position(slot));
+            LastUse { sample: lane.sample(slot), epochs, segment: segments.of(lane.seat(ring.start as Slot)) }
+        }));
     }
 
     pub fn arrivals(
