@@ -23,5 +23,7 @@ toolchain, which takes 2 s of `make test` and meters the heap.
 None failed. An earlier run found one bug, after 336 inputs: a forged record numbered just under the store's limit made every later record
 look damaged, so samples that had been synced vanished at the next start. Any fixed limit has that edge, so such a store is now renumbered when it opens.
 
-**What it cannot show.** A node's memory grows with the job that its master describes, so jobs of over 2,000 samples are left out: a hostile
-master can make a worker plan for four billion. And inputs end at 200 kB, too short to fill a queue whose bound is merely large.
+**Huge jobs.** A node's memory grows with the job that its master describes, so at first jobs of over 2,000 samples were left
+out. Nodes now [check before they plan](waiting-instead-of-exiting.md#a-job-too-big-to-plan), and the targets take any job, with 2 MB to plan it in.
+
+**What it cannot show.** Inputs end at 200 kB, too short to fill a queue whose bound is merely large.

@@ -4,6 +4,7 @@
 mod machine;
 pub mod master;
 mod master_link;
+mod memory;
 pub mod relay;
 mod relay_links;
 pub mod sender;
@@ -11,4 +12,5 @@ mod vitals;
 pub mod worker;
 
 pub use machine::{Action, Exit, Identity, LinkId, Machine, Outbox, Time};
+pub use memory::Memory;
 pub use vitals::{Follower, Vitals};

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use reshuffle_corpus::{Corpus, CorpusError};
 use reshuffle_node::{
-    Action, Identity, LinkId, Machine, Outbox, Time,
+    Action, Identity, LinkId, Machine, Memory, Outbox, Time,
     sender::{Batch, Encoder, Encoders, Sender, SenderConfig},
 };
 use reshuffle_plan::{JobSpec, Label, SampleId, SchemeKind, SizeProfile};
@@ -97,7 +97,14 @@ impl Rig {
         let corpus = Arc::new(CountingCorpus { label: Label::of(0, "", &bytes), bytes, reads: 0.into() });
         let (identity, finished) = (Identity { name: "s0".into(), incarnation: 1 }, Rc::default());
         let encoders = AtOnce { encoder: Encoder::new(corpus.clone(), 1), finished: Rc::clone(&finished) };
-        let config = SenderConfig { identity, masters: vec!["m0".into()], corpus: [0; 32] };
+        let (sizes, memory) = (SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES), Memory { bytes: u64::MAX });
+        let config = SenderConfig {
+            identity,
+            masters: vec!["m0".into()],
+            corpus: [0; 32],
+            sizes: sizes.clone(),
+            memory,
+        };
         let mut rig = Self {
             sender: Sender::new(config, Box::new(encoders)),
             out: Outbox::default(),
@@ -106,7 +113,6 @@ impl Rig {
         };
         rig.sender.poll(Time::ZERO, &mut rig.out);
 
-        let sizes = SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES);
         let spec =
             Box::new(JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] });
         let link = LinkSettings { loss: Loss { rate: 0.01, ..Loss::default() }, ..LinkSettings::default() };

@@ -1,6 +1,7 @@
 //! Who owns, holds and is sent which sample. Everything here is a pure function of the job, the
 //! membership and the epoch, so every process reaches the same answer without being told.
 
+mod footprint;
 mod independent;
 mod intake;
 mod job;

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{SampleId, segments::first_where};
 
+/// Each run starts a sixteenth above the last, so fewer than this reach any size.
+const MAX_RUNS: usize = 1024;
+
 /// Runs of consecutive samples whose sizes are within a few percent of each other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SizeProfile {
@@ -114,6 +117,7 @@ impl SizeProfile {
         let ordered =
             |pair: &[Run]| pair[0].end < pair[1].end && pair[0].bytes_to_end <= pair[1].bytes_to_end;
         self.runs.first().is_some_and(|run| run.end > 0)
+            && self.runs.len() <= MAX_RUNS
             && self.runs.windows(2).all(ordered)
             && self.runs.iter().all(|run| run.smallest <= run.largest && run.largest <= self.bytes())
             && self.bytes() < 1 << 60

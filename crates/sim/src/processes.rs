@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshuffle_node::{
-    Exit, Follower, Identity, Machine, Vitals,
+    Exit, Follower, Identity, Machine, Memory, Vitals,
     master::{Master, MasterConfig},
     relay::{Relay, RelayConfig},
     sender::SenderConfig,
@@ -26,6 +26,8 @@ use crate::{
 const RESTART_AFTER: Duration = Duration::from_millis(500);
 const ELECTION_EVERY: Duration = Duration::from_millis(250);
 const ROUNDS_EVERY: Duration = Duration::from_secs(2);
+/// Ample for every scenario, and little enough that the largest job a fuzzer can describe is planned quickly.
+const MEMORY: Memory = Memory { bytes: 2 << 20 };
 
 impl Scenario {
     fn master_addresses(&self) -> Vec<String> {
@@ -43,7 +45,8 @@ impl Scenario {
     }
 
     pub fn sender_config(&self, identity: Identity) -> SenderConfig {
-        SenderConfig { identity, masters: self.master_addresses(), corpus: MemoryCorpus::DIGEST }
+        let (masters, sizes) = (self.master_addresses(), self.spec.sizes.clone());
+        SenderConfig { identity, masters, corpus: MemoryCorpus::DIGEST, sizes, memory: MEMORY }
     }
 
     pub fn relay(&self, identity: Identity) -> Relay {
@@ -59,6 +62,7 @@ impl Scenario {
             identity,
             masters: self.master_addresses(),
             disk_bytes: self.workers[worker].disk_bytes,
+            memory: MEMORY,
             counter: Counter { data_file: "data".into(), lease_file: "lease".into(), post_lease },
         };
         Worker::new(config, Box::new(folder.disk.clone()))

@@ -1,10 +1,16 @@
 //! What the four node commands have in common.
 
-use std::{io, net::SocketAddr, path::PathBuf, thread, time::Duration};
+use std::{
+    fs, io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Result, anyhow};
 use reshuffle_corpus::{Location, default_manifest_path};
-use reshuffle_node::{Identity, Machine};
+use reshuffle_node::{Identity, Machine, Memory};
 use reshuffle_shell::{Network, security::Distrust};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -97,6 +103,19 @@ pub fn serve(mut network: Network, machine: &mut dyn Machine) -> Result<()> {
 pub fn allow_many_files() {
     let limit = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// Half of what the machine, the control group and `ulimit -v` allow.
+pub fn memory() -> Memory {
+    let machine = rustix::system::sysinfo();
+    let machine_bytes = u64::from(machine.mem_unit).saturating_mul(machine.totalram as _);
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let own_group = groups.lines().filter_map(|line| line.strip_prefix("0::/"));
+    let group_limits = own_group.flat_map(|group| Path::new(group).ancestors()).filter_map(|group| {
+        let limit = fs::read_to_string(Path::new("/sys/fs/cgroup").join(group).join("memory.max")).ok()?;
+        limit.trim().parse().ok()
+    });
+    Memory { bytes: group_limits.chain(getrlimit(Resource::As).current).fold(machine_bytes, u64::min) / 2 }
 }
 
 pub fn random() -> u64 {

@@ -28,10 +28,11 @@ pub fn run(args: Args) -> Result<()> {
     // Every sample is hashed as it is read, so a manifest that exists needs no checking now.
     let manifest = Manifest::open(&manifest)
         .or_else(|_| indexing::index(&location, &manifest, &IndexOptions::default()))?;
+    let sizes = manifest.sizes().clone();
     let corpus = reshuffle_corpus::open(&location, manifest)?;
 
     let threads = args.threads.map_or(corpus.useful_concurrency(), |threads| threads.get().into());
-    let config = SenderConfig { masters, corpus: corpus.digest(), identity };
+    let config = SenderConfig { masters, corpus: corpus.digest(), sizes, memory: node::memory(), identity };
     let encoders =
         EncoderThreads::start(&Encoder::new(corpus, config.identity.incarnation), threads, &network.waker());
     node::serve(network, &mut Sender::new(config, Box::new(encoders)))

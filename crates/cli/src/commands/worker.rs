@@ -61,6 +61,7 @@ pub fn run(args: Args) -> Result<()> {
         identity,
         masters,
         disk_bytes: args.disk,
+        memory: node::memory(),
         fresh_store_identity: node::random().max(1),
         counter: Counter { data_file, lease_file, post_lease: Box::new(post_lease) },
     };

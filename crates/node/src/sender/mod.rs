@@ -1,6 +1,7 @@
 //! A sender broadcasts its share of the stream, serves single workers' fetches, and repairs what it sent.
 //! It holds nothing that another sender could not work out.
 
+mod backlog;
 mod encode;
 mod recent;
 mod share;
@@ -9,30 +10,29 @@ mod snag;
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_plan::{JobSpec, Stream};
+use reshuffle_plan::{JobSpec, SampleId, SizeProfile, Stream};
 use reshuffle_wire::{
     control::{Order, Role, SenderReport, ToMaster},
     frame::Incarnation,
     message,
-    relay::{Address, Envelope, FromRelay, Purpose, Receivers, ToRelay, Wanted, burst_head},
+    relay::{Envelope, FromRelay, Purpose, ToRelay, burst_head},
 };
-use smallvec::smallvec;
 
 pub use self::encode::{Batch, Encoder, Encoders};
 use self::{
+    backlog::{Backlog, Fetch},
     encode::Item,
     recent::{Ask, RecentBlocks},
     share::Share,
     snag::Snag,
 };
 use crate::{
-    Follower, Identity, LinkId, Machine, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
+    Follower, Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
     relay_links::RelayLinks,
 };
 
 /// Encoding pauses while this much is waiting for the link, in each queue.
 const READY_BYTES: usize = 16 << 20;
-const MAX_WAITING_FETCHES: usize = 1 << 16;
 const RETRY_CORPUS_AFTER: Duration = ms(1000);
 /// While both want the link, fetches get one byte for this many of the stream's. So a worker that is
 /// catching up hardly delays the rest, and a trainer's repair does not wait for the stream to end.
@@ -41,20 +41,25 @@ const STREAM_BYTES_PER_FETCH_BYTE: i64 = 16;
 pub struct SenderConfig {
     pub identity: Identity,
     pub masters: Vec<String>,
-    /// The digest of the manifest that the encoders read by.
+    /// The digest of the manifest that the encoders read by, and its sizes.
     pub corpus: [u8; 32],
+    pub sizes: SizeProfile,
+    pub memory: Memory,
 }
 
 pub struct Sender {
     master: MasterLink,
     incarnation: Incarnation,
     corpus: [u8; 32],
+    sizes: SizeProfile,
+    memory: Memory,
     spec: Option<JobSpec>,
     relays: RelayLinks<Outlet>,
     encoders: Box<dyn Encoders>,
     share: Option<Share>,
     chunks_taken: u64,
     stream: Queue,
+    backlog: Backlog,
     fetches: Queue,
     /// Fetches go next while this is positive.
     fetch_credit: i64,
@@ -107,6 +112,13 @@ struct Outlet {
     unconfirmed: VecDeque<(u64, Outgoing)>,
 }
 
+impl Outgoing {
+    /// Even one with no payload takes room.
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + self.head.len() + self.tail.len()
+    }
+}
+
 impl Outlet {
     fn room(&self) -> u64 {
         self.window_bytes.saturating_sub(self.sent_bytes - self.forwarded_bytes)
@@ -115,12 +127,12 @@ impl Outlet {
 
 impl Queue {
     fn push(&mut self, outgoing: Outgoing) {
-        self.ready_bytes += outgoing.tail.len();
+        self.ready_bytes += outgoing.bytes();
         self.ready.push_back(outgoing);
     }
 
     fn pop(&mut self) -> Option<Outgoing> {
-        self.ready.pop_front().inspect(|outgoing| self.ready_bytes -= outgoing.tail.len())
+        self.ready.pop_front().inspect(|outgoing| self.ready_bytes -= outgoing.bytes())
     }
 
     fn has_room(&self, encoders: &dyn Encoders) -> bool {
@@ -134,12 +146,15 @@ impl Sender {
             incarnation: config.identity.incarnation,
             master: MasterLink::new(config.identity, config.masters, 0),
             corpus: config.corpus,
+            sizes: config.sizes,
+            memory: config.memory,
             spec: None,
             relays: RelayLinks::new(),
             encoders,
             share: None,
             chunks_taken: 0,
             stream: Queue::default(),
+            backlog: Backlog::default(),
             fetches: Queue::default(),
             fetch_credit: 0,
             recent: RecentBlocks::default(),
@@ -153,7 +168,8 @@ impl Sender {
     fn obey(&mut self, order: Order, out: &mut Outbox) {
         match (order, &self.spec, &mut self.share) {
             (Order::Welcome { spec, link }, known, _) => {
-                if spec.corpus != self.corpus || known.as_ref().is_some_and(|known| *known != *spec) {
+                let is_our_corpus = spec.corpus == self.corpus && spec.sizes == self.sizes;
+                if !is_our_corpus || known.as_ref().is_some_and(|known| *known != *spec) {
                     return out.fail("the master now runs another job; restart this sender");
                 }
                 self.recent.suit(&link);
@@ -164,6 +180,9 @@ impl Sender {
             (Order::Pursue { goal, members }, Some(spec), last)
                 if goal.epoch > 0 || goal.stream != Stream::Step =>
             {
+                if let Err(line) = self.memory.admit(spec.sender_memory_bytes(members.count(), goal.stream)) {
+                    return out.fail(format!("this sender {line}"));
+                }
                 self.share = Some(Share::new(goal, members, spec, last.take()));
                 self.abandon_stream();
             }
@@ -195,35 +214,16 @@ impl Sender {
             Ok(FromRelay::Repair { from, request }) => {
                 self.recent.answer(Ask { relay: link, from, request }, out)
             }
-            Ok(FromRelay::Fetch { from, ticket, wanted }) => self.take_fetch(link, from, ticket, wanted, out),
+            Ok(FromRelay::Fetch { from, ticket, wanted }) => {
+                if !self.backlog.push(Fetch { errand: Errand::Fetch { relay: link, ticket }, from, wanted }) {
+                    out.send(link, &ToRelay::Fetched { ticket });
+                }
+            }
             _ => {
                 out.close(link);
                 self.relays.closed(now, link);
             }
         }
-    }
-
-    fn take_fetch(
-        &mut self,
-        relay: LinkId,
-        from: Address,
-        ticket: u64,
-        Wanted { samples, span }: Wanted,
-        out: &mut Outbox,
-    ) {
-        if self.fetches.waiting.len() >= MAX_WAITING_FETCHES {
-            out.send(relay, &ToRelay::Fetched { ticket });
-            return;
-        }
-        let known = self.spec.as_ref().map_or(0, |spec| spec.sizes.samples());
-        let plain = |sample| Item {
-            samples: smallvec![sample],
-            packets: smallvec![1],
-            to: Receivers::These(smallvec![from]),
-            span: span.clone(),
-        };
-        let items = samples.into_iter().filter(|&sample| sample < known).map(plain).collect();
-        self.fetches.waiting.push_back(Batch::new(Errand::Fetch { relay, ticket }, items));
     }
 
     fn is_still_wanted(&mut self, errand: Errand) -> bool {
@@ -301,6 +301,14 @@ impl Sender {
             self.submit_waiting();
         }
         self.submit_waiting();
+        while self.fetches.has_room(&*self.encoders) {
+            // A large sample shows that it has changed only at its end, when most of it has crossed the link.
+            let is_snagged = |sample| self.snag.as_ref().is_some_and(|snag| snag.samples[..] == [sample]);
+            let can_send = |&sample: &SampleId| sample < self.sizes.samples() && !is_snagged(sample);
+            let Some(batch) = self.backlog.pop(can_send) else { break };
+            self.fetches.waiting.push_back(batch);
+            self.submit_waiting();
+        }
     }
 
     fn submit_waiting(&mut self) {

@@ -6,6 +6,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use reshuffle_plan::SampleId;
+use smallvec::SmallVec;
+
 use super::{
     Errand,
     encode::{Batch, Encoders, Item},
@@ -16,6 +19,8 @@ const READ_AGAIN_AFTER: Duration = ms(1000);
 
 pub struct Snag {
     pub line: String,
+    /// One of these is at fault.
+    pub samples: SmallVec<[SampleId; 4]>,
     /// With when it is due. Absent while an encoder has it.
     trial: Option<(Time, Batch)>,
 }
@@ -23,8 +28,9 @@ pub struct Snag {
 impl Snag {
     pub fn new(now: Time, line: String, item: Item) -> Self {
         tracing::warn!("{line}");
+        let samples = item.samples.clone();
         let trial = Batch::new(Errand::Trial, VecDeque::from([item]));
-        Self { line, trial: Some((now + READ_AGAIN_AFTER, trial)) }
+        Self { line, samples, trial: Some((now + READ_AGAIN_AFTER, trial)) }
     }
 
     pub fn poll(&mut self, now: Time, encoders: &mut dyn Encoders) {

@@ -8,11 +8,12 @@ use reshuffle_wire::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::shelf::Shelf;
-use crate::Time;
+use crate::{Memory, Time};
 
 pub struct Course {
     name: String,
     disk_bytes: Option<u64>,
+    memory: Memory,
     pub state: JobState,
     /// Absent while a new master has yet to set one.
     pub goal: Option<Goal>,
@@ -43,10 +44,11 @@ pub struct Readable {
 }
 
 impl Course {
-    pub fn new(name: String, disk_bytes: Option<u64>, state: JobState) -> Self {
+    pub fn new(name: String, disk_bytes: Option<u64>, memory: Memory, state: JobState) -> Self {
         Self {
             name,
             disk_bytes,
+            memory,
             state,
             goal: None,
             aim: None,
@@ -130,6 +132,11 @@ impl Course {
         demanded.into_iter().for_each(|sample| shelf.intake.pin(sample));
     }
 
+    fn check_memory(&self, members: &Membership, stream: Stream) -> Result<(), String> {
+        let needed_bytes = self.state.spec.worker_memory_bytes(members.count(), stream);
+        if members.contains(&self.name) { self.memory.admit(needed_bytes) } else { Ok(()) }
+    }
+
     fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {
         let disk = self.disk_bytes.filter(|&disk| disk < slice_bytes)?;
         Some(format!(
@@ -140,6 +147,7 @@ impl Course {
 
     fn slice_of(&mut self, release: Release, shelf: &Shelf) -> Option<Readable> {
         let worker = release.members.index_of(&self.name)?;
+        self.check_memory(&release.members, Stream::Step).ok()?;
         let spec = self.state.spec.clone();
         let samples = reshuffle_plan::slice(
             self.scheme_for(&release.members),
@@ -159,6 +167,8 @@ impl Course {
     }
 
     fn share_of(&mut self, aim: &Aim, shelf: &mut Shelf) -> Result<Share, String> {
+        aim.release.iter().try_for_each(|release| self.check_memory(&release.members, Stream::Step))?;
+        aim.goal.iter().try_for_each(|&(_, stream)| self.check_memory(&aim.members, stream))?;
         let sizes = self.state.spec.sizes.clone();
         let share = match (aim.goal, aim.members.index_of(&self.name)) {
             (Some((epoch, stream)), Some(worker)) => {

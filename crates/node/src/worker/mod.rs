@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::desk::Counter;
 use self::{course::Course, desk::Desk, inlet::Inlet, shelf::Shelf};
 use crate::{
-    Follower, Identity, LinkId, Machine, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
+    Follower, Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
 };
 
 const TICK: Duration = ms(100);
@@ -35,6 +35,7 @@ pub struct WorkerConfig {
     pub identity: Identity,
     pub masters: Vec<String>,
     pub disk_bytes: Option<u64>,
+    pub memory: Memory,
     /// Random, and not zero. It becomes the store's identity if the disk is not this worker's own.
     pub fresh_store_identity: u64,
     pub counter: Counter,
@@ -50,6 +51,7 @@ struct Note {
 pub struct Worker {
     name: String,
     disk_bytes: Option<u64>,
+    memory: Memory,
     fresh_store_identity: u64,
     master: MasterLink,
     /// Until the job is known, and the store can be opened on it.
@@ -78,6 +80,7 @@ impl Worker {
         let name = config.identity.name.clone();
         let mut worker = Self {
             disk_bytes: config.disk_bytes,
+            memory: config.memory,
             fresh_store_identity: config.fresh_store_identity,
             master: MasterLink::new(
                 config.identity,
@@ -100,7 +103,7 @@ impl Worker {
         };
         if let Some(Note { state, .. }) = note {
             worker.join(&state.spec)?;
-            worker.course = Some(Course::new(worker.name.clone(), worker.disk_bytes, state));
+            worker.course = Some(Course::new(worker.name.clone(), worker.disk_bytes, worker.memory, state));
         }
         Ok(worker)
     }
@@ -129,7 +132,7 @@ impl Worker {
                 let (Some(spec), Some(shelf)) = (&self.spec, &mut self.shelf) else { return };
                 if let (None, Some(roster)) = (&self.course, &directive.roster) {
                     let state = JobState { spec: spec.clone(), roster: roster.clone(), release: None };
-                    self.course = Some(Course::new(self.name.clone(), self.disk_bytes, state));
+                    self.course = Some(Course::new(self.name.clone(), self.disk_bytes, self.memory, state));
                 }
                 let Some(course) = &mut self.course else { return };
                 if directive.roster.is_some() || directive.release.is_some() {

@@ -5,7 +5,6 @@ use std::{sync::LazyLock, time::Duration};
 use reshuffle_node::{Action, Identity, LinkId, Machine, Outbox, Time, master::Master};
 use reshuffle_plan::SchemeKind;
 use reshuffle_wire::{
-    control::{FromMaster, Order},
     frame::{Frame, frames},
     message,
     relay::FromRelay,
@@ -24,9 +23,6 @@ use crate::{
     trace::Trace,
     world::World,
 };
-
-/// A node's memory grows with the job that its master describes, and a real job may be huge.
-const MAX_JOB_SAMPLES: u32 = 2000;
 
 /// A piece is the microseconds since the last one, then this, then any message. Links are counted among
 /// those that are open.
@@ -72,7 +68,7 @@ pub fn feed(host: Host, pieces: &Pieces) {
         match step {
             Step::Poll => drop(machine.poll(now, &mut out)),
             Step::Accept => open.push(out.new_link()),
-            _ if open.is_empty() || describes_a_big_job(body) => {}
+            _ if open.is_empty() => {}
             Step::Receive { link } => {
                 machine.receive(now, open[usize::from(link) % open.len()], resealed(body).into(), &mut out)
             }
@@ -107,11 +103,6 @@ fn start(host: Host, job: &Scenario, now: Time) -> Box<dyn Machine> {
         Host::Relay(_) => Box::new(job.relay(identity)),
         _ => Box::new(job.worker(0, identity, &Folder::default()).expect("an empty disk opens")),
     }
-}
-
-fn describes_a_big_job(body: &[u8]) -> bool {
-    matches!(message::decode(body), Ok(FromMaster { order: Order::Welcome { spec, .. }, .. })
-        if spec.is_valid() && spec.sizes.samples() > MAX_JOB_SAMPLES)
 }
 
 /// The same message, with the checksums of any frames in it made good.
