@@ -9,6 +9,7 @@ import signal
 import socket
 import struct
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -36,6 +37,21 @@ def test_a_silent_worker_is_named_and_the_others_get_their_slices(up, corpus, nu
         assert cluster.status()["epoch"] == 0
         cluster.signal("w1", signal.SIGCONT) if number == signal.SIGSTOP else cluster.restart("w1")
         assert_whole(cluster.epoch(1, ["w1"]) | others.result(), corpus)
+
+
+def test_the_wait_runs_from_the_last_trainers_request_while_its_worker_is_paused(up):
+    cluster = up(2)
+    cluster.epoch(0)
+    trainers = [cluster.connect(name) for name in cluster.workers]
+    cluster.signal("w1", signal.SIGSTOP)
+    for trainer in trainers:
+        last_asked = time.monotonic()
+        with pytest.raises(reshuffle.Timeout):
+            trainer.epoch(1, 0)
+    time.sleep(2)
+    cluster.signal("w1", signal.SIGCONT)
+    status = wait_until(lambda: (it := cluster.status())["epoch"] == 1 and it, "the epoch is released")
+    assert 2 <= status["epochs"][-1]["wait_s"] <= time.monotonic() - last_asked
 
 
 def test_a_deaf_worker_is_named_and_the_others_get_their_slices(up, corpus):

@@ -2,7 +2,7 @@
 
 use std::{
     path::{self, Path, PathBuf},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use reshuffle_plan::{Epoch, Membership};
@@ -81,6 +81,7 @@ impl Worker {
         on_wait: OnWait,
     ) -> Result<Slice, ClientError> {
         let exchange = Exchange::new(&self.socket, format!("epoch {epoch}"), timeout, on_wait);
-        Slice::request(&self.socket, exchange, &Request::Epoch { epoch, members, rank: self.rank })
+        let made_at = UNIX_EPOCH.elapsed().unwrap_or_default();
+        Slice::request(&self.socket, exchange, &Request::Epoch { epoch, members, rank: self.rank, made_at })
     }
 }

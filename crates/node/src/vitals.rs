@@ -18,5 +18,5 @@ pub struct Follower {
     pub has_master: bool,
     pub term: Term,
     pub problem: Option<String>,
-    pub worker: Option<WorkerReport>,
+    pub worker: Option<Box<WorkerReport>>,
 }

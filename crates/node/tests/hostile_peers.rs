@@ -73,8 +73,12 @@ impl Victim {
     }
 
     fn worker(spec: JobSpec) -> Self {
-        let counter =
-            Counter { data_file: "data".into(), lease_file: "lease".into(), post_lease: Box::new(drop) };
+        let counter = Counter {
+            data_file: "data".into(),
+            lease_file: "lease".into(),
+            post_lease: Box::new(drop),
+            age_of: |_| Time::ZERO,
+        };
         let (identity, masters) = (Identity { name: "w0".into(), incarnation: 1 }, vec!["m0".into()]);
         let config = WorkerConfig {
             identity,

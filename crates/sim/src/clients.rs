@@ -175,7 +175,7 @@ impl Machine for Trainer {
         }
         if self.reading.is_none() && (unread.is_some() || !launcher.borrow().resting) {
             let (epoch, members) = unread.map_or_else(|| launcher.borrow().next(), |it| (it.epoch, None));
-            self.ask(Request::Epoch { epoch, members, rank: self.config.rank }, out);
+            self.ask(Request::Epoch { epoch, members, rank: self.config.rank, made_at: Time::ZERO }, out);
         } else if let Some(reading) = self.reading.take_if(|_| self.pending.is_none()) {
             self.read_some(now, reading, out);
         }

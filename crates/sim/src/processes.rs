@@ -63,7 +63,12 @@ impl Scenario {
             masters: self.master_addresses(),
             disk_bytes: self.workers[worker].disk_bytes,
             memory: MEMORY,
-            counter: Counter { data_file: "data".into(), lease_file: "lease".into(), post_lease },
+            counter: Counter {
+                data_file: "data".into(),
+                lease_file: "lease".into(),
+                post_lease,
+                age_of: |_| Duration::ZERO,
+            },
         };
         Worker::new(config, Box::new(folder.disk.clone()))
     }

@@ -1,7 +1,7 @@
 //! The links that end at the master. Both sides send state, not changes of state, so a link that breaks
 //! and is made again needs no memory of the old one.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use reshuffle_plan::{Epoch, JobSpec, Membership, Needs, Stream, WorkerIx};
 use serde::{Deserialize, Serialize};
@@ -130,6 +130,8 @@ pub struct WorkerReport {
     pub roster_version: u64,
     /// The epoch that all its local ranks have asked for.
     pub asking: Option<Epoch>,
+    /// How long ago the last of them did.
+    pub asked_ago: Duration,
     /// A trainer is waiting, and would like to be told for whom.
     pub curious: bool,
     pub progress: Option<GoalProgress>,

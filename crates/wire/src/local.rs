@@ -3,7 +3,7 @@
 //! Sample bytes do not pass through the socket. The worker says where they lie in its data file, and
 //! the trainer reads and hashes them itself, so a stale or damaged location is noticed, never believed.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use reshuffle_plan::{Epoch, JobId, Membership};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,8 @@ pub const NO_LEASE: Lease = 0;
 pub enum Request {
     /// Answered by `Waiting` about once a second, then by `Slice` or `Refused`. The ask stands even if
     /// the trainer hangs up, until the same local rank asks for something else or the worker restarts.
-    Epoch { epoch: Epoch, members: Option<Membership>, rank: LocalRank },
+    /// `made_at` is the machine's Unix time, which shows how long a paused worker has kept the trainer waiting.
+    Epoch { epoch: Epoch, members: Option<Membership>, rank: LocalRank, made_at: Duration },
     /// The leased slice again, asking for nothing: for a loader process that was handed only the lease.
     /// Answered by `Slice` or `Refused`.
     Reopen { lease: Lease },

@@ -3,6 +3,7 @@ use std::{
     io,
     os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result};
@@ -56,6 +57,7 @@ pub fn run(args: Args) -> Result<()> {
         format!("cannot keep other users out of {}; give --dir a folder of your own", args.dir.display())
     })?;
 
+    let age_of = |unix_time| UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(unix_time);
     let watched = [data_file.clone(), socket];
     let config = WorkerConfig {
         identity,
@@ -63,7 +65,7 @@ pub fn run(args: Args) -> Result<()> {
         disk_bytes: args.disk,
         memory: node::memory(),
         fresh_store_identity: node::random().max(1),
-        counter: Counter { data_file, lease_file, post_lease: Box::new(post_lease) },
+        counter: Counter { data_file, lease_file, post_lease: Box::new(post_lease), age_of },
     };
     node::serve(network, &mut Watched::new(Worker::new(config, Box::new(disk))?, watched))
 }

@@ -33,13 +33,14 @@ impl Master {
         let last = self.record.epochs.last().filter(|last| last.serial + 1 == serial);
         let began_s =
             last.map_or(asked_at.clone().min().unwrap_or(now).as_secs_f64(), |last| last.released_unix_s);
+        let period_s = (now.as_secs_f64() - began_s).max(0.0);
         let mut figures = EpochFigures {
             serial,
             epoch: goal.epoch,
             workers: members.count(),
             uncoded_bytes: moved_bytes.fold(0, u64::saturating_add),
-            period_s: (now.as_secs_f64() - began_s).max(0.0),
-            wait_s: (now - asked_at.max().unwrap_or(now)).as_secs_f64(),
+            period_s,
+            wait_s: (now - asked_at.max().unwrap_or(now)).as_secs_f64().min(period_s),
             released_unix_s: now.as_secs_f64(),
             ..EpochFigures::default()
         };

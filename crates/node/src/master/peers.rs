@@ -131,7 +131,7 @@ impl Master {
                 report.problem = report.problem.map(clipped);
                 let last = slot.report.take().unwrap_or_default();
                 if (last.asking, last.release_serial) != (report.asking, report.release_serial) {
-                    slot.asked_at = now;
+                    slot.asked_at = now.saturating_sub(report.asked_ago);
                 }
                 if let Some(problem) = report.problem.as_ref().filter(|_| last.problem.is_none()) {
                     self.record.note(now, format!("worker {name}: {problem}"));

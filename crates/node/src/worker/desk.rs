@@ -22,6 +22,8 @@ pub struct Counter {
     pub lease_file: PathBuf,
     /// Writes the lease file.
     pub post_lease: Box<dyn FnMut(Lease)>,
+    /// How long ago a time on the trainers' clock was. That clock may have been set since ours began.
+    pub age_of: fn(Duration) -> Duration,
 }
 
 pub struct Desk {
@@ -32,6 +34,8 @@ pub struct Desk {
     /// What each local rank wants, where that is not the readable slice.
     asks: BTreeMap<u16, Ask>,
     asked_on: BTreeMap<u16, LinkId>,
+    /// When each rank first made its present ask.
+    asked_at: BTreeMap<u16, Time>,
     waiters: BTreeMap<LinkId, Waiter>,
     /// The lease that the asks were last held against.
     known_lease: Option<Lease>,
@@ -65,7 +69,7 @@ impl Ask {
 
 impl Desk {
     pub fn new(name: String, counter: Counter) -> Self {
-        let (asks, asked_on, waiters, released) = Default::default();
+        let (asks, asked_on, asked_at, waiters, released) = Default::default();
         Self {
             name,
             counter,
@@ -73,6 +77,7 @@ impl Desk {
             local_ranks: 1,
             asks,
             asked_on,
+            asked_at,
             waiters,
             known_lease: None,
             let_go: false,
@@ -82,7 +87,7 @@ impl Desk {
 
     /// For the requests that may have to wait.
     pub fn take(&mut self, now: Time, link: LinkId, request: Request, out: &mut Outbox) {
-        if let Request::Epoch { epoch, members, rank: LocalRank { index, of } } = &request {
+        if let Request::Epoch { epoch, members, rank: LocalRank { index, of }, made_at } = &request {
             if index >= of {
                 let line = format!("local rank {index} of {of} does not exist; count ranks from 0");
                 out.send(link, &Response::Refused(Refusal::Invalid(line)));
@@ -95,7 +100,10 @@ impl Desk {
             let newest = self.asked_on.entry(*index).or_insert(link);
             if link >= *newest {
                 *newest = link;
-                self.asks.insert(*index, Ask { epoch: *epoch, members: members.clone() });
+                let ask = Ask { epoch: *epoch, members: members.clone() };
+                if self.asks.insert(*index, ask.clone()) != Some(ask) {
+                    self.asked_at.insert(*index, now.saturating_sub((self.counter.age_of)(*made_at)));
+                }
             }
         }
         self.waiters
@@ -129,6 +137,11 @@ impl Desk {
         self.asks.values().all(agrees).then_some(epoch)
     }
 
+    pub fn asked_ago(&self, now: Time) -> Duration {
+        let last = self.asks.keys().filter_map(|rank| self.asked_at.get(rank)).max();
+        last.map_or(Duration::ZERO, |&at| now.saturating_sub(at))
+    }
+
     fn all_have_asked(&self) -> bool {
         self.asks.len() == usize::from(self.local_ranks)
     }
@@ -144,7 +157,7 @@ impl Desk {
             for (link, waiter) in &mut self.waiters {
                 (waiter.attended, waiter.found) = (false, 0);
                 // It was waiting for the slice before this one, which now takes a release of its own.
-                if let Request::Epoch { epoch, members, rank } = &waiter.request
+                if let Request::Epoch { epoch, members, rank, .. } = &waiter.request
                     && rank.of == self.local_ranks
                     && self.asked_on.get(&rank.index) == Some(link)
                 {

@@ -226,6 +226,7 @@ impl Worker {
                 release_serial: course.state.serial(),
                 roster_version: course.state.roster.version,
                 asking: self.desk.asking(&course.state.roster.members).filter(|_| course.is_directed()),
+                asked_ago: self.desk.asked_ago(now),
                 progress: self
                     .goal_id()
                     .filter(|&goal| self.needs_sent_for == Some(goal) && self.master.is_welcomed())
@@ -308,7 +309,7 @@ impl Machine for Worker {
     }
 
     fn vitals(&self, _: Time) -> Option<Vitals> {
-        let (problem, worker) = (self.report.problem.clone(), Some(self.report.clone()));
+        let (problem, worker) = (self.report.problem.clone(), Some(Box::new(self.report.clone())));
         Some(Vitals::Follower(Follower { problem, worker, ..self.master.vitals() }))
     }
 }

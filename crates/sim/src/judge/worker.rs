@@ -166,7 +166,7 @@ impl WorkerWatch {
 
     pub fn asked(&mut self, at: End, request: Request) {
         let mut later = self.process.requests.iter().filter(|(end, _)| end.peer == at.peer && **end > at);
-        if let (Request::Epoch { epoch, members, rank }, None) = (&request, later.next()) {
+        if let (Request::Epoch { epoch, members, rank, .. }, None) = (&request, later.next()) {
             self.process.asks.insert(rank.index, (*epoch, members.clone()));
         }
         self.process.requests.insert(at, (request, 0));
