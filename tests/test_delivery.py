@@ -5,11 +5,11 @@ import json
 import os
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
+import reshuffle
 from cluster import PATIENCE_S, assert_whole, peak_memory_bytes, wait_until, write_corpus
 from faults.run import SCHEMES
 
@@ -27,6 +27,19 @@ def larger(tmp_path_factory):
 
 def figures(cluster, name):
     return [epoch[name] for epoch in cluster.status()["epochs"]]
+
+
+def at_rest(cluster, condition):
+    """The status, once the condition holds and the link carries no more than the master's heartbeats."""
+
+    def settled():
+        before = cluster.status()
+        time.sleep(0.5)  # relays send their counts every 0.2 s
+        after = cluster.status()
+        is_quiet = after["next"]["link_bytes"] - before["next"]["link_bytes"] < 2000
+        return condition(before) and is_quiet and after
+
+    return wait_until(settled, "the link is at rest")
 
 
 def keys_of(parts):
@@ -166,20 +179,39 @@ def test_disks_that_hold_the_corpus_get_no_payload_after_the_first_epoch(up, lar
 def test_starting_jumping_and_going_back_cost_one_pass(up, larger, scheme):
     """Counted from the request. Until then the link fetches the next epoch, as far as disks have room."""
     folder, corpus, corpus_bytes = larger
-    cluster = up(12, "--scheme", scheme, corpus=folder)
+    cluster, fetched_in_vain = up(12, "--scheme", scheme, corpus=folder), 0
     for epoch in [1000, 5, 4, 2**40, 0]:
-        cluster.kill("s0")
-        with ThreadPoolExecutor() as threads:
-            asked = threads.submit(cluster.epoch, epoch)
-            wait_until(lambda epoch=epoch: cluster.status()["next"]["epoch"] == epoch, "the link has turned")
-            time.sleep(0.2)  # for the relay's last count
-            fetched_in_vain = cluster.status()["next"]["link_bytes"]
-            cluster.restart("s0")
-        parts = asked.result()
+        parts = cluster.epoch(epoch)
         assert_whole(parts, corpus)
         printed = cluster.command("slice", "--epoch", epoch, "--worker", "w1")
         assert parts["w1"].keys == list(map(json.loads, printed.splitlines()))
-        assert figures(cluster, "link_bytes")[-1] - fetched_in_vain <= 1.05 * corpus_bytes
+        # With room made, all of the next epoch comes, so that what is abandoned is known from outside.
+        for part in parts.values():
+            part.release(range(len(part)))
+        status = at_rest(cluster, lambda status: all(worker["ready"] for worker in status["workers"]))
+        jump = status["epochs"][-1]
+        assert 0.98 * fetched_in_vain <= jump["abandoned_bytes"] <= fetched_in_vain
+        assert jump["link_bytes"] - jump["abandoned_bytes"] <= 1.05 * corpus_bytes
+        fetched_in_vain = status["next"]["link_bytes"]
+    assert "that was skipped" in cluster.command("status")
+    cluster.epoch(1)
+    assert figures(cluster, "abandoned_bytes")[-1] == 0
+
+
+def test_the_link_rests_once_a_trainer_asks_for_a_jump(up, larger):
+    folder, corpus, corpus_bytes = larger
+    cluster = up(12, "--scheme", "uncoded", corpus=folder)
+    cluster.epoch(0)
+    at_rest(cluster, lambda status: all(worker["ready"] for worker in status["workers"]))
+    cluster.kill("s0")
+    cluster.epoch(1)
+    with pytest.raises(reshuffle.Timeout):
+        cluster.connect("w0").epoch(9, 0)
+    wait_until(lambda: cluster.worker_status("w0")["asking"] == 9, "the master knows")
+    cluster.restart("s0")
+    at_rest(cluster, lambda status: len(status["nodes"]) == 2)
+    assert_whole(cluster.epoch(9), corpus)
+    assert figures(cluster, "link_bytes")[-1] <= 1.05 * corpus_bytes
 
 
 @pytest.mark.parametrize(("slices", "release"), [(4.3, False), (3.1, True)])

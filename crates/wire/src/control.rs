@@ -175,6 +175,8 @@ pub struct Tally {
     pub repair_bytes: u64,
     /// Samples that single workers asked for plain.
     pub fetch_bytes: u64,
+    /// All that had crossed when the link last turned from one epoch to another that was asked for.
+    pub abandoned_bytes: u64,
     /// Bursts that found a worker's queue full.
     pub overflows: u64,
 }
@@ -186,6 +188,7 @@ impl Tally {
             payload_bytes: self.payload_bytes.saturating_add(other.payload_bytes),
             repair_bytes: self.repair_bytes.saturating_add(other.repair_bytes),
             fetch_bytes: self.fetch_bytes.saturating_add(other.fetch_bytes),
+            abandoned_bytes: self.abandoned_bytes.saturating_add(other.abandoned_bytes),
             overflows: self.overflows.saturating_add(other.overflows),
         }
     }
@@ -231,11 +234,12 @@ pub enum Order {
         segments: Range<u32>,
     },
 
-    /// To a relay: its share of the cap, the release that bytes now count towards, and how many workers
-    /// to expect.
+    /// To a relay: its share of the cap, the release that bytes now count towards, the goal's epoch, and
+    /// how many workers to expect.
     Charge {
         bits_per_second: Option<u64>,
         serial: u64,
+        epoch: Option<Epoch>,
         workers: u32,
     },
 

@@ -47,6 +47,9 @@ pub struct EpochFigures {
     pub repair_bytes: u64,
     /// The part of `repair_bytes` that was whole samples.
     pub fetch_bytes: u64,
+    /// The part of `link_bytes` that went on fetching another epoch early, before this one was asked for.
+    #[serde(default)]
+    pub abandoned_bytes: u64,
     pub control_bytes: u64,
     pub overflows: u64,
     /// The samples that changed owner.
@@ -67,6 +70,7 @@ impl EpochFigures {
         self.payload_bytes = tally.payload_bytes;
         self.repair_bytes = tally.repair_bytes.saturating_add(tally.fetch_bytes);
         self.fetch_bytes = tally.fetch_bytes;
+        self.abandoned_bytes = tally.abandoned_bytes;
         self.overflows = tally.overflows;
     }
 }

@@ -68,5 +68,11 @@ fn epoch_row(figures: &EpochFigures) -> String {
     let [link, repair, uncoded] =
         [figures.link_bytes, figures.repair_bytes, figures.uncoded_bytes].map(show_bytes);
     let (EpochFigures { epoch, period_s, wait_s, .. }, gain) = (figures, figures.gain());
-    format!("{epoch:>5} {link:>11} {repair:>17} {uncoded:>11} {gain:>7.2} {period_s:>10.2} {wait_s:>8.2}")
+    let row = format!(
+        "{epoch:>5} {link:>11} {repair:>17} {uncoded:>11} {gain:>7.2} {period_s:>10.2} {wait_s:>8.2}"
+    );
+    match figures.abandoned_bytes {
+        0 => row,
+        bytes => format!("{row}\n      {:>11} of that went on an epoch that was skipped", show_bytes(bytes)),
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reshuffle_plan::{Needs, SEGMENTS};
+use reshuffle_plan::{Epoch, Needs, SEGMENTS};
 use reshuffle_wire::{
     control::{GoalId, Order, RelayAddress},
     status::Presence,
@@ -32,7 +32,7 @@ impl Master {
         self.relays = listed.collect();
         let (goal, state, mut orders) = (self.goal(), &self.record.state, Vec::new());
         let share = self.record.link.bits_per_second.map(|rate| rate / self.relays.len().max(1) as u64);
-        let charge = (share, state.serial() + 1, state.roster.members.count());
+        let charge = (share, state.serial() + 1, goal.map(|goal| goal.epoch), state.roster.members.count());
         for (&link, node) in &mut self.nodes {
             let (told, is_sender) = (&mut node.told, matches!(node.kind, NodeKind::Sender(_)));
             orders.extend(
@@ -40,8 +40,8 @@ impl Master {
                     .map(|order| (link, order)),
             );
             if !is_sender && told.charge.replace(charge) != Some(charge) {
-                let (bits_per_second, serial, workers) = charge;
-                orders.push((link, Order::Charge { bits_per_second, serial, workers }));
+                let (bits_per_second, serial, epoch, workers) = charge;
+                orders.push((link, Order::Charge { bits_per_second, serial, epoch, workers }));
             }
             if let Some(goal) = goal.filter(|goal| is_sender && !told.pursues(goal.id)) {
                 told.directive = Some((state.roster.version, state.serial(), Some(goal.id)));
@@ -54,7 +54,7 @@ impl Master {
     }
 
     pub(super) fn drive_stream(&mut self, now: Time, out: &mut Outbox) {
-        let Some(goal) = self.goal() else { return };
+        let Some(goal) = self.goal().filter(|goal| !self.is_in_doubt(goal.epoch)) else { return };
         let horizon = self.horizon(now, goal.id);
         let nothing_is_wanted = self.members().all(|(_, slot)| slot.needs == Some(Needs::NOTHING));
         let Some(pursuit) = self.pursuit.as_mut().filter(|pursuit| pursuit.over_at.is_none()) else { return };
@@ -82,6 +82,15 @@ impl Master {
         for (link, segments) in pursuit.sweep.hand_out(&able, horizon) {
             self.order(link, Order::Send { segments }, out);
         }
+    }
+
+    /// Trainers have begun to ask for a jump. Until there are enough of them to turn the link, it rests.
+    fn is_in_doubt(&self, epoch: Epoch) -> bool {
+        let current = self.record.state.release.as_ref().map(|release| release.epoch);
+        let asks = self.members().filter_map(|(_, slot)| self.ask_of(slot));
+        let agreeing = asks.clone().filter(|&ask| ask == epoch).count();
+        // A worker that has just joined may well ask for the current epoch by mistake.
+        asks.filter(|&ask| ask != epoch && Some(ask) != current).count() > agreeing
     }
 
     /// The first segment that somebody worth waiting for has no room for.

@@ -51,7 +51,7 @@ pub struct Told {
     pub directive: Option<(u64, u64, Option<GoalId>)>,
     pub stream_over: Option<GoalId>,
     pub fetch_the_rest: Option<GoalId>,
-    pub charge: Option<(Option<u64>, u64, u32)>,
+    pub charge: Option<(Option<u64>, u64, Option<Epoch>, u32)>,
     pub waiting_for: String,
     /// Alternates, so that a quiet link carries a word every other time that the master speaks.
     pub reassured: bool,

@@ -91,8 +91,9 @@ impl Relay {
                 }
                 self.audience.set_loss(link.loss);
             }
-            Order::Charge { bits_per_second, serial, workers } => {
+            Order::Charge { bits_per_second, serial, epoch, workers } => {
                 self.wire.charge(bits_per_second, serial);
+                epoch.into_iter().for_each(|epoch| self.wire.work_towards(epoch));
                 self.expected_workers = workers as usize;
                 self.senders.values_mut().for_each(|feeder| feeder.ack_is_due = true);
             }

@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
+use reshuffle_plan::Epoch;
 use reshuffle_wire::{
     control::Tally,
     message::{self, LENGTH_BYTES, Malformed},
@@ -65,6 +66,8 @@ pub struct Wire {
     /// The current release's, then the one before, which may still be on its way to the master.
     tallies: [(u64, Tally); 2],
     reported: [(u64, Tally); 2],
+    /// What the current release's bytes have been for.
+    epoch: Option<Epoch>,
 }
 
 impl Wire {
@@ -72,6 +75,13 @@ impl Wire {
         self.bits_per_second = bits_per_second.map(|rate| rate.max(1));
         if serial != self.tallies[0].0 {
             self.tallies = [(serial, Tally::default()), self.tallies[0]];
+            self.epoch = None;
+        }
+    }
+
+    pub fn work_towards(&mut self, epoch: Epoch) {
+        if self.epoch.replace(epoch).is_some_and(|before| before != epoch) {
+            self.tally().abandoned_bytes = self.tally().link_bytes;
         }
     }
 
