@@ -240,3 +240,20 @@ def test_a_released_sample_can_still_be_read_at_the_cost_of_a_resend(up, larger)
     parts["w0"] = cluster.connect("w0").epoch(0, PATIENCE_S)
     assert_whole(parts, corpus)
     assert_whole(cluster.epoch(1), corpus)
+
+
+@pytest.mark.parametrize("workers_die", [False, True])
+def test_trainers_that_all_go_back_spoil_no_later_epoch(up, larger, workers_die):
+    """The old slices come back plain. What made way for them comes back by broadcast, before the release."""
+    folder, corpus, corpus_bytes = larger
+    cluster = up(12, corpus=folder)
+    for part in cluster.epoch(0).values():
+        part.release(range(len(part)))
+    at_rest(cluster, lambda status: all(worker["ready"] for worker in status["workers"]))
+    for name in cluster.workers if workers_die else []:
+        cluster.kill(name)
+        cluster.restart(name)
+    for epoch in range(5):
+        assert_whole(cluster.epoch(epoch), corpus)
+    assert sum(figures(cluster, "fetch_bytes")[2:]) <= 0.1 * corpus_bytes
+    assert sum(figures(cluster, "link_bytes")[1:]) <= 1.9 * corpus_bytes

@@ -155,6 +155,8 @@ pub struct GoalProgress {
     pub ready: Option<u64>,
     /// The stream is over and much of it never came. The worker waits for `FetchTheRest`, or a new goal.
     pub missed_much: bool,
+    /// Much that the stream brought had to make way for trainers that went back. It would take that again.
+    pub set_back: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -179,6 +179,7 @@ impl Master {
         }
         if self.gathering_until.is_none() {
             self.evict(now, out);
+            self.repeat_after_setback(now, out);
             self.release_if_ready(now, out);
             self.choose_goal(out);
             self.consider_repeating(now, out);

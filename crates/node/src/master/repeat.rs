@@ -1,4 +1,4 @@
-//! What to do for workers that missed much of the stream.
+//! What to do for workers that missed much of the stream, or had to give it up.
 //!
 //! A few fetch their slices plain, and nobody else is disturbed. But when many missed the same packets,
 //! as behind a relay that was cut off, plain costs six times the bytes; then the stream is sent again,
@@ -6,7 +6,10 @@
 
 use std::time::Duration;
 
-use reshuffle_wire::control::{GoalId, Order};
+use reshuffle_wire::{
+    control::{GoalId, Order},
+    status::{EventKind, Presence},
+};
 
 use super::{Master, peers::WorkerSlot};
 use crate::{Outbox, Time, machine::ms};
@@ -17,13 +20,37 @@ const GATHER_FOR: Duration = ms(1000);
 const MAX_REPEATS: u32 = 3;
 
 impl Master {
+    fn many(&self) -> usize {
+        (self.record.state.roster.members.count() as usize / 8).max(3)
+    }
+
+    /// Only once trainers have moved on is there room for what they pushed out.
+    pub(super) fn repeat_after_setback(&mut self, now: Time, out: &mut Outbox) {
+        let (Some(goal), Some(pursuit)) = (self.goal(), &self.pursuit) else { return };
+        let is_set_back =
+            |slot: &WorkerSlot| slot.progress(goal.id).is_some_and(|progress| progress.set_back);
+        let set_back = self.members().filter(|(_, slot)| is_set_back(slot)).count();
+        let has_moved_on =
+            |slot: &WorkerSlot| slot.presence(now) != Presence::Live || self.ask_of(slot) == Some(goal.epoch);
+        let repeats = pursuit.repeats;
+        if set_back >= self.many()
+            && repeats < MAX_REPEATS
+            && self.members().all(|(_, slot)| has_moved_on(slot))
+        {
+            let line =
+                format!("trainers went back on {set_back} workers; sending again what that pushed out");
+            self.record.note_as(EventKind::Recovery, now, line);
+            self.pursue(Some((goal.epoch, goal.stream)), repeats + 1, out);
+        }
+    }
+
     pub(super) fn consider_repeating(&mut self, now: Time, out: &mut Outbox) {
         let Some(goal) = self.goal() else { return };
         let waiting = self.members().filter(|(_, slot)| slot.awaits_verdict(goal.id)).count();
         let is_open =
             |slot: &WorkerSlot| !slot.is_ready(goal.id) && slot.told.fetch_the_rest != Some(goal.id);
         let open = self.members().filter(|(_, slot)| is_open(slot)).count();
-        let many = (self.record.state.roster.members.count() as usize / 8).max(3);
+        let many = self.many();
 
         let Some(pursuit) = &mut self.pursuit else { return };
         pursuit.missed_since = (waiting > 0).then(|| pursuit.missed_since.unwrap_or(now));

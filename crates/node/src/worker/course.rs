@@ -90,7 +90,8 @@ impl Course {
             goal: self.goal.map(|goal| (goal.epoch, goal.stream)),
         };
         let is_new_release = self.aim.as_ref().is_none_or(|old| old.release != aim.release);
-        if self.aim.as_ref() == Some(&aim) || (aim.goal.is_none() && !is_new_release) {
+        let carries_on = self.aim.as_ref() == Some(&aim) && !shelf.intake.was_set_back();
+        if carries_on || (aim.goal.is_none() && !is_new_release) {
             return;
         }
         let mut demanded = if self.readable.is_none() { Vec::new() } else { shelf.intake.pinned() };

@@ -240,6 +240,7 @@ impl Worker {
                             slice_samples,
                             ready: (shelf.is_ready() && course.shortfall.is_none()).then(moved_bytes),
                             missed_much: self.inlet.missed_much(),
+                            set_back: shelf.intake.was_set_back(),
                         }
                     }),
                 store_identity: shelf.store_identity(),
@@ -252,9 +253,9 @@ impl Worker {
         }
         // Counters ride along with the heartbeat; what the master acts on goes at once.
         let decisive = |report: &WorkerReport| {
-            let progress = report
-                .progress
-                .map(|progress| (progress.goal, progress.horizon, progress.ready, progress.missed_much));
+            let progress = report.progress.map(|progress| {
+                (progress.goal, progress.horizon, progress.ready, progress.missed_much, progress.set_back)
+            });
             (report.release_serial, report.roster_version, report.asking, progress)
         };
         if decisive(&report) != decisive(&self.report) || self.master.heartbeat_is_due(now) {

@@ -44,8 +44,11 @@ pub struct Intake {
     pinned_bytes: u64,
     /// A lower bound on the coming slice, which becomes exact as its samples arrive.
     incoming_bytes: u64,
-    /// Built the first time that room is short; entries go stale and are checked when popped.
-    victims: Option<BinaryHeap<room::Victim>>,
+    /// One for each [`room::Claim`], built the first time that room is short for it. Entries go stale and
+    /// are checked when popped.
+    victims: [Option<BinaryHeap<room::Victim>>; 2],
+    /// How many samples that this stream had brought have made way for trainers.
+    pushed_out: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -144,7 +147,8 @@ impl Intake {
             outgoing_bytes: outgoing_bytes.max(pinned_bytes),
             pinned_bytes,
             incoming_bytes: slice().map(|entry| entry.size).sum(),
-            victims: None,
+            victims: [None, None],
+            pushed_out: 0,
             entries,
         };
         intake.choose_wants(share.arrivals);
@@ -307,6 +311,11 @@ impl Intake {
         self.awaited > self.slice_samples / 20
     }
 
+    /// Trainers went back to a slice that they had let go, at the expense of much that the stream had brought.
+    pub fn was_set_back(&self) -> bool {
+        self.pushed_out > self.slice_samples / 20
+    }
+
     pub fn awaits_stream(&self) -> bool {
         self.awaited > 0
     }
@@ -380,8 +389,8 @@ impl Intake {
             if after.worth() == Place::None {
                 self.spent.push(sample);
             }
-            if let Some(victims) = &mut self.victims {
-                victims.push(room::Victim::new(sample, &after));
+            for (victims, claim) in self.victims.iter_mut().zip(room::Claim::ALL) {
+                victims.iter_mut().for_each(|victims| victims.push(room::Victim::new(sample, &after, claim)));
             }
         }
     }

@@ -33,13 +33,33 @@ impl Budget {
     }
 }
 
-/// Least worth first, and among equals the smallest, so that no more is given up than must be.
+/// What room is wanted for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Claim {
+    Layout,
+    /// Trainers may all go back at once. Then what this stream brought goes first, because the stream can be
+    /// sent again for all of them together, where older copies would each come back plain.
+    Trainer,
+}
+
+impl Claim {
+    pub(super) const ALL: [Self; 2] = [Self::Layout, Self::Trainer];
+}
+
+/// The greatest goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Victim(Place, Reverse<SampleId>);
+pub(super) struct Victim {
+    is_cheap: bool,
+    worth: Place,
+    /// Among equals the smallest, so that no more is given up than must be.
+    sample: Reverse<SampleId>,
+}
 
 impl Victim {
-    pub(super) fn new(sample: SampleId, entry: &Entry) -> Self {
-        Self(entry.worth(), Reverse(sample))
+    pub(super) fn new(sample: SampleId, entry: &Entry, claim: Claim) -> Self {
+        let worth = entry.worth();
+        let can_come_again = claim == Claim::Trainer && entry.offered && worth > Place::Decoding;
+        Self { is_cheap: worth == Place::None || can_come_again, worth, sample: Reverse(sample) }
     }
 }
 
@@ -87,26 +107,36 @@ impl Intake {
             _ if entry.worth() == Place::Slice => entry.pinned && !victim.pinned,
             order => order.is_eq() && taken + victim.size < size,
         };
-        self.evict(short, may_take)
+        if !entry.pinned {
+            return self.evict(short, Claim::Layout, may_take);
+        }
+        let victims = self.evict(short, Claim::Trainer, may_take)?;
+        self.pushed_out += victims.iter().filter(|&victim| self.entries[victim].offered).count() as u32;
+        Some(victims)
     }
 
     /// The samples to remove to come back under a limit that has fallen.
     pub fn shed_excess(&mut self) -> Vec<SampleId> {
         let excess = self.used_bytes.saturating_sub(self.limit());
-        self.evict(excess, |victim, _| !victim.pinned).unwrap_or_default()
+        self.evict(excess, Claim::Layout, |victim, _| !victim.pinned).unwrap_or_default()
     }
 
-    fn evict(&mut self, bytes: u64, may_take: impl Fn(&Entry, u64) -> bool) -> Option<Vec<SampleId>> {
+    fn evict(
+        &mut self,
+        bytes: u64,
+        claim: Claim,
+        may_take: impl Fn(&Entry, u64) -> bool,
+    ) -> Option<Vec<SampleId>> {
         if bytes == 0 {
             return Some(Vec::new());
         }
-        let mut victims = self.victims.take().unwrap_or_else(|| {
+        let mut victims = self.victims[claim as usize].take().unwrap_or_else(|| {
             let held = self.entries.iter().filter(|(_, entry)| entry.held);
-            held.map(|(&sample, entry)| Victim::new(sample, entry)).collect::<BinaryHeap<_>>()
+            held.map(|(&sample, entry)| Victim::new(sample, entry, claim)).collect::<BinaryHeap<_>>()
         });
         let (mut chosen, mut spared, mut taken) = (Vec::new(), Vec::new(), 0);
         while taken < bytes {
-            let Some(victim @ Victim(worth, Reverse(sample))) = victims.pop() else { break };
+            let Some(victim @ Victim { worth, sample: Reverse(sample), .. }) = victims.pop() else { break };
             let entry = &self.entries[&sample];
             if !entry.held || entry.worth() != worth || chosen.last() == Some(&victim) {
                 continue;
@@ -125,8 +155,8 @@ impl Intake {
             spared.append(&mut chosen);
         }
         victims.extend(spared);
-        self.victims = Some(victims);
-        let chosen: Vec<_> = chosen.into_iter().map(|Victim(_, Reverse(sample))| sample).collect();
+        self.victims[claim as usize] = Some(victims);
+        let chosen: Vec<_> = chosen.into_iter().map(|victim| victim.sample.0).collect();
         chosen.iter().for_each(|&sample| self.removed(sample));
         (taken >= bytes).then_some(chosen)
     }
