@@ -70,4 +70,4 @@ were 6.4 s and 39.1 s. The power cuts were real: on restart most workers dropped
 
 The worst epoch has a plain cause. Every trainer had asked for the next epoch, so workers had freed the old slice; the restarted
 trainers then asked for the old epoch again, and all 240 fetched it plain. Trainers that resume at the epoch they had asked for
-would not pay that. The relay's row led to [repeating the stream](one-broadcast-then-each-worker-fetches.md), which only the second run has.
+would not pay that; [since then](going-back-and-jumping.md) the epochs after it are spared. The relay's row led to [repeating the stream](one-broadcast-then-each-worker-fetches.md), which only the second run has.

@@ -1,0 +1,47 @@
+# Trainers that go back, or jump
+
+## Going back after a blackout
+
+On [real machines](on-real-machines.md) a power cut on all workers made one period nine times as long as usual. It reproduces on one machine:
+
+    benchmarks/faults.py blackout blackout-and-on --workers 48 --samples 11520 --sample-size 32000 --rate 160Mbit --blackout-at 0.5
+
+All workers are killed with that share of the stream sent. In `blackout` the trainers then ask for the epoch that they had finished;
+in `blackout-and-on`, for the one that they were waiting for. Figures are in ordinary epochs (a pass is 6.3), one run each, with stores
+in memory. Time followed bytes within 2% in every run, so the bytes are all that there is to cut.
+
+| sent | going back: that epoch | extra, with the six after it | now: that epoch | now: extra | going on: extra |
+|---|---|---|---|---|---|
+| 15% | 1.52 | 1.05 | 1.73 | 1.03 | 0.23 to 0.28 |
+| 50% | 4.34 | 5.17 | 5.11 | 4.11 | 0.34 to 0.36 |
+| 85% | 5.12 | 7.60 | 6.46 | 5.47 | 0.39 |
+
+The bytes go two ways.
+
+1. **The old slices come back plain.** With a share f of the stream sent, about 0.75 f of each has been overwritten: a disk of three
+   slices has nowhere else to put the new ones. I had guessed that all that was freed is lost, but a restarted store finds what was not
+   yet overwritten, which is why 15% is cheap.
+2. **They push out as much again,** and each of those copies came back plain when it fell due, over the next three epochs. The figure
+   from the real machines did not even include that.
+
+The second is mended. Room for a trainer is now taken first from what this step's stream brought. If many workers lost much that
+way, the master sends the stream again once their trainers have moved on, at three packets a ring for up to twelve deliveries. The
+epochs after it are then normal, and the fault costs up to 28% less. **The struck period itself got longer**, as it now pays for all.
+
+The first is a miss. Ring-mates' old owners could be served two packets for three, which is not worth a second kind of stream.
+Freeing the old slice only when its room is needed would help where trainers die and workers do not, by up to half a pass. It was not
+built, because every ordinary write would then find the disk full. Fetching only what is read would break the rule that a released slice is
+whole. What does remove the cost is not to ask: our own example saved a finished epoch's number, and now saves the next.
+
+## Jumping
+
+What the link fetched early for the next epoch is lost when trainers ask for another. Little of it can be saved. Workers never asked for
+what they hold, but a fill sends a sample if any one of its holders lacks it. So:
+
+- The relays note their count when the goal's epoch changes, and `status` shows that as `abandoned_bytes`, inside `link_bytes`. The
+  master cannot take the figure itself, as its copy of the counts is up to 0.2 s old, and dies with it.
+- The link used to go on until a majority had asked for the jump. Now it rests while more workers ask for another epoch than for the goal.
+  With `uncoded`, and one trainer of 12 asking early, the jump's line fell from 1.75 passes to under 1.05
+  (`test_the_link_rests_once_a_trainer_asks_for_a_jump`).
+
+Samples of 500 B cannot meet 1.05 passes: the hash alone is 6.4% of each.
