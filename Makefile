@@ -88,7 +88,7 @@ develop: $(TOOLS_READY)
 	{ echo $(CURDIR)/python; echo "import site; site.addsitedir('$$($(TOOLS)/bin/python $(SITE_PACKAGES))')"; } \
 		> "$$($(VENV)/bin/python $(SITE_PACKAGES))/checkout.pth"
 	install $(TARGET)/debug/libreshuffle_native.so python/reshuffle/_native.abi3.so
-	install $(TARGET)/debug/reshuffle $(VENV)/bin/reshuffle
+	install $(TARGET)/debug/reshuffle $(TARGET)/debug/libreshuffle_test_disk.so $(VENV)/bin
 
 format: $(TOOLS_READY)
 	cargo fmt --all
