@@ -6,7 +6,7 @@ use reshuffle_node::Time;
 use reshuffle_plan::{JobId, SampleId};
 use reshuffle_store::{Disk, File, MemoryDisk, Snapshot, Store};
 
-use super::{Verdict, ensure};
+use super::{Verdict, damage::Damage, ensure};
 
 const RECOVERS_WITHIN: Duration = Duration::from_secs(2);
 
@@ -16,10 +16,7 @@ pub struct DiskWatch {
     job: JobId,
     /// How many faults it has now.
     pub faults: u32,
-    /// Samples harmed behind the running worker's back. It is not blamed for these, only for any other.
-    damaged: BTreeSet<SampleId>,
-    /// The harm came while samples were being written, and the disk does not yet say which lies where.
-    damaged_blindly: bool,
+    damage: Damage,
     /// Unknown until a master has given the worker a goal.
     budget_bytes: Option<u64>,
     /// The budget, or the length that the file had when that fell, until it has been cut back.
@@ -31,20 +28,9 @@ pub struct DiskWatch {
 
 impl DiskWatch {
     pub fn new(disk: MemoryDisk, name: String, job: JobId) -> Self {
-        let (faults, damaged, damaged_blindly, budget_bytes, must_shrink, healthy_since) = Default::default();
+        let (faults, damage, budget_bytes, must_shrink, healthy_since) = Default::default();
         let allowed_bytes = disk.file_len(File::Data);
-        Self {
-            disk,
-            name,
-            job,
-            faults,
-            damaged,
-            damaged_blindly,
-            budget_bytes,
-            allowed_bytes,
-            must_shrink,
-            healthy_since,
-        }
+        Self { disk, name, job, faults, damage, budget_bytes, allowed_bytes, must_shrink, healthy_since }
     }
 
     /// A worker that starts has checked every byte, so it has no excuse left.
@@ -69,6 +55,7 @@ impl DiskWatch {
     }
 
     pub fn check_budget(&mut self) -> Verdict {
+        self.note_shrinking();
         let (peak, bytes) = (self.disk.take_peak_len(File::Data), self.disk.file_len(File::Data));
         let (Some(budget), name) = (self.budget_bytes, &self.name) else { return Ok(()) };
         ensure!(peak <= self.allowed_bytes, "disk budget: {name} grew to {peak} bytes, of {budget} allowed");
@@ -79,18 +66,13 @@ impl DiskWatch {
         Ok(())
     }
 
-    pub fn damage(&mut self, has_stripes: bool, harm: impl FnOnce()) {
+    pub fn damage(&mut self, harm: impl FnOnce()) {
         let before = self.visible();
-        self.damaged_blindly |= !self.disk.is_synced(File::Data);
         harm();
-        let (after, mut store) = (self.visible(), self.open(&before));
-        let lost = &self.recover(&before) - &self.recover(&after);
-        // A half-received sample lies in the file, synced or not, with nothing to say where.
-        let extents = lost.iter().filter_map(|&sample| store.locate(sample).ok()?).flat_map(|it| it.extents);
-        let known: Vec<_> = extents.map(|(offset, len)| offset as usize..(offset + len) as usize).collect();
-        let mut changed = (0..before.data.len()).filter(|&at| before.data[at] != after.data[at]);
-        self.damaged_blindly |= has_stripes && changed.any(|at| !known.iter().any(|it| it.contains(&at)));
-        self.damaged.extend(lost);
+        let after = self.visible();
+        self.damage.note(&before, &after);
+        let with_damaged_index = Snapshot { index: after.index, ..before.clone() };
+        self.damage.note_lost_records(&self.recover(&before) - &self.recover(&with_damaged_index));
     }
 
     /// What would come through a power cut that loses every unsynced write.
@@ -98,9 +80,22 @@ impl DiskWatch {
         self.recover(&self.disk.snapshot())
     }
 
-    pub fn check_durable(&self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
-        let durable = self.durable();
-        let missing: Vec<_> = samples.filter(|it| !durable.contains(it) && !self.is_excused(*it)).collect();
+    pub fn check_durable(&mut self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
+        let snapshot = self.disk.snapshot();
+        let durable = self.recover(&snapshot);
+        if self.damage.has_untraceable() {
+            let visible = self.recover(&self.visible());
+            self.damage.note_intact(|sample| durable.contains(sample) && visible.contains(sample));
+        }
+        let mut missing: BTreeSet<_> = samples.filter(|it| !durable.contains(it)).collect();
+        let mut undone = self.damage.undone(&snapshot);
+        while !missing.is_empty()
+            && let Some(undamaged) = undone.next()
+        {
+            missing = &missing - &self.recover(&undamaged);
+        }
+        drop(undone);
+        missing.retain(|&sample| !self.may_hold_a_moved_flip(sample));
         ensure!(
             missing.is_empty(),
             "promise 3: {} {claim} samples {missing:?}, not durable and intact",
@@ -109,17 +104,29 @@ impl DiskWatch {
         Ok(())
     }
 
-    pub fn check_bytes(&self, sample: SampleId, extents: &[(u64, u64)], content: &[u8]) -> Verdict {
+    pub fn check_bytes(&mut self, sample: SampleId, extents: &[(u64, u64)], content: &[u8]) -> Verdict {
+        let offsets = extents.iter().flat_map(|&(offset, len)| offset..offset + len);
+        let is_right_but_for_flips = |bytes: Vec<u8>| {
+            let mut wrong = offsets.zip(bytes.iter().zip(content)).filter(|(_, (byte, right))| byte != right);
+            bytes == content || wrong.all(|(at, (&byte, _))| self.damage.explains(at, byte))
+        };
+        let bytes = self.disk.read_extents(extents).filter(|bytes| bytes.len() == content.len());
         ensure!(
-            self.is_excused(sample) || self.disk.read_extents(extents).as_deref() == Some(content),
+            bytes.is_some_and(is_right_but_for_flips) || self.may_hold_a_moved_flip(sample),
             "promise 2: {} hands over wrong bytes for sample {sample}",
             self.name
         );
         Ok(())
     }
 
-    fn is_excused(&self, sample: SampleId) -> bool {
-        self.damaged_blindly || self.damaged.contains(&sample)
+    fn may_hold_a_moved_flip(&mut self, sample: SampleId) -> bool {
+        self.note_shrinking();
+        self.damage.may_have_moved_into(sample)
+    }
+
+    fn note_shrinking(&mut self) {
+        let len = self.disk.file_len(File::Data);
+        self.damage.note_shrink_to(self.budget_bytes.map_or(len, |budget| budget.min(len)));
     }
 
     fn visible(&self) -> Snapshot {
@@ -139,5 +146,54 @@ impl DiskWatch {
         let copy = MemoryDisk::new();
         copy.restore(contents);
         Store::open(Box::new(copy), self.job, &self.name, 1).expect("a healthy disk opens")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::Label;
+
+    use super::*;
+
+    const JOB: JobId = JobId([0; 16]);
+
+    fn content(sample: SampleId) -> [u8; 100] {
+        [sample as u8 + 1; 100]
+    }
+
+    fn put(store: &mut Store, sample: SampleId) -> Vec<(u64, u64)> {
+        store.put(&Label::of(sample, "key", &content(sample)), &content(sample)).unwrap();
+        store.locate(sample).unwrap().unwrap().extents.to_vec()
+    }
+
+    /// Samples 0 and 1 are written and not synced, and then a byte of sample 0 is flipped.
+    fn flipped_while_writing() -> (DiskWatch, Store, [Vec<(u64, u64)>; 2]) {
+        let disk = MemoryDisk::new();
+        let mut store = Store::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
+        let mut watch = DiskWatch::new(disk.clone(), "w0".into(), JOB);
+        let extents = [0, 1].map(|sample| put(&mut store, sample));
+        watch.damage(|| disk.flip_byte(File::Data, extents[0][0].0));
+        (watch, store, extents)
+    }
+
+    #[test]
+    fn a_flipped_byte_excuses_no_missing_sync() {
+        let (mut watch, mut store, _) = flipped_while_writing();
+        assert!(watch.check_durable(0..1, "has").is_err());
+        assert!(watch.check_durable(1..2, "has").is_err());
+        store.sync().unwrap();
+        assert_eq!(watch.check_durable(0..2, "has"), Ok(()));
+        assert!(watch.check_durable(2..3, "has").is_err());
+    }
+
+    #[test]
+    fn a_flipped_byte_excuses_no_other_byte() {
+        let (mut watch, _, extents) = flipped_while_writing();
+        assert_eq!(watch.check_bytes(0, &extents[0], &content(0)), Ok(()));
+        for sample in [0, 1] {
+            let extents = &extents[sample as usize];
+            watch.disk.flip_byte(File::Data, extents[0].0 + 1);
+            assert!(watch.check_bytes(sample, extents, &content(sample)).is_err());
+        }
     }
 }

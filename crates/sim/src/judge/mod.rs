@@ -1,6 +1,7 @@
 //! Holds every message, save and disk against the promises, at the moment that it happens. The judge
 //! sees only what crosses a node's boundary, never its memory.
 
+mod damage;
 mod disk;
 mod fence;
 mod link;
@@ -10,7 +11,6 @@ mod worker;
 
 use reshuffle_node::Time;
 use reshuffle_wire::{
-    block::MAX_PAYLOAD_BYTES,
     control::{FromMaster, JobState, Term, ToMaster},
     message,
 };
@@ -135,8 +135,7 @@ impl Judge {
     }
 
     pub fn damage(&mut self, worker: usize, harm: impl FnOnce()) {
-        let has_stripes = self.slices.spec.sizes.largest() > MAX_PAYLOAD_BYTES;
-        self.workers[worker].disk.damage(has_stripes, harm);
+        self.workers[worker].disk.damage(harm);
     }
 
     pub fn disk_broke(&mut self, worker: usize) {

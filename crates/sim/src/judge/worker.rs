@@ -226,7 +226,7 @@ impl WorkerWatch {
         Ok(())
     }
 
-    fn check_entry(&self, position: usize, entry: &Entry, may_lack: bool, slices: &Slices) -> Verdict {
+    fn check_entry(&mut self, position: usize, entry: &Entry, may_lack: bool, slices: &Slices) -> Verdict {
         let name = &self.name;
         let sample = *self.process.readable.get(position).ok_or("promise 1: an entry beyond the slice")?;
         let label = slices.corpus.label_of(sample);
