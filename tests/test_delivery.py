@@ -5,6 +5,7 @@ import json
 import os
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -212,6 +213,19 @@ def test_the_link_rests_once_a_trainer_asks_for_a_jump(up, larger):
     at_rest(cluster, lambda status: len(status["nodes"]) == 2)
     assert_whole(cluster.epoch(9), corpus)
     assert figures(cluster, "link_bytes")[-1] <= 1.05 * corpus_bytes
+
+
+def test_a_jump_abandons_the_stream_that_is_under_way(up, larger):
+    """What the relay has queued still crosses. That is 0.1 s of the link, and at this rate 2% of a pass."""
+    folder, corpus, corpus_bytes = larger
+    cluster = up(12, "--rate", "25Mbit", "--disk", corpus_bytes * 5 // 12, corpus=folder)
+    cluster.epoch(1000)
+    wait_until(lambda: cluster.status()["next"]["sent"] > 0, "epoch 1001 is under way")
+    with ThreadPoolExecutor() as threads:
+        parts = threads.submit(cluster.epoch, 5)
+        turned = wait_until(lambda: (it := cluster.status())["next"]["epoch"] == 5 and it, "the link turns")
+    assert_whole(parts.result(), corpus)
+    assert figures(cluster, "link_bytes")[-1] - turned["next"]["link_bytes"] <= 1.05 * corpus_bytes
 
 
 @pytest.mark.parametrize(("slices", "release"), [(4.3, False), (3.1, True)])
