@@ -83,7 +83,9 @@ def is_running(pid):
 class Cluster:
     """Nodes are named as in cluster.json: workers are w0, w1 and so on."""
 
-    def __init__(self, corpus, run, workers, *flags, program="reshuffle"):
+    def __init__(self, corpus, run, workers, *flags, program="reshuffle", environment=None):
+        """`environment` adds to that of the nodes."""
+        self._environment = os.environ | (environment or {})
         self.run = Path(run)
         self.program = str(program)
         self.log = self.run.with_suffix(".log")
@@ -101,7 +103,10 @@ class Cluster:
         except BaseException:
             self.stop()
             raise
-        self.workers = [name for name, node in self.nodes.items() if node["role"] == "worker"]
+        self.workers = self.named("worker")
+
+    def named(self, role):
+        return [name for name, node in self.nodes.items() if node["role"] == role]
 
     def socket(self, worker):
         return self.nodes[worker]["socket"]
@@ -163,4 +168,5 @@ class Cluster:
 
     def _spawn(self, argv):
         with self.log.open("ab") as log:
-            return subprocess.Popen(list(map(str, argv)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            return subprocess.Popen(list(map(str, argv)), env=self._environment, **streams)

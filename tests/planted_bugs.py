@@ -2,10 +2,12 @@
 
     make planted-bugs ARGS='--fault-runs 3'
 
-Fails if the simulation misses a bug, if the copy fails with none planted, or if a bug no longer applies.
+Fails if the simulation or the fault run misses a bug, or fails with none planted. Every other fault run has
+a standby master.
 """
 
 import argparse
+import contextlib
 import os
 import re
 import shutil
@@ -13,10 +15,11 @@ import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+FAULT_RUN_PACKAGES = ["reshuffle", "reshuffle-python", "reshuffle-test-disk"]
+NO_BUG = "no bug"
 
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *hash {", "if true {")
@@ -88,7 +91,7 @@ def edited(edits):
     for file, old, new in edits:
         text = texts.get(file) or (ROOT / "crates" / file).read_text()
         if text.count(old) != 1:
-            sys.exit(f"{old!r} occurs {text.count(old)} times in crates/{file}; bring {__file__} up to date")
+            raise LookupError(f"{old!r} occurs {text.count(old)} times in crates/{file}; mend {__file__}")
         texts[file] = text.replace(old, new)
     return texts
 
@@ -111,60 +114,90 @@ def simulate(tree, seeds):
     return re.findall(r"^seed \d+: .*", swept.stdout, re.MULTILINE)
 
 
-def run_faults(tree, runs):
-    """The first breach of each run on real processes that fails."""
-    shutil.copy(tree / "target/sim/libreshuffle_native.so", tree / "python/reshuffle/_native.abi3.so")
-    with ThreadPoolExecutor(max_workers=3) as pool:
-        return [words for words in pool.map(partial(run_once, tree), range(1, runs + 1)) if words]
+def set_aside(tree, folder):
+    """Copies what a fault run needs, so that the next bug can be built while it runs."""
+    shutil.copytree(tree / "python/reshuffle", folder / "reshuffle")
+    shutil.copy(tree / "target/sim/libreshuffle_native.so", folder / "reshuffle/_native.abi3.so")
+    (folder / "bin").mkdir()
+    for name in ("reshuffle", "libreshuffle_test_disk.so"):
+        shutil.copy(tree / "target/sim" / name, folder / "bin")
 
 
-def run_once(tree, seed):
+def run_faults(folder, seed):
+    """{part of the run: {check: its first breach}} for each part that fails."""
     with tempfile.TemporaryDirectory() as scratch:
-        paths = {"PATH": f"{tree}/target/sim:{os.environ['PATH']}", "TMPDIR": scratch}
-        environment = {**os.environ, **paths, "PYTHONPATH": f"{tree}/python:{tree}/tests"}
-        argv = [sys.executable, "-m", "faults.run", "--seed", str(seed)]
-        run = subprocess.run(argv, env=environment, capture_output=True, text=True)
-    if run.returncode != 0:
-        return f"seed {seed}: {(run.stdout.splitlines() or run.stderr.splitlines()[-1:])[0]}"
+        paths = {"PATH": f"{folder}/bin:{os.environ['PATH']}", "PYTHONPATH": f"{folder}:{ROOT}/tests"}
+        argv = [sys.executable, "-m", "faults.run", "--seed", str(seed), "--patience-s", "15"]
+        argv += ["--standby"] if seed % 2 == 0 else []
+        run = subprocess.run(
+            argv, env=os.environ | paths | {"TMPDIR": scratch}, capture_output=True, text=True
+        )
+    if "Traceback" in run.stderr and "failed: " not in run.stderr:
+        sys.exit(f"the fault run broke down, which catches nothing:\n{run.stderr}")
+    failures = {}
+    for name, verdict in re.findall(r"^== (\w+)\n((?:[^=].*\n)*)", run.stdout, re.MULTILINE):
+        for check, breach in re.findall(r"^(\w+): (.*)", verdict, re.MULTILINE):
+            failures.setdefault(name, {}).setdefault(check, breach)
+    return failures
 
 
-def try_bug(tree, name, texts, args):
-    """Returns whether the simulation failed, and whether a fault run did."""
+@contextlib.contextmanager
+def planted(tree, texts):
+    originals = {file: (tree / "crates" / file).read_text() for file in texts}
     for file, text in texts.items():
         (tree / "crates" / file).write_text(text)
-    build(tree, "reshuffle-sim", *(["reshuffle", "reshuffle-python"] if args.fault_runs else []))
-    outcomes = [("seeds", args.seeds, simulate(tree, args.seeds))]
-    outcomes += (
-        [("fault runs", args.fault_runs, run_faults(tree, args.fault_runs))] if args.fault_runs else []
-    )
-    print(name)
-    for what, count, failures in outcomes:
-        print(f"    {len(failures)} of {count} {what} fail. {''.join(failures[:1]):.130}", flush=True)
-    return [bool(failures) for *_, failures in outcomes]
+    yield
+    for file, text in originals.items():
+        (tree / "crates" / file).write_text(text)
+
+
+def show(name, seeds, failed_seeds, runs):
+    print(f"{name}\n    {len(failed_seeds)} of {seeds} seeds fail. {''.join(failed_seeds[:1]):.130}")
+    if runs:
+        print(f"    {sum(map(bool, runs))} of {len(runs)} fault runs fail.")
+    found = {}
+    for part, checks in (pair for run in runs for pair in run.items()):
+        for check, breach in checks.items():
+            found.setdefault((part, check), []).append(breach)
+    for (part, check), breaches in found.items():
+        print(f"        {len(breaches)} in {part}, by {check}: {breaches[0]:.100}")
+    sys.stdout.flush()
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--seeds", type=int, default=600, help="of the simulation; as many as in `make test`")
     parser.add_argument("--fault-runs", type=int, default=0, help="on real processes, for each bug")
+    parser.add_argument("--at-once", type=int, default=3, help="how many fault runs")
     parser.add_argument("--only", default="", help="the bugs with this in their names")
     args = parser.parse_args()
-    bugs = {name: edited(edits) for name, edits in BUGS.items() if args.only in name}
-    originals = {file: (ROOT / "crates" / file).read_text() for texts in bugs.values() for file in texts}
+    bugs = {NO_BUG: {}} | {name: edited(edits) for name, edits in BUGS.items() if args.only in name}
 
-    with tempfile.TemporaryDirectory(prefix="reshuffle-planted-") as scratch:
+    outcomes, wrong = {}, []
+    with (
+        tempfile.TemporaryDirectory(prefix="reshuffle-planted-") as scratch,
+        ThreadPoolExecutor(args.at_once) as pool,
+    ):
         tree = Path(scratch) / "tree"
         shutil.copytree(ROOT, tree, ignore=shutil.ignore_patterns("target", ".*"))
-        if any(try_bug(tree, "no bug", {}, args)):
-            sys.exit("the tests fail with no bug planted; mend that first")
-        missed = []
-        for name, texts in bugs.items():
-            if not try_bug(tree, name, texts, args)[0]:
-                missed.append(name)
-            for file in texts:
-                (tree / "crates" / file).write_text(originals[file])
-    if missed:
-        sys.exit(f"the simulation missed: {'; '.join(missed)}")
+        for number, (name, texts) in enumerate(bugs.items()):
+            print(f"building with {name!r}", file=sys.stderr)
+            with planted(tree, texts):
+                build(tree, "reshuffle-sim", *(FAULT_RUN_PACKAGES if args.fault_runs else []))
+            folder = Path(scratch) / str(number)
+            if args.fault_runs:
+                set_aside(tree, folder)
+            runs = [pool.submit(run_faults, folder, seed + 1) for seed in range(args.fault_runs)]
+            outcomes[name] = simulate(tree, args.seeds), runs
+        for name, (failed_seeds, pending) in outcomes.items():
+            runs = [run.result() for run in pending]
+            show(name, args.seeds, failed_seeds, runs)
+            verdicts = {"the simulation": bool(failed_seeds)} | ({"the fault run": any(runs)} if runs else {})
+            for judge, has_failed in verdicts.items():
+                if has_failed == (name == NO_BUG):
+                    wrong.append(f"{judge} {'fails' if has_failed else 'passes'} with {name!r}")
+    if wrong:
+        sys.exit("\n".join(wrong))
 
 
 if __name__ == "__main__":

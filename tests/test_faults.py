@@ -4,27 +4,58 @@ import copy
 
 import pytest
 
+import planted_bugs
 from faults import run
 from faults.checker import Checker
+from faults.drills import DRILLS
+from faults.harm import FAULTS
 
 
 @pytest.mark.parametrize(("seed", "scheme"), list(enumerate(run.SCHEMES, start=1)))
 def test_the_promises_hold_under_every_fault(tmp_path, seed, scheme):
-    checker = run.run(run.parse(["--scheme", scheme, "--seed", str(seed)]), tmp_path)
+    standby = ["--standby"] if scheme == "ring" else []
+    checker = run.storm(run.parse(["--scheme", scheme, "--seed", str(seed), *standby]), tmp_path)
     assert checker.breaches() == []
-    assert len(checker.lines["fault"]) == len(run.FAULTS)
+    need_etcd = [roles for _, roles in FAULTS if "etcd" in roles or roles.count("master") > 1]
+    assert len(checker.lines["fault"]) == len(FAULTS) - (0 if standby else len(need_etcd))
     assert len({members for _, members in checker.releases}) > 1
 
 
+@pytest.mark.parametrize("drill", DRILLS)
+def test_the_promises_hold_in_every_drill(tmp_path, drill):
+    assert DRILLS[drill](run.parse([]), tmp_path).breaches() == []
+
+
+@pytest.mark.parametrize("bug", planted_bugs.BUGS)
+def test_a_planted_bug_still_applies(bug):
+    assert planted_bugs.edited(planted_bugs.BUGS[bug])
+
+
 CORPUS = {key: [100, f"hash of {key}"] for key in "abcdefg"}
+TIMEOUT = {"error": "Timeout", "message": "still waiting for w2"}
+
+
+def status(t, **fields):
+    members = ["w0", "w1", "w2"]
+    usual = {"term": 2, "members": members, "ready": [], "reporting": members}
+    return {"kind": "status", "began": t - 0.1, "t": t, **usual, **fields}
 
 
 def honest_record():
     """Epoch t is asked for at time 10 t, and released at 10 t + 2. w2 leaves before epoch 5."""
     lines = [
-        {"kind": "job", "t": -1, "members": ["w0", "w1", "w2"], "spare": 1, "disk": None},
+        {"kind": "job", "t": -1, "members": ["w0", "w1", "w2"], "scheme": "ring", "spare": 1, "disk": None},
         {"kind": "members", "began": 45, "t": 46, "add": [], "remove": ["w2"], "result": ["w0", "w1"]},
         {"kind": "disk", "t": 15, "worker": "w0", "sample_bytes": 533, "total_bytes": 9000},
+        status(23, epoch=2),
+        {"kind": "record lost", "t": 24},
+        status(24.5, epoch=None, term=1, reporting=[]),
+        status(26, epoch=2),
+        {"kind": "empty", "began": 25, "t": 29, "worker": "w1"},
+        {"kind": "no senders", "began": 27, "t": 29},
+        {"kind": "fill", "t": 2, "link_bytes": 770, "replaced_masters": 1},
+        {"kind": "recovery", "t": 8, "link_bytes": 500, "name": "a blackout", "wiped": 0},
+        {"kind": "step", "t": 12, "epoch": 1, "link_bytes": 400, "status_bytes": 400},
     ]
     for epoch in range(6):
         members = ["w0", "w1", "w2"] if epoch < 5 else ["w0", "w1"]
@@ -33,11 +64,16 @@ def honest_record():
             keys = order[number :: len(members)]
             who = {"worker": worker, "rank": 0, "ranks": 1, "epoch": epoch, "members": members}
             lines += [
-                {"kind": "ask", "t": 10 * epoch, **who},
+                {"kind": "ask", "t": 10 * epoch, **who, "timeout_s": 1},
                 {"kind": "got", "t": 10 * epoch + 2, **who, "asked": epoch, "samples": 7, "keys": keys},
                 {"kind": "read", "t": 10 * epoch + 3, **who, "hashes": [CORPUS[key][1] for key in keys]},
             ]
+    lines.append({**line(lines, "ask"), "kind": "error", "t": 21.5, **TIMEOUT})
     return lines
+
+
+def first(lines, kind):
+    return next(it for it in lines if it["kind"] == kind)
 
 
 def line(lines, kind, worker="w1", epoch=2):
@@ -52,6 +88,16 @@ def again(lines, kind="got", **changes):
 def deal(lines, worker, keys):
     line(lines, "got", worker)["keys"] = list(keys)
     line(lines, "read", worker)["hashes"] = [f"hash of {key}" for key in keys]
+
+
+def never_serve(lines):
+    lines.remove(line(lines, "got"))
+    lines.remove(line(lines, "read"))
+
+
+def ask_again_in_vain(lines):
+    again(lines, "ask", t=27.5, timeout_s=1)
+    again(lines, "error", t=28.9, **TIMEOUT)
 
 
 def release_without_a_rank(lines):
@@ -85,6 +131,23 @@ DOCTORED = {
     "534 sample bytes": lambda lines: lines[2].update(sample_bytes=534),
     "300000 in all": lambda lines: lines[2].update(total_bytes=300_000),
     "budget of 500": lambda lines: lines[0].update(disk=500),
+    "read 1 of its 2": lambda lines: line(lines, "read")["hashes"].pop(),
+    "read 3 of its 2": lambda lines: line(lines, "read")["hashes"].append("more"),
+    "with no timeout set": lambda lines: again(lines, "error", **TIMEOUT),
+    "after 0.500 of 1 s": lambda lines: line(lines, "error").update(t=20.5),
+    "was not told why": lambda lines: line(lines, "error").update(message="still waiting for "),
+    "without ever giving it": never_serve,
+    "had not saved its slice": ask_again_in_vain,
+    "counted as ready": lambda lines: lines.append(status(27, epoch=2, ready=["w1"])),
+    "while the disk of w1 was empty": lambda lines: lines.append(status(27, epoch=3)),
+    "then a master was at epoch 1": lambda lines: lines.append(status(30, epoch=1)),
+    "then a master was at epoch None": lambda lines: lines.remove(first(lines, "record lost")),
+    "obeyed term 1 after term 2": lambda lines: lines.append(status(30, epoch=2, term=1)),
+    "went back from epoch 2 to 1": lambda lines: again(lines, "told", epoch=1),
+    "took 1.10 passes": lambda lines: first(lines, "fill").update(replaced_masters=0),
+    "sent again after a blackout": lambda lines: first(lines, "recovery").update(link_bytes=40_000),
+    "status says 400": lambda lines: first(lines, "step").update(link_bytes=40_000),
+    "over half": lambda lines: lines[0].update(spare=2),
     "it stalled": lambda lines: again(lines, "failure", message="it stalled"),
     "no trainer got any epoch": list.clear,
 }

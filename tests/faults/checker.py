@@ -4,15 +4,27 @@
     python checker.py --corpus FOLDER --list > LISTING
 
 A record is JSON lines, each with a `kind` and a Unix time `t`. trainer.py writes `ask`, `got`, `read`,
-`error` and `stale read`. Whoever operates the job may add these, and each enables more checks:
+`error`, `stale read` and `told`. Whoever operates the job may add these, and each enables more checks.
+What has a `began` happened from then to `t`.
 
-    job      members, spare, disk (bytes or null)     the settings at the start
-    members  began, add, remove, result               a change, made some time from `began` to `t`
-    evicted  worker                                   the job evicted this worker
-    status   members                                  one answer of a running master
-    disk     worker, sample_bytes, total_bytes        one look at a worker's folder
-    fault    name, nodes, began                       what was done to whom, from `began` to `t`
-    failure  message                                  a node died by itself, or the job stalled
+    job          members, scheme, spare, disk         the settings at the start; disk is bytes or null
+    members      began, add, remove, result           a change of membership
+    evicted      worker                               the job evicted this worker
+    status       began, epoch, term, members,         one answer of a running master, with the workers that
+                 ready, reporting                     it calls ready, and those whose progress it shows
+    disk         worker, sample_bytes, total_bytes    one look at a worker's folder
+    fault        began, name, nodes                   what was done to whom
+    record lost                                       the job record was destroyed
+    empty        began, worker                        its disk was empty, and the master knew it to be down
+    no senders   began                                none ran, and no disk had been tampered with
+    failure      message                              a node died by itself, or the job stalled
+
+These give `link_bytes` on a link that lost nothing, counted outside the job:
+
+    fill         replaced_masters                     from empty disks until all were ready
+    step         epoch, status_bytes                  an epoch with no fault, and what `status` made of it
+    recovery     name, wiped                          from when all were ready, over a fault, until they were
+                                                      again; `wiped` counts the disks that it emptied
 """
 
 import argparse
@@ -20,6 +32,7 @@ import hashlib
 import json
 import math
 import os
+import re
 import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
@@ -28,6 +41,11 @@ from pathlib import Path
 
 BOOKKEEPING_BYTES_A_SAMPLE = 128
 BOOKKEEPING_BYTES = 256 * 1024
+PASSES_FOR_ANY_EPOCH = 1.05
+FOR_A_NEW_MASTER = 1.05
+HEADERS = 1.05
+# Greetings, heartbeats and orders.
+CHATTER_BYTES = 32 * 1024
 
 
 def read_lines(paths):
@@ -65,6 +83,15 @@ class Release:
         return f"epoch {self.epoch} of {len(self.members)} members"
 
 
+def _successive(statuses):
+    """Pairs of answers of which the first had come before the second was asked for."""
+    return [(before, after) for before, after in pairwise(statuses) if before["t"] <= after["began"]]
+
+
+def _order(epoch):
+    return -1 if epoch is None else epoch
+
+
 class Checker:
     """Each `check_` method yields a line for each breach that it finds."""
 
@@ -80,6 +107,10 @@ class Checker:
             identity = got["epoch"], tuple(got["members"])
             release = self.releases.setdefault(identity, Release(*identity, got["t"]))
             release.slices.setdefault(got["worker"], got["keys"])
+        self.trainers = defaultdict(list)
+        for line in lines:
+            if "rank" in line:
+                self.trainers[line["worker"], line["rank"]].append(line)
         self.first_asks, self.ranks = {}, {}
         for ask in self.lines["ask"]:
             self.first_asks.setdefault((ask["worker"], ask["rank"], ask["epoch"]), ask["t"])
@@ -131,12 +162,16 @@ class Checker:
                     yield f"{release}: {worker} has another slice than in the reference"
 
     def check_bytes(self):
-        """With no corpus to compare with, a key must at least always bring the same bytes."""
+        """A slice is read to its end. With no corpus at hand, a key must always bring the same bytes."""
         hashes = {key: digest for key, (_, digest) in (self.corpus or {}).items()}
         for checker in filter(None, [self.reference, self]):
             for read in checker.lines["read"]:
                 release = checker.releases[read["epoch"], tuple(read["members"])]
-                for key, digest in zip(release.slices[read["worker"]], read["hashes"], strict=False):
+                keys, count = release.slices[read["worker"]], len(read["hashes"])
+                # Whether the slice was entitled to expire is for `check_errors` to say.
+                if count > len(keys) or (count < len(keys) and read.get("stopped_by") != "SliceExpired"):
+                    yield f"{release}: {read['worker']} read {count} of its {len(keys)} samples"
+                for key, digest in zip(keys, read["hashes"], strict=False):
                     if hashes.setdefault(key, digest) != digest:
                         yield f"{release}: {read['worker']} read wrong bytes for {key!r}"
 
@@ -176,15 +211,90 @@ class Checker:
             # This rank's dead predecessor may have asked for the next epoch, which gives up the slice.
             moved_on = self.first_asks.get((worker, line["rank"], epoch + 1), math.inf) < line["t"]
             left_out = any(later > epoch and worker not in members for later, members in self.releases)
-            excuses = {"Timeout": True, "Removed": could_be_out, "SliceExpired": moved_on or left_out}
-            if not excuses.get(line["error"]):
+            excuses = {"Removed": could_be_out, "SliceExpired": moved_on or left_out}
+            if line["error"] != "Timeout" and not excuses.get(line["error"]):
                 yield f"{worker} in epoch {epoch}: {line['error']}: {line['message']}"
 
+    def check_timeouts(self):
+        """A timeout ends only an ask that set one, no sooner than that, and says why. The ask stands."""
+        for (worker, _), lines in self.trainers.items():
+            served = {line["epoch"] for line in lines if line["kind"] == "got"}
+            for ask, line in pairwise([{"kind": None}, *lines]):
+                if line.get("error") != "Timeout":
+                    continue
+                what = f"{worker} timed out in epoch {line['epoch']}"
+                if ask["kind"] != "ask" or ask["timeout_s"] is None:
+                    yield f"{what}, with no timeout set: {line['message']}"
+                elif line["t"] - ask["t"] < ask["timeout_s"] - self.skew_s:
+                    yield f"{what} after {line['t'] - ask['t']:.3f} of {ask['timeout_s']} s"
+                elif not re.search(r"waiting for \S", line["message"]):
+                    yield f"{what}, and was not told why: {line['message']}"
+                elif line["epoch"] not in served and self._was_passed_over(worker, line["epoch"], ask["t"]):
+                    yield f"{what}, and the job went on without ever giving it that epoch"
+
+    def check_durability(self):
+        """A release means that every member holds its slice, durably. So nothing more need be sent."""
+        for silence in self.lines["no senders"]:
+            released = {status["epoch"] for status in self.lines["status"] if status["t"] < silence["began"]}
+            for line in self.lines["error"]:
+                if line["epoch"] in released and silence["began"] < line["t"] < silence["t"]:
+                    yield f"epoch {line['epoch']} was released, but {line['worker']} had not saved its slice"
+
+    def check_map(self):
+        """Nothing counts as held by a disk that is gone."""
+        for empty in self.lines["empty"]:
+            worker = empty["worker"]
+            seen = [
+                it for it in self.lines["status"] if empty["began"] < it["began"] and it["t"] < empty["t"]
+            ]
+            seen = [status for status in seen if worker in status["members"]]
+            if any(worker in status["ready"] for status in seen):
+                yield f"{worker} counted as ready while its disk was empty"
+            if len({status["epoch"] for status in seen}) > 1:
+                yield f"epoch {seen[-1]['epoch']} was released while the disk of {worker} was empty"
+
     def check_master(self):
-        """A replacement resumes the same epoch."""
+        """A replacement resumes the same epoch. Only with its record lost may it need workers for that."""
         for before, after in pairwise(self.releases.values()):
             if after.epoch < before.epoch:
                 yield f"{after} was released after {before}"
+        for before, after in _successive(self.lines["status"]):
+            was_lost = any(before["began"] < line["t"] < after["t"] for line in self.lines["record lost"])
+            if _order(after["epoch"]) < _order(before["epoch"]) and not was_lost:
+                yield f"epoch {before['epoch']} was released, and then a master was at epoch {after['epoch']}"
+
+    def check_terms(self):
+        """Nodes refuse older terms, so a master that was replaced takes nobody back to its own time."""
+        obeyed = [status for status in self.lines["status"] if {*status["members"]} <= {*status["reporting"]}]
+        for before, after in _successive(obeyed):
+            if after["term"] < before["term"]:
+                yield f"the workers obeyed term {after['term']} after term {before['term']}"
+        for told in self.lines["told"]:
+            lines = self.trainers[told["worker"], told["rank"]]
+            got = [line["epoch"] for line in lines if line["kind"] == "got" and line["t"] < told["t"]]
+            if got and told["epoch"] is not None and told["epoch"] < got[-1]:
+                yield f"{told['worker']} went back from epoch {got[-1]} to {told['epoch']}"
+
+    def check_link(self):
+        if not (self.job and self.corpus):
+            return
+        corpus_bytes = sum(size for size, _ in self.corpus.values())
+        for fill in self.lines["fill"]:
+            passes = fill["link_bytes"] / corpus_bytes
+            if passes > PASSES_FOR_ANY_EPOCH * FOR_A_NEW_MASTER ** fill["replaced_masters"]:
+                yield f"the first epoch took {passes:.2f} passes"
+        # The most that an empty disk can be owed: the slice being read, the next one, and the spare.
+        refill_bytes = (2 + self.job["spare"]) * corpus_bytes / len(self.job["members"]) * HEADERS
+        for recovery in self.lines["recovery"]:
+            if (sent := recovery["link_bytes"]) > recovery["wiped"] * refill_bytes + CHATTER_BYTES:
+                yield f"{sent} bytes were sent again after {recovery['name']}, though all were acknowledged"
+        for step in self.lines["step"]:
+            epoch, sent, said = step["epoch"], step["link_bytes"], step["status_bytes"]
+            if max(sent, said) > min(sent, said) * HEADERS + CHATTER_BYTES:
+                yield f"epoch {epoch} took {sent} bytes, and status says {said}"
+            moved = self._moved_bytes(epoch)
+            if self.job["scheme"] == "ring" and self.job["spare"] >= 2 and sent > moved / 2:
+                yield f"epoch {epoch} took {sent} bytes, over half of the {moved} that changed owner"
 
     def check_budget(self):
         if not (self.job and self.corpus and self.releases):
@@ -204,6 +314,22 @@ class Checker:
                 over.add(worker)
                 used = f"{look['sample_bytes']} sample bytes and {look['total_bytes']} in all"
                 yield f"{worker} had {used} at {look['t']:.3f}, with a budget of {budget:.0f}"
+
+    def _moved_bytes(self, epoch):
+        before, after = (
+            {(worker, key) for worker, keys in release.slices.items() for key in keys}
+            for wanted in (epoch - 1, epoch)
+            for release in self.releases.values()
+            if release.epoch == wanted
+        )
+        return sum(self.corpus.get(key, [0])[0] for _, key in after - before)
+
+    def _was_passed_over(self, worker, epoch, asked_at):
+        later = next((release for release in self.releases.values() if release.epoch > epoch), None)
+        was_in = any(it == epoch and worker in members for it, members in self.releases)
+        if not (later and was_in):
+            return False
+        return not self.job or False not in self._may_be_member(worker, asked_at, later.seen_at)
 
     def _all_ranks_asked_at(self, worker, epoch):
         ranks = range(self.ranks.get(worker, 1))

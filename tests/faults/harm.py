@@ -1,16 +1,17 @@
 """The faults. Each takes the job, a random generator and its victims, and undoes itself before it returns."""
 
 import contextlib
+import errno
 import resource
 import shutil
 import signal
 import time
 
-from cluster import wait_until
+from cluster import PATIENCE_S, wait_until
 from faults.job import DATA_FILE
 
 FAULTS = []
-"""(function, the roles of its victims)"""
+"""(function, the roles of its victims). One that needs more of a role than the job has is left out."""
 
 
 def fault(*roles_of_victims):
@@ -27,8 +28,7 @@ def down(job, rng, *nodes):
         job.cluster.kill(node)
     yield
     time.sleep(rng.uniform(0, 0.5))
-    for node in nodes:
-        job.cluster.restart(node)
+    job.restart(*nodes)
 
 
 def store_files(folder):
@@ -68,6 +68,7 @@ def kill_again_during_recovery(job, rng, node):
 @fault("master")
 def lose_record(job, rng, master):
     with down(job, rng, master):
+        job.record.write("record lost")
         record = job.folder(master) / "job.json"
         if rng.random() < 0.5:
             record.unlink(missing_ok=True)
@@ -109,6 +110,8 @@ def swap_disks(job, rng, one, other):
         job.folder(one).rename(aside)
         job.folder(other).rename(job.folder(one))
         aside.rename(job.folder(other))
+        for worker in (one, other):
+            job.disks.settle(job.folder(worker))
 
 
 @fault("worker")
@@ -144,6 +147,63 @@ def fail_writes(job, rng, node):
         resource.prlimit(pid, resource.RLIMIT_FSIZE, before)
 
 
+@fault("worker", "worker", "master", "everybody")
+def cut_power(job, rng, *nodes):
+    """Syncs are slow beforehand, so that the cut often falls inside one."""
+    with job.meddling(nodes, lambda: time.sleep(rng.uniform(0, 0.1))):
+        time.sleep(rng.uniform(0.1, 0.6))
+        trainers = job.cut_power(nodes, rng)
+    time.sleep(rng.uniform(0, 0.5))
+    job.restart(*nodes)
+    for worker, rank in trainers:
+        job.start_trainer(worker, rank)
+
+
+def await_store(job, node):
+    """A worker exits, and says why, if its disk fails before it has opened its store."""
+    if node in job.cluster.workers:
+        wait_until(job.cluster.connect(node, timeout=PATIENCE_S).job, f"{node} has opened its store")
+
+
+@fault("worker", "master")
+def fail_syncs(job, rng, node):
+    await_store(job, node)
+    share, error = rng.choice([0.3, 1]), rng.choice([errno.EIO, errno.ENOSPC])
+    with job.meddling([node], lambda: error if rng.random() < share else 0):
+        time.sleep(rng.uniform(0.5, 1.5))
+
+
+@fault("worker")
+def fail_every_write(job, rng, worker):
+    await_store(job, worker)
+    with job.disks.failing_writes(job.folder(worker), rng.choice([errno.EIO, errno.ENOSPC])):
+        time.sleep(rng.uniform(0.5, 1.5))
+
+
+@fault("worker")
+def slow_syncs(job, rng, worker):
+    with job.meddling([worker], lambda: time.sleep(rng.uniform(0, 0.7))):
+        time.sleep(rng.uniform(1, 2))
+
+
+@fault("master master")
+def pause_past_the_lease(job, rng, *masters):
+    """The old leader wakes to find another in its place, at work or just elected."""
+    leader = wait_until(lambda: job.etcd.value("/leader"), "a master leads")
+    job.cluster.signal(leader, signal.SIGSTOP)
+    wait_until(lambda: job.etcd.value("/leader") not in (None, leader), "the standby leads")
+    time.sleep(rng.uniform(0, 2))
+    job.cluster.signal(leader, signal.SIGCONT)
+
+
+@fault("etcd")
+def lose_etcd(job, rng, _):
+    """For less or more than a lease."""
+    job.etcd.process.send_signal(signal.SIGSTOP)
+    time.sleep(rng.uniform(0.5, 4))
+    job.etcd.process.send_signal(signal.SIGCONT)
+
+
 @fault("trainer", "trainer")
 def restart_trainer(job, rng, worker):
     rank = rng.randrange(job.ranks(worker))
@@ -169,6 +229,6 @@ def evict(job, rng, worker):
     job.change_members("add", worker)
     with down(job, rng, worker):
         began = time.time()
-        status = wait_until(lambda: (s := job.live_status()) and worker not in s["members"] and s, "eviction")
+        status = job.await_status(lambda status: worker not in status["members"], "eviction")
         job.record.write("members", began=began, add=[], remove=[worker], result=status["members"])
     job.change_members("add", worker)

@@ -4,39 +4,62 @@ import contextlib
 import json
 import os
 import re
+import signal
 import subprocess
 import sys
 import threading
 import time
 from pathlib import Path
 
-from cluster import PATIENCE_S, is_running, wait_until
+from cluster import PATIENCE_S, Cluster, is_running, wait_until
+from etcd_server import Etcd
 from faults import trainer
+from faults.power import Disks
 
 DATA_FILE = "reshuffle.data"
 LOOK_EVERY_S = 0.05
 
 
-class RecordedJob:
-    """The first worker has two local ranks, and the last starts outside the membership."""
+@contextlib.contextmanager
+def recorded_job(folder, corpus, workers, flags, standby, **settings):
+    """A job with no trainers yet, on disks that can lose power. `settings` are its scheme, spare and disk."""
+    (folder / "records").mkdir(parents=True)
+    flags = [
+        *flags,
+        *(it for name, value in settings.items() if value is not None for it in (f"--{name}", value)),
+    ]
+    with contextlib.ExitStack() as stack:
+        disks, etcd = stack.enter_context(Disks()), None
+        if standby:
+            etcd = Etcd(folder / "etcd")
+            stack.callback(etcd.kill)
+            flags += ["--masters", 2, "--etcd", etcd.url]
+        cluster = stack.enter_context(
+            Cluster(corpus, folder / "run", workers, *flags, environment=disks.environment)
+        )
+        job = stack.enter_context(RecordedJob(cluster, disks, etcd, folder / "records"))
+        job.record.write("job", members=sorted(job.members), **settings)
+        try:
+            yield job
+        except AssertionError as failure:
+            waiting_for = job.status and job.status["next"]["waiting_for"]
+            job.record.write("failure", message=f"{failure}; the job waits for {waiting_for}")
+            (folder / "status.json").write_text(json.dumps(job.status))
 
-    def __init__(self, cluster, records, trainer_flags, **settings):
-        self.cluster, self.records, self._trainer_flags = cluster, records, trainer_flags
+
+class RecordedJob:
+    def __init__(self, cluster, disks, etcd, records):
+        self.cluster, self.disks, self.etcd, self.records = cluster, disks, etcd, records
         self.record = trainer.Record(records / "operator.jsonl")
-        self.members = set(cluster.workers[:-1])
-        self.status = None
+        self.members = set(cluster.workers)
+        self.status, self._trainer_flags, self._asking = None, [], threading.Lock()
         self._trainers, self._evictions = {}, set()
         self._stopping = threading.Event()
         self._watchers = [threading.Thread(target=watch) for watch in (self._watch_disks, self._watch_status)]
-        cluster.command("members", "remove", cluster.workers[-1])
-        self.record.write("job", members=sorted(self.members), **settings)
 
     def __enter__(self):
         for watcher in self._watchers:
             watcher.start()
-        for worker in self.cluster.workers:
-            for rank in range(self.ranks(worker)):
-                self.start_trainer(worker, rank)
         return self
 
     def __exit__(self, *exception):
@@ -46,11 +69,46 @@ class RecordedJob:
         for watcher in self._watchers:
             watcher.join()
 
+    def start_trainers(self, flags):
+        """Processes that take part in every epoch. The first worker has two local ranks."""
+        self._trainer_flags = flags
+        for worker in self.cluster.workers:
+            for rank in range(self.ranks(worker)):
+                self.start_trainer(worker, rank)
+
     def ranks(self, worker):
         return 2 if worker == self.cluster.workers[0] else 1
 
     def folder(self, node):
         return Path(self.cluster.nodes[node]["dir"])
+
+    def folders(self, nodes):
+        """Senders and relays have none."""
+        return [self.folder(node) for node in nodes if self.cluster.nodes[node]["dir"]]
+
+    @contextlib.contextmanager
+    def meddling(self, nodes, during_sync):
+        with contextlib.ExitStack() as stack:
+            for folder in self.folders(nodes):
+                stack.enter_context(self.disks.meddling(folder, during_sync))
+            yield
+
+    def cut_power(self, nodes, rng=None):
+        """Of all at once. Returns the trainers that went down with them."""
+        trainers = [(worker, rank) for worker, rank in list(self._trainers) if worker in nodes]
+        with self.disks.power_cut(self.folders(nodes), rng):
+            for node in nodes:
+                self.cluster.signal(node, signal.SIGSTOP)
+            for who in trainers:
+                self.kill_trainer(*who)
+            for node in nodes:
+                self.cluster.kill(node)
+        return trainers
+
+    def restart(self, *nodes):
+        for node in nodes:
+            self.cluster.restart(node)
+        wait_until(lambda: all(map(Path.exists, self.folders(nodes))), "the nodes have their folders")
 
     def start_trainer(self, worker, rank):
         argv = [sys.executable, trainer.__file__, self.cluster.socket(worker)]
@@ -72,9 +130,18 @@ class RecordedJob:
         (self.members.add if change == "add" else self.members.discard)(name)
 
     def live_status(self):
-        """None unless a master answers."""
-        status = json.loads(self._ask("status", "--json") or "null")
-        return status if status and status["next"] else None
+        """None unless a master answers. One question at a time, so that the answers have an order."""
+        with self._asking:
+            began = time.time()
+            status = json.loads(self._ask("status", "--json") or "null")
+            if not (status and status["next"]):
+                return None
+            self.status = status
+            self._record_status(began, status)
+            return status
+
+    def await_status(self, condition, what):
+        return wait_until(lambda: (status := self.live_status()) and condition(status) and status, what)
 
     def await_epochs(self, count):
         """Returns once that many more are released. Fails if a process has died by itself."""
@@ -96,17 +163,23 @@ class RecordedJob:
 
     def _watch_status(self):
         while not self._stopping.wait(0.1):
-            if not (status := self.live_status()):
-                continue
-            self.status = status
-            shown = {name: status[name] for name in ("epoch", "term", "members", "stragglers")}
-            self.record.write("status", **shown, waiting_for=status["next"]["waiting_for"])
-            for event in status["events"]:
-                evicted = re.fullmatch("--evict-after removed (.*)", event["text"])
-                if evicted and event["unix_s"] not in self._evictions:
-                    self._evictions.add(event["unix_s"])
-                    for worker in evicted[1].split(", "):
-                        self.record.write("evicted", t=event["unix_s"], worker=worker)
+            self.live_status()
+
+    def _record_status(self, began, status):
+        self.record.write(
+            "status",
+            began=began,
+            **{name: status[name] for name in ("epoch", "term", "members", "stragglers")},
+            ready=[worker["name"] for worker in status["workers"] if worker["ready"]],
+            reporting=[worker["name"] for worker in status["workers"] if worker["slice_samples"]],
+            waiting_for=status["next"]["waiting_for"],
+        )
+        for event in status["events"]:
+            evicted = re.fullmatch("--evict-after removed (.*)", event["text"])
+            if evicted and event["unix_s"] not in self._evictions:
+                self._evictions.add(event["unix_s"])
+                for worker in evicted[1].split(", "):
+                    self.record.write("evicted", t=event["unix_s"], worker=worker)
 
     def _watch_disks(self):
         with (self.records / "disks.jsonl").open("w") as file:

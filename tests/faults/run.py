@@ -1,13 +1,13 @@
-"""Runs a job under a seeded schedule of faults, records it, and has the checker judge the record.
+"""Runs jobs under faults, records them, and has the checker judge the records.
 
     make faults ARGS='--scheme ring --seed 1 --passes 3'
 
-A pass holds every fault once, in rounds of up to four at a time. The seed fixes the schedule, though not
-what the job is doing when each fault strikes. A run that breaks a promise leaves its folder behind.
+First come the drills, each of which aims one fault at one promise. Then comes the storm, under load: a pass
+holds every fault once, in rounds of up to four at a time. The seed fixes the schedule, though not what the
+job is doing when each fault strikes. A run that breaks a promise leaves its folder behind.
 """
 
 import argparse
-import json
 import random
 import shutil
 import sys
@@ -15,22 +15,30 @@ import tempfile
 import time
 from pathlib import Path
 
-from cluster import Cluster, in_parallel, write_corpus
+import reshuffle
+from cluster import PATIENCE_S, in_parallel, write_corpus
 from faults.checker import Checker, list_corpus, read_lines, report
+from faults.drills import DRILLS
 from faults.harm import FAULTS
-from faults.job import RecordedJob
+from faults.job import recorded_job
 from faults.reference import record_reference
 
 SCHEMES = ["ring", "lookahead", "structured", "uncoded"]
 EVICT_AFTER_S = 5
 
 
-def draw_rounds(rng, cluster, passes):
+def draw_rounds(rng, job, passes):
     """Yields lists of (fault, victims), in which no node is a victim twice."""
-    pools = {"member": cluster.workers, "trainer": cluster.workers[:2], "outsider": cluster.workers[-1:]}
-    for name, node in cluster.nodes.items():
-        pools.setdefault(node["role"], []).append(name)
-    deck = [fault for _ in range(passes) for fault in rng.sample(FAULTS, len(FAULTS))]
+    workers = job.cluster.workers
+    pools = {"member": workers, "trainer": workers[:2], "outsider": workers[-1:]}
+    pools |= {role: job.cluster.named(role) for role in ("master", "sender", "relay", "worker")}
+    pools["etcd"] = ["etcd"] if job.etcd else []
+    everybody = [node["role"] for node in job.cluster.nodes.values()]
+    kinds = [(function, everybody if roles == ["everybody"] else roles) for function, roles in FAULTS]
+    kinds = [
+        (it, roles) for it, roles in kinds if all(roles.count(role) <= len(pools[role]) for role in roles)
+    ]
+    deck = [fault for _ in range(passes) for fault in rng.sample(kinds, len(kinds))]
     while deck:
         faults, taken = [], set()
         for function, roles in deck[: rng.randint(2, 4)]:
@@ -57,61 +65,69 @@ def inflict(job, function, victims, seed):
 
 def torment(job, rng, passes):
     job.await_epochs(rng.randint(0, 1))
-    for faults in draw_rounds(rng, job.cluster, passes):
+    for faults in draw_rounds(rng, job, passes):
         in_parallel(lambda drawn: inflict(job, *drawn), [(*fault, rng.random()) for fault in faults])
         # With no wait, the next round strikes a job that is still recovering.
         job.await_epochs(rng.choice([0, 1, 2]))
     job.await_epochs(6)
 
 
-def run(args, folder):
-    """Returns the checker of the run's record."""
+def storm(args, folder):
+    """Returns the checker of its record. The last worker starts outside the membership."""
     corpus, records = folder / "corpus", folder / "records"
     write_corpus(corpus, args.samples, args.sample_size)
-    records.mkdir()
-    constants = ["--scheme", args.scheme, "--seed", args.seed, "--spare", args.spare]
-    flags = ["--rate", args.rate, "--loss", args.loss, "--loss-burst", 1 + args.seed % 3]
+    flags = ["--seed", args.seed, "--rate", args.rate, "--loss", args.loss, "--loss-burst", 1 + args.seed % 3]
     flags += ["--senders", 2, "--relays", 2, "--evict-after", EVICT_AFTER_S]
-    flags += ["--disk", args.disk] if args.disk else []
-    flags += ["--masters", 2, "--etcd", args.etcd] if args.etcd else []
-    trainer_flags = ["--train-s", args.train_s, *(["--release"] if args.release else [])]
-    with (
-        Cluster(corpus, folder / "run", args.workers + 1, *constants, *flags) as cluster,
-        RecordedJob(cluster, records, trainer_flags, spare=args.spare, disk=args.disk) as job,
-    ):
-        try:
-            torment(job, random.Random(args.seed), args.passes)
-        except AssertionError as failure:
-            waiting_for = job.status and job.status["next"]["waiting_for"]
-            job.record.write("failure", message=f"{failure}; the job waits for {waiting_for}")
-            (folder / "status.json").write_text(json.dumps(job.status))
+    settings = {"scheme": args.scheme, "spare": args.spare, "disk": args.disk}
+    with recorded_job(folder, corpus, args.workers + 1, flags, args.standby, **settings) as job:
+        job.change_members("remove", job.cluster.workers[-1])
+        job.start_trainers(["--train-s", args.train_s, *(["--release"] if args.release else [])])
+        torment(job, random.Random(args.seed), args.passes)
     lines = read_lines(records.iterdir())
-    record_reference(lines, corpus, folder / "reference.jsonl", constants)
+    constants = ["--scheme", args.scheme, "--seed", args.seed, "--spare", args.spare]
+    try:
+        record_reference(lines, corpus, folder / "reference.jsonl", constants)
+    except (reshuffle.Error, AssertionError) as failure:
+        lines.append({"kind": "failure", "t": time.time(), "message": f"with no fault at all: {failure}"})
     return Checker(lines, list_corpus(corpus), read_lines([folder / "reference.jsonl"]))
+
+
+PARTS = {**DRILLS, "storm": storm}
 
 
 def parse(argv=None):
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--scheme", choices=SCHEMES, default="ring")
     parser.add_argument("--seed", type=int, default=0, help="of the shuffle and of the schedule")
-    parser.add_argument("--passes", type=int, default=1, help="how often each fault strikes")
-    parser.add_argument("--workers", type=int, default=6, help="at the start; 5 or more")
-    parser.add_argument("--samples", type=int, default=499)
-    parser.add_argument("--sample-size", type=int, default=10_000, help="the mean, in bytes")
-    parser.add_argument("--spare", type=float, default=2)
-    parser.add_argument("--disk", type=int, help="in bytes")
-    parser.add_argument("--rate", default="120Mbit")
-    parser.add_argument("--loss", type=float, default=0.02)
-    parser.add_argument("--train-s", type=float, default=0.05)
-    parser.add_argument("--release", action="store_true", help="trainers release what they have read")
-    parser.add_argument("--etcd", metavar="URL", help="adds a standby master, elected there")
+    parser.add_argument(
+        "--only", nargs="+", choices=PARTS, default=list(PARTS), metavar="PART", help="%(choices)s"
+    )
+    parser.add_argument("--standby", action="store_true", help="adds a master, elected through a real etcd")
+    parser.add_argument(
+        "--patience-s", type=float, default=PATIENCE_S, help="for a slice that should be there"
+    )
+    group = parser.add_argument_group("the storm")
+    group.add_argument("--passes", type=int, default=1, help="how often each fault strikes")
+    group.add_argument("--workers", type=int, default=6, help="at the start; 5 or more")
+    group.add_argument("--samples", type=int, default=499)
+    group.add_argument("--sample-size", type=int, default=10_000, help="the mean, in bytes")
+    group.add_argument("--spare", type=float, default=2)
+    group.add_argument("--disk", type=int, help="in bytes")
+    group.add_argument("--rate", default="120Mbit")
+    group.add_argument("--loss", type=float, default=0.02)
+    group.add_argument("--train-s", type=float, default=0.05)
+    group.add_argument("--release", action="store_true", help="trainers release what they have read")
     return parser.parse_args(argv)
 
 
 def main():
     args, folder = parse(), Path(tempfile.mkdtemp(prefix="reshuffle-faults-"))
-    if report(run(args, folder)) != 0:
-        sys.exit(f"the record and the logs are in {folder}")
+    failed = []
+    for name in args.only:
+        print(f"== {name}", flush=True)
+        failed += [name] if report(PARTS[name](args, folder / name)) else []
+    if failed:
+        sys.exit(f"failed: {', '.join(failed)}; the records and the logs are in {folder}")
     shutil.rmtree(folder)
 
 

@@ -6,6 +6,7 @@ Needs only the `reshuffle` package. It may be killed at any moment and started a
 """
 
 import argparse
+import contextlib
 import hashlib
 import json
 import os
@@ -49,7 +50,7 @@ class Trainer:
 
     def train(self, epoch, seconds=0.0, timeout=None):
         """Asks for the epoch, and reads all of its slice over `seconds`."""
-        self.note("ask", epoch=epoch)
+        self.note("ask", epoch=epoch, timeout_s=timeout)
         part = self.worker.epoch(epoch, timeout, progress=False)
         release = {"epoch": part.epoch, "members": part.members}
         self.note("got", **release, asked=epoch, samples=part.corpus_samples, keys=list(part.keys))
@@ -61,8 +62,30 @@ class Trainer:
                 if self._release:
                     part.release(position)
                 time.sleep(seconds / len(part))
-        finally:
-            self.note("read", **release, hashes=hashes)
+        except reshuffle.Error as error:
+            self.note("read", **release, hashes=hashes, stopped_by=type(error).__name__)
+            raise
+        self.note("read", **release, hashes=hashes)
+
+    def try_to_train(self, epoch, seconds=0.0, timeout=None):
+        """Returns whether it read the slice, and notes the error if not."""
+        try:
+            self.train(epoch, seconds, timeout)
+        except reshuffle.Error as error:
+            self.note("error", epoch=epoch, error=type(error).__name__, message=str(error))
+            return False
+        return True
+
+    def ask_and_leave(self, epoch):
+        """The ask stands. If the slice is there at once, it is not touched."""
+        self.note("ask", epoch=epoch, timeout_s=0)
+        with contextlib.suppress(reshuffle.Timeout):
+            self.worker.epoch(epoch, 0, progress=False)
+
+    def look_up(self):
+        """Notes which epoch the worker takes for the last one released."""
+        job = self.worker.job()
+        self.note("told", epoch=job and job.epoch)
 
     def follow_job(self, first, last, seconds):
         """Takes part in every epoch up to `last` that this worker is a member of."""
@@ -78,11 +101,8 @@ class Trainer:
             else:
                 time.sleep(0.05)
                 continue
-            try:
-                self.train(epoch, seconds, LOOK_UP_EVERY_S)
+            if self.try_to_train(epoch, seconds, LOOK_UP_EVERY_S):
                 done = epoch
-            except reshuffle.Error as error:
-                self.note("error", epoch=epoch, error=type(error).__name__, message=str(error))
 
     def _try_stale_handle(self, epoch):
         if self._part and self._part.epoch != epoch:

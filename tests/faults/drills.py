@@ -1,0 +1,262 @@
+"""Drills: one fault each, on a job of its own, at the moment when a broken promise would show.
+
+A storm cannot show these. The job heals itself, so a node that acknowledges too early or resends too much
+only costs time, and nobody can say what a storm should cost. A drill takes the healing away, or counts it.
+Drills only act and record. The checker judges.
+"""
+
+import contextlib
+import shutil
+import signal
+import threading
+import time
+
+from cluster import PATIENCE_S, free_port, in_parallel, wait_until, write_corpus
+from faults.checker import Checker, list_corpus, read_lines
+from faults.job import recorded_job
+from faults.tap import Tap
+from faults.trainer import Record, Trainer
+
+WORKERS, SAMPLES, SAMPLE_BYTES, SPARE = 8, 499, 16_000, 2
+# With this much, the next epoch arrives before anyone asks for it, and then the job comes to rest.
+ROOMY_SLICES = 5
+
+DRILLS = {}
+"""{name: a function of the run's arguments and a folder, which returns a checker}"""
+
+
+def drill(roomy=True, standby=False, rate="120Mbit", loss=0):
+    def register(function):
+        def run(args, folder):
+            corpus = folder / "corpus"
+            corpus_bytes = sum(map(len, write_corpus(corpus, SAMPLES, SAMPLE_BYTES).values()))
+            disk = ROOMY_SLICES * corpus_bytes // WORKERS if roomy else None
+            flags = ["--seed", args.seed, "--rate", rate, "--loss", loss]
+            settings = {"scheme": args.scheme, "spare": SPARE, "disk": disk}
+            with (
+                recorded_job(folder, corpus, WORKERS, flags, standby or args.standby, **settings) as job,
+                contextlib.ExitStack() as taps,
+            ):
+                function(Drill(job, taps, args.patience_s))
+            return Checker(read_lines(job.records.iterdir()), list_corpus(corpus))
+
+        DRILLS[function.__name__] = run
+        return function
+
+    return register
+
+
+class Drill:
+    """Trainers that ask when they are told to, and a count of the link's bytes from outside the job."""
+
+    def __init__(self, job, taps, patience_s):
+        self.job, self.cluster, self.patience_s, self._taps = job, job.cluster, patience_s, taps
+        self.workers, self.masters = self.cluster.workers, self.cluster.named("master")
+        record = Record(job.records / "trainers.jsonl")
+        self.trainers = {name: Trainer(self.cluster.socket(name), record) for name in self.workers}
+        # All that crosses the link enters the relay once, whoever is to hear it.
+        port = free_port()
+        self._link = self.tap(("127.0.0.2", port), ("127.0.0.1", port))
+        self.restart_with("r0", "--listen", f"127.0.0.1:{port}", "--advertise", "127.0.0.2")
+
+    def tap(self, *arguments, **options):
+        return self._taps.enter_context(contextlib.closing(Tap(*arguments, **options)))
+
+    def restart_with(self, node, *flags):
+        argv = self.cluster.nodes[node]["argv"]
+        for flag, value in zip(flags[::2], flags[1::2], strict=True):
+            at = argv.index(flag) if flag in argv else len(argv)
+            argv[at : at + 2] = flag, value
+        self.cluster.kill(node)
+        self.job.restart(node)
+
+    def ask(self, epoch, workers=None):
+        in_parallel(lambda name: self.trainers[name].ask_and_leave(epoch), workers or self.workers)
+
+    def try_to_train(self, epoch, timeout):
+        """Returns whether all have read their slices."""
+        return all(in_parallel(lambda it: it.try_to_train(epoch, timeout=timeout), self.trainers.values()))
+
+    def train(self, *epochs):
+        for epoch in epochs:
+            assert self.try_to_train(epoch, PATIENCE_S), f"epoch {epoch} did not come"
+
+    def await_rest(self):
+        """Returns the link's bytes so far, once every worker is ready and the stream is over."""
+        self.job.await_status(
+            lambda status: all_are_ready(status) and status["next"]["sent"] == 1, "all is sent"
+        )
+        return self.link_bytes()
+
+    def link_bytes(self):
+        return self._link.bytes_to_server
+
+    def replace_master(self):
+        leader = self.job.etcd.value("/leader") if self.job.etcd else "m0"
+        self.cluster.kill(leader)
+        self.job.restart(leader)
+
+    @contextlib.contextmanager
+    def recovery(self, name, before=None, wiped=0):
+        before = self.await_rest() if before is None else before
+        yield
+        self.job.record.write("recovery", name=name, wiped=wiped, link_bytes=self.await_rest() - before)
+
+    def cut_all_power_when(self, condition, what, provoke):
+        """Disks are as slow as can be: a sync ends only once a later status shows the condition unmet."""
+        is_met, is_cut = threading.Event(), threading.Event()
+
+        def look(status):
+            if status and condition(status):
+                is_met.set()
+            return is_met.is_set()
+
+        def during_sync():
+            time.sleep(0.05)  # for a word that was sent as the sync began to reach the master
+            if look(self.job.live_status()):
+                is_cut.wait(PATIENCE_S)
+
+        with self.job.meddling(self.workers, during_sync):
+            provoke()
+            self.job.await_status(look, what)
+            self.job.cut_power(list(self.cluster.nodes))
+            is_cut.set()
+
+
+def all_are_ready(status):
+    return sum(worker["ready"] for worker in status["workers"]) == WORKERS
+
+
+def shown(status, field):
+    return {worker["name"]: worker[field] for worker in status["workers"]}
+
+
+@drill(roomy=False, loss=0.02)
+def blackout_at_a_release(drill):
+    """The master must know of the release with no worker there, and workers have slices with no sender."""
+    job, cluster = drill.job, drill.cluster
+    for epoch in (0, 2):
+        drill.cut_all_power_when(
+            lambda status, epoch=epoch: status["epoch"] == epoch,
+            f"epoch {epoch} is released",
+            lambda epoch=epoch: drill.ask(epoch),
+        )
+        began = time.time()
+        job.restart(*drill.masters)
+        job.await_status(bool, "a master answers")
+        job.restart("r0", *drill.workers)
+        is_whole = drill.try_to_train(epoch, drill.patience_s)
+        job.record.write("no senders", began=began)
+        if not is_whole:
+            return
+        cluster.restart("s0")
+        drill.train(epoch + 1)
+
+
+@drill()
+def blackout_at_an_acknowledgement(drill):
+    """Slices and side information that were acknowledged do not cross the link again."""
+    drill.train(0, 1)
+    drill.await_rest()
+    drill.cut_all_power_when(
+        lambda status: status["epoch"] == 2 and all_are_ready(status),
+        "all have acknowledged epoch 3",
+        lambda: drill.ask(2),
+    )
+    with drill.recovery("a blackout", before=drill.link_bytes()):
+        drill.job.restart(*drill.cluster.nodes)
+    drill.train(2, 3, 4)
+
+
+@drill(rate="30Mbit")
+def new_masters(drill):
+    """One comes in the middle of a stream, and one when it is over. Neither resends what was acknowledged."""
+    # Without the last worker's ask there is no release, and so no start on the next epoch.
+    asking = threading.Thread(target=drill.ask, args=[0, drill.workers[:-1]])
+    asking.start()
+    drill.job.await_status(lambda status: status["next"]["sent"] >= 0.4, "the stream is under way")
+    drill.replace_master()
+    asking.join()
+    drill.job.record.write("fill", replaced_masters=1, link_bytes=drill.await_rest())
+    drill.train(0, 1)
+    with drill.recovery("a change of master"):
+        drill.replace_master()
+    drill.train(2)
+
+
+@drill()
+def wipe_at_the_barrier(drill):
+    """A worker that had asked and was ready loses its disk. The others then ask, and must wait for it."""
+    job, (victim, *others) = drill.job, drill.workers
+    drill.train(0, 1)
+    with drill.recovery("a wipe", wiped=1):
+        drill.ask(2, [victim])
+        job.await_status(lambda status: shown(status, "asking")[victim] == 2, f"{victim} has asked")
+        drill.cluster.kill(victim)
+        shutil.rmtree(job.folder(victim))
+        job.await_status(lambda status: shown(status, "presence")[victim] == "absent", f"{victim} is missed")
+        began = time.time()
+        job.live_status()
+        drill.ask(2, others)
+        job.await_status(
+            lambda status: status["epoch"] == 2 or all(shown(status, "asking")[name] == 2 for name in others),
+            "the others have asked",
+        )
+        job.live_status()
+        job.record.write("empty", began=began, worker=victim)
+        job.restart(victim)
+    drill.train(2, 3)
+
+
+@drill(standby=True)
+def an_old_master_is_heard_again(drill):
+    """The leader is paused past its lease, and wakes. Its lease silences it, which leaves the terms untried.
+
+    So what it once said is said again, as if by a master whose clock had stood still: to a worker that has
+    run all along, and to one that has since lost power.
+    """
+    job, cluster, victims = drill.job, drill.cluster, drill.workers[:2]
+    addresses = [cluster.nodes[name]["address"].split(":") for name in drill.masters]
+    taps = {}
+    for victim in victims:
+        taps[victim] = [drill.tap(("127.0.0.1", 0), address, recording=True) for address in addresses]
+        drill.restart_with(victim, "--master", ",".join(tap.address for tap in taps[victim]))
+    drill.train(0, 1)
+    old = job.etcd.value("/leader")
+    cluster.signal(old, signal.SIGSTOP)
+    words = {
+        victim: bytes(max((said for tap in taps[victim] for said in tap.recordings), key=len))
+        for victim in taps
+    }
+    drill.train(2, 3)
+    cluster.signal(old, signal.SIGCONT)
+    drill.train(4)
+
+    for victim in victims:
+        for tap in taps[victim]:
+            tap.replay(words[victim])
+    job.cut_power(victims[1:])
+    job.restart(*victims[1:])
+    drill.replace_master()
+    for victim in victims:
+        wait_until(lambda victim=victim: any(tap.replays_ended for tap in taps[victim]), f"{victim} hangs up")
+        drill.trainers[victim].look_up()
+        for tap in taps[victim]:
+            tap.replay(None)
+    drill.train(5)
+
+
+@drill()
+def no_fault(drill):
+    """What an epoch costs, and whether `status` tells the truth about it."""
+    drill.ask(0, drill.workers[:-1])
+    counts = [drill.await_rest()]
+    drill.job.record.write("fill", replaced_masters=0, link_bytes=counts[0])
+    for epoch in range(6):
+        drill.train(epoch)
+        counts.append(drill.await_rest())
+    for figures in drill.job.await_status(bool, "a master answers")["epochs"][1:]:
+        epoch, said = figures["epoch"], figures["link_bytes"]
+        drill.job.record.write(
+            "step", epoch=epoch, link_bytes=counts[epoch] - counts[epoch - 1], status_bytes=said
+        )

@@ -1,0 +1,66 @@
+"""A TCP proxy that knows no protocol. It counts bytes, and can say again what the server once said."""
+
+import contextlib
+import socket
+import threading
+
+
+class Tap:
+    def __init__(self, address, server, recording=False):
+        """Both are (host, port). Port 0 takes a free one."""
+        self._listener, self._server = socket.create_server(address), server
+        self.address = "{}:{}".format(*self._listener.getsockname())
+        self.bytes_to_server = 0
+        self.recordings = []
+        """What the server said on each connection, if `recording`."""
+        self.replays_ended = 0
+        self._recording, self._replay, self._lock = recording, None, threading.Lock()
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def replay(self, words):
+        """New clients are told this, and the server does not hear of them. None ends that."""
+        self._replay = words
+
+    def close(self):
+        self._listener.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+
+    def _accept(self):
+        with contextlib.suppress(OSError):  # closed
+            while True:
+                threading.Thread(target=self._serve, args=self._listener.accept()[:1], daemon=True).start()
+
+    def _serve(self, client):
+        with client, contextlib.suppress(OSError):  # the server is down
+            if words := self._replay:
+                self._impersonate(client, words)
+                return
+            with socket.create_connection(self._server) as server:
+                self.recordings.append(said := bytearray())
+                keep = said.extend if self._recording else len
+                answers = threading.Thread(target=_pass_on, args=[server, client, keep], daemon=True)
+                answers.start()
+                _pass_on(client, server, self._count)
+                answers.join()
+
+    def _impersonate(self, client, words):
+        with contextlib.suppress(OSError):
+            client.sendall(words)
+            while client.recv(1 << 16):
+                pass
+        with self._lock:
+            self.replays_ended += 1
+
+    def _count(self, chunk):
+        with self._lock:
+            self.bytes_to_server += len(chunk)
+
+
+def _pass_on(source, sink, observe):
+    with contextlib.suppress(OSError):
+        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while chunk := source.recv(1 << 18):
+            observe(chunk)
+            sink.sendall(chunk)
+    with contextlib.suppress(OSError):
+        sink.shutdown(socket.SHUT_RDWR)
