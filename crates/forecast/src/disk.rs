@@ -72,9 +72,7 @@ fn in_stream_order(share: &Share) -> Vec<Arrival> {
     }
     let mut samples: Vec<_> = share.holdings.iter().map(|holding| holding.sample).collect();
     samples.sort_unstable();
-    let plain =
-        |sample| Arrival { segment: 0, wants: [sample].into_iter().collect(), uses: Default::default() };
-    samples.into_iter().rev().map(plain).collect()
+    samples.into_iter().rev().map(|sample| Arrival::plain(0, sample)).collect()
 }
 
 struct Run<'a> {
@@ -94,7 +92,9 @@ impl Run<'_> {
             Wanted::AllBut(skipped) => skipped.binary_search(sample).is_err(),
             Wanted::Only(wanted) => wanted.binary_search(sample).is_ok(),
         };
-        for Arrival { mut wants, uses, .. } in arrivals {
+        for mut arrival in arrivals {
+            arrival.want_lost_keepsake(|sample| self.needs.lacks.binary_search(&sample).is_err());
+            let Arrival { mut wants, uses, .. } = arrival;
             let offered = wants.len();
             wants.retain(|sample| awaited(&self.needs.wanted, sample));
             missed += offered - wants.len();

@@ -27,7 +27,7 @@ pub enum Caveat {
 const OVERHEAD_BYTES: f64 = 90.0;
 
 /// With two slices of spare, each sample is sent every fourth epoch, and packets with their padding
-/// come to at most this share of the corpus.
+/// come to at most this share of the bytes that change owner.
 const SENT_SHARE: f64 = 0.25;
 const PAYLOAD_SHARE: f64 = 0.25;
 
@@ -46,8 +46,8 @@ pub fn caveat(spec: &JobSpec, workers: u32, disk: Option<u64>) -> Option<Caveat>
     let sizes = &spec.sizes;
     let (bytes, workers) = (sizes.bytes() as f64, f64::from(workers));
     let mean_bytes = bytes / f64::from(sizes.samples());
-    let allowed = mean_bytes * (1.0 - 1.0 / workers) / 2.0;
-    if mean_bytes * PAYLOAD_SHARE + OVERHEAD_BYTES * SENT_SHARE > allowed {
+    let moved_bytes = mean_bytes * (1.0 - 1.0 / workers);
+    if moved_bytes * PAYLOAD_SHARE + OVERHEAD_BYTES * SENT_SHARE > moved_bytes / 2.0 {
         return Some(Caveat::TinySamples { mean_bytes: mean_bytes as u64 });
     }
     // Less than one slice is an error, which gets a line of its own.

@@ -102,6 +102,20 @@ fn a_smaller_disk_costs_more_and_is_never_exceeded() {
 }
 
 #[test]
+fn few_workers_put_the_room_of_repeated_samples_to_use() {
+    for (workers, least_gain) in [(4, 8.5), (8, 6.7), (16, 6.15)] {
+        let Forecast { steady, worst_epoch, .. } = Case { workers, samples_each: 1_000, ..USUAL }.plan();
+        assert!(worst_epoch.gain() > least_gain && steady.repair_bytes == 0, "{workers}: {worst_epoch:?}");
+    }
+}
+
+#[test]
+fn a_disk_without_room_for_keepsakes_loses_only_their_saving() {
+    let case = Case { workers: 8, samples_each: 1_000, disk_slices: Some(2.65), ..USUAL };
+    assert!(case.plan().steady.gain() > 5.4);
+}
+
+#[test]
 fn disks_that_hold_the_corpus_need_nothing_after_the_first_epoch() {
     for case in [Case { workers: 3, ..USUAL }, Case { disk_slices: Some(40.0), ..USUAL }] {
         let Forecast { steady, first_epoch, .. } = case.try_plan(2).unwrap();

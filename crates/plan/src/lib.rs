@@ -55,8 +55,7 @@ pub fn slice(
     epoch: Epoch,
     worker: WorkerIx,
 ) -> Vec<SampleId> {
-    let owned = scheme.holdings(epoch, worker).into_iter().filter(|holding| holding.due == Some(0));
-    let mut samples: Vec<SampleId> = owned.map(|holding| holding.sample).collect();
+    let mut samples = scheme.slice(epoch, worker);
     samples.sort_unstable();
     Key::new(spec.seed, "order").named(&members.names()[worker as usize]).with(epoch).shuffle(&mut samples);
     samples

@@ -3,7 +3,7 @@
 //! A window of `w` epochs gains `w` and needs `(w + 1) / 2` slices of disk. Windows are staggered by
 //! sample id, so every epoch sends a different `1 / w` of the corpus. The shuffle is the independent one.
 
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use crate::{
     Arrival, Epoch, Group, Holding, JobSpec, Membership, SampleId, Scheme, WorkerIx,
@@ -82,11 +82,7 @@ impl Scheme for Lookahead {
         held.filter(|&sample| {
             self.window_opens(epoch, sample) && self.shuffle.owner(before, sample) != worker
         })
-        .map(|sample| Arrival {
-            segment: self.step_segments.of(sample),
-            wants: smallvec![sample],
-            uses: smallvec![],
-        })
+        .map(|sample| Arrival::plain(self.step_segments.of(sample), sample))
         .collect()
     }
 

@@ -20,6 +20,12 @@ pub const MAX_GROUP_SAMPLES: usize = Mask::BITS as usize;
 /// Methods take `&mut self` only to keep caches; answers never depend on earlier calls.
 /// No step leads to epoch 0: it has no arrivals and no groups.
 pub trait Scheme: Send {
+    /// What `worker` trains on in `epoch`, in no particular order: its holdings that are due now.
+    fn slice(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<SampleId> {
+        let owned = self.holdings(epoch, worker).into_iter().filter(|holding| holding.due == Some(0));
+        owned.map(|holding| holding.sample).collect()
+    }
+
     /// What `worker` holds when `epoch` is released, each sample once, in no particular order.
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding>;
 
@@ -35,7 +41,7 @@ pub trait Scheme: Send {
     fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx]));
 
     /// Those holdings of `epoch` that a later step will decode with and then free. Only the speed of the
-    /// worker's disk depends on it.
+    /// worker's disk depends on it. Of two entries for one sample, the later holds.
     fn last_uses(&mut self, _epoch: Epoch, _worker: WorkerIx) -> Vec<LastUse> {
         Vec::new()
     }
@@ -57,6 +63,11 @@ pub struct Holding {
     pub due: Option<u32>,
 }
 
+impl Holding {
+    /// The `due` of a copy that only makes a step cheaper. It is later than any other, so it goes first.
+    pub const DISPENSABLE: u32 = u32::MAX - 1;
+}
+
 /// Keeps each sample once, with its earliest need.
 pub(crate) fn merge_holdings(mut holdings: Vec<Holding>) -> Vec<Holding> {
     holdings.sort_unstable_by_key(|holding| (holding.sample, holding.due.unwrap_or(u32::MAX)));
@@ -75,6 +86,11 @@ pub(crate) fn distinct(workers: impl IntoIterator<Item = WorkerIx>) -> SmallVec<
     seen
 }
 
+/// Packets from which any one of a group's samples yields all the others.
+pub(crate) fn chain(samples: usize) -> impl Iterator<Item = Mask> {
+    (1..samples).map(|link| 0b11 << (link - 1))
+}
+
 /// One group as one of its receivers sees it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Arrival {
@@ -82,6 +98,20 @@ pub struct Arrival {
     pub wants: SmallVec<[SampleId; 4]>,
     /// The side information that decodes them.
     pub uses: SmallVec<[SampleId; 4]>,
+    /// One of `uses` that the coming layout needs too, and that the group brings again if it was lost.
+    pub keepsake: Option<SampleId>,
+}
+
+impl Arrival {
+    /// One sample, sent uncoded.
+    pub fn plain(segment: u32, sample: SampleId) -> Self {
+        Self { segment, wants: smallvec![sample], uses: smallvec![], keepsake: None }
+    }
+
+    /// Adds the keepsake to the wants, unless the worker still `holds` it.
+    pub fn want_lost_keepsake(&mut self, holds: impl FnOnce(SampleId) -> bool) {
+        self.wants.extend(self.keepsake.and_then(|sample| (!holds(sample)).then_some(sample)));
+    }
 }
 
 /// A few samples, the packets made of them, and the workers that hear those.
@@ -107,5 +137,6 @@ pub struct Receiver {
     pub worker: WorkerIx,
     /// From these it reaches all it wants by peeling: a packet with one unknown sample yields it.
     pub holds: Mask,
+    /// A keepsake is in both masks: it is wanted only if it has been lost.
     pub wants: Mask,
 }

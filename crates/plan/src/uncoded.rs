@@ -1,7 +1,5 @@
 //! The baseline: no side information, and every sample that changes owner is sent plain.
 
-use smallvec::smallvec;
-
 use crate::{
     Arrival, Epoch, Group, Holding, JobSpec, Membership, SampleId, Scheme, WorkerIx,
     independent::Independent, segments::Segments,
@@ -28,11 +26,7 @@ impl Scheme for Uncoded {
         self.shuffle
             .samples(epoch, worker)
             .filter(|&sample| self.shuffle.owner(before, sample) != worker)
-            .map(|sample| Arrival {
-                segment: self.segments.of(sample),
-                wants: smallvec![sample],
-                uses: smallvec![],
-            })
+            .map(|sample| Arrival::plain(self.segments.of(sample), sample))
             .collect()
     }
 

@@ -57,6 +57,8 @@ impl Job {
             assert!(holdings.iter().map(|holding| &holding.sample).eq(disk), "epoch {epoch}");
             let slice = self.slice(epoch, worker);
             assert!(slice.iter().all(|sample| owners[sample] == worker));
+            let due_now = holdings.iter().filter(|holding| holding.due == Some(0));
+            assert!(due_now.map(|holding| holding.sample).eq(Disk::from_iter(slice.iter().copied())));
             assert!((samples / workers..=samples.div_ceil(workers)).contains(&(slice.len() as u32)));
             sliced += slice.len();
         }
@@ -73,16 +75,22 @@ impl Job {
             let workers: BTreeSet<_> = group.receivers.iter().map(|receiver| receiver.worker).collect();
             assert!(!workers.is_empty() && workers.len() == group.receivers.len());
             for receiver in &group.receivers {
-                assert!(receiver.wants != 0 && receiver.wants & !peel(&group, receiver.holds) == 0);
-                let (wants, uses) = (pick(&group, receiver.wants), pick(&group, receiver.holds));
+                assert!(
+                    receiver.wants & !receiver.holds != 0
+                        && receiver.wants & !peel(&group, receiver.holds) == 0
+                );
+                let (wants, uses) =
+                    (pick(&group, receiver.wants & !receiver.holds), pick(&group, receiver.holds));
+                let kept = pick(&group, receiver.wants & receiver.holds);
+                assert!(kept.is_subset(&after[receiver.worker as usize]));
                 assert!(uses.is_subset(&before[receiver.worker as usize]), "decodes with what it lacks");
-                heard[receiver.worker as usize].push((segment, wants, uses));
+                heard[receiver.worker as usize].push((segment, wants, uses, kept));
             }
         }
         for (worker, mut heard) in heard.into_iter().enumerate() {
             heard.sort();
             assert_eq!(heard, self.arrivals(epoch, worker as WorkerIx), "epoch {epoch}");
-            let mut wanted: Vec<_> = heard.iter().flat_map(|(_, wants, _)| wants).collect();
+            let mut wanted: Vec<_> = heard.iter().flat_map(|(_, wants, ..)| wants).collect();
             wanted.sort();
             assert!(wanted.into_iter().eq(after[worker].difference(&before[worker])), "epoch {epoch}");
         }
@@ -94,9 +102,10 @@ impl Job {
         holdings
     }
 
-    fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<(u32, Disk, Disk)> {
-        let as_sets =
-            |Arrival { segment, wants, uses }| (segment, Disk::from_iter(wants), Disk::from_iter(uses));
+    fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<(u32, Disk, Disk, Disk)> {
+        let as_sets = |Arrival { segment, wants, uses, keepsake }| {
+            (segment, Disk::from_iter(wants), Disk::from_iter(uses), Disk::from_iter(keepsake))
+        };
         let mut arrivals: Vec<_> = self.scheme.arrivals(epoch, worker).into_iter().map(as_sets).collect();
         arrivals.sort();
         arrivals

@@ -54,7 +54,7 @@ fn slices_of_a_tiny_job() {
     }
     assert_eq!(
         slices(&spec(SchemeKind::Ring, 2.0, equal(12)), &members, 5),
-        [[9, 2, 6, 1], [8, 5, 0, 10], [11, 7, 3, 4]]
+        [[11, 6, 7, 2], [4, 1, 0, 5], [10, 9, 3, 8]]
     );
 }
 
@@ -72,11 +72,11 @@ fn slices_of_the_ring_shuffle() {
     };
     assert_eq!(
         digests(equal(5_000)),
-        ["b3352e19f06e97d8", "e4ea148b67f26efb", "a2cda4a6a286634b", "85fdf4abd3b36d34"]
+        ["036969e7223a977f", "4e2eb380dd0c5d0c", "a03391c7e21de5ec", "852937102c670519"]
     );
     assert_eq!(
         digests(uneven(5_000)),
-        ["9110497f91a49f11", "96ea7335e5b12956", "c27decb51375f947", "278746b4ab3528c2"]
+        ["f69faf314c99e12e", "c2e00bab47fdb756", "b96e0322afd6ea5d", "378ccbc4f9e834cd"]
     );
 }
 
@@ -86,6 +86,6 @@ fn slices_of_a_ring_job_with_many_blocks() {
         (spec(SchemeKind::Ring, 2.0, uneven(2_000_000)), Membership::numbered(1_000).unwrap());
     assert_eq!(
         slice(&mut *scheme(&spec, &members), &spec, &members, 100, 7)[..6],
-        [1933481, 630042, 204603, 1666050, 1065909, 1114725]
+        [1935712, 632260, 203209, 1665114, 1065068, 1118467]
     );
 }

@@ -10,8 +10,8 @@ fn intake(budget_samples: u64, held: &[SampleId]) -> Intake {
     let holdings =
         [(10, 0), (11, 1), (12, 0), (13, 2)].map(|(sample, due)| Holding { sample, due: Some(due) });
     let arrivals = vec![
-        Arrival { segment: 700, wants: smallvec![12, 13], uses: smallvec![2] },
-        Arrival { segment: 300, wants: smallvec![10, 11], uses: smallvec![1] },
+        Arrival { segment: 700, wants: smallvec![12, 13], uses: smallvec![2], keepsake: None },
+        Arrival { segment: 300, wants: smallvec![10, 11], uses: smallvec![1], keepsake: None },
     ];
     let share = Share { stream: Stream::Step, holdings: holdings.into(), arrivals };
     let (sizes, budget) = (SizeProfile::of(20, |_| SIZE), Budget::Fixed(budget_samples * SIZE));

@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use super::shape::{Shape, Step};
+use super::{
+    keepsakes,
+    shape::{Shape, Step},
+};
 use crate::{Epoch, Key, Permutation, SampleId, seats::Seat};
 
 /// The number of a sample, or of a seat, within its lane.
@@ -16,6 +19,9 @@ const ERA_PERIODS: u64 = 256;
 
 /// No lane restarts before this, so most jobs never pay for it.
 const FIRST_RESTART: Epoch = 1024;
+
+/// A job starts with this much of a past, so that its first broadcast can hand out keepsakes too.
+const FIRST_PERIOD: u64 = keepsakes::MOST_PERIODS;
 
 /// `len` consecutive seats, and the samples with the same numbers unless a `mix` draws others.
 #[derive(Clone, Copy)]
@@ -67,14 +73,22 @@ impl Lane<'_> {
     /// The period that `epoch` falls in, and its step within that.
     pub fn clock(&self, epoch: Epoch) -> (u64, u32) {
         let period = u64::from(self.shape.period());
+        // Rings of two have no keepsakes, and with a period of one epoch no room in the count for a past.
+        let first = if self.shape.ring_len == 2 { 0 } else { FIRST_PERIOD };
         let step = epoch % period + u64::from(self.phase);
-        (epoch / period + step / period, (step % period) as u32)
+        (first + epoch / period + step / period, (step % period) as u32)
+    }
+
+    /// The period whose rings are sent in the step to `epoch`, if any.
+    pub fn period_started_by(&self, epoch: Epoch) -> Option<u64> {
+        let (period, step) = self.clock(epoch);
+        (epoch > 0 && step == 0).then_some(period)
     }
 
     /// The latest period, up to `period`, whose sources are fresh seatings. Lanes restart at different times.
     pub fn era_start(&self, period: u64) -> u64 {
         let stagger = self.key.draw(Purpose::Eras as u64) % ERA_PERIODS;
-        let first = FIRST_RESTART / u64::from(self.shape.period()) + 2 + stagger;
+        let first = FIRST_RESTART / u64::from(self.shape.period()) + FIRST_PERIOD + 2 + stagger;
         period.checked_sub(first).map_or(0, |since| period - since % ERA_PERIODS)
     }
 

@@ -9,6 +9,7 @@
 mod bands;
 mod cache;
 mod cursor;
+mod keepsakes;
 mod lane;
 mod lanes;
 mod sender;
@@ -18,6 +19,7 @@ mod worker;
 
 use self::{
     cache::Cache,
+    keepsakes::{Keepsakes, kept_by},
     lanes::{Lanes, Steps},
     sender::LaneCursor,
     worker::OwnSeats,
@@ -29,7 +31,7 @@ use crate::{
     segments::Segments,
 };
 
-/// For each of the two views. Past it a job still runs, but replays some lanes from the start of their era.
+/// For each of the two views, and for keepsakes. Past it a job still runs, but replays some lanes from the start of their era.
 const CACHE_BYTES: usize = 256 << 20;
 
 pub(crate) struct RingScheme {
@@ -40,6 +42,7 @@ pub(crate) struct RingScheme {
     workers: Cache<WorkerIx, Vec<OwnSeats>>,
     /// By the lane's first seat.
     seatings: Cache<Seat, LaneCursor>,
+    keepsakes: Keepsakes,
 }
 
 impl RingScheme {
@@ -51,26 +54,42 @@ impl RingScheme {
             layout_segments: lanes.layout_segments(),
             workers: Cache::new(CACHE_BYTES),
             seatings: Cache::new(CACHE_BYTES),
+            keepsakes: Keepsakes::new(&spec.sizes, members.count(), CACHE_BYTES),
             lanes,
         }
     }
 }
 
 impl Scheme for RingScheme {
+    fn slice(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<SampleId> {
+        let mut slice = Vec::new();
+        for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
+            own.slice(&self.lanes.of(own.lane_first), epoch, &mut slice);
+        }
+        slice
+    }
+
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
         let mut holdings = Vec::new();
         for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
-            own.holdings(&self.lanes, epoch, &mut holdings);
+            let lane = self.lanes.of(own.lane_first);
+            own.holdings(&lane, epoch, &mut holdings);
+            let kept = self.keepsakes.held(&lane, &self.seats, epoch, 0..lane.len);
+            let holding = |sample| Holding { sample: lane.sample(sample), due: Some(Holding::DISPENSABLE) };
+            holdings.extend(kept_by(&kept, worker).map(holding));
         }
         merge_holdings(holdings)
     }
 
     fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Arrival> {
         let mut arrivals = Vec::new();
-        if epoch > 0 {
-            let segments = self.steps.to(&self.lanes, epoch);
-            for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
-                own.arrivals(&self.lanes, segments, epoch, &mut arrivals);
+        let segments = self.steps.to(&self.lanes, epoch);
+        for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
+            let lane = self.lanes.of(own.lane_first);
+            if let Some(period) = lane.period_started_by(epoch) {
+                let kept: Vec<_> =
+                    kept_by(self.keepsakes.used_in(&lane, &self.seats, period), worker).collect();
+                own.arrivals(&lane, segments, period, &kept, &mut arrivals);
             }
         }
         arrivals
@@ -79,9 +98,10 @@ impl Scheme for RingScheme {
     fn groups(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(&Group)) {
         let numbers = self.steps.to(&self.lanes, epoch).samples(segment);
         for lane in self.lanes.within(numbers.clone()) {
-            if let (period @ 1.., 0) = lane.clock(epoch) {
+            if let Some(period) = lane.period_started_by(epoch) {
                 let cursor = self.seatings.get(lane.first, || LaneCursor::new(&lane));
-                cursor.groups(&lane, &self.seats, period, numbers.clone(), emit);
+                let kept = self.keepsakes.used_in(&lane, &self.seats, period);
+                cursor.groups(&lane, &self.seats, period, numbers.clone(), kept, emit);
             }
         }
     }
@@ -90,6 +110,12 @@ impl Scheme for RingScheme {
         let mut uses = Vec::new();
         for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
             own.last_uses(&self.lanes, &mut self.steps, epoch, &mut uses);
+            // Keepsakes outlast the samples that they come with, so they are set apart from those.
+            let lane = self.lanes.of(own.lane_first);
+            let last_epoch = epoch.saturating_add((lane.shape.period() - 1 - lane.clock(epoch).1).into());
+            let kept = self.keepsakes.held(&lane, &self.seats, last_epoch, 0..lane.len);
+            let far_off = |sample| LastUse { sample: lane.sample(sample), epochs: u32::MAX, segment: 0 };
+            uses.extend(kept_by(&kept, worker).map(far_off));
         }
         uses
     }
@@ -98,7 +124,8 @@ impl Scheme for RingScheme {
         let numbers = self.layout_segments.samples(segment);
         for lane in self.lanes.within(numbers.clone()) {
             let cursor = self.seatings.get(lane.first, || LaneCursor::new(&lane));
-            cursor.holders(&lane, &self.seats, epoch, numbers.clone(), emit);
+            let kept = self.keepsakes.held(&lane, &self.seats, epoch, lane.slots(numbers.clone()));
+            cursor.holders(&lane, &self.seats, epoch, numbers.clone(), &kept, emit);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A worker's view of the rings, at a cost that depends only on its own seats.
 
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use super::{
     cursor::{Cursor, Occupants},
@@ -11,7 +11,7 @@ use crate::{Arrival, Epoch, Holding, LastUse, SampleId, seats::Seat, segments::S
 
 /// One worker's seats in one lane.
 pub(super) struct OwnSeats {
-    lane_first: Seat,
+    pub lane_first: Seat,
     cursor: Cursor<Occupants>,
 }
 
@@ -30,19 +30,18 @@ impl OwnSeats {
         (all, bytes)
     }
 
-    /// A sample may come more than once.
-    pub fn holdings(&mut self, lanes: &Lanes, epoch: Epoch, holdings: &mut Vec<Holding>) {
-        let lane = lanes.of(self.lane_first);
+    pub fn slice(&mut self, lane: &Lane, epoch: Epoch, slice: &mut Vec<SampleId>) {
         let (period, now) = lane.clock(epoch);
-        let (occupants, rings) = (self.cursor.seek(&lane, period), lane.rings(period));
-        for (time, step) in (0u32..).zip(lane.route).skip(lane.shape.first_holder(now) as usize) {
+        slice.extend(self.owned(lane, period, now));
+    }
+
+    /// A sample may come more than once.
+    pub fn holdings(&mut self, lane: &Lane, epoch: Epoch, holdings: &mut Vec<Holding>) {
+        let (period, now) = lane.clock(epoch);
+        for time in lane.shape.first_holder(now)..lane.shape.period() {
             // What has been trained on and is still held is side information for the next period.
             let due = Some(time.checked_sub(now).unwrap_or(lane.shape.period() - now));
-            holdings.extend(occupants.of_source(step.source).iter().map(|&occupant| {
-                let position = rings.position(occupant);
-                let heir = round(&rings.around(position), position, -(step.mate as i32));
-                Holding { sample: lane.sample(rings.sample(heir)), due }
-            }));
+            holdings.extend(self.owned(lane, period, time).map(|sample| Holding { sample, due }));
         }
     }
 
@@ -58,21 +57,30 @@ impl OwnSeats {
         }));
     }
 
+    /// The samples in these seats in one step of a period.
+    fn owned(&mut self, lane: &Lane, period: u64, time: u32) -> impl Iterator<Item = SampleId> {
+        let (step, rings) = (lane.route[time as usize], lane.rings(period));
+        self.cursor.seek(lane, period).of_source(step.source).iter().map(move |&occupant| {
+            let position = rings.position(occupant);
+            lane.sample(rings.sample(round(&rings.around(position), position, -(step.mate as i32))))
+        })
+    }
+
+    /// What starts `period`, for a worker that has `kept` some samples besides its sources. They are sorted.
     pub fn arrivals(
         &mut self,
-        lanes: &Lanes,
+        lane: &Lane,
         segments: &Segments,
-        epoch: Epoch,
+        period: u64,
+        kept: &[Slot],
         arrivals: &mut Vec<Arrival>,
     ) {
-        let lane = lanes.of(self.lane_first);
-        let (period, 0) = lane.clock(epoch) else { return };
         let restarts = lane.era_start(period) == period;
-        let held = if restarts { self.held_at_end(&lane, period - 1) } else { Vec::new() };
+        let held = if restarts { self.held_at_end(lane, period - 1) } else { Vec::new() };
 
         let rings = lane.rings(period);
         let mut positions: Vec<u32> =
-            self.cursor.seek(&lane, period).all().iter().map(|&sample| rings.position(sample)).collect();
+            self.cursor.seek(lane, period).all().iter().map(|&sample| rings.position(sample)).collect();
         positions.sort_unstable();
         positions.dedup();
         for own in positions.chunk_by(|&a, &b| rings.around(a) == rings.around(b)) {
@@ -85,15 +93,17 @@ impl OwnSeats {
             let id = |position: u32| lane.sample(rings.sample(position));
             if restarts {
                 let wanted = heirs.map(id).filter(|sample| held.binary_search(sample).is_err());
-                arrivals.extend(wanted.map(|sample| Arrival {
-                    segment,
-                    wants: smallvec![sample],
-                    uses: smallvec![],
-                }));
+                arrivals.extend(wanted.map(|sample| Arrival::plain(segment, sample)));
             } else {
-                let wants: SmallVec<_> = heirs.filter(|position| !own.contains(position)).map(id).collect();
+                let is_kept =
+                    |position: &u32| !kept.is_empty() && kept.binary_search(&rings.sample(*position)).is_ok();
+                let keepsake = ring.clone().find(is_kept);
+                let held = || own.iter().copied().chain(keepsake);
+                let wants: SmallVec<_> =
+                    heirs.filter(|&heir| held().all(|held| held != heir)).map(id).collect();
                 if !wants.is_empty() {
-                    arrivals.push(Arrival { segment, wants, uses: own.iter().copied().map(id).collect() });
+                    let (uses, keepsake) = (held().map(id).collect(), keepsake.map(id));
+                    arrivals.push(Arrival { segment, wants, uses, keepsake });
                 }
             }
         }

@@ -79,6 +79,7 @@ impl Scheme for Structured {
                         segment,
                         wants: pick(receiver.wants),
                         uses: pick(receiver.holds),
+                        keepsake: None,
                     }));
                 }
             }
