@@ -10,10 +10,11 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use indexmap::IndexSet;
 use mio::{Events, Interest, Poll, Token, Waker};
 use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time};
 use reshuffle_wire::message;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
     connection::Connection,
@@ -40,7 +41,8 @@ pub struct Network {
     handshakes: Handshakes,
     connections: FxHashMap<LinkId, Connection>,
     readable: BTreeSet<LinkId>,
-    unflushed: BTreeSet<LinkId>,
+    /// In the order in which they were first written to, which a machine may use to say what is urgent.
+    unflushed: IndexSet<LinkId, FxBuildHasher>,
     broken: Vec<LinkId>,
     /// Set aside for unfinished messages since they were last counted.
     uncounted_bytes: usize,

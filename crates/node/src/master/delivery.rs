@@ -50,6 +50,8 @@ impl Master {
                 orders.extend(map.map(|(worker, needs)| (link, Order::Map { worker, needs })));
             }
         }
+        // Relays first, so that none of a new goal's bytes is charged to the last release.
+        orders.sort_by_key(|(link, _)| matches!(self.nodes[link].kind, NodeKind::Sender(_)));
         orders.into_iter().for_each(|(link, order)| _ = self.order(link, order, out));
     }
 
@@ -132,7 +134,8 @@ impl Master {
 
 impl WorkerSlot {
     pub(super) fn horizon(&self, goal: GoalId) -> u32 {
-        self.progress(goal).filter(|_| self.needs.is_some()).map_or(0, |progress| progress.horizon)
+        let horizon = self.progress(goal).map_or(self.foreseen_horizon, |progress| progress.horizon);
+        if self.needs.is_some() { horizon } else { 0 }
     }
 }
 

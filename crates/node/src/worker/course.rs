@@ -1,13 +1,13 @@
 //! What the master's word means for this worker: which slice trainers may read, and which comes next.
 
-use reshuffle_plan::{Budget, Cohorts, Epoch, Membership, SampleId, Scheme, Share, Stream};
+use reshuffle_plan::{Budget, Epoch, LastUse, Membership, SampleId, Scheme, Share, Stream};
 use reshuffle_wire::{
-    control::{Directive, Goal, JobState, Release},
+    control::{Directive, Goal, JobState, Outlook, Release},
     local::{Lease, NO_LEASE},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::shelf::Shelf;
+use super::{leg::Bearing, shelf::Shelf};
 use crate::{Memory, Time};
 
 pub struct Course {
@@ -25,6 +25,14 @@ pub struct Course {
     /// Why this worker cannot reach the goal, and the remedy. Meanwhile it keeps what it holds.
     pub shortfall: Option<String>,
     /// The samples of the coming slice that were not ours before.
+    newcomers: Vec<SampleId>,
+    foreseen: Option<Foreseen>,
+}
+
+/// How things will stand if the goal is released and the next epoch follows, as it nearly always does.
+struct Foreseen {
+    aim: Aim,
+    readable: Readable,
     newcomers: Vec<SampleId>,
 }
 
@@ -56,6 +64,7 @@ impl Course {
             readable: None,
             shortfall: None,
             newcomers: Vec::new(),
+            foreseen: None,
         }
     }
 
@@ -94,6 +103,12 @@ impl Course {
         if carries_on || (aim.goal.is_none() && !is_new_release) {
             return;
         }
+        if let Some(Foreseen { readable, newcomers, .. }) = self.foreseen.take().filter(|it| it.aim == aim)
+            && shelf.begin_next(now)
+        {
+            (self.aim, self.readable, self.newcomers) = (Some(aim), Some(readable), newcomers);
+            return;
+        }
         let mut demanded = if self.readable.is_none() { Vec::new() } else { shelf.intake.pinned() };
         if is_new_release {
             self.readable = aim.release.clone().and_then(|release| self.slice_of(release, shelf));
@@ -102,14 +117,32 @@ impl Course {
         // With no goal and no release there is nothing to go by yet, and all that is held is kept.
         if aim.goal.is_some() || aim.release.is_some() {
             let share = self.share_of(&aim, shelf);
+            self.newcomers = share.as_ref().map_or(Vec::new(), |it| newcomers(&it.0, self.readable.as_ref()));
             self.turn_shelf(now, share, is_new_release, demanded, shelf);
         }
         self.aim = Some(aim);
     }
 
+    /// For a worker that only waits for its goal's release: what it will need of the step after that.
+    pub fn look_ahead(&mut self, shelf: &mut Shelf) -> Option<Outlook> {
+        let Goal { id, epoch, .. } = self.goal.filter(|goal| goal.stream != Stream::Everything)?;
+        let members = self.state.roster.members.clone();
+        let release =
+            Release { serial: self.state.serial().checked_add(1)?, epoch, members: members.clone() };
+        let readable = self.slice_of(release.clone(), shelf)?;
+        let aim = Aim { release: Some(release), members, goal: Some((epoch.checked_add(1)?, Stream::Step)) };
+        let (share, last_uses) = self.share_of(&aim, shelf).ok()?;
+        let newcomers = newcomers(&share, Some(&readable));
+        let (budget, pinned, outgoing_bytes) = (self.budget(), &readable.samples[..], readable.bytes);
+        let intake = shelf.prepare(Bearing { share, last_uses, budget, pinned, outgoing_bytes });
+        self.foreseen = Some(Foreseen { aim, readable, newcomers });
+        Some(Outlook { after: id, needs: intake.needs(), horizon: intake.horizon() })
+    }
+
     /// Sizes are known only roughly until samples arrive, so a slice may prove too big late.
     pub fn watch_slice_size(&mut self, now: Time, shelf: &mut Shelf) {
         if let Some(line) = shelf.intake.oversized_slice().and_then(|bytes| self.disk_shortfall(bytes)) {
+            self.foreseen = None;
             self.turn_shelf(now, Err(line), false, shelf.intake.pinned(), shelf);
         }
     }
@@ -118,19 +151,23 @@ impl Course {
     fn turn_shelf(
         &mut self,
         now: Time,
-        share: Result<Share, String>,
+        share: Result<(Share, Vec<LastUse>), String>,
         is_new_release: bool,
         demanded: Vec<SampleId>,
         shelf: &mut Shelf,
     ) {
         self.shortfall = share.as_ref().err().cloned();
         self.shortfall.iter().for_each(|line| tracing::info!("this worker {line}"));
-        let share = share.unwrap_or_else(|_| Share::keeping(shelf.intake.held()));
+        let (share, last_uses) = share.unwrap_or_else(|_| (Share::keeping(shelf.intake.held()), Vec::new()));
         let readable = self.readable.as_ref();
         let pinned = readable.filter(|_| is_new_release).map_or(&demanded, |readable| &readable.samples);
-        let budget = Budget::new(self.disk_bytes, &self.state.spec, self.state.roster.members.count());
-        shelf.aim(now, share, budget, pinned, readable.map_or(0, |readable| readable.bytes));
+        let outgoing_bytes = readable.map_or(0, |readable| readable.bytes);
+        shelf.aim(now, Bearing { share, last_uses, budget: self.budget(), pinned, outgoing_bytes });
         demanded.into_iter().for_each(|sample| shelf.intake.pin(sample));
+    }
+
+    fn budget(&self) -> Budget {
+        Budget::new(self.disk_bytes, &self.state.spec, self.state.roster.members.count())
     }
 
     fn check_memory(&self, members: &Membership, stream: Stream) -> Result<(), String> {
@@ -167,25 +204,19 @@ impl Course {
         })
     }
 
-    fn share_of(&mut self, aim: &Aim, shelf: &mut Shelf) -> Result<Share, String> {
+    fn share_of(&mut self, aim: &Aim, shelf: &Shelf) -> Result<(Share, Vec<LastUse>), String> {
         aim.release.iter().try_for_each(|release| self.check_memory(&release.members, Stream::Step))?;
         aim.goal.iter().try_for_each(|&(_, stream)| self.check_memory(&aim.members, stream))?;
-        let sizes = self.state.spec.sizes.clone();
-        let share = match (aim.goal, aim.members.index_of(&self.name)) {
+        let samples = self.state.spec.sizes.samples();
+        let (share, last_uses) = match (aim.goal, aim.members.index_of(&self.name)) {
             (Some((epoch, stream)), Some(worker)) => {
                 let scheme = self.scheme_for(&aim.members);
-                let share = Share::new(scheme, stream, epoch, worker, sizes.samples());
-                let missing = share.holdings.iter().filter(|it| shelf.size_of(it.sample).is_none());
-                shelf.cohorts = Cohorts::new(&sizes, missing.copied(), scheme.last_uses(epoch, worker));
-                share
+                (Share::new(scheme, stream, epoch, worker, samples), scheme.last_uses(epoch, worker))
             }
-            _ => Share::NONE,
+            _ => (Share::NONE, Vec::new()),
         };
-        let mut ours = self.readable.as_ref().map_or(Vec::new(), |readable| readable.samples.clone());
-        ours.sort_unstable();
-        self.newcomers = share.slice().filter(|sample| ours.binary_search(sample).is_err()).collect();
         let least_bytes = share.slice().map(|sample| self.least_size(sample, shelf));
-        self.disk_shortfall(least_bytes.fold(0, u64::saturating_add)).map_or(Ok(share), Err)
+        self.disk_shortfall(least_bytes.fold(0, u64::saturating_add)).map_or(Ok((share, last_uses)), Err)
     }
 
     fn least_size(&self, sample: SampleId, shelf: &Shelf) -> u64 {
@@ -202,4 +233,10 @@ impl Course {
     pub fn moved_bytes(&self, shelf: &Shelf) -> u64 {
         self.newcomers.iter().filter_map(|&sample| shelf.size_of(sample)).sum()
     }
+}
+
+fn newcomers(share: &Share, readable: Option<&Readable>) -> Vec<SampleId> {
+    let mut ours = readable.map_or(Vec::new(), |readable| readable.samples.clone());
+    ours.sort_unstable();
+    share.slice().filter(|sample| ours.binary_search(sample).is_err()).collect()
 }

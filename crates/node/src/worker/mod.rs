@@ -4,6 +4,7 @@
 mod course;
 mod desk;
 mod inlet;
+mod leg;
 mod shelf;
 
 use std::time::Duration;
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use reshuffle_plan::JobSpec;
 use reshuffle_store::{Disk, OpenError, Store};
 use reshuffle_wire::{
-    control::{GoalId, GoalProgress, JobState, Order, Role, Term, ToMaster, WorkerReport},
+    control::{Goal, GoalId, GoalProgress, JobState, Order, Role, Term, ToMaster, WorkerReport},
     local::{JobSummary, Progress, Request, Response},
     message,
     relay::ToRelay,
@@ -64,6 +65,7 @@ pub struct Worker {
     /// When the needs for the present goal must be sent at the latest.
     needs_due: Option<Time>,
     needs_sent_for: Option<GoalId>,
+    has_looked_ahead: bool,
     note_due: Option<Time>,
     horizon: (u32, Time),
     report: WorkerReport,
@@ -95,6 +97,7 @@ impl Worker {
             desk: Desk::new(name.clone(), config.counter),
             needs_due: None,
             needs_sent_for: None,
+            has_looked_ahead: false,
             note_due: None,
             horizon: (0, Time::ZERO),
             report: WorkerReport::default(),
@@ -199,7 +202,18 @@ impl Worker {
         {
             shelf.sync(now);
             self.master.send(&ToMaster::Needs { goal: goal.id, needs: shelf.intake.needs() }, out);
-            self.needs_sent_for = Some(goal.id);
+            (self.needs_sent_for, self.has_looked_ahead) = (Some(goal.id), false);
+        }
+        let asked = self.desk.asking(&course.state.roster.members);
+        let is_asked_for = |goal: Goal| (asked, self.needs_sent_for) == (Some(goal.epoch), Some(goal.id));
+        let only_waits =
+            course.goal.is_some_and(is_asked_for) && shelf.is_ready() && course.shortfall.is_none();
+        // Before the report that may complete the barrier, so that the link need not idle after it.
+        if only_waits && !self.has_looked_ahead && self.inlet.hears_all_relays() {
+            self.has_looked_ahead = true;
+            if let Some(outlook) = course.look_ahead(shelf) {
+                self.master.send(&ToMaster::Outlook(outlook), out);
+            }
         }
         if shelf.has_changed && (now >= self.horizon.1 || shelf.intake.is_unhindered()) {
             self.horizon = (shelf.intake.horizon(), now + shelf.pause_between_passes());

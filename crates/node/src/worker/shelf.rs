@@ -6,6 +6,7 @@ use reshuffle_plan::{Budget, Cohorts, Intake, Label, Mask, SampleId, Share, Size
 use reshuffle_store::{PutError, Store};
 use reshuffle_wire::{block::Block, local::Entry, message::Malformed};
 
+use super::leg::{Bearing, Leg};
 use crate::{Time, machine::ms};
 
 /// Bounds what a crash costs, and how long the epoch's last sync takes.
@@ -18,7 +19,9 @@ const RETRY_DISK_AFTER: Duration = ms(1000);
 pub struct Shelf {
     store: Store,
     pub intake: Intake,
-    pub cohorts: Cohorts,
+    cohorts: Cohorts,
+    /// The leg after this one, until anything is put or removed.
+    next: Option<Leg>,
     sizes: SizeProfile,
     /// Samples that come in stripes, with the byte ranges that are still to come.
     drafts: BTreeMap<SampleId, Vec<Range<u64>>>,
@@ -60,6 +63,7 @@ impl Shelf {
             store,
             intake,
             cohorts: Cohorts::default(),
+            next: None,
             sizes,
             piled_up_bytes: 0,
             drafts: BTreeMap::new(),
@@ -72,22 +76,31 @@ impl Shelf {
         }
     }
 
-    /// Turns to a new share of the layout. Of `pinned`, only what is held stays pinned.
-    pub fn aim(&mut self, now: Time, share: Share, budget: Budget, pinned: &[SampleId], outgoing_bytes: u64) {
+    /// Turns to a new share of the layout.
+    pub fn aim(&mut self, now: Time, bearing: Bearing) {
         self.drafts().collect::<Vec<_>>().into_iter().for_each(|sample| self.discard(sample));
         self.sync(now);
-        self.intake = Intake::new(
-            share,
-            &self.sizes,
-            budget,
-            self.store.samples(),
-            pinned.iter().copied(),
-            outgoing_bytes,
-        );
-        self.free_spent();
-        self.intake.shed_excess().into_iter().for_each(|sample| self.store.remove(sample));
+        self.next = Some(Leg::new(bearing, &self.store, &self.sizes));
+        self.begin_next(now);
+    }
+
+    /// Works out the leg after this one, and disturbs nothing. Only for a shelf that [is ready](Self::is_ready).
+    pub fn prepare(&mut self, bearing: Bearing) -> &Intake {
+        &self.next.insert(Leg::new(bearing, &self.store, &self.sizes)).intake
+    }
+
+    /// Returns whether there was one to begin.
+    pub fn begin_next(&mut self, now: Time) -> bool {
+        let Some(Leg { intake, cohorts, to_remove, early, .. }) = self.next.take() else { return false };
+        (self.intake, self.cohorts) = (intake, cohorts);
+        to_remove.into_iter().for_each(|sample| self.store.remove(sample));
         self.fit_to_budget(now);
         (self.lacks_more, self.has_changed) = (true, true);
+        for mut block in early {
+            // It was found sound when it came.
+            _ = self.receive(now, &mut block);
+        }
+        true
     }
 
     fn fit_to_budget(&mut self, now: Time) {
@@ -110,6 +123,11 @@ impl Shelf {
             }
             holds |= Mask::from(self.store.size_of(label.sample) == Some(label.size)) << index;
             wants |= Mask::from(self.wants(label.sample)) << index;
+        }
+        let is_for = |next: &&mut Leg| block.header.labels.iter().any(|it| next.intake.wants(it.sample));
+        if let Some(next) = self.next.as_mut().filter(|next| wants == 0 && is_for(next)) {
+            next.keep_early(bytes);
+            return Ok(());
         }
         let mut used = Vec::new();
         let decoding = block.decode(holds, wants, &mut self.scratch, |label, offset, into| {
@@ -198,6 +216,7 @@ impl Shelf {
     }
 
     fn make_room(&mut self, now: Time, label: &Label) -> bool {
+        self.next = None;
         if !self.intake.has_room(label.size) && self.intake.has_spent() {
             self.sync(now);
         }
@@ -218,6 +237,7 @@ impl Shelf {
     }
 
     fn discard(&mut self, sample: SampleId) {
+        self.next = None;
         self.store.remove(sample);
         self.drafts.remove(&sample);
         self.intake.removed(sample);
@@ -251,6 +271,7 @@ impl Shelf {
 
     fn free_spent(&mut self) {
         for sample in self.intake.take_spent() {
+            self.next = None;
             self.store.remove(sample);
             self.drafts.remove(&sample);
         }

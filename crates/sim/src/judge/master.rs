@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use reshuffle_plan::{Membership, Needs};
+use reshuffle_plan::{Epoch, Membership, Needs, Stream};
 use reshuffle_wire::control::{
-    Directive, Goal, GoalId, JobState, Order, Release, Role, ToMaster, WorkerReport,
+    Directive, Goal, GoalId, JobState, Order, Outlook, Release, Role, ToMaster, WorkerReport,
 };
 
 use super::{Verdict, ensure};
@@ -28,6 +28,8 @@ struct Conversation {
     goal: Option<Goal>,
     report: WorkerReport,
     needs: Option<(GoalId, Needs)>,
+    /// For the step after the goal that it was given then.
+    outlook: Option<(Epoch, Membership, Needs)>,
 }
 
 impl MasterWatch {
@@ -41,6 +43,11 @@ impl MasterWatch {
             }
             ToMaster::Worker(report) => conversation.report = report,
             ToMaster::Needs { goal, needs } => conversation.needs = Some((goal, needs)),
+            ToMaster::Outlook(Outlook { after, needs, .. }) => {
+                let goal = conversation.goal.filter(|goal| goal.id == after);
+                let known = goal.zip(conversation.members.clone());
+                conversation.outlook = known.map(|(goal, members)| (goal.epoch + 1, members, needs));
+            }
             _ => {}
         }
     }
@@ -63,8 +70,12 @@ impl MasterWatch {
                     return Err(format!("{} was given a map before any goal", from.peer));
                 };
                 let (name, said) = (&members.names()[*worker as usize], Some((goal.id, needs.clone())));
+                let foreseen = Some((goal.epoch, members.clone(), needs.clone()));
+                let vouches = |talk: &Conversation| {
+                    talk.needs == said || (goal.stream == Stream::Step && talk.outlook == foreseen)
+                };
                 ensure!(
-                    *needs == Needs::NOTHING || self.with(from.host, name).any(|talk| talk.needs == said),
+                    *needs == Needs::NOTHING || self.with(from.host, name).any(vouches),
                     "promise 3: {} has senders code against a map that {name} does not vouch for",
                     from.host
                 );

@@ -6,9 +6,9 @@ use std::{
 };
 
 use reshuffle_node::Time;
-use reshuffle_plan::{Epoch, Membership, Needs, SampleId, Wanted};
+use reshuffle_plan::{Arrival, Epoch, Membership, Needs, SampleId, Stream, Wanted};
 use reshuffle_wire::{
-    control::{Directive, Goal, Order, Release, ToMaster, WorkerReport},
+    control::{Directive, Goal, Order, Outlook, Release, ToMaster, WorkerReport},
     local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
 };
 
@@ -107,6 +107,7 @@ impl WorkerWatch {
         match message {
             ToMaster::Worker(report) => self.reported(now, report),
             ToMaster::Needs { needs, .. } => self.check_needs(needs, slices),
+            ToMaster::Outlook(outlook) => self.check_outlook(outlook, slices),
             _ => Ok(()),
         }
     }
@@ -145,21 +146,32 @@ impl WorkerWatch {
         };
         let index = roster.index_of(name).ok_or("a worker that is no member has needs")?;
         let arrivals = slices.arrivals(goal, roster, index);
-        let wants = |sample: &SampleId| match &needs.wanted {
-            Wanted::AllBut(skipped) => !skipped.contains(sample),
-            Wanted::Only(wanted) => wanted.contains(sample),
-        };
         // In a storm a sample can be lost or pushed out, and be wanted again for good reason.
         if self.only_master_fails {
             let held = self.disk.durable();
             let offered = arrivals.iter().flat_map(|arrival| arrival.wants.iter());
             let samples = self.process.coming.iter().chain(offered).copied();
-            let wanted_anyway = BTreeSet::from_iter(samples.filter(|it| wants(it) && held.contains(it)));
+            let wanted_anyway =
+                BTreeSet::from_iter(samples.filter(|it| wants(needs, it) && held.contains(it)));
             let first = self.process.wanted_though_held.entry(goal.epoch).or_insert(wanted_anyway.clone());
             let again = &wanted_anyway - first;
             ensure!(again.is_empty(), "promise 4: {name} has samples {again:?} sent again");
         }
-        let arrivals = arrivals.iter().filter(|arrival| arrival.wants.iter().any(wants));
+        self.check_side_information(&arrivals, needs)
+    }
+
+    fn check_outlook(&mut self, outlook: &Outlook, slices: &mut Slices) -> Verdict {
+        let (name, goal) = (&self.name, self.process.goal.filter(|goal| goal.id == outlook.after));
+        let (Some(goal), Some(roster)) = (goal, &self.process.roster) else {
+            return Err(format!("{name} looks past a goal that it does not have"));
+        };
+        let index = roster.index_of(name).ok_or("a worker that is no member has an outlook")?;
+        let next = Goal { epoch: goal.epoch + 1, stream: Stream::Step, ..goal };
+        self.check_side_information(&slices.arrivals(next, roster, index), &outlook.needs)
+    }
+
+    fn check_side_information(&mut self, arrivals: &[Arrival], needs: &Needs) -> Verdict {
+        let arrivals = arrivals.iter().filter(|arrival| arrival.wants.iter().any(|it| wants(needs, it)));
         let credited = arrivals.flat_map(|arrival| arrival.uses.iter().copied());
         self.disk.check_durable(credited.filter(|used| !needs.lacks.contains(used)), "offered to decode with")
     }
@@ -239,6 +251,13 @@ impl WorkerWatch {
             None if may_lack => Ok(()),
             None => Err(format!("promise 2: {name} begins an epoch without sample {sample}")),
         }
+    }
+}
+
+fn wants(needs: &Needs, sample: &SampleId) -> bool {
+    match &needs.wanted {
+        Wanted::AllBut(skipped) => !skipped.contains(sample),
+        Wanted::Only(wanted) => wanted.contains(sample),
     }
 }
 
