@@ -63,6 +63,7 @@ impl CorpusFlags {
 pub fn begin(name: String, security: &SecurityFlags) -> Result<(Identity, Network)> {
     logging::sign(&name);
     allow_many_files();
+    keep_freed_memory();
     // By default a write beyond `ulimit -f` kills. With a handler it fails, as on any full disk.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default())?;
     Ok((Identity { name, incarnation: random() as u32 }, Network::new(security.load()?)?))
@@ -116,6 +117,16 @@ pub fn memory() -> Memory {
         limit.trim().parse().ok()
     });
     Memory { bytes: group_limits.chain(getrlimit(Resource::As).current).fold(machine_bytes, u64::min) / 2 }
+}
+
+/// TLS allocates every record and frees them by the dozen. Left alone, glibc hands that memory back to the
+/// kernel each time, and faults it in again.
+fn keep_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    for setting in [libc::M_TRIM_THRESHOLD, libc::M_MMAP_THRESHOLD] {
+        // SAFETY: this only sets a number, under the allocator's own lock.
+        unsafe { libc::mallopt(setting, 4 << 20) };
+    }
 }
 
 pub fn random() -> u64 {
