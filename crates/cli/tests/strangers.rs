@@ -124,8 +124,7 @@ impl Job {
     fn dial(&self, caller: Caller, address: &str) -> Link {
         let socket = TcpStream::connect(address).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        #[allow(deprecated, reason = "it is the provider that the program uses")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_file(self.path("ours/ca.pem")).unwrap()).unwrap();
         let builder =

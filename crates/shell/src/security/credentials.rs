@@ -17,6 +17,7 @@ use rcgen::{
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
+    crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
     server::WebPkiClientVerifier,
     version::TLS13,
@@ -75,8 +76,9 @@ impl Credentials {
         certificate: CertificateDer<'static>,
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, Box<dyn Error>> {
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs no cmake to build")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        // Every link is encrypted apart, so a relay pays for the cipher six times over. This is the fastest.
+        let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
         let verifier =

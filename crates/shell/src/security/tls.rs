@@ -13,7 +13,7 @@ use rustls::{AlertDescription, ClientConnection, Connection, ServerConnection};
 use super::{Credentials, Distrust, credentials::NODE_NAME};
 use crate::socket::Stream;
 
-/// All that a peer may send before it is known. Ours send about a tenth of it.
+/// All that a peer may send before it is known. Ours send about a fifth of it.
 const HANDSHAKE_BYTES: usize = 12 << 10;
 /// rustls reads 4 KiB at a time, which would be many system calls.
 const READ_AHEAD_BYTES: usize = 64 << 10;

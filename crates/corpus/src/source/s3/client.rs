@@ -23,10 +23,6 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
 
 /// The error never holds a setting's value, which might be a secret.
 pub fn connect(bucket: &str) -> Result<AmazonS3, String> {
-    // Fails only if a provider is installed already, which is as good.
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs no cmake to build")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-
     // Silence is limited instead of total time, which would fail large reads on slow links.
     let options = ClientOptions::new().with_timeout_disabled().with_read_timeout(Duration::from_secs(20));
     let backoff = BackoffConfig {

@@ -135,9 +135,6 @@ impl Gateway {
 }
 
 fn http_client(uses_tls: bool) -> Result<Client, Box<dyn Error>> {
-    // Fails only if a provider is installed already, which is as good.
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs no cmake to build")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
     let file = |variable| env::var_os(variable).map(fs::read).transpose();
     let mut builder = Client::builder().no_proxy().connect_timeout(CONNECT_WITHIN);
     match file("ETCDCTL_CACERT")? {
