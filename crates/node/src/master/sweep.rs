@@ -17,6 +17,8 @@ pub struct Sweep {
     returned: Vec<Range<u32>>,
     out: BTreeMap<LinkId, Vec<Range<u32>>>,
     sent: u32,
+    /// Chunks that each sender has finished, which stands for its speed.
+    finished: BTreeMap<LinkId, u32>,
 }
 
 impl Sweep {
@@ -24,23 +26,31 @@ impl Sweep {
     pub fn new(stream_bytes: u64) -> Self {
         let chunk_segments =
             (CHUNK_BYTES * u64::from(SEGMENTS) / stream_bytes.max(1)).clamp(1, MAX_CHUNK_SEGMENTS) as u32;
-        Self { chunk_segments, next: 0, returned: Vec::new(), out: BTreeMap::new(), sent: 0 }
+        let (next, returned, out, sent, finished) = Default::default();
+        Self { chunk_segments, next, returned, out, sent, finished }
     }
 
     pub fn hand_out(&mut self, senders: &[LinkId], horizon: u32) -> Vec<(LinkId, Range<u32>)> {
         let mut handed = Vec::new();
         loop {
             let load = |sender: &&LinkId| self.out.get(sender).map_or(0, Vec::len);
-            let Some(&sender) =
-                senders.iter().min_by_key(load).filter(|sender| load(sender) < CHUNKS_A_SENDER)
-            else {
-                break;
-            };
+            let with_room = senders.iter().filter(|sender| load(sender) < self.quota(**sender, senders));
+            let Some(&sender) = with_room.min_by_key(load) else { break };
             let Some(chunk) = self.returned.pop().or_else(|| self.fresh_chunk(horizon)) else { break };
             self.out.entry(sender).or_default().push(chunk.clone());
             handed.push((sender, chunk));
         }
         handed
+    }
+
+    /// The chunks that a sender may have at once. Near the end that is its share, by its speed, of all that
+    /// is unsent, so that a slow sender does not finish long after the rest.
+    fn quota(&self, sender: LinkId, senders: &[LinkId]) -> usize {
+        let speed = |sender| 1 + self.finished.get(sender).map_or(0, |&chunks| chunks as usize);
+        let unsent = self.out.values().map(Vec::len).sum::<usize>()
+            + self.returned.len()
+            + (SEGMENTS - self.next).div_ceil(self.chunk_segments) as usize;
+        (unsent * speed(&sender)).div_ceil(senders.iter().map(speed).sum()).min(CHUNKS_A_SENDER)
     }
 
     fn fresh_chunk(&mut self, horizon: u32) -> Option<Range<u32>> {
@@ -51,8 +61,10 @@ impl Sweep {
 
     pub fn sent(&mut self, sender: LinkId, segments: Range<u32>) {
         let Some(chunks) = self.out.get_mut(&sender) else { return };
-        self.sent +=
-            chunks.extract_if(.., |chunk| *chunk == segments).map(|chunk| chunk.len() as u32).sum::<u32>();
+        for chunk in chunks.extract_if(.., |chunk| *chunk == segments) {
+            self.sent += chunk.len() as u32;
+            *self.finished.entry(sender).or_default() += 1;
+        }
     }
 
     pub fn take_back(&mut self, sender: LinkId) {
@@ -75,6 +87,35 @@ impl Sweep {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The ticks that a stream takes if each sender needs so many for a chunk.
+    fn ticks_for_stream(ticks_a_chunk: &[u32]) -> u32 {
+        let senders: Vec<_> = (0..ticks_a_chunk.len() as u64).map(LinkId).collect();
+        let (mut sweep, mut ticks) = (Sweep::new(u64::MAX), 0);
+        while !sweep.is_over() {
+            ticks += 1;
+            sweep.hand_out(&senders, SEGMENTS);
+            for (sender, _) in senders.iter().zip(ticks_a_chunk).filter(|(_, each)| ticks % **each == 0) {
+                if let Some(chunk) = sweep.out[sender].first().cloned() {
+                    sweep.sent(*sender, chunk);
+                }
+            }
+        }
+        ticks
+    }
+
+    #[test]
+    fn senders_of_any_speeds_finish_together() {
+        for ticks_a_chunk in [&[1][..], &[1; 4], &[1, 1, 1, 4], &[1, 1, 1, 1, 1, 1, 1, 2]] {
+            let least =
+                f64::from(SEGMENTS) / ticks_a_chunk.iter().map(|&each| 1.0 / f64::from(each)).sum::<f64>();
+            let ticks = ticks_for_stream(ticks_a_chunk);
+            assert!(
+                f64::from(ticks) < 1.02 * least,
+                "{ticks_a_chunk:?}: {ticks} ticks, where {least} would do"
+            );
+        }
+    }
 
     #[test]
     fn a_dead_senders_segments_go_to_the_others_and_none_passes_the_horizon() {
