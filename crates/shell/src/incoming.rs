@@ -58,7 +58,12 @@ impl Incoming {
             match self.read_once(stream, buffers, messages) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
                 Ok(bytes) => budget = budget.saturating_sub(bytes),
-                Err(error) if is_not_ready(&error) => return self.await_rest(stream).map(|()| false),
+                Err(error) if is_not_ready(&error) => {
+                    // What came just before the mark was lowered may raise no event, so look once more.
+                    if !self.await_rest(stream)? {
+                        return Ok(false);
+                    }
+                }
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
             }
@@ -71,12 +76,14 @@ impl Incoming {
     }
 
     /// Part of a message is of no use, and waking for each packet costs both ends more than copying it.
-    fn await_rest(&mut self, stream: &mut dyn Stream) -> io::Result<()> {
+    /// Returns whether fewer bytes are awaited than before.
+    fn await_rest(&mut self, stream: &mut dyn Stream) -> io::Result<bool> {
         let lacking = Some(self.gap().len()).filter(|&bytes| bytes > SCRATCH_BYTES).unwrap_or(0);
-        if std::mem::replace(&mut self.awaited_bytes, lacking) != lacking {
+        let before = std::mem::replace(&mut self.awaited_bytes, lacking);
+        if lacking != before {
             stream.wake_after(lacking)?;
         }
-        Ok(())
+        Ok(lacking < before)
     }
 
     fn read_once(
