@@ -63,12 +63,31 @@ Mean link bytes of 12 epochs after the first, `plan --epochs 12` against `bench 
 
 The master's orders to workers are left out; they were 0.03% of the first row's `ring`. The forecast fails where a disk holds
 a handful of samples that each take several blocks: real workers fetched more plain than it expected. My first guess was that a
-worker gives up side information between two stripes of the group that needs it. Modelling that changed nothing. The likelier
-cause, not confirmed, is that stripes of several groups interleave, where the forecast takes one group at a time.
+worker gives up side information between two stripes of the group that needs it. Modelling that changed nothing. There are two causes,
+and either alone does nearly all the harm. Stripes of several groups interleave, where the forecast takes one group at a time. And
+a worker fetches what it could not decode at once, into the one free place that the next group needs, which then pushes out more side
+information. Gains, with `--spare 0` and `bench --epochs 13`:
+
+| | `plan` | `bench` | one batch encoded at a time | fetches wait for the stream | both |
+|---|---|---|---|---|---|
+| 8 workers, 96 x 6 MB | 1.66 | 1.30 | 1.34 | 1.32 | 1.66 |
+| 32 workers, 384 x 5 MB | 1.70 | 1.45 | | 1.50 | 1.70 |
+
+Neither was kept. Keeping groups apart would put all large samples on one thread, and cannot work with two senders. A little spare is the
+cure: with 0.5, 1 and 2 the forecast for the first row is within 1%.
 
 Two things that it showed. A disk smaller than the layout is much worse than a leaner layout: the scaled job on disks of two
 slices gains 2.26 with `--spare 2`, where a layout made for that disk gains nearly 4, so `plan` now suggests the spare that fits. And such a
 job's epochs are uneven (49 s at worst, 32 s on average), so give `--epochs` when a large job, which gets only four, is short of disk.
+
+I suspected that small disks suffer because a worker reports its needs once an epoch, and senders never hear what it gives up later. They do
+not: letting the forecast decode everything regardless, which no protocol could beat, changed no row below. The cost is that of the
+copies that do not fit, each of which comes plain to one worker. Gains for 24 workers and 4,800 x 16 KB:
+
+| `--disk`, in slices | 2.75 | 2.5 | 2 | 1.5 | 1.2 |
+|---|---|---|---|---|---|
+| `--spare 2`: `plan`, `bench` | 5.58, 5.55 | 3.97, 3.90 | 2.36, 2.32 | 1.51, 1.51 | 1.18, 1.20 |
+| the spare that fits: `bench` | 5.55 | 4.80 | 3.75 | 2.83 | 2.25 |
 
 ## Does every epoch save half?
 
