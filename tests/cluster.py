@@ -146,10 +146,6 @@ class Cluster:
         self._restarted.append(self._spawn(self.nodes[name]["argv"]))
         self.nodes[name]["pid"] = self._restarted[-1].pid
 
-    def wait(self):
-        """The exit code of a job that stops by itself."""
-        return self._up.wait(PATIENCE_S)
-
     def stop(self):
         for process in self._restarted:
             process.kill()
