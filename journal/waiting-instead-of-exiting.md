@@ -59,5 +59,6 @@ A billion samples on 10,000 workers come to 130 MB a worker and 170 MB a sender.
 A sender's fetches waited as ready-made batches, 65,536 of up to 1,024 items: about 8 GB. They now wait as lists of ids, 32 MiB in
 all. Looking for the bound showed a second queue with none: answers to empty fetches counted as no bytes.
 
-Not bounded by the node's memory: a sender keeps each worker's list of exceptions as the master sent it, so a hostile master that
-sends gigabytes of them is believed.
+A sender also keeps each worker's list of exceptions. Past a quarter of its memory it leaves further workers out of the stream, and
+they fetch. Still bounded only by the job: a relay that grants a huge window and confirms nothing makes a sender hold the 24 chunks
+of the stream that it has in hand.

@@ -13,7 +13,7 @@ use reshuffle_node::{
     sender::{Batch, Encoder, Encoders, Sender, SenderConfig},
     worker::{Counter, Worker, WorkerConfig},
 };
-use reshuffle_plan::{JobSpec, Label, Membership, SampleId, SchemeKind, SizeProfile, Stream};
+use reshuffle_plan::{JobSpec, Label, Membership, Needs, SampleId, SchemeKind, SizeProfile, Stream};
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
     control::{Directive, FromMaster, Goal, Order, RelayAddress, Roster},
@@ -221,4 +221,17 @@ fn fetches_from_a_relay_that_takes_nothing_do_not_pile_up() {
         assert!(HELD_BYTES.get() > 16 << 20, "the sender took the fetches in");
         assert_eq!(sender.complaint(), None);
     }
+}
+
+#[test]
+fn a_sender_keeps_only_so_many_exceptions() {
+    let spec = job(SchemeKind::Ring, 2.0, 10_000);
+    let mut sender = Victim::sender(spec.sizes.clone(), spec);
+    let goal = Goal { id: 1, epoch: 1, stream: Stream::Step };
+    sender.order(Order::Pursue { goal, members: Membership::numbered(100).unwrap() });
+    for worker in 0..100 {
+        sender.order(Order::Map { worker, needs: Needs { lacks: vec![0; 1 << 20], ..Needs::NO_EXCEPTIONS } });
+    }
+    assert!(HELD_BYTES.get() > 16 << 20, "the sender took the exceptions in");
+    assert_eq!(sender.complaint(), None);
 }

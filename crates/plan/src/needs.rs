@@ -36,6 +36,11 @@ impl Needs {
     pub const NO_EXCEPTIONS: Self = Self { wanted: Wanted::AllBut(Vec::new()), lacks: Vec::new() };
     pub const NOTHING: Self = Self { wanted: Wanted::Only(Vec::new()), lacks: Vec::new() };
 
+    pub fn memory_bytes(&self) -> u64 {
+        let (Wanted::AllBut(listed) | Wanted::Only(listed)) = &self.wanted;
+        ((listed.capacity() + self.lacks.capacity()) * size_of::<SampleId>()) as u64
+    }
+
     fn wants(&self, sample: SampleId) -> bool {
         match &self.wanted {
             Wanted::AllBut(skipped) => skipped.binary_search(&sample).is_err(),

@@ -186,7 +186,7 @@ impl Sender {
                 self.share = Some(Share::new(goal, members, spec, last.take()));
                 self.abandon_stream();
             }
-            (Order::Map { worker, needs }, _, Some(share)) => share.map(worker, needs),
+            (Order::Map { worker, needs }, _, Some(share)) => share.map(worker, needs, self.memory.bytes / 2),
             (Order::Send { segments }, _, Some(share)) => {
                 self.chunks_taken += 1;
                 share.assign(self.chunks_taken, segments);

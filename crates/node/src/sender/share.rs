@@ -32,6 +32,8 @@ pub struct Share {
     scheme: Box<dyn Scheme>,
     sizes: SizeProfile,
     map: StorageMap,
+    /// What each worker's exceptions take, and all of them.
+    map_bytes: (Vec<u64>, u64),
     /// Chunk numbers, with the segments that each has left to plan.
     unplanned: VecDeque<(u64, Range<u32>)>,
     /// Each with a count of the batches and bursts that it is still waiting for, plus one until planned.
@@ -48,13 +50,20 @@ impl Share {
             scheme: kept.unwrap_or_else(|| reshuffle_plan::scheme(spec, &members)),
             sizes: spec.sizes.clone(),
             map: StorageMap::new(members.count(), spec.sizes.clone()),
+            map_bytes: (vec![0; members.count() as usize], 0),
             members,
             unplanned: VecDeque::new(),
             chunks: BTreeMap::new(),
         }
     }
 
-    pub fn map(&mut self, worker: WorkerIx, needs: Needs) {
+    /// A worker whose exceptions would take the map past `most_bytes` is left out of the stream, and fetches.
+    pub fn map(&mut self, worker: WorkerIx, needs: Needs, most_bytes: u64) {
+        let (each, total) = &mut self.map_bytes;
+        let Some(own) = each.get_mut(worker as usize) else { return };
+        let others = *total - *own;
+        let needs = if others + needs.memory_bytes() <= most_bytes { needs } else { Needs::NOTHING };
+        (*own, *total) = (needs.memory_bytes(), others + needs.memory_bytes());
         self.map.set(worker, needs);
     }
 
