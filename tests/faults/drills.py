@@ -6,10 +6,12 @@ Drills only act and record. The checker judges.
 """
 
 import contextlib
+import errno
 import shutil
 import signal
 import threading
 import time
+from functools import partial
 
 from cluster import PATIENCE_S, free_port, in_parallel, wait_until, write_corpus
 from faults.checker import Checker, list_corpus, read_lines
@@ -102,8 +104,11 @@ class Drill:
         yield
         self.job.record.write("recovery", name=name, wiped=wiped, link_bytes=self.await_rest() - before)
 
-    def cut_all_power_when(self, condition, what, provoke):
-        """Disks are as slow as can be: a sync ends only once a later status shows the condition unmet."""
+    def cut_all_power_when(self, condition, what, provoke, failing_syncs=0):
+        """Disks are as slow as can be: a sync ends only once a later status shows the condition unmet.
+
+        The first `failing_syncs` of each worker fail, and lose what they were to save.
+        """
         is_met, is_cut = threading.Event(), threading.Event()
 
         def look(status):
@@ -111,12 +116,16 @@ class Drill:
                 is_met.set()
             return is_met.is_set()
 
-        def during_sync():
+        def during_sync(errors):
             time.sleep(0.05)  # for a word that was sent as the sync began to reach the master
             if look(self.job.live_status()):
                 is_cut.wait(PATIENCE_S)
+            return next(errors, 0)
 
-        with self.job.meddling(self.workers, during_sync):
+        with contextlib.ExitStack() as meddling:
+            for worker in self.workers:
+                errors = iter([errno.EIO] * failing_syncs)
+                meddling.enter_context(self.job.meddling([worker], partial(during_sync, errors)))
             provoke()
             self.job.await_status(look, what)
             self.job.cut_power(list(self.cluster.nodes))
@@ -135,11 +144,12 @@ def shown(status, field):
 def blackout_at_a_release(drill):
     """The master must know of the release with no worker there, and workers have slices with no sender."""
     job, cluster = drill.job, drill.cluster
-    for epoch in (0, 2):
+    for epoch, failing_syncs in [(0, 0), (2, 0), (4, 3)]:
         drill.cut_all_power_when(
             lambda status, epoch=epoch: status["epoch"] == epoch,
             f"epoch {epoch} is released",
-            lambda epoch=epoch: drill.ask(epoch),
+            partial(drill.ask, epoch),
+            failing_syncs,
         )
         began = time.time()
         job.restart(*drill.masters)
