@@ -19,6 +19,72 @@ instant" is the simulation's to check.
 Faults come in rounds of up to four on different nodes, with a wait for zero to two epochs after each. The waits make a stall a
 failure at the round that caused it, and they adapt the run to a slow machine with no timing assertion.
 
+## Seeing what the job heals
+
+The first fault run caught 5 of the 12 planted bugs, where the simulation caught all. It had no power cuts, one master and no byte
+counts. But adding those to the storm was not enough. With power cuts, failing syncs and a standby in it, the storm catches the same five,
+the unsaved release, and in two runs of three the ignored term. The rest stay hidden because the job heals: a worker that lost what it
+had acknowledged fetches it again, and nobody can say what a storm should cost.
+
+So the run now begins with six **drills**. Each is one fault on a job of its own, at the moment when a broken promise would show, with
+the healing either taken away (no sender runs) or counted. They only act and record, and the same checker judges them. They are less
+of a load than the storm: the link is busy, but trainers ask in step.
+
+**Power cuts.** Weighed, and only the last built:
+
+- LazyFS, a FUSE file system made for this. It is built from source and needs `/dev/fuse`, which `make test` cannot count on.
+- `dm-log-writes` or a virtual machine. They need root.
+- A preloaded library that logs every write. It must know each way to write, and misses `mmap` silently.
+- **A preloaded library that intercepts syncs.** The real files are the page cache. The test copies a file when its sync begins, and takes
+  the copy for durable when it ends; a folder's listing likewise. A cut rewrites the folder from the copies, with none or some of the
+  newer sectors. How and from which thread a write was made no longer matters, and one made during a sync is not covered by it.
+  Another way to *sync* would go unseen, so a seccomp filter ends the process at `O_DSYNC`, `msync`, io_uring or a raw system call.
+  Each sync costs a copy of the file, which suits stores of megabytes only.
+
+The test decides when a sync ends, so a drill need not hit a window of milliseconds: no sync ends until a later `status` has shown that
+the release has not yet happened. Writes are intercepted only to fail them. etcd's own disk is not cut.
+
+**An old master.** Pausing the leader past its lease tries the lease and not the term: the old leader steps down before it says a word.
+And a node that dials an old master teaches it the newer term. To reach the node's own fence, a proxy records what the old leader told
+a worker, as opaque bytes, and says it again two epochs after the takeover. A worker that obeys goes back to epoch 1, as its trainer sees.
+
+**Bytes.** The relay advertises a proxy's address, and the proxy counts what enters: each broadcast once, plus the workers' requests.
+With disks of five slices the job comes to rest between epochs, so a count has exact ends. `status` must agree within 5% and 32 KiB.
+
+## Which check catches which planted bug
+
+`make planted-bugs ARGS='--fault-runs 3'`, on a 32-core VM under a load of 30 to 50. With no bug nothing fails. Each bug failed 3 of 3
+fault runs; "before" is the first fault run. Checks are the `check_` methods of the checker.
+
+| bug | of 600 seeds | before | where, in 3 of 3 runs unless said | check |
+|---|---|---|---|---|
+| acknowledge before sync | 591 | 0 | `blackout_at_a_release`; `blackout_at_an_acknowledgement` | durability; link |
+| skip the hash after decoding | 9 | 3 | storm | bytes |
+| skip the hash after a restart | 27 | 3 | storm | bytes |
+| ignore the term | 37 | 0 | `an_old_master_is_heard_again`; storm (2) | terms |
+| ignore the term, in nodes only | 16 | 0 | `an_old_master_is_heard_again` | terms |
+| trust a wiped worker's old map | 37 | 0 | `wipe_at_the_barrier` | map |
+| release before all have asked | 450 | 3 | storm, and five drills | errors, liveness and others |
+| release before all hold their slices | 599 | 0 | `blackout_at_a_release` | durability |
+| release before all local ranks have asked | 502 | 3 | storm | barrier |
+| release without saving the record | 600 | 0 | both blackouts, `new_masters`, storm | master |
+| overrun the disk budget | 256 | 3 | `blackout_at_a_release`, storm | budget |
+| resend what was acknowledged | 88 | 0 | `new_masters`, `blackout_at_an_acknowledgement` | link |
+
+The drills were written with those twelve in view. So seven more were planted once, afterwards, with one fault run each:
+
+| bug | of 600 seeds | the fault run |
+|---|---|---|
+| ignore a failed sync | 28 | durability |
+| sync only the index | 597 | durability, link |
+| sync only the data | 600 | durability, link |
+| the real file's sync does nothing | 0 | durability, link |
+| the job record is renamed into place unsynced | 0 | master |
+| a new folder's parent is not synced | 0 | master, durability, terms |
+| a restarted worker forgets its term | 0 | terms |
+
+Three of the four that the simulation misses are in code that it does not run. The last is a gap in it.
+
 ## What it found
 
 No trainer ever got a wrong slice or a wrong byte. These were wrong:
@@ -32,6 +98,7 @@ No trainer ever got a wrong slice or a wrong byte. These were wrong:
 | a 300 MB sample at 0.1% loss, no cap | The epoch never ended: 3.5 GB had been sent when I looked. One lost stripe threw the whole sample away, at every attempt. | keep the draft and fetch its gaps, 8 MB at a time: the test takes 5 s |
 | garbage | 60 links that each began a 30 MB message took 1 GB in master, relay and worker. | links that have yet to finish a message share 32 MB |
 | deleting a running worker's data file | It went on with the open file, and its trainers got `Unreadable`. | it notices, and starts afresh under the same process id |
+| `blackout_at_an_acknowledgement` | A new master never synced its folder's parent, so a power cut could take the folder and the record, and the next master knew of no release. That is POSIX's letter; common file systems are kinder. | all folders are claimed by one function, which syncs |
 | bad input | A refused `up` deleted `cluster.json`, which the next run reads. | put it back |
 
 ## Where the tests were wrong
@@ -42,9 +109,16 @@ No trainer ever got a wrong slice or a wrong byte. These were wrong:
   because the line includes the next epoch, fetched early and in vain. No job that prefetches can avoid that, so the test counts from
   the request. With equal samples `ring`'s whole line was 1.05-1.06 at 12 workers and 1.01-1.02 at 60.
 - I expected a job to wait when a corpus file changes. It stops with one line that names the file, as is promised for bad input.
+- The checker took any `Timeout` and any short read. Now a read may end early only by a `SliceExpired` that is itself in order. A timeout must
+  end an ask that set one, no sooner than that, and say what it waits for; and that trainer must still get the epoch before the job goes on.
+- The jump test killed the sender first, so nothing was ever in flight. See below for what that hid.
 
 ## Left as it is
 
+- A jump in the middle of a stream also pays for what the relay has queued, a tenth of a second of the link. With `ring`, 12 workers and 16 MB
+  that made 1.06-1.11 passes at 100 Mbit/s, where a pass takes 1.3 s, and 1.00-1.03 at 25 Mbit/s. The relay would have to know which goal a
+  burst is for, to save 0.1 s. The promise now names this, and a test holds the slower link to 1.05.
+- A worker whose disk fails as it opens its store exits, where a running one waits. The storm lets it open the store first.
 - One run (`--scheme uncoded --seed 107 --passes 2 --release --disk 1500000 --train-s 0.3`) fell to three members, whose slices no
   longer fitted `--disk`. They exited with the line for a disk that is too small. That is as documented, but an eviction can
   thus stop healthy workers. Waiting and complaining would be kinder.
@@ -56,3 +130,6 @@ On one 32-core VM under a load of 30 to 50, 48 runs of `--passes 2` (seeds 10 to
 small and whole-corpus disks, 5 to 5,000 samples and losses of up to 20%, with no breach. Another 25 (seeds 100 to 124) added
 `--release`, a standby master, samples of 6 MB and 20 workers; only the one above failed. A worker on a tmpfs of 8 MB that was
 filled before, during and after a restart delivered every epoch once it had room for 1.4 slices.
+
+With the drills and the power cuts, 27 more (seeds 10 to 36) went over the four schemes, `--release`, `--standby`, small disks and samples of
+300 B to 300 kB, with no breach. The drills alone passed 24 times of 24 with eight runs at once on two cores.

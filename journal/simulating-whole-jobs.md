@@ -20,8 +20,9 @@ source; any change to what nodes send gives it another story, so a fixed bug get
   recovers a copy of the disk with all unsynced writes lost. So acknowledging before the sync fails 587 of 600 seeds, with no need for
   a power cut in the right millisecond. It does take slices from the planner (a fresh one, checking that they share out the corpus); the
   fault run's checker is the one that knows no planner.
-- **Damage is excused by the sample.** A byte flipped under a running worker may reach a trainer's own hash check, so the judge works
-  out which samples a flip harmed and forgives only those. Otherwise a worker that skips its hash would hide behind the fault.
+- **Damage is excused by the byte.** A byte flipped under a running worker may reach a trainer's own hash check. So the judge puts the
+  flipped bytes right in its copy of the disk, and then asks all that it asks of any disk. Otherwise a worker that skips its hash or its
+  sync would hide behind the fault. Only a byte that a shrink may have moved cannot be followed; it answers for one sample, once.
 - **A node that exits fails the seed**, unless its disk is really broken or really too small.
 - **An old master learns nothing from its lease** for up to 8 s after it wakes. Even so a node's own fence is never reached, because the
   master steps down on the node's hello. So one fault replays an old order on a live link.
@@ -57,8 +58,8 @@ deposed master writing to a record that had been replaced. Four later changes we
 - The bytes that a master crash may send twice were bounded by a relay's window. That forgot what the link carries until the sender
   finds the new master (1 seed of 40,000). The bound rose from 98 to 142 kB, in a corpus of 1.2 MB, and the judge now also checks sample
   by sample that no worker asks a new master for what it holds.
-- A flip cannot be pinned on a sample while writes are unsynced, or when it lands in a half-received striped sample. Then all of that
-  process's samples are excused.
+- A flip cannot be pinned on a sample while writes are unsynced, or when it lands in a half-received striped sample. At first all of that
+  process's samples were then excused, until it restarted. Excusing by the byte needs no such pinning, and replaced this.
 - A file that a failing disk would not let shrink may keep its old length, until 2 s after the disk recovers.
 
 The simulated disk also counted a flip as an unsynced write, so a crash could bring back one that a second flip had undone.
@@ -74,27 +75,10 @@ remain: run fresh seeds with `ARGS='--from 100000'`. The 600 seeds of `make test
 
 ## Planted bugs
 
-`make planted-bugs ARGS='--fault-runs 3'` edits a scratch copy, one bug at a time. With no bug, nothing fails. The counts of
-seeds move a little whenever the nodes change; these are from before bug 10 was fixed, and all twelve were caught again at 6cd907e.
-
-| bug | of 600 seeds | of 3 fault runs |
-|---|---|---|
-| acknowledge before sync | 587 | 0 |
-| skip the hash after decoding | 4 | 3 |
-| skip the hash after a restart | 51 | 3 |
-| ignore the term | 35 | 0 |
-| ignore the term, in nodes only | 16 | 0 |
-| trust a wiped worker's old map | 31 | 0 |
-| release before all have asked | 460 | 3 |
-| release before all hold their slices | 599 | 0 |
-| release before all local ranks have asked | 499 | 3 |
-| release without saving the record | 600 | 0 |
-| overrun the disk budget | 252 | 3 |
-| resend what was acknowledged | 91 | 0 |
-
-The fault run sees only what trainers get. It cuts no power, has one master and counts no bytes; and a worker hands over no slice until it
-holds it, so a master that trusts an old map or releases early costs it only time. The two hash bugs also switch off the client's check,
-which would otherwise hide them from it. The thinnest catch is the hash after decoding: side information must be damaged between its write and its use.
+`make planted-bugs ARGS='--fault-runs 3'` edits a scratch copy, one bug at a time. With no bug, nothing fails. Both the simulation and the
+fault run catch all twelve; [the table](checking-the-promises-from-outside.md#which-check-catches-which-planted-bug) says how. The two
+hash bugs also switch off the client's check, which would otherwise hide them. The thinnest catch is the hash after decoding, 9 of 600
+seeds: side information must be damaged between its write and its use.
 
 One planted bug was no bug. Replacing every coded step by plain broadcasts kept promise 5 in all of 600 seeds, because a ring's sample is
 still sent once for several owners. It was taken off the list.

@@ -44,7 +44,6 @@ class Disks:
         assert library.exists(), f"{library} is missing; run `make develop`"
         name = f"reshuffle-test-disk-{uuid.uuid4()}"
         self.environment = {"LD_PRELOAD": str(library), "TEST_DISK_SOCKET": name}
-        self.unsynced_bytes_lost = 0
         self._lock = threading.Lock()
         self._inodes, self._meddlers, self._cuts, self._unpowered = {}, {}, Counter(), set()
         self._server = _Server(f"\0{name}", _Request)
@@ -157,7 +156,6 @@ class Disks:
         for sector in _differing_sectors(kept, cached[: len(kept)]):
             if rng.random() < share:
                 kept[sector] = cached[sector]
-        self.unsynced_bytes_lost += sum(it.stop - it.start for it in _differing_sectors(kept, cached))
         return kept
 
     def _settle(self, folder):
