@@ -31,6 +31,8 @@ const TICK: Duration = ms(100);
 const WAIT_FOR_RELAYS: Duration = ms(500);
 /// Just long enough for the trainers' answers to go out first, so that the note's syncs overlap their reads.
 const NOTE_AFTER: Duration = ms(1);
+/// Trainers that still hold their slice this long after a goal is set will be a while yet.
+const HURRY_AFTER: Duration = ms(2000);
 
 pub struct WorkerConfig {
     pub identity: Identity,
@@ -67,6 +69,7 @@ pub struct Worker {
     needs_sent_for: Option<GoalId>,
     has_looked_ahead: bool,
     note_due: Option<Time>,
+    hurry_due: Option<Time>,
     horizon: (u32, Time),
     report: WorkerReport,
     waiting_for: String,
@@ -99,6 +102,7 @@ impl Worker {
             needs_sent_for: None,
             has_looked_ahead: false,
             note_due: None,
+            hurry_due: None,
             horizon: (0, Time::ZERO),
             report: WorkerReport::default(),
             waiting_for: String::new(),
@@ -145,6 +149,7 @@ impl Worker {
                 self.inlet.expect_stream();
                 self.needs_due = course.goal.filter(|_| course.is_member()).map(|_| now + WAIT_FOR_RELAYS);
                 (self.horizon, shelf.has_changed) = ((0, now), true);
+                self.hurry_due = Some(now + HURRY_AFTER);
                 self.waiting_for.clear();
             }
             Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.inlet.stream_is_over(),
@@ -215,6 +220,10 @@ impl Worker {
                 self.master.send(&ToMaster::Outlook(outlook), out);
             }
         }
+        if self.hurry_due.take_if(|due| now >= *due).is_some() {
+            shelf.intake.hurry();
+            shelf.has_changed = true;
+        }
         if shelf.has_changed && (now >= self.horizon.1 || shelf.intake.is_unhindered()) {
             self.horizon = (shelf.intake.horizon(), now + shelf.pause_between_passes());
             shelf.has_changed = false;
@@ -228,7 +237,10 @@ impl Worker {
                 self.note_due = Some(now + ms(5000));
             }
         }
-        [wake, self.note_due, shelf.has_changed.then_some(self.horizon.1)].into_iter().flatten().min()
+        [wake, self.note_due, self.hurry_due, shelf.has_changed.then_some(self.horizon.1)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn report(&mut self, now: Time, out: &mut Outbox) {

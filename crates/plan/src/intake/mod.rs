@@ -18,7 +18,7 @@ pub use self::{
     room::Budget,
     share::Share,
 };
-use crate::{Arrival, Needs, SEGMENTS, SampleId, SizeProfile, Stream, Wanted};
+use crate::{Arrival, Holding, Needs, SEGMENTS, SampleId, SizeProfile, Stream, Wanted};
 
 pub struct Intake {
     sizes: SizeProfile,
@@ -49,6 +49,8 @@ pub struct Intake {
     victims: [Option<BinaryHeap<room::Victim>>; 2],
     /// How many samples that this stream had brought have made way for trainers.
     pushed_out: u32,
+    /// Whether the stream may run ahead into the room of dispensable copies.
+    is_hurried: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -149,6 +151,7 @@ impl Intake {
             incoming_bytes: slice().map(|entry| entry.size).sum(),
             victims: [None, None],
             pushed_out: 0,
+            is_hurried: false,
             entries,
         };
         intake.choose_wants(share.arrivals);
@@ -331,15 +334,23 @@ impl Intake {
         self.entries.len()
     }
 
-    /// The stream's segments before this one fit on the disk without giving anything up.
+    /// Trainers are taking their time. If they free nothing as they read, the link is idle, and what is
+    /// fetched now shortens their wait by more than the dispensable copies in its way would.
+    pub fn hurry(&mut self) {
+        self.is_hurried = self.pinned_bytes == self.outgoing_bytes;
+    }
+
+    /// The stream's segments before this one fit on the disk without giving up anything that is needed.
     pub fn horizon(&self) -> u32 {
         if self.is_unhindered() {
             return SEGMENTS;
         }
         let most = |sample| self.sizes.bounds(sample).1 as i128;
         let mut room = i128::from(self.limit()) - i128::from(self.used_bytes);
+        let makes_way =
+            |worth| worth == Place::None || (self.is_hurried && worth == Place::DueIn(Holding::DISPENSABLE));
         for (&sample, entry) in &self.entries {
-            if entry.held && entry.worth() == Place::None {
+            if entry.held && makes_way(entry.worth()) {
                 room += i128::from(entry.size);
             } else if Self::is_fetched(entry) || (entry.awaited && self.stream != Stream::Step) {
                 room -= most(sample);

@@ -1,7 +1,6 @@
 use smallvec::smallvec;
 
 use super::*;
-use crate::Holding;
 
 const SIZE: u64 = 100;
 
@@ -46,6 +45,25 @@ fn the_horizon_grows_with_the_disk_and_as_trainers_let_go() {
     assert_eq!(intake.horizon(), 700);
     intake.unpin(1);
     assert_eq!(intake.horizon(), SEGMENTS);
+}
+
+#[test]
+fn dispensable_copies_make_way_only_for_slow_trainers_that_free_nothing() {
+    let with_keepsake = || {
+        let mut intake = intake(5, &[0, 1, 2, 7]);
+        intake.update(7, |entry| entry.place = Place::DueIn(Holding::DISPENSABLE));
+        intake
+    };
+    let mut slow = with_keepsake();
+    assert_eq!(slow.horizon(), 300);
+    slow.hurry();
+    assert_eq!(slow.horizon(), 700);
+    assert_eq!([10, 11].map(|sample| receive(&mut slow, sample).unwrap()), [vec![], vec![7]]);
+
+    let mut releasing = with_keepsake();
+    releasing.unpin(1);
+    releasing.hurry();
+    assert_eq!(releasing.horizon(), 700);
 }
 
 #[test]
