@@ -37,7 +37,7 @@ Spare 2. Gain, and the time that an epoch's bytes need on the link.
 | `uncoded` | 1.00, 1,437 s | 1.00, 71.9 s | 0.99 |
 | `structured` | 2.91, 493 s | 1.95, 36.8 s | 1.77 |
 | `lookahead` | 4.96, 289 s | 4.79, 15.0 s | 4.77 |
-| `ring` | 6.30, 228 s | 6.30, 11.4 s | 5.90 |
+| `ring` | 6.30, 228 s | 6.30, 11.4 s | 6.13 |
 | limit | 6.52, 221 s | 6.52, 11.0 s | 6.52 |
 
 Epoch 0 takes 1,443 s in the reference job under any scheme. With `--loss 0.01`, `ring` takes 232 s. A period of 240 s

@@ -32,6 +32,22 @@ Measured on the scaled job with 15 s of training an epoch
 So here bytes and wait do not trade: prefetching changes when bytes cross, not how many. They trade only when
 somebody is left behind.
 
+## The order of the stream
+
+Streams first ran from the largest samples to the smallest, which also have the shape with most deliveries a packet. So
+workers had the most to write just before the barrier, and uneven 16 KB samples took 1.2 times their link time. Now the
+segments are taken in bit-reversed order, so that every stretch has its share of each size, with the fewest samples at the end.
+
+    reshuffle bench --workers 48 --samples 24000 --sample-size 16000 --sigma 1 --rate 400Mbit --epochs 9
+
+With one disk under all workers, on a machine that was overloaded with other work, the median period went from 3.0 s to 1.8 s
+with plain bit reversal alone. Its bytes need 1.35 s. That is one run each, so take it for the direction only.
+
+- Plain bit reversal lost 1.5% of the gain at sigma 2, where single samples are a good part of a slice. So samples of over 32
+  times the mean size still go first, for at most a quarter of the stream.
+- The horizon does not suffer. With 48 workers, `--release` and training 1.3 times the link's time, equal sizes waited at most
+  0.01 s before and after. With sigma 1 the mean wait was 0.09 s before and 0.13 s after, of 4.3 s (worst 0.32 and 0.48 s).
+
 ## Who is waited for
 
 A worker left out of the stream needs its slice plain: 1 / K of a pass, against 1 / 6.3 for the whole stream. So leaving

@@ -50,3 +50,18 @@ corpus once per change of membership, and saves 2% to 4% of the bytes of every e
 | 10 | 2.28%, 3.33% | | 1.72%, 2.33% |
 
 The worst figures are the worst seen, not bounds.
+
+**Since [sorted lanes](uneven-sizes.md#sorted-lanes).** Lanes are now runs of consecutive seats, and a cell still has one of
+each. The small samples of an uneven corpus go seat by seat. Strata hand out their remainders shortest first, because a change of
+membership shifts each remainder by its stratum's seats a worker, and all later ones with it. Mean and worst, one seed:
+
+| workers x samples each | equal sizes | sigma 1 |
+|---|---|---|
+| 240 x 1,000 | | 0.95%, 0.99% |
+| 240 x 240 | 1.30%, 1.42% | 1.56%, 1.66% |
+| 240 x 100 | 1.63%, 1.89% | 1.77%, 2.05%; longest first, 2.54% |
+| 120 x 1,000 | 1.51%, 1.61% | |
+| 120 x 240 | 2.12%, 2.36% | 2.25%, 2.39% |
+
+Equal sizes are as before. Single seats would bring 120 x 240 under 2%, for 2% more bytes in every epoch, so it stays over.
+Under 50 workers one slice alone is more than 2%.

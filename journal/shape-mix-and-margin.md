@@ -39,6 +39,12 @@ strata balance the bytes, and the budget grows with the worker's own slice. One 
 I also expected no margin to be ruinous, yet with equal sizes it scores best. I kept the margin even so. The forecast frees
 each sample the moment it may, while a real worker syncs in batches and needs some room to write before it frees.
 
+**Is there a better shape at three slices?** The limit of 6.52 mixes (3, 2) with a sample that goes to five new owners on two
+holders, for a gain of 7 on 3.2 slices. Seven samples held in overlapping pairs do that with five XORs, but then the same seven
+seats must stay together for ever. Rings of three in which one sample has three holders and two have two do it as well, with
+periods of 4, 5 and 5 epochs in one ring. By arithmetic that is 1.0% at 2.95 slices, for lanes that no longer keep their own
+seats. Neither was built. The margin itself is worth 1.3%. [Few workers](few-workers.md) are another matter.
+
 **Lookahead's margin** can follow the number of workers, since its window has no say in the slices. Its holdings cannot
 be balanced without tying epochs together, so they vary by chance, by about
 `sqrt(spare x mean squared size / squared mean size / samples a worker)` slices.

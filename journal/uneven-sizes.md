@@ -9,6 +9,8 @@ Columns give samples a worker and sigma. Variants came from small edits to `ring
 
     reshuffle plan --workers 240 --samples 240000 --sample-size 16000 --sigma 1
 
+The first two sections are the first design, last seen at 376f69b. [Sorted lanes](#sorted-lanes) replaced it.
+
 ## Padding: bands of like size
 
 Ids are in order of size, so a band is a range of ids. There is always one cut between the two shapes.
@@ -58,7 +60,53 @@ pay; see [the margin](shape-mix-and-margin.md).
 Not built: splitting large samples into equal pieces. It would end padding, but a slice holds whole samples, so all pieces
 of one sample must travel the same seats, and they would need ring-mates with as many pieces: bands again.
 
+## Sorted lanes
+
+A band has a lane for each of four phases, and all four held the same spread of sizes. What bends the statistics is the
+number of lanes, so three quarters of that price bought nothing. Now a band is sorted and cut into lanes of equal bytes.
+Epochs still cost the same, and the padding is that of four times as many bands. So there are fewer cuts than before,
+`sqrt(samples) / 96`, and both the gain and [the statistics](lanes-and-statistics.md) improve.
+
+| workers x samples each, sigma | before | now | worst epoch, before and now |
+|---|---|---|---|
+| 240 x 1,000, 0.3 | 6.14 | 6.22 | 6.14, 6.20 |
+| 240 x 1,000, 1 | 5.90 | 6.13 | 5.89, 6.10 |
+| 240 x 240, 1 | 5.63 | 5.95 | 5.54, 5.74 |
+| 240 x 1,000, 2 | 4.96 | 5.13 | 4.74, 4.65 |
+| 240 x 240, 2 | 3.88 | 4.09 | 3.61, 3.32 |
+| 1,000 x 120, 1 | 5.61 | 5.75 | 5.47, 5.30 |
+| 64 x 30, 1 | 4.77 | 5.25 | 4.49, 3.97 |
+
+The price is in the last column. The very largest samples now share one phase, so where they are a good part of a slice,
+epochs differ more. Variants on the way, each against its own starting point:
+
+| variant | 240 x 240, 1 | 240 x 1,000, 2 | 16 x 100, 1 |
+|---|---|---|---|
+| sorted lanes with the old strata | 5.86 | 4.83 | 5.32 |
+| **each lane of the last two bands a stratum** | 6.02 | 4.91 | 5.31 |
+| from here on with the largest samples sent first; thinnest lane 64 | 6.03 | 4.97 | 5.34 |
+| 32 | 6.03 | 5.10 | 5.67 |
+| **16** | 6.03 | 5.09 | 5.77 |
+| 8 | 6.03 | 5.16 | 5.78 |
+| 16, and every lane a stratum | 6.03 | 5.13 | 5.78 |
+| 16, and **single seats in the bands of small samples** | 6.00 | 5.10 | 5.75 |
+
+Single seats lose a little, but mend the statistics and move fewer samples when a worker leaves. One cut fewer, for the
+statistics again, then took 6.00 to 5.95.
+
+**What is left at sigma 2 is disk, not padding.** With roomy disks 240 x 1,000 gains 6.02 and 240 x 240 gains 5.84. Their
+largest samples are as big as a slice. A leaner shape for those would need to know the number of workers, which lanes may not.
+
+**Thought through and not built.**
+
+- *Using the padding.* In a ring of sizes a <= b <= c, whoever holds a lacks b + c bytes, and the chain sends just that.
+  A broadcast costs the same however few need its tail, and pairing tails of two rings needs receivers that hold samples of both.
+- *Sliding windows of size within a wide lane.* A sample would soon meet its own old seats again, as often as in a band of
+  about the window's width. By arithmetic that buys a third, where sorting buys four times.
+
 ## Does it always halve the bytes?
+
+These figures are of the first design; [the forecast's sweep](a-forecast-from-the-real-planner.md) has the present ones.
 
 The forecast was swept over 2, 3, 4, 5, 6, 8, 16, 64, 240 and 1,000 workers; 10, 11, 30, 100, 1,000 and 10,000 samples
 each, up to 300,000 in all; and sigma 0, 0.25, 0.5, 1, 1.5 and 2. Jobs under 2,000 samples ran with ten seeds; jobs under
