@@ -91,43 +91,44 @@ copies that do not fit, each of which comes plain to one worker. Gains for 24 wo
 
 ## Does every epoch save half?
 
-    python benchmarks/sweep.py
+    python benchmarks/sweep.py --seeds 2
 
-The worst gain of 12 epochs, and of three seeds in the smaller jobs, for `ring` with a spare of 2 and samples of 16 KB on
+The worst gain of 12 epochs, and of two seeds in the smaller jobs, for `ring` with a spare of 2 and samples of 16 KB on
 average. Two and three workers hold the whole corpus and are sent nothing. The script also covers sigma 0.5 and 1.5.
 
 | sigma 0; samples each | 10 | 30 | 100 | 1000 | 10000 |
 |---|---|---|---|---|---|
-| 4 workers | 3.41 | 3.87 | 4.26 | 4.68 | 4.75 |
-| 5 workers | 4.08 | 4.25 | 4.60 | 4.97 | 5.03 |
-| 8 workers | 4.68 | 5.12 | 5.08 | 5.46 | 5.49 |
-| 16 workers | 5.22 | 5.47 | 5.53 | 5.87 | 5.89 |
-| 64 workers | 5.78 | 5.83 | 6.17 | 6.19 | 6.19 |
-| 240 workers | 5.07 | 5.99 | 6.25 | 6.26 | 6.26 |
-| 1000 workers | 5.07 | 5.98 | 6.28 | 6.28 | 6.28 |
+| 4 workers | 4.14 | 6.02 | 8.54 | 9.20 | 9.39 |
+| 5 workers | 4.59 | 5.86 | 6.72 | 8.59 | 8.94 |
+| 8 workers | 4.66 | 5.56 | 6.10 | 6.93 | 7.13 |
+| 16 workers | 5.54 | 5.47 | 5.77 | 6.26 | 6.35 |
+| 64 workers | 5.78 | 5.84 | 6.17 | 6.19 | 6.19 |
+| 240 workers | 5.09 | 6.01 | 6.26 | 6.26 | 6.26 |
+| 1000 workers | 5.08 | 5.97 | 6.28 | 6.28 | 6.28 |
 
 | sigma 1; samples each | 10 | 30 | 100 | 1000 | 10000 |
 |---|---|---|---|---|---|
-| 4 workers | (1.97) | (2.61) | 2.92 | 4.09 | 4.30 |
-| 5 workers | (2.32) | (2.95) | 3.19 | 4.38 | 4.56 |
-| 8 workers | (2.58) | 3.43 | 4.15 | 4.90 | 5.04 |
-| 16 workers | (2.78) | (3.61) | 4.77 | 5.31 | 5.51 |
-| 64 workers | (3.33) | (4.28) | 5.15 | 5.62 | 5.94 |
-| 240 workers | (3.19) | (4.15) | 5.35 | 5.89 | 6.12 |
-| 1000 workers | (3.24) | (4.20) | 5.32 | 6.05 | 6.22 |
+| 4 workers | (2.27) | (2.54) | 5.62 | 7.89 | 8.36 |
+| 5 workers | (1.79) | (2.81) | 4.78 | 6.98 | 8.00 |
+| 8 workers | (2.35) | 3.81 | 5.27 | 6.35 | 6.48 |
+| 16 workers | (2.81) | (4.82) | 5.58 | 5.90 | 6.10 |
+| 64 workers | (2.92) | (3.70) | 5.63 | 5.88 | 6.06 |
+| 240 workers | (3.29) | (3.55) | 5.60 | 6.10 | 6.20 |
+| 1000 workers | (2.88) | (3.69) | 5.13 | 6.18 | 6.26 |
 
 | sigma 2; samples each | 10 | 30 | 100 | 1000 | 10000 |
 |---|---|---|---|---|---|
-| 4 workers | (0.97) | (1.37) | (1.84) | 2.85 | 3.81 |
-| 5 workers | (0.93) | (2.05) | (1.77) | 3.33 | 3.99 |
-| 8 workers | (1.04) | (1.65) | (2.62) | 3.93 | 4.56 |
-| 16 workers | (1.64) | (1.63) | (2.79) | 4.03 | 5.11 |
-| 64 workers | (1.69) | (2.22) | (2.87) | 4.34 | 5.55 |
-| 240 workers | (1.73) | (2.25) | (3.12) | 4.74 | 5.75 |
-| 1000 workers | (1.72) | (2.28) | (2.98) | 4.67 | 5.80 |
+| 4 workers | (0.99) | (1.14) | (2.31) | 4.85 | 7.08 |
+| 5 workers | (1.08) | (1.34) | (2.03) | 4.32 | 6.37 |
+| 8 workers | (1.37) | (1.85) | (2.86) | 5.00 | 5.86 |
+| 16 workers | (1.36) | (1.97) | (2.63) | 4.45 | 5.93 |
+| 64 workers | (1.71) | (2.25) | (2.64) | 4.17 | 5.79 |
+| 240 workers | (1.66) | (2.11) | (2.82) | 4.65 | 5.74 |
+| 1000 workers | (1.54) | (2.04) | (2.80) | 4.62 | 5.84 |
 
-Cells in brackets get a warning before the job starts. None of the other 163 is under 2; the lowest is 2.85. Seven cells run
-on real processes (`--bench`) matched to 0.01, but for one bracketed cell that did better than planned (2.95 against 2.81).
+Cells in brackets get a warning before the job starts. None of the other 163 is under 2; the lowest is 3.81. A finer
+grid of small jobs (4 to 64 workers, 10 to 200 samples each, four seeds, 24 epochs) had 812 without a warning; the lowest was 2.71.
+Before sorted lanes and keepsakes, seven cells run on real processes (`--bench`) matched to 0.01, but for one bracketed cell that did better than planned (2.95 against 2.81).
 
 At first any sample above a quarter of a slice drew the warning. That cried wolf at 240 workers of 10,000 samples and sigma 2,
 which gain 5.75. Now such samples must hold over 5% of the bytes. The other warning is for samples so small that their labels
