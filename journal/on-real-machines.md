@@ -32,7 +32,8 @@ the relay with the most room. Link bytes are then the same for any number of the
 
 The busiest processes were the tunnels on the relays' machines, not ours. With a quarter of the corpus the factor was only
 2.5 (5.6 s against 2.3): about 0.8 s of each epoch does not shrink. I guessed that a slow relay was hoarding work in its
-queues, and made them an eighth as deep when there is no cap. That gave 2.2 s, within the noise, and was dropped. The cause is not known.
+queues, and made them an eighth as deep when there is no cap. That gave 2.2 s, within the noise, and was dropped. A later trace points to
+[the link waiting for the slowest trainer](a-cheap-data-path.md).
 
 ## The highest cap that they sustain
 

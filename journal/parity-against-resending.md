@@ -47,4 +47,5 @@ which are allowed past. Above 1.3 Gbit/s the window reaches its 16 MiB limit, so
 sender off. With repairs exempt that epoch takes 9.8 s. No answer was ever wrong and the simulation's links are slow, so only
 comparing a period with the time of its bytes found it.
 
-Senders now also keep four seconds of blocks (128 to 512 MB), because a worker in a slow sync asks late.
+A worker in a slow sync asks late, so senders then kept four seconds of blocks. They now make old blocks again instead, and parity
+has become far cheaper than it was for the figures above: see [a cheap data path](a-cheap-data-path.md).

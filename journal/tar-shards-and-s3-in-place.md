@@ -33,7 +33,7 @@ tried `moto` over TLS by hand, because it behaves more like Amazon. Between them
 | the default timeout covers a whole body | limit silence instead |
 | a malformed endpoint, or a key with a line break, would panic inside the request builder | check the environment first |
 | errors quote the reply, and Amazon's replies can echo the access key and session token | report only the status and the code |
-| the default TLS provider needs cmake | use `ring`, which rustls now marks deprecated for having no post-quantum key exchange |
+| the default TLS provider needs cmake | use `ring`; the default has since been found to build without it, and is [back](a-cheap-data-path.md) |
 
 Not measured: Amazon itself. The 32 requests in flight and the 4 MiB reads while indexing are customary values, not tuned
 ones. A listing is one chain of pages of 1,000 objects, so millions of loose objects will be slow to check; shards will not.

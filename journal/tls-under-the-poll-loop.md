@@ -39,6 +39,7 @@ Reading ahead costs a copy and still wins. I expected AES-128 to help; it is los
 pays most, since it did little but copy, and under a coded scheme it encrypts a frame once for each receiver. With 500 workers
 (`--samples 20000 --sample-size 8000 --epochs 3`, ring, one run each) the relay's CPU went from 1.9 to 3.2 s and its memory from 10 to
 40 MB, the master's from 13 to 43 MB, and starting up from 1.3 to 1.5 s. Not tried: rustls's unbuffered interface, or kernel TLS.
+The cipher and its library have [changed since](a-cheap-data-path.md).
 
 **Can the tests fail?** Each attack in `crates/cli/tests/strangers.rs` is also made with the right credentials, and must
 work. With the check of client certificates taken out, all four attacks succeeded and their tests failed.
