@@ -47,9 +47,10 @@ test-python: develop tools
 faults: develop
 	PYTHONPATH=tests $(VENV)/bin/python -m faults.run $(ARGS)
 
-# The Slurm script on a real Slurm, and the systemd units under systemd's own checks. Needs root and Debian.
+# The Slurm script on a real Slurm, and the units under a real systemd. Needs root and Debian.
 test-schedulers: develop
 	tests/schedulers.sh
+	tests/systemd.sh
 
 # 100,000 simulated jobs under faults. Others: make sweep ARGS='--from 100000 --seeds 500000'
 sweep:

@@ -23,5 +23,8 @@ name and disk, inside one PID namespace that takes every daemon with it.
 | cancelled in mid-epoch | no process, sample or credentials left |
 | a corpus that does not exist | failed, with the line that says so |
 
-Not tried: GPUs, Slurm's cgroup plugins, and a running systemd. The unit passes `systemd-analyze verify`, and a test runs its
-command line with the shipped settings.
+**Tried on systemd 252** with `tests/systemd.sh` (8 s), which makes it the init of new namespaces and installs the units as the
+docs say. All four roles ran over mutual TLS, a trainer of another user in the group read its slice, killed nodes came back,
+`stop` was clean, and a missing corpus failed the unit without a restart. The units needed no change.
+
+Not tried: GPUs, Slurm's cgroup plugins, and systemd on more than one machine.
