@@ -38,8 +38,7 @@ Keepsakes are left out above 24 workers or 20,000,000 samples, and for samples u
 - A lost keepsake was fetched plain, since no group offered it. Disks of 2.6 slices fell from 5.51 to 4.43. Now its group offers
   it, and the sender falls back to the chain of two packets: 5.58.
 - The idle room had not been idle for trainers that take their time: it held the next epoch's prefetch. So keepsakes now make
-  way when trainers have held a slice for two seconds and released none of it. Such a job sends about what it did before,
-  which is more than `plan` says.
+  way when trainers have held a slice for two seconds and released none of it. Such a job sends about what it did before.
 
       reshuffle bench --workers 8 --samples 8000 --sample-size 16000 --rate 80Mbit --epochs 15 --train-s 5
 
@@ -48,3 +47,15 @@ Keepsakes are left out above 24 workers or 20,000,000 samples, and for samples u
 | no keepsakes | 5.51, 1.9 s | 5.51, 0.3 s | 5.51, 0 s |
 | always kept (4f350ca) | 7.07, 1.5 s | 7.07, 1.3 s | 7.07, 0 s |
 | **making way** | 7.07, 1.5 s | 5.68, 0.3 s | 7.07, 0 s |
+
+**Telling the user.** Real training nearly always takes over two seconds, so `plan` promised most users a gain that they would
+not get. The first mend printed the gain with no keepsakes at all. That is as wrong the other way: four workers have room for
+both and lose nothing, where it said 4.78. So the forecast now runs the workers' own policy a second time, with the old slice
+pinned until the stream reaches the horizon of all disks. Gain with 5 s of training, by the commands above:
+
+| | 4 workers | 8 | 8, `--disk` of 4 slices | 16 |
+|---|---|---|---|---|
+| `plan`'s table | 9.38 | 7.07 | 7.07 | 6.32 |
+| no keepsakes | 4.78 | 5.51 | 5.51 | 5.90 |
+| **`plan`, while training** | 9.38 | 5.68 | 7.07 | 5.96 |
+| `bench` | 9.37 | 5.68 | 7.07 | 5.96 |

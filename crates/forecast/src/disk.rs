@@ -1,11 +1,14 @@
 //! One worker's disk with no bytes on it, run by the worker's own policy.
 //!
-//! The stream brings a worker all that it says it needs, so each disk can be followed apart from the rest.
+//! The stream brings a worker all that it says it needs, so each disk can be followed apart from the rest,
+//! but for how far the stream runs ahead of trainers.
 
-use reshuffle_plan::{Arrival, Budget, Intake, Needs, SampleId, Share, Stream, Wanted};
+use std::collections::VecDeque;
+
+use reshuffle_plan::{Arrival, Budget, Intake, Needs, SEGMENTS, SampleId, Share, Stream, Wanted};
 use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
-use crate::{DiskTooSmall, Job};
+use crate::{DiskTooSmall, Job, Trainers};
 
 #[derive(Default)]
 pub(crate) struct Disk {
@@ -29,8 +32,7 @@ pub(crate) struct Turn {
 }
 
 impl Disk {
-    /// Trainers take no time, so they have let go of the old slice before the stream starts.
-    pub fn turn(&mut self, job: &Job, share: Share) -> Result<Turn, DiskTooSmall> {
+    pub fn begin_turn<'a>(&'a mut self, job: &'a Job, share: Share) -> Result<Turning<'a>, DiskTooSmall> {
         let layout: Vec<_> = share.holdings.iter().map(|holding| holding.sample).collect();
         let owned = share.holdings.iter().filter(|holding| holding.due == Some(0));
         let mut slice: Vec<_> = owned.map(|holding| holding.sample).collect();
@@ -42,25 +44,15 @@ impl Disk {
         let moved = slice.iter().filter(|sample| self.slice.binary_search(sample).is_err());
         let moved_bytes = moved.map(|&sample| job.size(sample)).sum();
 
-        let arrivals = in_stream_order(&share);
+        let arrivals = in_stream_order(&share).into();
         let budget = Budget::new(job.disk, &job.spec, job.members.count());
         let held = self.held.iter().map(|&sample| (sample, job.size(sample)));
-        let intake = Intake::new(share, &job.spec.sizes, budget, held, [], self.slice_bytes);
-        let mut run = Run { job, needs: intake.needs(), peak_bytes: intake.used_bytes(), intake };
-        let missed = run.hear(arrivals);
-        let fetched = run.fetch();
-        let exceptions = missed + run.needs.lacks.len() + fetched.len();
-
-        let held = layout.into_iter().filter(|&sample| run.intake.holds(sample)).collect();
-        *self = Self { held, slice, slice_bytes };
-        Ok(Turn {
-            needs: run.needs,
-            fetched,
-            exceptions,
-            peak_bytes: run.peak_bytes,
-            slice_bytes,
-            moved_bytes,
-        })
+        let pinned = self.slice.iter().copied().filter(|_| job.trainers == Trainers::Holding);
+        let mut intake = Intake::new(share, &job.spec.sizes, budget, held, pinned, self.slice_bytes);
+        intake.hurry();
+        let (needs, peak_bytes) = (intake.needs(), intake.used_bytes());
+        *self = Self { held: layout, slice, slice_bytes };
+        Ok(Turning { job, disk: self, intake, needs, arrivals, missed: 0, peak_bytes, moved_bytes })
     }
 }
 
@@ -75,29 +67,50 @@ fn in_stream_order(share: &Share) -> Vec<Arrival> {
     samples.into_iter().rev().map(|sample| Arrival::plain(0, sample)).collect()
 }
 
-struct Run<'a> {
+/// A disk in the middle of a stream.
+pub(crate) struct Turning<'a> {
     job: &'a Job<'a>,
+    /// As it will be if nothing is missed.
+    disk: &'a mut Disk,
     intake: Intake,
     needs: Needs,
+    /// Those still to come.
+    arrivals: VecDeque<Arrival>,
+    /// How many of the samples on offer the worker did not take.
+    missed: usize,
     peak_bytes: u64,
+    moved_bytes: u64,
 }
 
-impl Run<'_> {
-    /// Returns how many of the samples on offer the worker did not take.
-    fn hear(&mut self, arrivals: Vec<Arrival>) -> usize {
+impl Turning<'_> {
+    pub fn horizon(&self) -> u32 {
+        self.intake.horizon()
+    }
+
+    /// Trainers let go, and the rest of the stream comes.
+    pub fn finish(mut self) -> Turn {
+        self.intake.pinned().into_iter().for_each(|sample| self.intake.unpin(sample));
+        self.hear_until(SEGMENTS);
+        let fetched = self.fetch();
+        let Self { disk, intake, needs, missed, peak_bytes, moved_bytes, .. } = self;
+        disk.held.retain(|&sample| intake.holds(sample));
+        let exceptions = missed + needs.lacks.len() + fetched.len();
+        Turn { needs, fetched, exceptions, peak_bytes, slice_bytes: disk.slice_bytes, moved_bytes }
+    }
+
+    pub fn hear_until(&mut self, horizon: u32) {
         self.intake.take_spent();
         self.intake.shed_excess();
-        let mut missed = 0;
         let awaited = |wanted: &Wanted, sample: &SampleId| match wanted {
             Wanted::AllBut(skipped) => skipped.binary_search(sample).is_err(),
             Wanted::Only(wanted) => wanted.binary_search(sample).is_ok(),
         };
-        for mut arrival in arrivals {
+        while let Some(mut arrival) = self.arrivals.pop_front_if(|arrival| arrival.segment < horizon) {
             arrival.want_lost_keepsake(|sample| self.needs.lacks.binary_search(&sample).is_err());
             let Arrival { mut wants, uses, .. } = arrival;
             let offered = wants.len();
             wants.retain(|sample| awaited(&self.needs.wanted, sample));
-            missed += offered - wants.len();
+            self.missed += offered - wants.len();
             // Side information can make way for what it yields, unless that comes stripe by stripe.
             let fits_block =
                 |&sample: &SampleId| self.job.size(sample) * wants.len() as u64 <= MAX_PAYLOAD_BYTES;
@@ -110,14 +123,13 @@ impl Run<'_> {
             decodes &= !is_striped || self.can_decode(&uses);
             for (sample, stored) in wants.into_iter().zip(stored) {
                 if !(stored && decodes) {
-                    missed += 1;
+                    self.missed += 1;
                     self.intake.removed(sample);
                 }
                 self.intake.stop_awaiting(sample);
             }
             self.intake.take_spent();
         }
-        missed
     }
 
     /// Senders make up for what the worker lacked at the start, but never hear of what it gave up since.

@@ -19,7 +19,16 @@ pub use self::{
     target::{MAX_SPARE_SEARCHED, least_spare},
 };
 
-/// A job without faults, whose trainers take no time.
+/// How trainers treat their slices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trainers {
+    /// They take no time, so they have let go of the old slice before the stream starts.
+    Instant,
+    /// They hold all of the old slice until the stream has run as far ahead as the disks allow.
+    Holding,
+}
+
+/// A job without faults.
 #[derive(Clone)]
 pub struct Job<'a> {
     /// Must be [valid](JobSpec::is_valid).
@@ -34,6 +43,7 @@ pub struct Job<'a> {
     pub bits_per_second: u64,
     /// The share of frames that each receiver loses, from 0 to under 1.
     pub loss: f64,
+    pub trainers: Trainers,
 }
 
 impl Job<'_> {

@@ -1,7 +1,7 @@
 //! Forecasts against what arithmetic and the schemes' design say they must be.
 
 use reshuffle_corpus::Synthetic;
-use reshuffle_forecast::{Caveat, DiskTooSmall, Forecast, Job, caveat, forecast, least_passes};
+use reshuffle_forecast::{Caveat, DiskTooSmall, Forecast, Job, Trainers, caveat, forecast, least_passes};
 use reshuffle_plan::{JobSpec, Membership, SchemeKind};
 
 #[derive(Clone, Copy, Debug)]
@@ -14,6 +14,7 @@ struct Case {
     spare: f64,
     disk_slices: Option<f64>,
     loss: f64,
+    trainers: Trainers,
 }
 
 const USUAL: Case = Case {
@@ -25,6 +26,7 @@ const USUAL: Case = Case {
     spare: 2.0,
     disk_slices: None,
     loss: 0.0,
+    trainers: Trainers::Instant,
 };
 
 impl Case {
@@ -53,6 +55,7 @@ impl Case {
             disk: self.disk_slices.map(|slices| (slices * slice_bytes) as u64),
             bits_per_second: 800_000_000,
             loss: self.loss,
+            trainers: self.trainers,
         };
         forecast(&job, epochs)
     }
@@ -113,6 +116,14 @@ fn few_workers_put_the_room_of_repeated_samples_to_use() {
 fn a_disk_without_room_for_keepsakes_loses_only_their_saving() {
     let case = Case { workers: 8, samples_each: 1_000, disk_slices: Some(2.65), ..USUAL };
     assert!(case.plan().steady.gain() > 5.4);
+}
+
+#[test]
+fn trainers_that_hold_their_slices_cost_keepsakes_only_where_room_is_short() {
+    let eight = Case { workers: 8, samples_each: 1_000, trainers: Trainers::Holding, ..USUAL };
+    assert!((5.5..5.9).contains(&eight.plan().steady.gain()), "{:?}", eight.plan());
+    assert!(Case { disk_slices: Some(4.0), ..eight }.plan().steady.gain() > 7.0);
+    assert!(Case { workers: 4, ..eight }.plan().steady.gain() > 9.0);
 }
 
 #[test]

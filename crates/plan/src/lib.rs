@@ -46,6 +46,11 @@ pub fn scheme(spec: &JobSpec, members: &Membership) -> Box<dyn Scheme> {
     }
 }
 
+/// Whether the job's workers may keep samples that only make later steps cheaper.
+pub fn has_keepsakes(spec: &JobSpec, members: &Membership) -> bool {
+    spec.scheme == SchemeKind::Ring && ring::RingScheme::has_keepsakes(spec, members)
+}
+
 /// The worker's slice in training order. The order is drawn afresh for each epoch and worker, so
 /// nothing in how a scheme moves samples can shape a batch.
 pub fn slice(

@@ -58,10 +58,13 @@ struct OfLane {
 
 impl Keepsakes {
     pub fn new(sizes: &SizeProfile, workers: u32, cache_bytes: usize) -> Self {
+        Self { are_worthwhile: Self::are_worthwhile(sizes, workers), lanes: Cache::new(cache_bytes) }
+    }
+
+    pub fn are_worthwhile(sizes: &SizeProfile, workers: u32) -> bool {
         let is_heavy = sizes.bytes() / u64::from(sizes.samples()) >= LEAST_MEAN_BYTES;
         let most_samples = if is_heavy { MOST_SAMPLES } else { FEW_SAMPLES };
-        let are_worthwhile = workers <= MOST_WORKERS && sizes.samples() <= most_samples;
-        Self { are_worthwhile, lanes: Cache::new(cache_bytes) }
+        workers <= MOST_WORKERS && sizes.samples() <= most_samples
     }
 
     fn applies_to(&self, lane: &Lane) -> bool {

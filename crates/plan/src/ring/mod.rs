@@ -46,6 +46,10 @@ pub(crate) struct RingScheme {
 }
 
 impl RingScheme {
+    pub fn has_keepsakes(spec: &JobSpec, members: &Membership) -> bool {
+        Keepsakes::are_worthwhile(&spec.sizes, members.count())
+    }
+
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
         let lanes = Lanes::new(spec);
         Self {

@@ -12,8 +12,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::{IndexOptions, Location, default_manifest_path};
-use reshuffle_forecast::{Forecast, Job, caveat, forecast, least_passes, least_spare, usual_epochs};
-use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
+use reshuffle_forecast::{
+    Figures, Forecast, Job, Trainers, caveat, forecast, least_passes, least_spare, usual_epochs,
+};
+use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile, has_keepsakes};
 use reshuffle_wire::repair::RepairMode;
 use serde::Serialize;
 
@@ -27,6 +29,9 @@ const ASSUMED_BITS_PER_SECOND: u64 = 10_000_000_000;
 
 /// So many keys are read to find their mean length.
 const KEYS_MEASURED: u32 = 500;
+
+/// Training that adds less than this share to the link bytes is not worth a word.
+const LEAST_COST_TOLD: f64 = 0.005;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,6 +72,8 @@ struct Report {
     limit_period_s: f64,
     /// Why the job may send more than half the bytes of uncoded delivery.
     caveat: Option<String>,
+    /// A steady epoch of trainers that take their time and release nothing. Null if that costs no more.
+    while_training: Option<Figures>,
     /// Null if no spare that was searched is enough.
     #[serde(skip_serializing_if = "Option::is_none")]
     spare_for_target: Option<Option<f64>>,
@@ -103,6 +110,7 @@ pub fn run(args: Args) -> Result<()> {
         disk: args.disk,
         bits_per_second: flags.rate.unwrap_or(ASSUMED_BITS_PER_SECOND),
         loss: flags.loss,
+        trainers: Trainers::Instant,
     };
     let caveat = caveat(&job.spec, job.members.count(), job.disk);
     caveat.iter().for_each(|caveat| eprintln!("warning: {caveat}"));
@@ -117,6 +125,7 @@ pub fn run(args: Args) -> Result<()> {
         anyhow::Ok(Row { scheme, forecast })
     };
     let chosen = plan(flags.scheme)?;
+    let while_training = args.while_training(&job, &chosen.forecast.steady)?;
     let all_schemes = SchemeKind::ALL.into_iter().rev();
     let rows =
         all_schemes.map(|scheme| if scheme == flags.scheme { Ok(chosen.clone()) } else { plan(scheme) });
@@ -127,6 +136,7 @@ pub fn run(args: Args) -> Result<()> {
             pass_s: job.pass_s(),
             limit_period_s: limit_period_s(&job),
             caveat: caveat.map(|caveat| caveat.to_string()),
+            while_training,
             spare_for_target: args.target_period.map(|target| args.spare_for(&job, target)).transpose()?,
             schemes: if args.compare { rows.collect::<Result<_>>()? } else { Vec::new() },
             chosen: chosen.clone(),
@@ -135,6 +145,9 @@ pub fn run(args: Args) -> Result<()> {
     } else {
         table::write_job(out, &job, flags.rate.is_none())?;
         table::write_schemes(out, &job, rows)?;
+        if let Some(figures) = &while_training {
+            table::write_while_training(out, figures)?;
+        }
         table::write_disk_advice(out, &job)?;
         if let Some(target) = args.target_period {
             table::write_target(out, &job, target, args.spare_for(&job, target)?)?;
@@ -155,6 +168,16 @@ impl Args {
         let forecast = forecast(job, self.epochs.unwrap_or_else(|| usual_epochs(job)));
         spinner.finish_and_clear();
         Ok(forecast?)
+    }
+
+    /// Keepsakes are all that a worker gives up to fetch ahead, so no other job is planned twice.
+    fn while_training(&self, job: &Job, instant: &Figures) -> Result<Option<Figures>> {
+        if !has_keepsakes(&job.spec, &job.members) {
+            return Ok(None);
+        }
+        let holding = self.forecast(&Job { trainers: Trainers::Holding, ..job.clone() })?.steady;
+        Ok((holding.link_bytes as f64 > instant.link_bytes as f64 * (1.0 + LEAST_COST_TOLD))
+            .then_some(holding))
     }
 
     /// The spare with which even the worst epoch is on time, on disks that grow with it.
