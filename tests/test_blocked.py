@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import time
+from html import unescape
 
 import pytest
 
@@ -22,6 +23,7 @@ def assert_blocked(cluster, trainer_at, epoch, *words):
     line = wait_until(lambda: cluster.status()["next"]["blocked"], "the job is blocked")
     assert all(word in line for word in words), line
     assert all(word in cluster.command("status") for word in words)
+    assert f"The job waits for you: </b>{line}" in unescape(cluster.command("report", "--output", "-"))
     wait_until(lambda: f"the job waits: {line}" in cluster.log.read_text(), "`up` says so")
 
 

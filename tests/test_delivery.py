@@ -197,6 +197,7 @@ def test_starting_jumping_and_going_back_cost_one_pass(up, larger, scheme):
     assert "that was skipped" in cluster.command("status")
     cluster.epoch(1)
     assert figures(cluster, "abandoned_bytes")[-1] == 0
+    assert "for skipped epochs" in cluster.command("report", "--output", "-")
 
 
 def test_the_link_rests_once_a_trainer_asks_for_a_jump(up, larger):

@@ -16,6 +16,7 @@ from html import unescape
 
 import pytest
 
+import reshuffle
 from cluster import wait_until
 
 HOME = "\x1b[H"
@@ -95,6 +96,18 @@ def test_watch_names_a_straggler_and_outlasts_the_master(up):
         cluster.restart("m0")
         cluster.epoch(1)
         picture_with("epoch   1; gain")
+
+
+def test_watch_shows_the_whole_remedy_of_a_blocked_job(up, tmp_path, corpus):
+    cluster = up(2)
+    (tmp_path / "corpus" / min(corpus)).unlink()
+    for name in cluster.workers:
+        with pytest.raises(reshuffle.Timeout):
+            cluster.connect(name).epoch(0, 0)
+    wait_until(lambda: cluster.status()["next"]["blocked"], "the job is blocked")
+    with watching(cluster, rows=24, columns=80) as picture_with:
+        words = " ".join(picture_with("waiting for sender")).split()
+    assert "and start a new job" in " ".join(words)
 
 
 def test_watch_gives_a_program_one_line_each_time(up):

@@ -68,6 +68,11 @@ pub fn show_bytes(bytes: u64) -> String {
     rounded(bytes as f64, "B")
 }
 
+/// Where disks hold the whole corpus only control crosses the link, and the gain's digits mean nothing.
+pub fn show_gain(gain: f64) -> String {
+    if gain < 1000.0 { format!("{gain:.2}") } else { ">999".into() }
+}
+
 pub fn show_rate(bits_per_second: Option<u64>) -> String {
     bits_per_second.map_or("no cap".into(), |rate| rounded(rate as f64, "bit/s"))
 }
@@ -95,6 +100,11 @@ mod tests {
             );
         }
         assert!(bits_per_second("0").is_err());
+    }
+
+    #[test]
+    fn a_gain_fits_its_column() {
+        assert_eq!([6.296, 51_609.6].map(show_gain), ["6.30", ">999"]);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use reshuffle_wire::status::{EpochFigures, Status};
 use serde::Serialize;
 
 pub use self::{view::View, watch::watch};
-use crate::units::{show_bytes, show_rate};
+use crate::units::{show_bytes, show_gain, show_rate};
 
 const EPOCH_HEADINGS: &str = "epoch  link bytes   of which repair     uncoded    gain   period s   wait s";
 
@@ -67,10 +67,9 @@ pub fn write_epochs(out: &mut impl Write, epochs: &[EpochFigures]) -> io::Result
 fn epoch_row(figures: &EpochFigures) -> String {
     let [link, repair, uncoded] =
         [figures.link_bytes, figures.repair_bytes, figures.uncoded_bytes].map(show_bytes);
-    let (EpochFigures { epoch, period_s, wait_s, .. }, gain) = (figures, figures.gain());
-    let row = format!(
-        "{epoch:>5} {link:>11} {repair:>17} {uncoded:>11} {gain:>7.2} {period_s:>10.2} {wait_s:>8.2}"
-    );
+    let (EpochFigures { epoch, period_s, wait_s, .. }, gain) = (figures, show_gain(figures.gain()));
+    let row =
+        format!("{epoch:>5} {link:>11} {repair:>17} {uncoded:>11} {gain:>7} {period_s:>10.2} {wait_s:>8.2}");
     match figures.abandoned_bytes {
         0 => row,
         bytes => format!("{row}\n      {:>11} of that went on an epoch that was skipped", show_bytes(bytes)),

@@ -3,7 +3,7 @@
 use reshuffle_wire::status::{Presence, Status, WorkerStatus};
 
 use super::{EPOCH_HEADINGS, Steady, describe_job, epoch_row, time_of};
-use crate::units::{show_bytes, show_rate};
+use crate::units::{show_bytes, show_gain, show_rate};
 
 const BAR_WIDTH: usize = 24;
 
@@ -11,6 +11,8 @@ pub struct View<'a> {
     status: &'a Status,
     /// What the link carries now, if somebody has measured it.
     pub bits_per_second: Option<f64>,
+    /// What a blocked job waits for is wrapped at this width, since it ends in the remedy.
+    pub columns: usize,
     most_epochs: usize,
     most_events: usize,
     most_workers: usize,
@@ -19,7 +21,7 @@ pub struct View<'a> {
 impl<'a> View<'a> {
     pub fn new(status: &'a Status, shows_all: bool) -> Self {
         let [most_epochs, most_events, most_workers] = if shows_all { [usize::MAX; 3] } else { [12, 8, 5] };
-        Self { status, bits_per_second: None, most_epochs, most_events, most_workers }
+        Self { status, bits_per_second: None, columns: usize::MAX, most_epochs, most_events, most_workers }
     }
 
     /// Shortens the longest list, again and again, until the text has at most this many lines.
@@ -49,7 +51,8 @@ impl<'a> View<'a> {
         let steady = Steady::of(&status.epochs).map_or(
             String::new(),
             |Steady { epochs, gain, median_period_s, .. }| {
-                format!("; gain {gain:.2} and median period {median_period_s:.2} s over the last {epochs}")
+                let gain = show_gain(gain);
+                format!("; gain {gain} and median period {median_period_s:.2} s over the last {epochs}")
             },
         );
         let mut lines = vec![
@@ -72,7 +75,10 @@ impl<'a> View<'a> {
                 None => format!("link    {rate}"),
             });
         }
-        lines.extend((!next.waiting_for.is_empty()).then(|| format!("waiting for {}", next.waiting_for)));
+        if !next.waiting_for.is_empty() {
+            let line = format!("waiting for {}", next.waiting_for);
+            lines.extend(if next.blocked.is_some() { wrap(&line, self.columns) } else { vec![line] });
+        }
         lines
     }
 
@@ -132,6 +138,18 @@ fn latest<T>(all: &[T], most: usize) -> &[T] {
 fn titled(title: String, rows: impl Iterator<Item = String>) -> Vec<String> {
     let lines: Vec<_> = [title].into_iter().chain(rows).collect();
     if lines.len() > 1 { lines } else { Vec::new() }
+}
+
+fn wrap(text: &str, columns: usize) -> Vec<String> {
+    let mut lines: Vec<String> = Vec::new();
+    for word in text.split(' ') {
+        match lines.last_mut() {
+            Some(line) if line.len() + word.len() < columns => *line += &format!(" {word}"),
+            Some(_) => lines.push(format!("  {word}")),
+            None => lines.push(word.into()),
+        }
+    }
+    lines
 }
 
 fn bar(share: f64) -> String {

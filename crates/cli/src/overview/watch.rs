@@ -52,6 +52,7 @@ fn without_master(status: Status) -> Status {
 
 fn screen(mut view: View, rows: usize, columns: usize) -> String {
     let (rows, columns) = (rows.saturating_sub(1), columns.saturating_sub(1));
+    view.columns = columns;
     view.fit(rows);
     let text = view.text();
     let lines: Vec<_> = text.lines().take(rows).map(|line| truncate_str(line, columns, "…")).collect();

@@ -11,7 +11,7 @@ use reshuffle_wire::status::{EpochFigures, EventKind, JobEvent, Status};
 use self::plot::{Axis, BLUE, GREEN, ORANGE, RED, Scale, Series};
 use crate::{
     overview::{Steady, describe_job, time_of},
-    units::show_bytes,
+    units::{show_bytes, show_gain},
 };
 
 pub fn render(status: &Status) -> Result<String> {
@@ -29,6 +29,9 @@ pub fn render(status: &Status) -> Result<String> {
                 h1 { "reshuffle report" }
                 p { (corpus) ": " (sizes.samples()) " samples, " (show_bytes(sizes.bytes())) }
                 p { (describe_job(status)) }
+                @if let Some(why) = status.next.as_ref().and_then(|next| next.blocked.as_ref()) {
+                    p.fault { b { "The job waits for you: " } (why) }
+                }
                 @if let Some((first, last)) = status.epochs.first().zip(status.epochs.last()) {
                     p {
                         "Epoch " (first.epoch) " at " (time_of(first.released_unix_s))
@@ -55,12 +58,15 @@ fn totals(Status { epochs, events, .. }: &Status) -> Markup {
     html! {
         .totals {
             @if let Some(steady) = &steady {
-                div { b { (format!("{:.2}", steady.gain)) } "gain" }
+                div { b { (show_gain(steady.gain)) } "gain" }
                 div { b { (format!("{:.2} s", steady.median_period_s)) } "median period" }
                 div { b { (format!("{:.2} s", steady.worst_wait_s)) } "worst wait" }
             }
             div { b { (sum(|figures| figures.link_bytes)) } "link bytes" }
             div { b { (sum(|figures| figures.repair_bytes)) } "of which repair" }
+            @if epochs.iter().any(|figures| figures.abandoned_bytes > 0) {
+                div { b { (sum(|figures| figures.abandoned_bytes)) } "of which for skipped epochs" }
+            }
             div { b { (faults.count()) } "faults on record" }
         }
         p {
@@ -170,7 +176,8 @@ fn epochs(Status { epochs, .. }: &Status) -> Markup {
                         @for bytes in [figures.link_bytes, figures.repair_bytes, figures.uncoded_bytes] {
                             td { (show_bytes(bytes)) }
                         }
-                        @for number in [figures.gain(), figures.period_s, figures.wait_s] {
+                        td { (show_gain(figures.gain())) }
+                        @for number in [figures.period_s, figures.wait_s] {
                             td { (format!("{number:.2}")) }
                         }
                     }
