@@ -218,7 +218,19 @@ impl Store {
     }
 
     pub(crate) fn write(&mut self, extents: &[(u64, u64)], offset: u64, bytes: &[u8]) -> io::Result<()> {
-        data::write(&mut *self.disk, extents, offset, bytes).inspect_err(|_| self.growth_limit = 0)
+        self.leave_no_gap_before(extents)
+            .and_then(|()| data::write(&mut *self.disk, extents, offset, bytes))
+            .inspect_err(|_| self.growth_limit = 0)
+    }
+
+    /// A write may land behind a part of a draft that has yet to come. On a full disk the gap would later
+    /// pass for a hole, and each sample that is offered it would fail, for ever.
+    fn leave_no_gap_before(&mut self, extents: &[(u64, u64)]) -> io::Result<()> {
+        let end = extents.iter().map(|(offset, len)| offset + len).max().unwrap_or(0);
+        if !self.drafts.is_empty() && self.disk.len(File::Data)? < end {
+            self.disk.set_len(File::Data, end)?;
+        }
+        Ok(())
     }
 
     /// Frees extents that may never have been written. What lies beyond the file's real end is forgotten,

@@ -8,7 +8,7 @@ use std::{
     path::Path,
 };
 
-use common::{JOB, ids, put};
+use common::{JOB, ids, put, sample};
 use reshuffle_store::{Disk, File, FolderDisk, OpenError, Store};
 
 fn open(dir: &Path) -> Store {
@@ -69,4 +69,13 @@ fn room_set_aside_is_really_taken() {
     let mut disk = FolderDisk::open(root.path()).unwrap();
     disk.set_len(File::Data, 1 << 20).unwrap();
     assert!(fs::metadata(disk.data_path()).unwrap().blocks() * 512 >= 1 << 20);
+}
+
+#[test]
+fn a_draft_leaves_no_gap_before_a_later_sample() {
+    let root = tempfile::tempdir().unwrap();
+    let mut store = open(root.path());
+    store.begin(&sample(0, 1 << 20).0).unwrap();
+    put(&mut store, 1, 100);
+    assert!(fs::metadata(root.path().join("reshuffle.data")).unwrap().blocks() * 512 > 1 << 20);
 }
