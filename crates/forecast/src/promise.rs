@@ -22,9 +22,9 @@ pub enum Caveat {
     SmallDisk { slices: f64 },
 }
 
-/// What a sample costs besides its bytes whenever it is sent: its label, with a key of usual length, and
-/// its share of a frame's header and addresses.
-const OVERHEAD_BYTES: f64 = 90.0;
+/// What a sample costs besides its bytes and key whenever it is sent: the rest of its label, and its
+/// share of a frame's header and addresses.
+const OVERHEAD_BYTES: f64 = 85.0;
 
 /// With two slices of spare, each sample is sent every fourth epoch, and packets with their padding
 /// come to at most this share of the bytes that change owner.
@@ -38,7 +38,7 @@ const HARMLESS_HUGE_PERCENT: f64 = 5.0;
 const LEAST_DISK_SLICES: f64 = 2.5;
 
 /// Needs no planning, so a job can ask as it starts. `None` for the schemes and spares of which nothing is promised.
-pub fn caveat(spec: &JobSpec, workers: u32, disk: Option<u64>) -> Option<Caveat> {
+pub fn caveat(spec: &JobSpec, key_bytes: usize, workers: u32, disk: Option<u64>) -> Option<Caveat> {
     if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || Budget::holds_whole_corpus(disk, spec, workers)
     {
         return None;
@@ -47,7 +47,7 @@ pub fn caveat(spec: &JobSpec, workers: u32, disk: Option<u64>) -> Option<Caveat>
     let (bytes, workers) = (sizes.bytes() as f64, f64::from(workers));
     let mean_bytes = bytes / f64::from(sizes.samples());
     let moved_bytes = mean_bytes * (1.0 - 1.0 / workers);
-    if moved_bytes * PAYLOAD_SHARE + OVERHEAD_BYTES * SENT_SHARE > moved_bytes / 2.0 {
+    if moved_bytes * PAYLOAD_SHARE + (OVERHEAD_BYTES + key_bytes as f64) * SENT_SHARE > moved_bytes / 2.0 {
         return Some(Caveat::TinySamples { mean_bytes: mean_bytes as u64 });
     }
     // Less than one slice is an error, which gets a line of its own.
@@ -75,7 +75,7 @@ mod tests {
     fn disks_far_below_the_layout_are_warned_of() {
         let sizes = SizeProfile::of(1200, |_| 10_000);
         let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
-        assert_eq!(caveat(&spec, 12, Some(1_300_000)), Some(Caveat::SmallDisk { slices: 1.3 }));
-        assert_eq!(caveat(&spec, 12, Some(3_000_000)), None);
+        assert_eq!(caveat(&spec, 5, 12, Some(1_300_000)), Some(Caveat::SmallDisk { slices: 1.3 }));
+        assert_eq!(caveat(&spec, 5, 12, Some(3_000_000)), None);
     }
 }

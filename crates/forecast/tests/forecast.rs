@@ -10,6 +10,7 @@ struct Case {
     workers: u32,
     samples_each: u32,
     mean_bytes: u64,
+    key_bytes: usize,
     sigma: f64,
     spare: f64,
     disk_slices: Option<f64>,
@@ -22,6 +23,7 @@ const USUAL: Case = Case {
     workers: 40,
     samples_each: 240,
     mean_bytes: 16_000,
+    key_bytes: 5,
     sigma: 0.0,
     spare: 2.0,
     disk_slices: None,
@@ -51,7 +53,7 @@ impl Case {
             spec: self.spec(),
             members: Membership::numbered(self.workers as usize).unwrap(),
             sizes: &|sample| corpus.size(sample),
-            key_bytes: 5,
+            key_bytes: self.key_bytes,
             disk: self.disk_slices.map(|slices| (slices * slice_bytes) as u64),
             bits_per_second: 800_000_000,
             loss: self.loss,
@@ -160,7 +162,7 @@ fn every_epoch_sends_at_most_half_unless_a_caveat_says_so() {
             let case = Case { workers, samples_each, sigma, ..USUAL };
             let sizes = case.spec().sizes;
             let has_huge_sample = sizes.largest() * 4 * u64::from(workers) > sizes.bytes();
-            if caveat(&case.spec(), workers, None).is_some() {
+            if caveat(&case.spec(), case.key_bytes, workers, None).is_some() {
                 assert!(has_huge_sample, "{case:?} has no excuse");
             } else {
                 promised += 1;
@@ -173,10 +175,11 @@ fn every_epoch_sends_at_most_half_unless_a_caveat_says_so() {
 
 #[test]
 fn the_caveat_on_tiny_samples_comes_before_the_promise_fails() {
-    for workers in [4, 40] {
+    for (workers, key_bytes) in [(4, 5), (40, 5), (4, 200), (40, 200)] {
         for mean_bytes in [8, 20, 40, 60, 90, 120, 200, 400] {
-            let case = Case { workers, mean_bytes, ..USUAL };
-            let (warning, gain) = (caveat(&case.spec(), workers, None), case.plan().worst_epoch.gain());
+            let case = Case { workers, mean_bytes, key_bytes, ..USUAL };
+            let (warning, gain) =
+                (caveat(&case.spec(), key_bytes, workers, None), case.plan().worst_epoch.gain());
             assert!(gain >= 2.0 || warning == Some(Caveat::TinySamples { mean_bytes }), "{case:?}: {gain}");
             assert!(gain < 3.5 || warning.is_none(), "{case:?}: {gain}");
         }

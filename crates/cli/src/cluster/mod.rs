@@ -57,7 +57,8 @@ impl Cluster {
         let folder = RunFolder::claim(dir)?;
         let manifest = folder.index(corpus)?;
         check_disk(&manifest, nodes)?;
-        if let Some(caveat) = caveat(&job.spec(&manifest), nodes.workers.count(), nodes.disk) {
+        let key_bytes = manifest.mean_key_bytes()?;
+        if let Some(caveat) = caveat(&job.spec(&manifest), key_bytes, nodes.workers.count(), nodes.disk) {
             eprintln!("warning: {caveat}");
         }
         let masters = masters::addresses(nodes)?;

@@ -86,7 +86,9 @@ pub fn run(args: Args) -> Result<()> {
         corpus: CorpusPaths { location: corpus.to_string(), manifest: manifest_path.display().to_string() },
         evict_after: args.job.evict_after,
     };
-    if let Some(caveat) = caveat(&config.spec, config.members.count(), None) {
+    // A damaged label is for the senders to report. It must not keep a replacement from taking over.
+    let key_bytes = manifest.mean_key_bytes().unwrap_or_default();
+    if let Some(caveat) = caveat(&config.spec, key_bytes, config.members.count(), None) {
         tracing::warn!("{caveat}");
     }
     ledger.post_address(address).with_context(unreadable)?;

@@ -21,6 +21,8 @@ pub(crate) use write::{Draft, beside};
 
 use crate::{CorpusError, error::shown, source::open_without_blocking};
 
+const KEYS_MEASURED: u32 = 500;
+
 /// An open manifest. It stays the same even if the corpus is indexed again meanwhile.
 #[derive(Clone)]
 pub struct Manifest(Arc<Opened>);
@@ -78,6 +80,15 @@ impl Manifest {
             Origin::Synthetic(synthetic) if sample < synthetic.samples => synthetic.size(sample),
             _ => self.entry(sample).map_or_else(|_| self.sizes().estimate(sample), |entry| entry.size),
         }
+    }
+
+    /// Of a few keys spread over the corpus, rounded up.
+    pub fn mean_key_bytes(&self) -> Result<usize, CorpusError> {
+        let samples = self.sizes().samples();
+        let measured = (0..samples).step_by(samples.div_ceil(KEYS_MEASURED) as usize);
+        let lengths = measured.map(|sample| self.label(sample).map(|label| label.key.len()));
+        let lengths = lengths.collect::<Result<Vec<_>, _>>()?;
+        Ok(lengths.iter().sum::<usize>().div_ceil(lengths.len()))
     }
 
     pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {

@@ -27,9 +27,6 @@ use crate::{
 /// Without `--rate` a job has no cap, but a forecast needs some rate to turn bytes into time.
 const ASSUMED_BITS_PER_SECOND: u64 = 10_000_000_000;
 
-/// So many keys are read to find their mean length.
-const KEYS_MEASURED: u32 = 500;
-
 /// Training that adds less than this share to the link bytes is not worth a word.
 const LEAST_COST_TOLD: f64 = 0.005;
 
@@ -112,7 +109,7 @@ pub fn run(args: Args) -> Result<()> {
         loss: flags.loss,
         trainers: Trainers::Instant,
     };
-    let caveat = caveat(&job.spec, job.members.count(), job.disk);
+    let caveat = caveat(&job.spec, job.key_bytes, job.members.count(), job.disk);
     caveat.iter().for_each(|caveat| eprintln!("warning: {caveat}"));
     // A path that cannot be written should fail now, not after minutes of planning.
     let unwritable = |path: &PathBuf| format!("cannot write {}; choose another --svg", path.display());
@@ -214,14 +211,9 @@ impl Samples {
             return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes });
         }
         let manifest = indexing::index(location, &default_manifest_path(location), &IndexOptions::default())?;
-        let samples = manifest.sizes().samples();
-        let measured = (0..samples).step_by(samples.div_ceil(KEYS_MEASURED) as usize);
-        let lengths =
-            measured.map(|sample| Ok(manifest.label(sample)?.key.len())).collect::<Result<Vec<_>>>()?;
-        let key_bytes = lengths.iter().sum::<usize>().div_ceil(lengths.len());
         Ok(Self {
             profile: manifest.sizes().clone(),
-            key_bytes,
+            key_bytes: manifest.mean_key_bytes()?,
             sizes: Box::new(move |sample| manifest.size(sample)),
         })
     }
