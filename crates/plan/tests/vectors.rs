@@ -27,6 +27,12 @@ fn uneven(samples: u32) -> SizeProfile {
     SizeProfile::of(samples, |sample| 10_000_000 / u64::from(samples + 10 - sample))
 }
 
+/// Whoever pins other slices below must change this too.
+#[test]
+fn the_job_id() {
+    assert_eq!(spec(SchemeKind::Ring, 2.0, equal(12)).id().0[..4], [159, 10, 99, 219]);
+}
+
 #[test]
 fn permutations() {
     let first =
