@@ -84,9 +84,10 @@ impl Damage {
         })
     }
 
-    /// Whether a flip is why the data file has this byte there.
+    /// Whether a flip is why the data file has this byte there. One that was moved keeps its value.
     pub fn explains(&self, at: u64, byte: u8) -> bool {
-        self.flips.iter().any(|flip| (flip.file, flip.at as u64, flip.is) == (File::Data, at, byte))
+        let may_be_there = |flip: &Flip| flip.at as u64 == at || flip.place != Place::Unchanged;
+        self.flips.iter().any(|flip| (flip.file, flip.is) == (File::Data, byte) && may_be_there(flip))
     }
 
     /// The last resort, for a sample that no flip accounts for where it lies. Each flip that may have been

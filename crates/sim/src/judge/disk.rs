@@ -105,6 +105,7 @@ impl DiskWatch {
     }
 
     pub fn check_bytes(&mut self, sample: SampleId, extents: &[(u64, u64)], content: &[u8]) -> Verdict {
+        self.note_shrinking();
         let offsets = extents.iter().flat_map(|&(offset, len)| offset..offset + len);
         let is_right_but_for_flips = |bytes: Vec<u8>| {
             let mut wrong = offsets.zip(bytes.iter().zip(content)).filter(|(_, (byte, right))| byte != right);
@@ -112,7 +113,7 @@ impl DiskWatch {
         };
         let bytes = self.disk.read_extents(extents).filter(|bytes| bytes.len() == content.len());
         ensure!(
-            bytes.is_some_and(is_right_but_for_flips) || self.may_hold_a_moved_flip(sample),
+            bytes.is_some_and(is_right_but_for_flips),
             "promise 2: {} hands over wrong bytes for sample {sample}",
             self.name
         );

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use reshuffle_plan::{Epoch, Membership, Needs, Stream};
+use reshuffle_plan::{Membership, Needs, Stream};
 use reshuffle_wire::control::{
     Directive, Goal, GoalId, JobState, Order, Outlook, Release, Role, ToMaster, WorkerReport,
 };
@@ -28,8 +28,31 @@ struct Conversation {
     goal: Option<Goal>,
     report: WorkerReport,
     needs: Option<(GoalId, Needs)>,
-    /// For the step after the goal that it was given then.
-    outlook: Option<(Epoch, Membership, Needs)>,
+    outlook: Option<Foresight>,
+}
+
+/// An outlook is a worker's word on one goal: the step that directly follows the release it waited for.
+struct Foresight {
+    after: Goal,
+    members: Membership,
+    needs: Needs,
+    /// The first goal that the worker was given afterwards.
+    next: Option<GoalId>,
+}
+
+impl Conversation {
+    /// The worker's own report on the goal supersedes its outlook.
+    fn vouches(&self, goal: Goal, members: &Membership, needs: &Needs, released: Option<&Release>) -> bool {
+        if let Some((_, said)) = self.needs.as_ref().filter(|(id, _)| *id == goal.id) {
+            return said == needs;
+        }
+        self.outlook.as_ref().is_some_and(|it| {
+            released.is_some_and(|release| (release.epoch, &release.members) == (it.after.epoch, members))
+                && (goal.epoch, goal.stream) == (it.after.epoch + 1, Stream::Step)
+                && it.next.is_none_or(|next| next == goal.id)
+                && (&it.members, &it.needs) == (members, needs)
+        })
+    }
 }
 
 impl MasterWatch {
@@ -46,7 +69,8 @@ impl MasterWatch {
             ToMaster::Outlook(Outlook { after, needs, .. }) => {
                 let goal = conversation.goal.filter(|goal| goal.id == after);
                 let known = goal.zip(conversation.members.clone());
-                conversation.outlook = known.map(|(goal, members)| (goal.epoch + 1, members, needs));
+                conversation.outlook =
+                    known.map(|(after, members)| Foresight { after, members, needs, next: None });
             }
             _ => {}
         }
@@ -69,11 +93,9 @@ impl MasterWatch {
                 else {
                     return Err(format!("{} was given a map before any goal", from.peer));
                 };
-                let (name, said) = (&members.names()[*worker as usize], Some((goal.id, needs.clone())));
-                let foreseen = Some((goal.epoch, members.clone(), needs.clone()));
-                let vouches = |talk: &Conversation| {
-                    talk.needs == said || (goal.stream == Stream::Step && talk.outlook == foreseen)
-                };
+                let name = &members.names()[*worker as usize];
+                let released = self.releases.last();
+                let vouches = |talk: &Conversation| talk.vouches(*goal, members, needs, released);
                 ensure!(
                     *needs == Needs::NOTHING || self.with(from.host, name).any(vouches),
                     "promise 3: {} has senders code against a map that {name} does not vouch for",
@@ -89,6 +111,11 @@ impl MasterWatch {
         let (conversation, worker) = (self.conversations.entry(from).or_default(), from.peer);
         let is_first = conversation.members.is_none();
         conversation.goal = *goal;
+        if let (Some(outlook), Some(goal)) = (&mut conversation.outlook, goal)
+            && goal.id != outlook.after.id
+        {
+            outlook.next.get_or_insert(goal.id);
+        }
         if let Some(roster) = roster {
             conversation.members = Some(roster.members.clone());
         }
