@@ -1,5 +1,5 @@
-//! The worker's files, kept open between reads, but never for long: a descriptor would outlive a wiped
-//! disk and go on showing its old lease.
+//! The worker's files, kept open between reads, but never used for long: a descriptor would outlive a wiped
+//! disk and go on showing its old lease. A slice that is no longer read keeps them until it is dropped.
 
 use std::{
     fs::File,
