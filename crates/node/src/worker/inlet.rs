@@ -68,6 +68,7 @@ enum EndOfStream {
     /// Others may have missed as much, and then the master sends the stream again.
     MissedMuch,
     Final,
+    Past,
 }
 
 impl Question {
@@ -193,11 +194,15 @@ impl Inlet {
                 if shelf.intake.awaits_much() { EndOfStream::MissedMuch } else { EndOfStream::Final };
         }
         if self.end_of_stream == EndOfStream::Final {
-            self.end_of_stream = EndOfStream::NotAnnounced;
-            let unfinished = shelf.drafts().filter(|sample| !self.fetching.contains(sample));
-            self.to_mend.extend(unfinished.map(|sample| (sample, None)));
+            self.end_of_stream = EndOfStream::Past;
             shelf.intake.end_stream();
             (shelf.lacks_more, shelf.has_changed) = (true, true);
+        }
+        // A worker that awaited nothing did not probe, so a straggling stripe may still begin a draft.
+        if self.end_of_stream == EndOfStream::Past {
+            for sample in shelf.drafts().filter(|sample| !self.fetching.contains(sample)) {
+                self.to_mend.entry(sample).or_default();
+            }
         }
     }
 
@@ -291,5 +296,23 @@ impl Feed {
             question.answered_at = Some(now);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_store::MemoryDisk;
+
+    use super::{super::shelf::tests::*, *};
+
+    #[test]
+    fn a_stripe_that_comes_after_the_streams_end_is_mended() {
+        let (mut inlet, mut shelf) = (Inlet::new(), shelf_wanting_sample_0(&MemoryDisk::new(), 5 << 20));
+        inlet.stream_is_over();
+        inlet.watch_end_of_stream(&mut shelf, &mut Outbox::default());
+        deliver(&mut shelf, 0, 5 << 20, 1);
+        inlet.watch_end_of_stream(&mut shelf, &mut Outbox::default());
+        assert!(!shelf.is_ready() && shelf.intake.to_fetch().is_empty());
+        assert_eq!(inlet.next_gap(&shelf).map(|wanted| wanted.samples), Some(vec![0]));
     }
 }

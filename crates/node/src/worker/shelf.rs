@@ -143,14 +143,15 @@ impl Shelf {
         let mut suspect = decoding.is_err();
         for index in bits(wants) {
             let label = &labels[index];
-            let outcome = match block.decoded(index) {
-                _ if self.store.size_of(label.sample).is_some() => Ok(true),
-                Some(bytes) if is_whole && !self.drafts.contains_key(&label.sample) => {
-                    self.put(now, label, bytes)
-                }
-                Some(bytes) => self.put_stripe(now, label, block.header.span(index), bytes),
-                None => Ok(false),
-            };
+            let mut outcome = self.take_from(now, &block, index);
+            // Side information makes way only while the limit is squeezed, and the next copy may come later.
+            if let Err(PutError::Io(error)) = &outcome
+                && is_full(error)
+            {
+                self.discard(label.sample);
+                self.complain(now, error);
+                outcome = self.take_from(now, &block, index);
+            }
             match &outcome {
                 Ok(true) => continue,
                 Ok(false) => {}
@@ -165,6 +166,19 @@ impl Shelf {
         }
         self.has_changed = true;
         Ok(())
+    }
+
+    /// Whether the sample was decoded, and there was room.
+    fn take_from(&mut self, now: Time, block: &Block, index: usize) -> Result<bool, PutError> {
+        let (label, is_whole) = (&block.header.labels[index], block.header.stripes() == 1);
+        match block.decoded(index) {
+            _ if self.store.size_of(label.sample).is_some() => Ok(true),
+            Some(bytes) if is_whole && !self.drafts.contains_key(&label.sample) => {
+                self.put(now, label, bytes)
+            }
+            Some(bytes) => self.put_stripe(now, label, block.header.span(index), bytes),
+            None => Ok(false),
+        }
     }
 
     fn wants(&self, sample: SampleId) -> bool {
@@ -290,10 +304,7 @@ impl Shelf {
     }
 
     pub fn complain(&mut self, now: Time, error: &io::Error) {
-        let is_full = matches!(
-            error.kind(),
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge
-        );
+        let is_full = is_full(error);
         let what = format!(
             "cannot write to its disk: {error}; {}",
             if is_full { "make room on it" } else { "check the disk" }
@@ -355,5 +366,55 @@ impl Shelf {
 
     pub fn set_note(&mut self, note: &[u8]) -> io::Result<()> {
         self.store.set_note(note)
+    }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use reshuffle_plan::{Holding, JobId};
+    use reshuffle_store::MemoryDisk;
+    use reshuffle_wire::block::{Header, encode};
+
+    use super::*;
+
+    fn sample(id: SampleId, size: usize) -> (Label, Vec<u8>) {
+        let bytes = vec![id as u8 + 1; size];
+        (Label::of(id, "key", &bytes), bytes)
+    }
+
+    /// It holds sample 1 as side information, and its budget has room for both.
+    pub fn shelf_wanting_sample_0(disk: &MemoryDisk, size: usize) -> Shelf {
+        let mut store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
+        let (label, bytes) = sample(1, size);
+        store.put(&label, &bytes).unwrap();
+        let mut shelf = Shelf::new(store, SizeProfile::of(2, |_| size as u64));
+        let holdings = [0, 1].map(|sample| Holding { sample, due: Some(sample) }).into();
+        let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(3 * size as u64));
+        shelf.aim(Time::ZERO, Bearing { share, last_uses: vec![], budget, pinned: &[], outgoing_bytes: 0 });
+        shelf
+    }
+
+    pub fn deliver(shelf: &mut Shelf, id: SampleId, size: usize, stripe: u32) {
+        let ((label, bytes), mut buffer) = (sample(id, size), Vec::new());
+        let header = Header { labels: vec![label], packets: [1].into_iter().collect(), stripe };
+        let block = encode::<()>(&header, &mut buffer, &mut Vec::new(), |_, offset, into| {
+            into.copy_from_slice(&bytes[offset as usize..][..into.len()]);
+            Ok(())
+        });
+        shelf.receive(Time::ZERO, &mut block.unwrap().to_vec()).unwrap();
+    }
+
+    #[test]
+    fn side_information_makes_way_for_the_very_sample_that_finds_the_disk_full() {
+        let disk = MemoryDisk::new();
+        let mut shelf = shelf_wanting_sample_0(&disk, 1 << 20);
+        disk.set_capacity(Some(3 << 19));
+        deliver(&mut shelf, 0, 1 << 20, 0);
+        assert_eq!(shelf.intake.held(), [0]);
     }
 }
