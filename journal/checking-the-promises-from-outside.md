@@ -133,3 +133,19 @@ filled before, during and after a restart delivered every epoch once it had room
 
 With the drills and the power cuts, 27 more (seeds 10 to 36) went over the four schemes, `--release`, `--standby`, small disks and samples of
 300 B to 300 kB, with no breach. The drills alone passed 24 times of 24 with eight runs at once on two cores.
+
+## A file system smaller than the budget
+
+Two of six workers got a tmpfs of two slices, with a budget of three, for 100 samples of 1.5 MB; nodes were killed, paused and damaged
+around releases. The job stalled for good, though the slice fitted. There were three causes:
+
+- A write behind a half-written sample left a gap in the file. Once the disk was full the gap passed for a hole. The room is now taken first.
+  Taking it when the draft begins would do too, but makes `begin` fail where nothing is written.
+- Side information made way only for a second after a write failed. At 1 Mbit/s with samples of 150 kB the next copy came later, and failed
+  as the first had: 2 runs of 2, with no other fault. The sample in hand is now tried again at once.
+- A stripe that came after the end of the stream began a draft that nobody finished.
+
+With the first mended, 1 run of 6 still stalled. With all three, none of 7 did, in 670 epochs.
+
+Left as it is: a trainer's slice keeps the data file open. If that is deleted, its blocks stay taken until the slice is dropped, and a
+file system without room for both waits. Opening the file for each read would end that, at a cost to small samples that was not measured.
