@@ -36,8 +36,8 @@ is tidy for one file, but an unmounted folder would skip whole segments, to be f
 So a sender holds its stream and keeps reading the one sample, whether or not it still has work. It goes on serving other fetches.
 A sample of several blocks starts over, since the hash of its first stripes may be of the wrong bytes.
 
-Not solved: reads from S3 are pinned to the indexed ETag. An object put back under another ETag needs a restart of the job, which
-hashes it again and accepts it.
+Reads from S3 were pinned to the indexed ETag, so an object put back under another one needed a restart. A job's reads now compare
+only the size, as on a folder, and leave the rest to the hashes. Indexing stays pinned: it has no hash yet, and could mix two versions.
 
 ## A job too big to plan
 

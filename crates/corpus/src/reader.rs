@@ -7,7 +7,7 @@ use reshuffle_plan::{Label, SampleId};
 use crate::{
     Change, Corpus, CorpusError, Location, Manifest, Synthetic,
     manifest::{Entry, Origin},
-    source::{self, File, Source, Storage},
+    source::{self, File, Source, Stamp, Storage},
 };
 
 /// Does not list the corpus: a file that has changed is found out when it is read.
@@ -41,11 +41,15 @@ impl Corpus for Stored {
         let place = place.ok_or_else(|| self.manifest.damaged_at(label.sample))?;
         check_range(label.sample, size, offset, into.len())?;
         path.truncate(place.path_bytes);
-        self.source.read_at(&File { path, stamp: place.stamp }, place.offset + offset, into)
+        let stamp = Stamp::of_any_version(place.stamp.bytes);
+        self.source.read_at(&File { path, stamp }, place.offset + offset, into)
     }
 
+    /// Names the file, since that is what has to be put back, and not the sample inside a shard.
     fn changed(&self, label: &Label) -> CorpusError {
-        self.source.changed(&label.key, Change::Modified)
+        let place = self.manifest.entry(label.sample).ok().and_then(|entry| entry.place);
+        let path = place.and_then(|place| label.key.get(..place.path_bytes));
+        self.source.changed(path.unwrap_or(&label.key), Change::Modified)
     }
 
     fn useful_concurrency(&self) -> usize {

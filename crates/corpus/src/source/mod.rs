@@ -24,6 +24,17 @@ pub struct Stamp {
     pub version: Vec<u8>,
 }
 
+impl Stamp {
+    /// For a reader that checks hashes, to which the same bytes under another version are the same file.
+    pub fn of_any_version(bytes: u64) -> Self {
+        Self { bytes, version: Vec::new() }
+    }
+
+    fn admits(&self, found: &Self) -> bool {
+        self.bytes == found.bytes && (self.version.is_empty() || self.version == found.version)
+    }
+}
+
 impl File {
     pub fn fingerprint(&self) -> u128 {
         xxhash_rust::xxh3::xxh3_128(&crate::manifest::seal(self, 0))

@@ -1,5 +1,6 @@
 //! What only an object store can throw at us.
 
+use reshuffle_corpus::{IndexProgress, IndexStage, index};
 use reshuffle_test_s3::{ACCESS_KEY, Fault};
 
 use crate::support::*;
@@ -96,15 +97,32 @@ fn a_request_that_hangs_is_made_again() {
 }
 
 #[test]
-fn reads_are_pinned_to_the_etag_whether_or_not_the_store_helps() {
+fn indexing_is_pinned_to_the_etag_whether_or_not_the_store_helps() {
     in_s3(|corpus| {
-        corpus.put("a", "old");
-        let (opened, label) = corpus.open("a");
-        corpus.put("a", "new");
+        let replace_once_listed = |progress: IndexProgress| {
+            if progress.stage == IndexStage::Hashing {
+                corpus.put("a", "new");
+            }
+        };
         for fault in [Fault::None, Fault::Unconditional] {
+            corpus.put("a", "old");
             corpus.fault(fault);
-            assert_refused(read(&*opened, &label), &[&corpus.name("a"), "changed"]);
+            let indexed =
+                index(&corpus.location, &corpus.manifest_path(), &Default::default(), &replace_once_listed);
+            assert_refused(indexed, &[&corpus.name("a"), "changed"]);
         }
+    });
+}
+
+#[test]
+fn a_job_reads_the_same_samples_under_a_new_etag() {
+    in_s3(|corpus| {
+        // This store's ETags follow the bytes, so the new one comes from the padding after the archive's end.
+        let whole = shard(&[&entries(&[("a.bin", b"sample")])]);
+        corpus.put("0.tar", [&whole[..], &[0; 512]].concat());
+        let (opened, label) = corpus.open("0.tar/a");
+        corpus.put("0.tar", [&whole[..], &[1; 512]].concat());
+        assert!(label.matches(&read(&*opened, &label).unwrap()));
     });
 }
 

@@ -129,7 +129,7 @@ impl Bucket {
         };
         let reply = self.store.get_opts(&self.object(&file.path)?, options).await.map_err(failed)?;
         // Not every store honours If-Match.
-        if stamp(&reply.meta) != file.stamp {
+        if !file.stamp.admits(&stamp(&reply.meta)) {
             return Err(self.changed(&file.path, Change::Modified));
         }
         let wrong_length = || CorpusError::Unavailable {
