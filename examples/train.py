@@ -40,10 +40,12 @@ def report(line):
         print(line, flush=True)
 
 
-def save(path, model, optimizer, **progress):
+def save(path, model, optimizer, data_state):
     if dist.get_rank() == 0:
         unfinished = path.with_suffix(".new")
-        torch.save({"model": model.state_dict(), "optimizer": optimizer.state_dict(), **progress}, unfinished)
+        torch.save(
+            {"model": model.state_dict(), "optimizer": optimizer.state_dict(), "data": data_state}, unfinished
+        )
         unfinished.replace(path)
 
 
@@ -60,7 +62,7 @@ def train(options):
         model.load_state_dict(saved["model"])
         optimizer.load_state_dict(saved["optimizer"])
         dataset.load_state_dict(saved["data"])  # reshuffle
-        first_epoch = saved["epoch"]
+        first_epoch = saved["data"]["resume_at"]
 
     parallel = nn.parallel.DistributedDataParallel(model)
     for epoch in range(first_epoch, options.epochs):
@@ -72,10 +74,7 @@ def train(options):
             optimizer.step()
             time.sleep(options.step_s)
             if step % SAVE_EVERY_STEPS == 0 or step == len(loader):
-                # Asking again for an epoch that is over would fetch a slice that nobody reads.
-                resume_at = epoch + 1 if step == len(loader) else epoch
-                data = dataset.state_dict(step * BATCH)  # reshuffle
-                save(options.checkpoint, model, optimizer, epoch=resume_at, data=data)
+                save(options.checkpoint, model, optimizer, dataset.state_dict(step * BATCH))  # reshuffle
                 report(f"epoch {epoch}: saved after step {step}")
     report(f"accuracy {accuracy(model, options.digits / 'held-out.txt'):.3f}")
 

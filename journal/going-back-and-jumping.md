@@ -31,7 +31,10 @@ epochs after it are then normal, and the fault costs up to 28% less. **The struc
 The first is a miss. Ring-mates' old owners could be served two packets for three, which is not worth a second kind of stream.
 Freeing the old slice only when its room is needed would help where trainers die and workers do not, by up to half a pass. It was not
 built, because every ordinary write would then find the disk full. Fetching only what is read would break the rule that a released slice is
-whole. What does remove the cost is not to ask: our own example saved a finished epoch's number, and now saves the next.
+whole. What does remove the cost is not to ask: our own example saved a finished epoch's number. A dataset's state now
+has `resume_at`, which is the next epoch once the saved one is over. Two ways to do that unasked were rejected. If `set_epoch` skipped
+a finished epoch, `part` and `dropped_keys` would have no answer in it, and a loop that logs them would fail only on that rare resume.
+If the state's `epoch` itself moved on, a loop with its own counter would silently train on the finished epoch twice.
 
 ## Jumping
 

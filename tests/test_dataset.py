@@ -115,6 +115,20 @@ def test_a_stateful_loader_resumes_at_the_exact_sample(up, options, steps):
     assert dataset.part.epoch == 1
 
 
+@pytest.mark.parametrize(("tail", "after_the_end"), [("drop", 1), ("pad", 1), ("uneven", 0)])
+def test_a_state_resumes_past_an_epoch_that_is_over_for_every_rank(up, tail, after_the_end):
+    cluster = up(1)
+    dataset = dataset_on(cluster, tail=tail)
+    dataset.set_epoch(0)
+    states = [dataset.state_dict(consumed) for consumed in (0, 100, 101, 13 * BATCH)]
+    assert [state["resume_at"] for state in states] == [0, 0, after_the_end, after_the_end]
+
+    dataset = dataset_on(cluster, tail=tail)
+    dataset.load_state_dict(states[-1])
+    dataset.set_epoch(states[-1]["resume_at"])
+    assert len(dataset) == 101 * after_the_end
+
+
 def test_a_state_from_another_job_is_refused(up):
     first, second = dataset_on(up(1)), dataset_on(up(1, "--seed", 1))
     first.set_epoch(0)

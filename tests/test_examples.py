@@ -106,6 +106,10 @@ def test_ddp_learns_and_after_a_kill_resumes_to_the_same_weights(up, digits, tmp
     # A new DDP sums its first step's gradients in another order, which moves the last bits.
     torch.testing.assert_close(torch.load(broken)["model"], torch.load(whole)["model"], rtol=0, atol=1e-5)
 
+    with Training(cluster, tmp_path / "longer.log", agents, [*flags, "--epochs", "7"]) as training:
+        training.finish()
+        assert re.findall(r"epoch (\d+): \d+ samples", training.log.read_text()) == ["6"]
+
 
 def test_elastic_training_goes_on_after_losing_a_machine(up, digits, tmp_path, monkeypatch):
     monkeypatch.setenv("TORCH_DISABLE_SHARE_RDZV_TCP_STORE", "1")  # as docs/pytorch.md says

@@ -140,6 +140,9 @@ class Dataset(torch.utils.data.Dataset[T]):
     def state_dict(self, consumed: int | None = None) -> dict[str, Any]:
         """Where this rank stands. Under "drop" and "pad", one rank's state serves for all.
 
+        Its "resume_at" is the first epoch with anything left to read. Asking again for one that is over
+        would fetch a slice for nobody.
+
         Args:
             consumed: The samples this rank has trained on since `set_epoch`. A DataLoader reads ahead,
                 so only the training loop knows. StatefulDataLoader keeps that count itself.
@@ -156,7 +159,11 @@ class Dataset(torch.utils.data.Dataset[T]):
         if consumed is not None and consumed < 0:
             raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
         # Steps times batch size overshoots after a short last batch.
-        return self._identity(part) | {"start": min(start + (consumed or 0), len(self._share(part)))}
+        length = len(self._share(part))
+        start = min(start + (consumed or 0), length)
+        # All ranks must ask for the same epoch, and under "uneven" one's end says nothing of another's.
+        is_over = start == length and self._tail != "uneven"
+        return self._identity(part) | {"start": start, "resume_at": part.epoch + is_over}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
