@@ -111,13 +111,10 @@ No trainer ever got a wrong slice or a wrong byte. These were wrong:
 - I expected a job to wait when a corpus file changes. It stops with one line that names the file, as is promised for bad input.
 - The checker took any `Timeout` and any short read. Now a read may end early only by a `SliceExpired` that is itself in order. A timeout must
   end an ask that set one, no sooner than that, and say what it waits for; and that trainer must still get the epoch before the job goes on.
-- The jump test killed the sender first, so nothing was ever in flight. See below for what that hid.
+- The jump test killed the sender first, so nothing was ever in flight. That hid the cost of [the relay's queue](going-back-and-jumping.md#jumping).
 
 ## Left as it is
 
-- A jump in the middle of a stream also pays for what the relay has queued, a tenth of a second of the link. With `ring`, 12 workers and 16 MB
-  that made 1.06-1.11 passes at 100 Mbit/s, where a pass takes 1.3 s, and 1.00-1.03 at 25 Mbit/s. The relay would have to know which goal a
-  burst is for, to save 0.1 s. The promise now names this, and a test holds the slower link to 1.05.
 - A worker whose disk fails as it opens its store exits, where a running one waits. The storm lets it open the store first.
 - One run (`--scheme uncoded --seed 107 --passes 2 --release --disk 1500000 --train-s 0.3`) fell to three members, whose slices no
   longer fitted `--disk`. They exited with the line for a disk that is too small. That is as documented, but an eviction can

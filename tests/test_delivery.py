@@ -216,10 +216,11 @@ def test_the_link_rests_once_a_trainer_asks_for_a_jump(up, larger):
     assert figures(cluster, "link_bytes")[-1] <= 1.05 * corpus_bytes
 
 
-def test_a_jump_abandons_the_stream_that_is_under_way(up, larger):
-    """What the relay has queued still crosses. That is 0.1 s of the link, and at this rate 2% of a pass."""
+@pytest.mark.parametrize("rate", ["25Mbit", "100Mbit"])
+def test_a_jump_abandons_the_stream_that_is_under_way(up, larger, rate):
+    """The relay has 0.1 s of the link queued, which at the higher rate is 8% of a pass."""
     folder, corpus, corpus_bytes = larger
-    cluster = up(12, "--rate", "25Mbit", "--disk", corpus_bytes * 5 // 12, corpus=folder)
+    cluster = up(12, "--rate", rate, "--disk", corpus_bytes * 5 // 12, corpus=folder)
     cluster.epoch(1000)
     wait_until(lambda: cluster.status()["next"]["sent"] > 0, "epoch 1001 is under way")
     with ThreadPoolExecutor() as threads:

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{frame::Incarnation, repair::RepairMode, status::Status};
 
 /// Raised whenever any message changes shape.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 
 /// Each master that takes over has a higher one. Orders of an older term are refused.
 pub type Term = u64;
@@ -136,6 +136,7 @@ pub struct WorkerReport {
     /// A trainer is waiting, and would like to be told for whom.
     pub curious: bool,
     pub progress: Option<GoalProgress>,
+    /// Zero until its store is open.
     pub store_identity: u64,
     pub disk_used_bytes: u64,
     /// Samples that failed their hash since the worker started.

@@ -54,6 +54,9 @@ pub enum ToRelay {
         job: JobId,
         name: String,
     },
+
+    /// From a sender: its stream bursts so far are for a goal that was abandoned, and need not cross.
+    Withdraw,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,8 +101,8 @@ pub enum FromRelay {
         number: u64,
     },
 
-    /// To a sender: the bytes of its bursts' tails that have crossed the link, repairs aside, and how
-    /// many more it may have waiting.
+    /// To a sender: the bytes of its bursts' tails that have crossed the link or were withdrawn, repairs
+    /// aside, and how many more it may have waiting.
     Forwarded {
         bytes: u64,
         window_bytes: u64,

@@ -142,6 +142,12 @@ impl Relay {
                 feeder.ack_is_due = true;
                 return Ok(());
             }
+            ToRelay::Withdraw => {
+                // This may overtake the sender's fetches, but never confirms a burst that comes after it.
+                feeder.forwarded_bytes += self.wire.withdraw_stream(link);
+                feeder.ack_is_due = true;
+                return Ok(());
+            }
             ToRelay::Fetched { ticket } => Cargo::Fetched { ticket },
             ToRelay::Burst(envelope) => {
                 if envelope.purpose != Purpose::Repair {
@@ -317,11 +323,43 @@ mod tests {
 
     use super::*;
 
+    fn relay() -> Relay {
+        let identity = Identity { name: "r0".into(), incarnation: 1 };
+        Relay::new(RelayConfig { identity, masters: vec!["m0".into()], address: "r0".into() })
+    }
+
+    #[test]
+    fn withdrawn_bursts_free_the_window_and_only_they_do_not_cross() {
+        let (mut relay, now, message) = (relay(), Time::ZERO, Bytes::from(frames_head(0)));
+        let (ours, other, bytes) = (LinkId(1), LinkId(2), message.len() as u64);
+        let burst =
+            |purpose| ToRelay::Burst(Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 });
+        for link in [ours, other] {
+            let feeder = Feeder {
+                incarnation: 2,
+                heard_at: now,
+                received_bytes: 0,
+                forwarded_bytes: 0,
+                ack_is_due: false,
+            };
+            relay.senders.insert(link, feeder);
+            for purpose in [Purpose::Stream, Purpose::Fetch, Purpose::Stream] {
+                relay.hear_sender(now, link, burst(purpose), message.clone()).unwrap();
+            }
+        }
+        relay.hear_sender(now, ours, ToRelay::Withdraw, Bytes::new()).unwrap();
+        relay.hear_sender(now, ours, burst(Purpose::Stream), message).unwrap();
+        let confirmed =
+            |relay: &Relay| [ours, other].map(|link| relay.senders[&link].forwarded_bytes / bytes);
+        assert_eq!(confirmed(&relay), [2, 0]);
+        relay.forward(now, &mut Outbox::default());
+        assert_eq!(confirmed(&relay), [4, 3]);
+        assert_eq!((relay.wire.tally().link_bytes, relay.wire.tally().fetch_bytes), (5 * bytes, 2 * bytes));
+    }
+
     #[test]
     fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
-        let identity = Identity { name: "r0".into(), incarnation: 1 };
-        let mut relay =
-            Relay::new(RelayConfig { identity, masters: vec!["m0".into()], address: "r0".into() });
+        let mut relay = relay();
         let (link, now) = (LinkId(1), Time::ZERO);
         // A sender's last burst may reach past the window's end.
         let received_bytes = wire::MAX_WINDOW_BYTES + 1;

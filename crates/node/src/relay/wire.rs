@@ -116,6 +116,21 @@ impl Wire {
         self.parcels.retain(|parcel| parcel.sender != sender);
     }
 
+    /// Drops a sender's waiting stream bursts, and returns how much of its window they took.
+    pub fn withdraw_stream(&mut self, sender: LinkId) -> u64 {
+        let mut bytes = 0;
+        self.parcels.retain(|parcel| match &parcel.cargo {
+            Cargo::Burst { envelope, message }
+                if (parcel.sender, envelope.purpose) == (sender, Purpose::Stream) =>
+            {
+                bytes += message.len() as u64;
+                false
+            }
+            _ => true,
+        });
+        bytes
+    }
+
     pub fn next_crossing(&self) -> Option<Time> {
         let parcel = self.repairs.front().or(self.parcels.front())?;
         let seconds =

@@ -183,8 +183,13 @@ impl Sender {
                 if let Err(line) = self.memory.admit(spec.sender_memory_bytes(members.count(), goal.stream)) {
                     return out.fail(format!("this sender {line}"));
                 }
+                // What is on its way to the same epoch is still of use, under whichever goal it was sent.
+                let has_turned = last.as_ref().is_some_and(|last| last.goal.epoch != goal.epoch);
                 self.share = Some(Share::new(goal, members, spec, last.take()));
                 self.abandon_stream();
+                if has_turned {
+                    self.withdraw_stream(out);
+                }
             }
             (Order::Map { worker, needs }, _, Some(share)) => share.map(worker, needs, self.memory.bytes / 2),
             (Order::Send { segments }, _, Some(share)) => {
@@ -198,6 +203,13 @@ impl Sender {
     fn abandon_stream(&mut self) {
         self.share.iter_mut().for_each(Share::abandon);
         self.stream = Queue { encoding: self.stream.encoding, ..Queue::default() };
+    }
+
+    fn withdraw_stream(&mut self, out: &mut Outbox) {
+        for link in self.relays.confirmed().filter(|link| !link.state.unconfirmed.is_empty()) {
+            link.state.unconfirmed.clear();
+            out.send(link.id, &ToRelay::Withdraw);
+        }
     }
 
     fn hear_relay(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
