@@ -115,7 +115,6 @@ No trainer ever got a wrong slice or a wrong byte. These were wrong:
 
 ## Left as it is
 
-- A worker whose disk fails as it opens its store exits, where a running one waits. The storm lets it open the store first.
 - One run (`--scheme uncoded --seed 107 --passes 2 --release --disk 1500000 --train-s 0.3`) fell to three members, whose slices no
   longer fitted `--disk`. They exited with the line for a disk that is too small. That is as documented, but an eviction can
   thus stop healthy workers. Waiting and complaining would be kinder.

@@ -39,6 +39,21 @@ A sample of several blocks starts over, since the hash of its first stripes may 
 Reads from S3 were pinned to the indexed ETag, so an object put back under another one needed a restart. A job's reads now compare
 only the size, as on a folder, and leave the rest to the hashes. Indexing stays pinned: it has no hash yet, and could mix two versions.
 
+## A disk that fails as the store opens
+
+A running worker outlived failed writes and syncs, but one that met them as it started exited, and both the fault run and the
+simulation excused that. A restart is just what people try when a disk is full. Now only a folder that is in use, somebody else's,
+another job's or not usable at all ends a worker.
+
+- Claiming the folder syncs nothing. The store's first sync covers the folder and its parents, so there is one thing to try again.
+- The worker greets its master with the term and record from its note, reports the problem, and tries again a second after each
+  failure. It does not try at each order: an attempt may hash for minutes, the link would time out, and the next order start another.
+- It keeps the master's last directive for when the store opens. Hanging up to be told afresh is less code, but shows in `status` as
+  a disconnection.
+- The master does not hold the stream for it, so the others get their slices.
+
+A disk with no room for the folder, an empty file or the socket is waited for too, but that shows only in the worker's log.
+
 ## A job too big to plan
 
 A fixed limit on samples must either refuse real jobs or admit ones that end a small machine. A worker's disk bounds nothing, as

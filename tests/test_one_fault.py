@@ -1,6 +1,7 @@
 """One fault at a time: what it costs in bytes, and what the operator is told."""
 
 import contextlib
+import errno
 import os
 import random
 import resource
@@ -17,6 +18,7 @@ import pytest
 
 import reshuffle
 from cluster import assert_whole, is_running, peak_memory_bytes, wait_until, write_corpus
+from faults.power import Disks
 
 
 def others_are_ready(cluster, straggler):
@@ -78,6 +80,40 @@ def test_a_full_disk_is_named_never_acknowledged_and_outlived(up, corpus):
         resource.prlimit(pid, resource.RLIMIT_FSIZE, roomy)
         assert_whole(parts.result(), corpus)
     wait_until(lambda: not cluster.worker_status("w1")["problem"], "the complaint is withdrawn")
+
+
+@pytest.mark.parametrize("failing", ["syncs", "writes"])
+def test_a_disk_that_fails_as_the_store_opens_is_named_and_outlived(up, corpus, failing):
+    with Disks() as disks, up(3, environment=disks.environment) as cluster, ThreadPoolExecutor() as threads:
+        cluster.epoch(0)
+        cluster.kill("w1")
+        folder = Path(cluster.nodes["w1"]["dir"]).resolve()
+        if failing == "syncs":
+            fault = disks.meddling(folder, lambda: errno.EIO)
+        else:
+            (folder / "reshuffle.header").unlink()  # or opening would write nothing
+            fault = disks.failing_writes(folder, errno.ENOSPC)
+        with fault:
+            cluster.restart("w1")
+            wait_until(lambda: "cannot open" in (cluster.worker_status("w1")["problem"] or ""), "w1 says why")
+            parts = threads.submit(cluster.epoch, 7)
+            wait_until(lambda: cluster.status()["next"]["epoch"] == 7, "the link turns")
+            wait_until(lambda: others_are_ready(cluster, "w1"), "only w1 is behind")
+            assert cluster.status()["epoch"] == 0
+        assert_whole(parts.result(), corpus)
+        wait_until(lambda: not cluster.worker_status("w1")["problem"], "the complaint is withdrawn")
+
+
+def test_a_worker_waits_for_room_to_make_its_folder(up, corpus):
+    with Disks() as disks, up(2, environment=disks.environment) as cluster:
+        cluster.kill("w1")
+        folder = Path(cluster.nodes["w1"]["dir"]).resolve()
+        shutil.rmtree(folder)
+        with disks.failing_writes(folder, errno.ENOSPC):
+            cluster.restart("w1")
+            wait_until(lambda: "make room" in cluster.log.read_text(), "w1 says why")
+        wait_until(Path(cluster.socket("w1")).exists, "w1 listens")
+        assert_whole(cluster.epoch(0), corpus)
 
 
 def test_a_disk_with_room_for_little_more_than_the_slice_never_deadlocks(up, corpus):

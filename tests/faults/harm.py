@@ -7,7 +7,7 @@ import shutil
 import signal
 import time
 
-from cluster import PATIENCE_S, wait_until
+from cluster import wait_until
 from faults.job import DATA_FILE
 
 FAULTS = []
@@ -159,15 +159,8 @@ def cut_power(job, rng, *nodes):
         job.start_trainer(worker, rank)
 
 
-def await_store(job, node):
-    """A worker exits, and says why, if its disk fails before it has opened its store."""
-    if node in job.cluster.workers:
-        wait_until(job.cluster.connect(node, timeout=PATIENCE_S).job, f"{node} has opened its store")
-
-
 @fault("worker", "master")
 def fail_syncs(job, rng, node):
-    await_store(job, node)
     share, error = rng.choice([0.3, 1]), rng.choice([errno.EIO, errno.ENOSPC])
     with job.meddling([node], lambda: error if rng.random() < share else 0):
         time.sleep(rng.uniform(0.5, 1.5))
@@ -175,7 +168,6 @@ def fail_syncs(job, rng, node):
 
 @fault("worker")
 def fail_every_write(job, rng, worker):
-    await_store(job, worker)
     with job.disks.failing_writes(job.folder(worker), rng.choice([errno.EIO, errno.ENOSPC])):
         time.sleep(rng.uniform(0.5, 1.5))
 

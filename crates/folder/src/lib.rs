@@ -33,7 +33,17 @@ impl Folder {
     /// Creates the folder if need be. Refuses, touching nothing, one that is in use or holds someone's files.
     /// The lock is on the folder itself: it needs no file, and the kernel frees it however we die.
     pub fn claim(path: &Path, is_ours: impl Fn(&DirEntry) -> bool) -> Result<Self, ClaimError> {
-        create_durably(&std::path::absolute(path)?)?;
+        let (folder, parents) = Self::claim_unsynced(path, is_ours)?;
+        parents.sync()?;
+        Ok(folder)
+    }
+
+    /// As [`claim`](Self::claim), for a caller that outlives a failed sync and so makes them itself.
+    pub fn claim_unsynced(
+        path: &Path,
+        is_ours: impl Fn(&DirEntry) -> bool,
+    ) -> Result<(Self, Parents), ClaimError> {
+        let parents = create(&std::path::absolute(path)?)?;
         let folder = Self::open(path)?;
         folder.0.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => ClaimError::InUse,
@@ -45,7 +55,7 @@ impl Folder {
                 return Err(ClaimError::Foreign(entry.file_name()));
             }
         }
-        Ok(folder)
+        Ok((folder, parents))
     }
 
     /// A path through the descriptor, good for as long as `self` lives. It leads into this very folder even
@@ -66,9 +76,25 @@ impl Folder {
     }
 }
 
-/// A new folder outlives a power cut only once its parent has been synced.
-fn create_durably(dir: &Path) -> io::Result<()> {
+/// A new folder outlives a power cut only once these have been synced.
+#[derive(Debug)]
+pub struct Parents(Vec<Folder>);
+
+impl Parents {
+    pub fn sync(&self) -> io::Result<()> {
+        self.0.iter().try_for_each(Folder::sync)
+    }
+}
+
+fn create(dir: &Path) -> io::Result<Parents> {
     let missing = dir.ancestors().take_while(|path| !path.exists()).count();
     fs::create_dir_all(dir)?;
-    dir.ancestors().skip(1).take(missing).try_for_each(|parent| Folder::open(parent)?.sync())
+    let parents = dir.ancestors().skip(1).map(Folder::open);
+    if missing > 0 {
+        return parents.take(missing).collect::<io::Result<_>>().map(Parents);
+    }
+    // Whoever made it may have died before syncing. A mount point's parent is no concern of ours.
+    let device = fs::metadata(dir)?.dev();
+    let is_on_our_device = |parent: &Folder| parent.0.metadata().is_ok_and(|it| it.dev() == device);
+    Ok(Parents(parents.take(1).flatten().filter(is_on_our_device).collect()))
 }

@@ -16,7 +16,7 @@ use crate::{
     clients::{Folder, Operator, Trainer, TrainerConfig},
     corpus::{InlineSender, MemoryCorpus},
     faults::Repair,
-    judge::{Verdict, ensure},
+    judge::Verdict,
     ledger::Registry,
     network::{Host, Packet},
     scenario::Scenario,
@@ -141,11 +141,6 @@ impl World {
             (Host::Master(_), Exit::Deposed(_)) => {}
             (Host::Worker(worker), _) if self.judge.first_slice_exceeds_disk(worker) => {
                 self.scenario.workers[worker].disk_bytes = None;
-            }
-            (Host::Worker(worker), Exit::Fatal(line))
-                if line.starts_with("cannot open the worker's store") =>
-            {
-                ensure!(self.judge.disk_is_failing(worker), "{host} gave up on a healthy disk: {line}");
             }
             _ => return Err(format!("{host} gave up: {why}")),
         }

@@ -4,7 +4,7 @@ use std::{io, path::PathBuf};
 
 use reshuffle_plan::SampleId;
 
-/// The worker cannot start on this disk. No sample on it has been harmed.
+/// The worker cannot start on this disk, though after `Io` it may later. No sample on it has been harmed.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("another worker is running in {}; stop it, or give this one its own --dir", .0.display())]

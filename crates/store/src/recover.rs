@@ -34,16 +34,19 @@ pub enum Origin {
     Unknown,
 }
 
-impl Store {
-    /// Hashes every sample and drops what is damaged. All that it keeps is durable when it returns.
-    /// `fresh_identity` should be random; it is used unless the disk is this worker's own.
-    pub fn open(
-        mut disk: Box<dyn Disk>,
-        job: JobId,
-        worker: &str,
-        fresh_identity: u64,
-    ) -> Result<Self, OpenError> {
-        let found = Header::read(&*disk)?;
+/// What a disk claims to hold, before any sample is hashed.
+struct Survey {
+    found: Option<Header>,
+    index: Index,
+    space: Space,
+    /// Each record's sequence number and slot, oldest first.
+    candidates: Vec<(u64, Slot)>,
+    damaged: usize,
+}
+
+impl Survey {
+    fn of(disk: &mut dyn Disk, job: JobId) -> Result<Self, OpenError> {
+        let found = Header::read(disk)?;
         if found.as_ref().is_some_and(|header| header.job != job) {
             return Err(OpenError::OtherJob);
         }
@@ -53,9 +56,9 @@ impl Store {
             disk.drop_cache(file);
         }
 
-        let index = Index::new(&*disk)?;
+        let index = Index::new(disk)?;
         let (mut candidates, mut other_job) = (Vec::new(), false);
-        let damaged = index.scan(&*disk, |slot, record| {
+        let damaged = index.scan(disk, |slot, record| {
             other_job |= record.job != job_tag(job);
             candidates.push((record.sequence, slot));
         })?;
@@ -63,8 +66,33 @@ impl Store {
             return Err(OpenError::OtherJob);
         }
         candidates.sort_unstable();
+        Ok(Self { found, index, space: Space::new(disk.len(File::Data)?), candidates, damaged })
+    }
+}
 
-        let space = Space::new(disk.len(File::Data)?);
+impl Store {
+    /// Hashes every sample and drops what is damaged. All that it keeps is durable when it returns.
+    /// `fresh_identity` should be random; it is used unless the disk is this worker's own.
+    pub fn open(
+        disk: Box<dyn Disk>,
+        job: JobId,
+        worker: &str,
+        fresh_identity: u64,
+    ) -> Result<Self, OpenError> {
+        Self::open_or_give_back(disk, job, worker, fresh_identity).map_err(|(error, _)| error)
+    }
+
+    /// As [`open`](Self::open), for a caller that will try the same disk again.
+    pub fn open_or_give_back(
+        mut disk: Box<dyn Disk>,
+        job: JobId,
+        worker: &str,
+        fresh_identity: u64,
+    ) -> Result<Self, (OpenError, Box<dyn Disk>)> {
+        let Survey { found, index, space, candidates, damaged } = match Survey::of(&mut *disk, job) {
+            Ok(survey) => survey,
+            Err(error) => return Err((error, disk)),
+        };
         let origin = match &found {
             Some(header) if header.worker == worker => Origin::Own,
             Some(_) => Origin::OtherWorker,
@@ -99,8 +127,10 @@ impl Store {
                 false => store.recovery.dropped += 1,
             }
         }
-        store.write_repairs()?;
-        Ok(store)
+        match store.write_repairs() {
+            Ok(()) => Ok(store),
+            Err(error) => Err((error.into(), store.disk)),
+        }
     }
 
     /// Holds the record's sample if it is intact, and no later record has taken its id or its bytes.

@@ -1,8 +1,11 @@
-//! While a file `FOLDER.failing` holds an errno, every write to a file in `FOLDER` fails with it.
+//! While a file `FOLDER.failing` holds an errno, every write to a file in `FOLDER` fails with it, and so
+//! does making `FOLDER`.
 
 use std::{
-    ffi::{c_int, c_void},
+    ffi::{CStr, OsStr, c_char, c_int, c_void},
     fs, mem,
+    os::unix::ffi::OsStrExt,
+    path::Path,
     sync::LazyLock,
 };
 
@@ -10,7 +13,22 @@ use libc::{iovec, off64_t};
 
 fn failure(descriptor: c_int) -> Option<c_int> {
     let file = fs::read_link(format!("/proc/self/fd/{descriptor}")).ok().filter(|path| path.is_absolute())?;
-    fs::read_to_string(file.parent()?.with_added_extension("failing")).ok()?.parse().ok()
+    failure_in(file.parent()?)
+}
+
+fn failure_in(folder: &Path) -> Option<c_int> {
+    fs::read_to_string(folder.with_added_extension("failing")).ok()?.parse().ok()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mkdir(path: *const c_char, mode: libc::mode_t) -> c_int {
+    // SAFETY: the caller passes a C string.
+    let folder = Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes()));
+    match failure_in(folder).filter(|_| !folder.exists()) {
+        Some(errno) => crate::fail(errno),
+        // SAFETY: the caller's arguments are passed on unchanged.
+        None => unsafe { libc::mkdirat(libc::AT_FDCWD, path, mode) },
+    }
 }
 
 macro_rules! may_fail {

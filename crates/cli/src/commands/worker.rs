@@ -3,7 +3,8 @@ use std::{
     io,
     os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
-    time::UNIX_EPOCH,
+    thread,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
@@ -17,6 +18,7 @@ use crate::{flags, units};
 
 pub const SOCKET: &str = "worker.sock";
 const LEASE: &str = "lease";
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,16 +41,19 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (identity, mut network, masters) = args.node.begin("worker", args.name)?;
     umask(Mode::from_raw_mode(if args.allow_group { 0o027 } else { 0o077 }));
-    let disk = node::outlast_predecessor(
-        || FolderDisk::open(&args.dir),
-        |error| matches!(error, OpenError::InUse(_)),
-    )?;
+    let disk = await_room(|| {
+        let is_busy = |error: &OpenError| matches!(error, OpenError::InUse(_));
+        Ok(node::outlast_predecessor(|| FolderDisk::open(&args.dir), is_busy)?)
+    })?;
     let data_file = disk.data_path();
     let (socket, lease_file) = (data_file.with_file_name(SOCKET), data_file.with_file_name(LEASE));
-    network.listen_locally(&socket).with_context(|| format!("cannot listen on {}", socket.display()))?;
+    await_room(|| {
+        network.listen_locally(&socket).with_context(|| format!("cannot listen on {}", socket.display()))
+    })?;
 
-    let lease =
-        File::create(&lease_file).with_context(|| format!("cannot write {}", lease_file.display()))?;
+    let lease = await_room(|| {
+        File::create(&lease_file).with_context(|| format!("cannot write {}", lease_file.display()))
+    })?;
     // If this fails, trainers find no lease and ask the worker at each read: slower, and still right.
     let post_lease =
         move |value: Lease| _ = lease.write_all_at(&value.to_le_bytes(), 0).or_else(|_| lease.set_len(0));
@@ -68,6 +73,23 @@ pub fn run(args: Args) -> Result<()> {
         counter: Counter { data_file, lease_file, post_lease: Box::new(post_lease), age_of },
     };
     node::serve(network, &mut Watched::new(Worker::new(config, Box::new(disk))?, watched))
+}
+
+/// A disk can be too full even for a folder or an empty file. Until it has those, a worker has only its log.
+fn await_room<T>(mut create: impl FnMut() -> Result<T>) -> Result<T> {
+    let is_full = |error: &anyhow::Error| {
+        let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+        causes.any(|cause| matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+    };
+    let mut outcome = create();
+    if outcome.as_ref().is_err_and(is_full) {
+        tracing::warn!("the disk is too full to set up this worker's folder; make room, and it will go on");
+    }
+    while outcome.as_ref().is_err_and(is_full) {
+        thread::sleep(LOOK_FOR_ROOM_EVERY);
+        outcome = create();
+    }
+    outcome
 }
 
 /// The umask covers new files; this covers the folder, and what an earlier run left in it.

@@ -100,6 +100,7 @@ impl Master {
         let workers = self.record.state.roster.members.count() as usize;
         let holding_back = self
             .members()
+            .filter(|(_, slot)| !slot.cannot_open_its_store())
             .map(|(_, slot)| (slot, slot.horizon(goal)))
             .filter(|(_, horizon)| *horizon < SEGMENTS);
         let (live, quiet): (Vec<_>, Vec<_>) =
@@ -133,6 +134,11 @@ impl Master {
 }
 
 impl WorkerSlot {
+    /// It is live, but may have room for nothing until somebody mends its disk.
+    fn cannot_open_its_store(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.store_identity == 0 && report.problem.is_some())
+    }
+
     pub(super) fn horizon(&self, goal: GoalId) -> u32 {
         let horizon = self.progress(goal).map_or(self.foreseen_horizon, |progress| progress.horizon);
         if self.needs.is_some() { horizon } else { 0 }

@@ -6,6 +6,7 @@ mod desk;
 mod inlet;
 mod leg;
 mod shelf;
+mod unopened;
 
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use reshuffle_wire::{
 use serde::{Deserialize, Serialize};
 
 pub use self::desk::Counter;
-use self::{course::Course, desk::Desk, inlet::Inlet, shelf::Shelf};
+use self::{course::Course, desk::Desk, inlet::Inlet, shelf::Shelf, unopened::Unopened};
 use crate::{
     Follower, Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
 };
@@ -57,8 +58,8 @@ pub struct Worker {
     memory: Memory,
     fresh_store_identity: u64,
     master: MasterLink,
-    /// Until the job is known, and the store can be opened on it.
-    disk: Option<Box<dyn Disk>>,
+    /// Until there is a shelf.
+    unopened: Option<Unopened>,
     spec: Option<JobSpec>,
     shelf: Option<Shelf>,
     course: Option<Course>,
@@ -77,6 +78,7 @@ pub struct Worker {
 
 impl Worker {
     /// Hashes all that the disk holds before it returns, so nothing is ever reported that is not there.
+    /// If the disk fails meanwhile, the worker starts without its store, says so, and keeps trying.
     pub fn new(config: WorkerConfig, mut disk: Box<dyn Disk>) -> Result<Self, OpenError> {
         let note = Store::peek_note(&mut *disk)?.and_then(|(job, note)| {
             let note = postcard::from_bytes::<Note>(&note).ok()?;
@@ -92,7 +94,7 @@ impl Worker {
                 config.masters,
                 note.as_ref().map_or(0, |note| note.term),
             ),
-            disk: Some(disk),
+            unopened: Some(Unopened::new(disk)),
             spec: None,
             shelf: None,
             course: None,
@@ -116,16 +118,53 @@ impl Worker {
     }
 
     fn join(&mut self, spec: &JobSpec) -> Result<(), OpenError> {
-        let Some(disk) = self.disk.take() else {
-            return if self.spec.as_ref() == Some(spec) { Ok(()) } else { Err(OpenError::OtherJob) };
-        };
-        let store = Store::open(disk, spec.id(), &self.name, self.fresh_store_identity)?;
-        tracing::info!(recovery = ?store.recovery(), "opened the store");
-        (self.shelf, self.spec) = (Some(Shelf::new(store, spec.sizes.clone())), Some(spec.clone()));
-        Ok(())
+        if let Some(known) = &self.spec {
+            return if known == spec { Ok(()) } else { Err(OpenError::OtherJob) };
+        }
+        self.spec = Some(spec.clone());
+        self.open_store().map(drop)
+    }
+
+    /// Returns the orders that were waiting for it, if it opens. Fails only where trying again cannot help.
+    fn open_store(&mut self) -> Result<Vec<Order>, OpenError> {
+        let Some(spec) = &self.spec else { return Ok(Vec::new()) };
+        let Some(Unopened { disk, problem, held, .. }) = self.unopened.take() else { return Ok(Vec::new()) };
+        match Store::open_or_give_back(disk, spec.id(), &self.name, self.fresh_store_identity) {
+            Ok(store) => {
+                tracing::info!(recovery = ?store.recovery(), "opened the store");
+                self.shelf = Some(Shelf::new(store, spec.sizes.clone()));
+                Ok(held.into_orders().collect())
+            }
+            Err((error @ OpenError::Io(_), disk)) => {
+                if problem.is_none() {
+                    tracing::warn!("{error}");
+                }
+                self.unopened = Some(Unopened::after(&error, disk, held));
+                Ok(Vec::new())
+            }
+            Err((error, _)) => Err(error),
+        }
+    }
+
+    fn try_the_store_again(&mut self, now: Time, out: &mut Outbox) {
+        if self.unopened.as_mut().is_some_and(|unopened| unopened.is_due(now)) {
+            match self.open_store() {
+                Ok(held) => held.into_iter().for_each(|order| self.obey(now, order, out)),
+                Err(error) => out.fail(error),
+            }
+        }
+    }
+
+    fn store_problem(&self) -> Option<String> {
+        self.unopened.as_ref()?.problem.clone()
     }
 
     fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
+        let order = match &mut self.unopened {
+            Some(unopened) => unopened.held.hold(order),
+            None => Some(order),
+        };
+        let Some(order) = order else { return };
         match order {
             Order::Welcome { spec, link } => {
                 self.inlet.suit(&spec, &link);
@@ -244,7 +283,11 @@ impl Worker {
     }
 
     fn report(&mut self, now: Time, out: &mut Outbox) {
-        let mut report = WorkerReport { curious: self.desk.has_waiters(), ..WorkerReport::default() };
+        let mut report = WorkerReport {
+            curious: self.desk.has_waiters(),
+            problem: self.store_problem(),
+            ..WorkerReport::default()
+        };
         if let (Some(course), Some(shelf)) = (&self.course, &self.shelf) {
             let (held_samples, slice_samples) = shelf.intake.slice_progress();
             let last = self.report.progress.filter(|last| Some(last.goal) == self.needs_sent_for);
@@ -293,13 +336,18 @@ impl Worker {
     fn reassure_trainers(&mut self, now: Time, out: &mut Outbox) {
         let (held_samples, slice_samples) =
             self.shelf.as_ref().map_or((0, 0), |shelf| shelf.intake.slice_progress());
+        let own_disk = self.store_problem().map(|problem| format!("{} ({problem})", self.name));
         let waiting_for = |desk: &Desk| match self.course.as_ref().filter(|_| self.master.is_welcomed()) {
             None => format!("the master at {}", self.master.addresses()),
             Some(course) => desk.obstacle(course).unwrap_or_else(|| self.waiting_for.clone()),
         };
         self.desk.reassure(
             now,
-            |desk| Progress { held_samples, slice_samples, waiting_for: waiting_for(desk) },
+            |desk| Progress {
+                held_samples,
+                slice_samples,
+                waiting_for: own_disk.clone().unwrap_or_else(|| waiting_for(desk)),
+            },
             out,
         );
     }
@@ -329,6 +377,7 @@ impl Machine for Worker {
         let wake = self
             .master
             .poll(now, out, || Role::Worker { disk_bytes: self.disk_bytes, remembered: remembered() });
+        self.try_the_store_again(now, out);
         let work_at = self.work(now, out);
         self.report(now, out);
         self.reassure_trainers(now, out);

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use reshuffle_folder::{ClaimError, Folder};
+use reshuffle_folder::{ClaimError, Folder, Parents};
 
 use super::{Disk, File, synced_file::SyncedFile};
 use crate::OpenError;
@@ -26,22 +26,35 @@ pub struct FolderDisk {
     dir: PathBuf,
     locked_dir: Folder,
     files: [SyncedFile; 2],
+    /// The next sync covers these, and the names in the folder if they have changed.
+    unsynced_parents: Option<Parents>,
+    has_unsynced_names: bool,
 }
 
 impl FolderDisk {
     /// Creates the folder if need be. Refuses, touching nothing, one that is in use or is not a worker's.
+    /// Writes and syncs nothing, so that a disk which fails those can still be opened and waited for.
     pub fn open(dir: &Path) -> Result<Self, OpenError> {
         let unusable = |source| OpenError::Folder { dir: dir.to_owned(), source };
-        let locked_dir = Folder::claim(dir, is_a_workers).map_err(|error| match error {
-            ClaimError::InUse => OpenError::InUse(dir.into()),
-            ClaimError::Foreign(entry) => OpenError::ForeignFile { dir: dir.into(), entry: entry.into() },
-            ClaimError::Unusable(source) => unusable(source),
-        })?;
+        let (locked_dir, parents) =
+            Folder::claim_unsynced(dir, is_a_workers).map_err(|error| match error {
+                ClaimError::InUse => OpenError::InUse(dir.into()),
+                ClaimError::Foreign(entry) => OpenError::ForeignFile { dir: dir.into(), entry: entry.into() },
+                ClaimError::Unusable(source) => unusable(source),
+            })?;
         let dir = dir.canonicalize().map_err(unusable)?;
         let open = |name| SyncedFile::open(&dir.join(name)).map_err(unusable);
         let files = [open(DATA)?, open(INDEX)?];
-        locked_dir.sync().map_err(unusable)?;
-        Ok(Self { dir, locked_dir, files })
+        Ok(Self { dir, locked_dir, files, unsynced_parents: Some(parents), has_unsynced_names: true })
+    }
+
+    fn sync_names(&mut self) -> io::Result<()> {
+        self.unsynced_parents.iter().try_for_each(Parents::sync)?;
+        if self.has_unsynced_names {
+            self.locked_dir.sync()?;
+        }
+        (self.unsynced_parents, self.has_unsynced_names) = (None, false);
+        Ok(())
     }
 
     /// The absolute path of the file that trainers read.
@@ -68,7 +81,8 @@ impl Disk for FolderDisk {
     }
 
     fn sync(&mut self, file: File) -> io::Result<()> {
-        self.files[file as usize].sync()
+        self.files[file as usize].sync()?;
+        self.sync_names()
     }
 
     fn start_writeback(&mut self, file: File) {
@@ -94,7 +108,8 @@ impl Disk for FolderDisk {
         file.write_all(bytes)?;
         file.sync_data()?;
         fs::rename(next, self.dir.join(HEADER))?;
-        self.locked_dir.sync()
+        self.has_unsynced_names = true;
+        self.sync_names()
     }
 }
 
