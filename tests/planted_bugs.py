@@ -42,6 +42,9 @@ BUGS = {
         ("node/src/master/door.rs", "let outdated =", "let outdated = false; let _ ="),
     ],
     "ignore the term, in nodes only": [NODES_IGNORE_THE_TERM],
+    "a restarted worker forgets its term": [
+        ("node/src/worker/mod.rs", "note.as_ref().map_or(0, |note| note.term)", "0"),
+    ],
     "trust a wiped worker's old map": [
         (
             "node/src/master/peers.rs",

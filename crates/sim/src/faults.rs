@@ -272,6 +272,7 @@ impl World {
         }
         self.stop(Host::Worker(worker), lasts, true);
         self.folders[worker].disk.restore(contents);
+        self.judge.disk_swapped(worker);
         Ok(())
     }
 

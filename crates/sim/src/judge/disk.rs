@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use reshuffle_node::Time;
 use reshuffle_plan::{JobId, SampleId};
 use reshuffle_store::{Disk, File, MemoryDisk, Snapshot, Store};
+use reshuffle_wire::control::WorkerReport;
 
 use super::{Verdict, damage::Damage, ensure};
 
@@ -24,34 +25,62 @@ pub struct DiskWatch {
     must_shrink: bool,
     /// When the worker was first seen running on a disk with no fault.
     healthy_since: Option<Time>,
+    /// Whether it has had a fault since the worker started, and whether the worker has reported a store on it.
+    pub has_failed: bool,
+    is_open: bool,
 }
 
 impl DiskWatch {
     pub fn new(disk: MemoryDisk, name: String, job: JobId) -> Self {
         let (faults, damage, budget_bytes, must_shrink, healthy_since) = Default::default();
         let allowed_bytes = disk.file_len(File::Data);
-        Self { disk, name, job, faults, damage, budget_bytes, allowed_bytes, must_shrink, healthy_since }
+        let (has_failed, is_open) = (false, false);
+        Self {
+            disk,
+            name,
+            job,
+            faults,
+            damage,
+            budget_bytes,
+            allowed_bytes,
+            must_shrink,
+            healthy_since,
+            has_failed,
+            is_open,
+        }
     }
 
     /// A worker that starts has checked every byte, so it has no excuse left.
     pub fn reopen(&mut self) {
         self.disk.take_peak_len(File::Data);
-        *self = Self { faults: self.faults, ..Self::new(self.disk.clone(), self.name.clone(), self.job) };
+        *self = Self {
+            faults: self.faults,
+            has_failed: self.faults > 0,
+            ..Self::new(self.disk.clone(), self.name.clone(), self.job)
+        };
     }
 
     pub fn set_budget(&mut self, bytes: u64) {
-        self.must_shrink = self.budget_bytes.replace(bytes) != Some(bytes) && self.faults == 0;
+        let can_write = self.faults == 0 && (self.is_open || !self.has_failed);
+        self.must_shrink = self.budget_bytes.replace(bytes) != Some(bytes) && can_write;
         self.allowed_bytes = self.allowed_bytes.max(bytes);
     }
 
     /// Giving room back takes writes, so only a healthy disk can be held to a budget that has fallen.
-    pub fn reported(&mut self, now: Time) {
+    pub fn reported(&mut self, now: Time, report: &WorkerReport) -> Verdict {
         self.healthy_since = (self.faults == 0).then(|| self.healthy_since.unwrap_or(now));
-        self.must_shrink |= self.healthy_since.is_some_and(|since| now >= since + RECOVERS_WITHIN);
+        let has_recovered = self.healthy_since.is_some_and(|since| now >= since + RECOVERS_WITHIN);
+        self.must_shrink |= has_recovered;
+        self.is_open = report.store_identity != 0;
+        if !self.is_open && self.budget_bytes.is_some() {
+            ensure!(report.problem.is_some(), "{} has a goal and no store, and does not say why", self.name);
+            ensure!(!has_recovered, "{} has not opened its store on a healthy disk", self.name);
+        }
+        Ok(())
     }
 
     pub fn broke(&mut self) {
-        (self.faults, self.healthy_since) = (self.faults + 1, None);
+        (self.faults, self.healthy_since, self.has_failed) = (self.faults + 1, None, true);
     }
 
     pub fn check_budget(&mut self) -> Verdict {

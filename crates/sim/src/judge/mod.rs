@@ -91,7 +91,7 @@ impl Judge {
             (host, Host::Master(_)) => {
                 let order: FromMaster = read(body);
                 if let (true, Host::Worker(worker)) = (self.fence.admits(at, &order), host) {
-                    self.workers[worker].obeys(order.order, &mut self.slices)?;
+                    self.workers[worker].obeys(order, &mut self.slices)?;
                 }
             }
             (Host::Worker(worker), Host::Trainer(..)) => self.workers[worker].asked(at, read(body)),
@@ -146,8 +146,8 @@ impl Judge {
         self.workers[worker].disk.faults -= 1;
     }
 
-    pub fn disk_is_failing(&self, worker: usize) -> bool {
-        self.workers[worker].disk.faults > 0
+    pub fn disk_swapped(&mut self, worker: usize) {
+        self.workers[worker].disk_swapped();
     }
 
     pub fn first_slice_exceeds_disk(&self, worker: usize) -> bool {

@@ -3,12 +3,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
+    time::Duration,
 };
 
 use reshuffle_node::Time;
 use reshuffle_plan::{Arrival, Epoch, Membership, Needs, SampleId, Stream, Wanted};
 use reshuffle_wire::{
-    control::{Directive, Goal, Order, Outlook, Release, ToMaster, WorkerReport},
+    control::{Directive, FromMaster, Goal, Order, Outlook, Release, Term, ToMaster, WorkerReport},
     local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
 };
 
@@ -20,6 +21,9 @@ use crate::{
     scenario::{Scenario, Weather, WorkerSetup},
 };
 
+/// How long a worker with a healthy disk may take to make a new term durable.
+const KEEPS_ITS_TERM_WITHIN: Duration = Duration::from_secs(1);
+
 pub struct WorkerWatch {
     worker: usize,
     name: String,
@@ -28,12 +32,16 @@ pub struct WorkerWatch {
     pub disk: DiskWatch,
     /// The release that each lease has stood for.
     leases: BTreeMap<Lease, Release>,
+    /// The newest term that any later process on this disk must know of.
+    durable_term: Term,
     process: Knowledge,
 }
 
 /// What the present process has been told, and has said.
 #[derive(Default)]
 struct Knowledge {
+    /// Of the last directive, with when it first reported after one of that term.
+    term: (Term, Option<Time>),
     roster: Option<Membership>,
     release: Option<Release>,
     goal: Option<Goal>,
@@ -62,6 +70,7 @@ impl WorkerWatch {
             only_master_fails: scenario.weather == Weather::MasterCrashes,
             disk,
             leases,
+            durable_term: 0,
             process,
         }
     }
@@ -71,13 +80,20 @@ impl WorkerWatch {
         self.disk.reopen();
     }
 
+    pub fn disk_swapped(&mut self) {
+        self.durable_term = 0;
+    }
+
     pub fn lost_master(&mut self) {
         self.process.acknowledged = false;
     }
 
-    pub fn obeys(&mut self, order: Order, slices: &mut Slices) -> Verdict {
+    pub fn obeys(&mut self, FromMaster { term, order }: FromMaster, slices: &mut Slices) -> Verdict {
         let Order::Direct(directive) = order else { return Ok(()) };
         let (Directive { roster, release, goal }, known) = (*directive, &mut self.process);
+        if known.term.0 != term {
+            known.term = (term, None);
+        }
         known.roster = roster.map(|roster| roster.members).or(known.roster.take());
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         if let Some((serial, epoch, members)) = release {
@@ -105,6 +121,11 @@ impl WorkerWatch {
 
     pub fn told_master(&mut self, now: Time, message: &ToMaster, slices: &mut Slices) -> Verdict {
         match message {
+            ToMaster::Hello { term_seen, .. } => {
+                let (name, term) = (&self.name, self.durable_term);
+                ensure!(*term_seen >= term, "fencing: {name} has forgotten term {term}");
+                Ok(())
+            }
             ToMaster::Worker(report) => self.reported(now, report),
             ToMaster::Needs { needs, .. } => self.check_needs(needs, slices),
             ToMaster::Outlook(outlook) => self.check_outlook(outlook, slices),
@@ -113,8 +134,11 @@ impl WorkerWatch {
     }
 
     fn reported(&mut self, now: Time, report: &WorkerReport) -> Verdict {
-        self.disk.reported(now);
+        self.disk.reported(now, report)?;
         let (known, name) = (&mut self.process, &self.name);
+        if now >= *known.term.1.get_or_insert(now) + KEEPS_ITS_TERM_WITHIN && !self.disk.has_failed {
+            self.durable_term = self.durable_term.max(known.term.0);
+        }
         if let Some(epoch) = report.asking {
             let agrees = |wish: &Wish| {
                 wish.0 == epoch && (wish.1.is_none() || wish.1 == known.roster) && !known.meets(wish, name)
