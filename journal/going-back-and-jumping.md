@@ -46,5 +46,10 @@ what they hold, but a fill sends a sample if any one of its holders lacks it. So
 - The link used to go on until a majority had asked for the jump. Now it rests while more workers ask for another epoch than for the goal.
   With `uncoded`, and one trainer of 12 asking early, the jump's line fell from 1.75 passes to under 1.05
   (`test_the_link_rests_once_a_trainer_asks_for_a_jump`).
+- What a relay had queued for the old epoch still crossed: a tenth of a second of the link. At first I slowed the test's link to 25 Mbit/s
+  and qualified the promise, which was the wrong way round. Now a sender that turns to another epoch withdraws its bursts, and the relay
+  counts them as forwarded, which frees the window. With 12 workers, 16 MB and 100 Mbit/s, as in
+  `test_a_jump_abandons_the_stream_that_is_under_way`, eight jumps took 1.06-1.08 passes before and 0.98-1.00 after. The relay could instead
+  drop on the master's word, but every burst would need its goal's number, and a new goal's bursts can arrive before that word does.
 
 Samples of 500 B cannot meet 1.05 passes: the hash alone is 6.4% of each.
