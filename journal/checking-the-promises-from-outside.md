@@ -83,7 +83,14 @@ The drills were written with those twelve in view. So seven more were planted on
 | a new folder's parent is not synced | 0 | master, durability, terms |
 | a restarted worker forgets its term | 0 | terms |
 
-Three of the four that the simulation misses are in code that it does not run. The last is a gap in it.
+Three of the four that the simulation missed are in code that it does not run: real files and folders. The last was a gap in its judge,
+which forgot a node's term when the node did. Now a term that a worker has followed for a second on a healthy disk must be in every later
+hello from that disk, and this bug is planted with the twelve.
+
+After that, and with the storm free to fail a disk as its store opens, `make planted-bugs ARGS='--fault-runs 1'` (the same VM, under a
+load of 110 to 160) found nothing with no bug, and the one fault run caught each of the thirteen. In the order of the first table,
+591, 8, 26, 30, 15, 38, 451, 600, 503, 600, 272 and 96 of 600 seeds failed, and 130 for the forgotten term. `make sweep ARGS='--seeds 20000'`
+failed none.
 
 ## What it found
 
