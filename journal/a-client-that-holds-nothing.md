@@ -27,7 +27,8 @@ At 16,000 bytes the share is 66%: 21 microseconds a sample against 14. That is t
 Python layer, and small beside decoding any sample.
 
 Against a real worker, installed with `pip install .`, three runs of `python benchmarks/read_rate.py` gave 91%, 92% and 92%
-(4.1 to 5.2 GB/s; the machine was busy, and the worst single round was 63%).
+(4.1 to 5.2 GB/s; the machine was busy, and the worst single round was 63%). Three later runs, at e9c392e, gave 95% each
+(4.7 to 5.0 GB/s, worst round 91%).
 
 **A timeout must name somebody.** With a floor of 0.2 s and then 0.5 s on timeouts, `epoch(t, timeout=0)` named nobody: the
 worker's next heartbeat tells the master that a trainer is waiting, and only then does the answer come back. Now a timeout
