@@ -1,0 +1,112 @@
+//! A sender's side of the relays: keeping within each one's window, sharing the link between the stream
+//! and fetches, and hearing what workers ask for.
+
+use std::collections::VecDeque;
+
+use reshuffle_wire::{
+    message,
+    relay::{FromRelay, ToRelay},
+};
+
+use super::{Errand, Sender, backlog::Fetch, queue::Outgoing, recent::Ask};
+use crate::{LinkId, Outbox, Time};
+
+/// While both want the link, fetches get one byte for this many of the stream's. So a worker that is
+/// catching up hardly delays the rest, and a trainer's repair does not wait for the stream to end.
+const STREAM_BYTES_PER_FETCH_BYTE: i64 = 16;
+
+/// What has been given to one relay.
+#[derive(Default)]
+pub struct Outlet {
+    sent_bytes: u64,
+    forwarded_bytes: u64,
+    window_bytes: u64,
+    /// Stream bursts that have yet to cross, each with `sent_bytes` as it stood after it.
+    unconfirmed: VecDeque<(u64, Outgoing)>,
+}
+
+impl Outlet {
+    fn room(&self) -> u64 {
+        self.window_bytes.saturating_sub(self.sent_bytes - self.forwarded_bytes)
+    }
+}
+
+impl Sender {
+    pub(super) fn withdraw_stream(&mut self, out: &mut Outbox) {
+        for link in self.relays.confirmed().filter(|link| !link.state.unconfirmed.is_empty()) {
+            link.state.unconfirmed.clear();
+            out.send(link.id, &ToRelay::Withdraw);
+        }
+    }
+
+    pub(super) fn hear_relay(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
+        let Some(outlet) = self.relays.heard(now, link) else { return };
+        match message::decode(body) {
+            Ok(FromRelay::Forwarded { bytes, window_bytes }) => {
+                (outlet.forwarded_bytes, outlet.window_bytes) = (bytes.min(outlet.sent_bytes), window_bytes);
+                while let Some((_, outgoing)) = outlet.unconfirmed.pop_front_if(|(end, _)| *end <= bytes) {
+                    if let (Errand::Chunk(chunk), Some(share)) = (outgoing.errand, &mut self.share) {
+                        share.settle(chunk);
+                    }
+                }
+            }
+            Ok(FromRelay::Repair { from, request }) => {
+                self.recent.answer(Ask { relay: link, from, request }, out)
+            }
+            Ok(FromRelay::Fetch { from, ticket, wanted }) => {
+                if !self.backlog.push(Fetch { errand: Errand::Fetch { relay: link, ticket }, from, wanted }) {
+                    out.send(link, &ToRelay::Fetched { ticket });
+                }
+            }
+            _ => {
+                out.close(link);
+                self.relays.closed(now, link);
+            }
+        }
+    }
+
+    /// What had yet to cross a relay that is gone goes through another.
+    pub(super) fn requeue_lost(&mut self) {
+        for (_, outgoing) in self.relays.take_lost().into_iter().flat_map(|outlet| outlet.unconfirmed) {
+            if self.is_still_wanted(outgoing.errand) {
+                self.stream.push(outgoing);
+            }
+        }
+    }
+
+    pub(super) fn feed_relays(&mut self, out: &mut Outbox) {
+        loop {
+            let fetch_first = self.fetch_credit >= 0 || self.stream.ready.is_empty();
+            if !(fetch_first && self.send_fetched(out) || self.send_stream(out)) {
+                return;
+            }
+        }
+    }
+
+    fn send_fetched(&mut self, out: &mut Outbox) -> bool {
+        let Some(Errand::Fetch { relay, .. }) = self.fetches.ready.front().map(|first| first.errand) else {
+            return false;
+        };
+        let link = self.relays.confirmed().find(|link| link.id == relay);
+        if link.as_ref().is_some_and(|link| link.state.room() == 0) {
+            return false;
+        }
+        if let (Some(Outgoing { head, tail, .. }), Some(link)) = (self.fetches.pop(), link) {
+            link.state.sent_bytes += tail.len() as u64;
+            self.fetch_credit = self.fetch_credit.max(0) - tail.len() as i64 * STREAM_BYTES_PER_FETCH_BYTE;
+            out.send_parts(relay, head, [tail]);
+        }
+        true
+    }
+
+    fn send_stream(&mut self, out: &mut Outbox) -> bool {
+        let roomiest = self.relays.confirmed().max_by_key(|link| link.state.room());
+        let Some(link) = roomiest.filter(|link| link.state.room() > 0) else { return false };
+        let Some(outgoing) = self.stream.pop() else { return false };
+        link.state.sent_bytes += outgoing.tail.len() as u64;
+        self.fetch_credit = (self.fetch_credit + outgoing.tail.len() as i64).min(0);
+        out.send_parts(link.id, outgoing.head.clone(), [outgoing.tail.clone()]);
+        link.state.unconfirmed.push_back((link.state.sent_bytes, outgoing));
+        true
+    }
+}
