@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use reshuffle_store::{Disk, OpenError};
+use reshuffle_store::{Disk, OpenError, Store};
 use reshuffle_wire::control::{Directive, GoalId, Order};
 
-use crate::{Time, machine::ms};
+use super::{Worker, shelf::Shelf};
+use crate::{Outbox, Time, machine::ms};
 
 const TRY_AGAIN_AFTER: Duration = ms(1000);
 
 pub struct Unopened {
-    pub disk: Box<dyn Disk>,
-    pub problem: Option<String>,
+    disk: Box<dyn Disk>,
+    problem: Option<String>,
     pub held: HeldOrders,
     due: Option<Time>,
 }
@@ -28,14 +29,50 @@ impl Unopened {
         Self { disk, problem: None, held: HeldOrders::default(), due: None }
     }
 
-    pub fn after(error: &OpenError, disk: Box<dyn Disk>, held: HeldOrders) -> Self {
+    fn after(error: &OpenError, disk: Box<dyn Disk>, held: HeldOrders) -> Self {
         Self { disk, problem: Some(error.to_string()), held, due: None }
     }
 
     /// The pause counts from the first look after a failure. An attempt may hash for minutes, and the
     /// worker needs time between two to reach its master and complain.
-    pub fn is_due(&mut self, now: Time) -> bool {
+    fn is_due(&mut self, now: Time) -> bool {
         self.problem.is_some() && now >= *self.due.get_or_insert(now + TRY_AGAIN_AFTER)
+    }
+}
+
+impl Worker {
+    /// Returns the orders that were waiting for it, if it opens. Fails only where trying again cannot help.
+    pub(super) fn open_store(&mut self) -> Result<Vec<Order>, OpenError> {
+        let Some(spec) = &self.spec else { return Ok(Vec::new()) };
+        let Some(Unopened { disk, problem, held, .. }) = self.unopened.take() else { return Ok(Vec::new()) };
+        match Store::open_or_give_back(disk, spec.id(), &self.name, self.fresh_store_identity) {
+            Ok(store) => {
+                tracing::info!(recovery = ?store.recovery(), "opened the store");
+                self.shelf = Some(Shelf::new(store, spec.sizes.clone()));
+                Ok(held.into_orders().collect())
+            }
+            Err((error @ OpenError::Io(_), disk)) => {
+                if problem.is_none() {
+                    tracing::warn!("{error}");
+                }
+                self.unopened = Some(Unopened::after(&error, disk, held));
+                Ok(Vec::new())
+            }
+            Err((error, _)) => Err(error),
+        }
+    }
+
+    pub(super) fn try_the_store_again(&mut self, now: Time, out: &mut Outbox) {
+        if self.unopened.as_mut().is_some_and(|unopened| unopened.is_due(now)) {
+            match self.open_store() {
+                Ok(held) => held.into_iter().for_each(|order| self.obey(now, order, out)),
+                Err(error) => out.fail(error),
+            }
+        }
+    }
+
+    pub(super) fn store_problem(&self) -> Option<String> {
+        self.unopened.as_ref()?.problem.clone()
     }
 }
 
@@ -59,7 +96,7 @@ impl HeldOrders {
         None
     }
 
-    pub fn into_orders(self) -> impl Iterator<Item = Order> {
+    fn into_orders(self) -> impl Iterator<Item = Order> {
         let direct = self.directive.map(|directive| Order::Direct(Box::new(directive)));
         direct.into_iter().chain(self.stream_over.map(|goal| Order::StreamOver { goal }))
     }
