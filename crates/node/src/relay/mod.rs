@@ -3,6 +3,8 @@
 
 mod audience;
 mod loss;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -66,6 +68,12 @@ struct Fetch {
     sender: LinkId,
 }
 
+impl Feeder {
+    fn new(incarnation: Incarnation, now: Time) -> Self {
+        Self { incarnation, heard_at: now, received_bytes: 0, forwarded_bytes: 0, ack_is_due: true }
+    }
+}
+
 impl Relay {
     pub fn new(config: RelayConfig) -> Self {
         Self {
@@ -111,10 +119,7 @@ impl Relay {
         match hello {
             ToRelay::HelloSender { job, incarnation } if Some(job) == self.job => {
                 self.gather_until.get_or_insert(now + GATHER_FOR);
-                let (received_bytes, forwarded_bytes) = (0, 0);
-                let feeder =
-                    Feeder { incarnation, heard_at: now, received_bytes, forwarded_bytes, ack_is_due: true };
-                self.senders.insert(link, feeder);
+                self.senders.insert(link, Feeder::new(incarnation, now));
             }
             ToRelay::HelloWorker { job, name } if Some(job) == self.job => {
                 if let Some(old) = self.audience.link_of(&name) {
@@ -314,64 +319,5 @@ impl Machine for Relay {
 
     fn vitals(&self, _: Time) -> Option<Vitals> {
         Some(Vitals::Follower(self.master.vitals()))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use reshuffle_wire::relay::{Receivers, frames_head};
-
-    use super::*;
-
-    fn relay() -> Relay {
-        let identity = Identity { name: "r0".into(), incarnation: 1 };
-        Relay::new(RelayConfig { identity, masters: vec!["m0".into()], address: "r0".into() })
-    }
-
-    #[test]
-    fn withdrawn_bursts_free_the_window_and_only_they_do_not_cross() {
-        let (mut relay, now, message) = (relay(), Time::ZERO, Bytes::from(frames_head(0)));
-        let (ours, other, bytes) = (LinkId(1), LinkId(2), message.len() as u64);
-        let burst =
-            |purpose| ToRelay::Burst(Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 });
-        for link in [ours, other] {
-            let feeder = Feeder {
-                incarnation: 2,
-                heard_at: now,
-                received_bytes: 0,
-                forwarded_bytes: 0,
-                ack_is_due: false,
-            };
-            relay.senders.insert(link, feeder);
-            for purpose in [Purpose::Stream, Purpose::Fetch, Purpose::Stream] {
-                relay.hear_sender(now, link, burst(purpose), message.clone()).unwrap();
-            }
-        }
-        relay.hear_sender(now, ours, ToRelay::Withdraw, Bytes::new()).unwrap();
-        relay.hear_sender(now, ours, burst(Purpose::Stream), message).unwrap();
-        let confirmed =
-            |relay: &Relay| [ours, other].map(|link| relay.senders[&link].forwarded_bytes / bytes);
-        assert_eq!(confirmed(&relay), [2, 0]);
-        relay.forward(now, &mut Outbox::default());
-        assert_eq!(confirmed(&relay), [4, 3]);
-        assert_eq!((relay.wire.tally().link_bytes, relay.wire.tally().fetch_bytes), (5 * bytes, 2 * bytes));
-    }
-
-    #[test]
-    fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
-        let mut relay = relay();
-        let (link, now) = (LinkId(1), Time::ZERO);
-        // A sender's last burst may reach past the window's end.
-        let received_bytes = wire::MAX_WINDOW_BYTES + 1;
-        relay.senders.insert(
-            link,
-            Feeder { incarnation: 2, heard_at: now, received_bytes, forwarded_bytes: 0, ack_is_due: false },
-        );
-        let mut send = |purpose| {
-            let burst = ToRelay::Burst(Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 });
-            relay.hear_sender(now, link, burst, frames_head(0).into())
-        };
-        assert!(send(Purpose::Repair).is_ok());
-        assert!(send(Purpose::Stream).is_err());
     }
 }
