@@ -4,6 +4,8 @@
 //! It only keeps accounts. The caller stores and removes samples as it is told.
 
 mod cohorts;
+mod entry;
+mod horizon;
 mod room;
 mod share;
 #[cfg(test)]
@@ -13,12 +15,13 @@ use std::collections::BinaryHeap;
 
 use rustc_hash::FxHashMap;
 
+use self::entry::{Entry, Place};
 pub use self::{
     cohorts::{Cohort, Cohorts, Departure},
     room::Budget,
     share::Share,
 };
-use crate::{Arrival, Holding, Needs, SEGMENTS, SampleId, SizeProfile, Stream, Wanted};
+use crate::{Arrival, Needs, SampleId, SizeProfile, Stream, Wanted};
 
 pub struct Intake {
     sizes: SizeProfile,
@@ -51,56 +54,6 @@ pub struct Intake {
     pushed_out: u32,
     /// Whether the stream may run ahead into the room of dispensable copies.
     is_hurried: bool,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Entry {
-    /// Exact once seen; until then a lower bound.
-    size: u64,
-    held: bool,
-    /// The place that the coming layout has for it.
-    place: Place,
-    /// In the slice that trainers are reading now.
-    pinned: bool,
-    /// The stream offers it to this worker.
-    offered: bool,
-    /// The stream has yet to bring it, and we will take it.
-    awaited: bool,
-    /// Not in the slice, but worth asking for on our own.
-    restore: bool,
-    /// How many arrivals still need it to decode.
-    uses: u32,
-    arrival: Option<u32>,
-}
-
-/// Ordered from most to least precious.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Place {
-    Slice,
-    /// Side information for the step under way.
-    Decoding,
-    DueIn(u32),
-    Lasting,
-    None,
-}
-
-impl Entry {
-    fn new(size: u64, place: Place) -> Self {
-        let (held, pinned, offered, awaited, restore) = Default::default();
-        Self { size, held, place, pinned, offered, awaited, restore, uses: 0, arrival: None }
-    }
-
-    fn worth(&self) -> Place {
-        match self {
-            Self { pinned: true, .. } => Place::Slice,
-            Self { uses: 1.., .. } => self.place.min(Place::Decoding),
-            _ => self.place,
-        }
-    }
-
-    fn lingers(&self) -> bool {
-        self.held && self.pinned && self.place == Place::None
-    }
 }
 
 impl Intake {
@@ -208,13 +161,9 @@ impl Intake {
     /// What the stream will not bring and so must be fetched plain: what trainers are waiting to read,
     /// then the coming slice, then lasting copies.
     pub fn to_fetch(&self) -> Vec<SampleId> {
-        let mut samples = self.sorted(|entry| !entry.held && (entry.pinned || Self::is_fetched(entry)));
+        let mut samples = self.sorted(|entry| !entry.held && (entry.pinned || entry.is_fetched()));
         samples.sort_by_key(|sample| (!self.entries[sample].pinned, self.entries[sample].place));
         samples
-    }
-
-    fn is_fetched(entry: &Entry) -> bool {
-        !entry.held && !entry.awaited && (entry.place == Place::Slice || entry.restore)
     }
 
     pub fn wants(&self, sample: SampleId) -> bool {
@@ -324,52 +273,9 @@ impl Intake {
         self.awaited > 0
     }
 
-    /// Trainers are in nobody's way, so waiting for them would gain nothing.
-    pub fn is_unhindered(&self) -> bool {
-        self.lingering == 0 || self.awaited == 0
-    }
-
     /// How many samples [`Self::horizon`] and [`Self::to_fetch`] have to go through.
     pub fn tracked_samples(&self) -> usize {
         self.entries.len()
-    }
-
-    /// Trainers are taking their time. If they free nothing as they read, the link is idle, and what is
-    /// fetched now shortens their wait by more than the dispensable copies in its way would.
-    pub fn hurry(&mut self) {
-        self.is_hurried = self.pinned_bytes == self.outgoing_bytes;
-    }
-
-    /// The stream's segments before this one fit on the disk without giving up anything that is needed.
-    pub fn horizon(&self) -> u32 {
-        if self.is_unhindered() {
-            return SEGMENTS;
-        }
-        let most = |sample| self.sizes.bounds(sample).1 as i128;
-        let mut room = i128::from(self.limit()) - i128::from(self.used_bytes);
-        let makes_way =
-            |worth| worth == Place::None || (self.is_hurried && worth == Place::DueIn(Holding::DISPENSABLE));
-        for (&sample, entry) in &self.entries {
-            if entry.held && makes_way(entry.worth()) {
-                room += i128::from(entry.size);
-            } else if Self::is_fetched(entry) || (entry.awaited && self.stream != Stream::Step) {
-                room -= most(sample);
-            }
-        }
-        if self.stream != Stream::Step {
-            return if room < 0 { 0 } else { SEGMENTS };
-        }
-        for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
-            let coming = arrival.wants.iter().filter(|&sample| self.entries[sample].awaited);
-            room -= coming.map(|&sample| most(sample)).sum::<i128>();
-            let used = arrival.uses.iter().map(|sample| &self.entries[sample]);
-            let freed = used.filter(|e| e.held && !e.pinned && e.uses == 1 && e.place == Place::None);
-            room += freed.map(|entry| i128::from(entry.size)).sum::<i128>();
-            if room < 0 {
-                return arrival.segment;
-            }
-        }
-        SEGMENTS
     }
 
     fn learn_size(&mut self, sample: SampleId, size: u64) {

@@ -1,6 +1,7 @@
 use smallvec::smallvec;
 
 use super::*;
+use crate::{Holding, SEGMENTS};
 
 const SIZE: u64 = 100;
 

@@ -1,0 +1,49 @@
+//! How far the broadcast may run ahead of trainers that still read the old slice.
+
+use super::{Intake, Place};
+use crate::{Holding, SEGMENTS, Stream};
+
+impl Intake {
+    /// Trainers are in nobody's way, so waiting for them would gain nothing.
+    pub fn is_unhindered(&self) -> bool {
+        self.lingering == 0 || self.awaited == 0
+    }
+
+    /// Trainers are taking their time. If they free nothing as they read, the link is idle, and what is
+    /// fetched now shortens their wait by more than the dispensable copies in its way would.
+    pub fn hurry(&mut self) {
+        self.is_hurried = self.pinned_bytes == self.outgoing_bytes;
+    }
+
+    /// The stream's segments before this one fit on the disk without giving up anything that is needed.
+    pub fn horizon(&self) -> u32 {
+        if self.is_unhindered() {
+            return SEGMENTS;
+        }
+        let most = |sample| self.sizes.bounds(sample).1 as i128;
+        let mut room = i128::from(self.limit()) - i128::from(self.used_bytes);
+        let makes_way =
+            |worth| worth == Place::None || (self.is_hurried && worth == Place::DueIn(Holding::DISPENSABLE));
+        for (&sample, entry) in &self.entries {
+            if entry.held && makes_way(entry.worth()) {
+                room += i128::from(entry.size);
+            } else if entry.is_fetched() || (entry.awaited && self.stream != Stream::Step) {
+                room -= most(sample);
+            }
+        }
+        if self.stream != Stream::Step {
+            return if room < 0 { 0 } else { SEGMENTS };
+        }
+        for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
+            let coming = arrival.wants.iter().filter(|&sample| self.entries[sample].awaited);
+            room -= coming.map(|&sample| most(sample)).sum::<i128>();
+            let used = arrival.uses.iter().map(|sample| &self.entries[sample]);
+            let freed = used.filter(|e| e.held && !e.pinned && e.uses == 1 && e.place == Place::None);
+            room += freed.map(|entry| i128::from(entry.size)).sum::<i128>();
+            if room < 0 {
+                return arrival.segment;
+            }
+        }
+        SEGMENTS
+    }
+}
