@@ -4,6 +4,7 @@ mod bench;
 mod cluster;
 mod commands;
 mod flags;
+mod host;
 mod indexing;
 mod logging;
 mod monitor;

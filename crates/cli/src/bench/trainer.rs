@@ -13,7 +13,7 @@ use reshuffle_client::Worker;
 use reshuffle_corpus::Manifest;
 use reshuffle_plan::Epoch;
 
-use crate::commands::node::random;
+use crate::host::random;
 
 /// A trainer that keeps pace sleeps, and releases what it has read, about this often.
 const STEP: Duration = Duration::from_millis(20);

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use reshuffle_corpus::{IndexOptions, Location, Manifest, default_manifest_path};
 use reshuffle_folder::{ClaimError, Folder};
 
-use crate::{commands::node, indexing};
+use crate::{host, indexing};
 
 /// Marks the folder as a job's, and names the corpus that it was started on.
 const MARKER: &str = "reshuffle.run";
@@ -83,7 +83,7 @@ impl RunFolder {
         if let Some(name) = fs::read_to_string(&path).ok().filter(|name| !name.is_empty()) {
             return Ok(name);
         }
-        let name = format!("up-{:016x}", node::random());
+        let name = format!("up-{:016x}", host::random());
         fs::write(&path, &name).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(name)
     }

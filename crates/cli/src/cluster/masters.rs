@@ -13,7 +13,7 @@ use anyhow::{Result, anyhow, ensure};
 use reshuffle_shell::ledger::etcd::Etcd;
 
 use super::RunFolder;
-use crate::{commands::node, flags::NodeFlags};
+use crate::{flags::NodeFlags, host};
 
 /// A master would wait for etcd, and say so only in its log.
 pub fn check_election(nodes: &NodeFlags) -> Result<()> {
@@ -55,7 +55,7 @@ pub fn metrics_address(nodes: &NodeFlags, master: usize) -> Result<String> {
 
 /// From below the range that outgoing connections use, so that none takes one while its master is down.
 fn free_ports() -> impl Iterator<Item = u16> {
-    let candidates = (0..1000).map(|_| 10_000 + (node::random() % 22_000) as u16);
+    let candidates = (0..1000).map(|_| 10_000 + (host::random() % 22_000) as u16);
     candidates.filter(|&port| claim(port) && TcpListener::bind(("127.0.0.1", port)).is_ok())
 }
 

@@ -29,9 +29,9 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use self::process::Process;
 pub use self::{folder::RunFolder, process::Description};
 use crate::{
-    commands::{node, worker},
+    commands::worker,
     flags::{JobFlags, NodeFlags},
-    logging, settings,
+    host, logging, settings,
 };
 
 const CHECK_EVERY: Duration = Duration::from_millis(20);
@@ -51,7 +51,7 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once every node has reached the master, and `cluster.json` is written.
     pub fn start(dir: &Path, corpus: &Location, job: &JobFlags, nodes: &NodeFlags) -> Result<Self> {
-        node::allow_many_files();
+        host::allow_many_files();
         let (security, security_args) = (nodes.security.load()?, nodes.security.to_args()?);
         masters::check_election(nodes)?;
         let folder = RunFolder::claim(dir)?;

@@ -6,7 +6,7 @@ use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::EncoderThreads;
 
 use super::node;
-use crate::{flags, indexing};
+use crate::{flags, host, indexing};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,7 +32,7 @@ pub fn run(args: Args) -> Result<()> {
     let corpus = reshuffle_corpus::open(&location, manifest)?;
 
     let threads = args.threads.map_or(corpus.useful_concurrency(), |threads| threads.get().into());
-    let config = SenderConfig { masters, corpus: corpus.digest(), sizes, memory: node::memory(), identity };
+    let config = SenderConfig { masters, corpus: corpus.digest(), sizes, memory: host::memory(), identity };
     let encoders =
         EncoderThreads::start(&Encoder::new(corpus, config.identity.incarnation), threads, &network.waker());
     node::serve(network, &mut Sender::new(config, Box::new(encoders)))

@@ -14,7 +14,7 @@ use reshuffle_wire::local::{Lease, NO_LEASE};
 use rustix::{fs::Mode, process::umask};
 
 use super::{node, worker_folder::Watched};
-use crate::{flags, units};
+use crate::{flags, host, units};
 
 pub const SOCKET: &str = "worker.sock";
 const LEASE: &str = "lease";
@@ -43,7 +43,7 @@ pub fn run(args: Args) -> Result<()> {
     umask(Mode::from_raw_mode(if args.allow_group { 0o027 } else { 0o077 }));
     let disk = await_room(|| {
         let is_busy = |error: &OpenError| matches!(error, OpenError::InUse(_));
-        Ok(node::outlast_predecessor(|| FolderDisk::open(&args.dir), is_busy)?)
+        Ok(host::outlast_predecessor(|| FolderDisk::open(&args.dir), is_busy)?)
     })?;
     let data_file = disk.data_path();
     let (socket, lease_file) = (data_file.with_file_name(SOCKET), data_file.with_file_name(LEASE));
@@ -68,8 +68,8 @@ pub fn run(args: Args) -> Result<()> {
         identity,
         masters,
         disk_bytes: args.disk,
-        memory: node::memory(),
-        fresh_store_identity: node::random().max(1),
+        memory: host::memory(),
+        fresh_store_identity: host::random().max(1),
         counter: Counter { data_file, lease_file, post_lease: Box::new(post_lease), age_of },
     };
     node::serve(network, &mut Watched::new(Worker::new(config, Box::new(disk))?, watched))

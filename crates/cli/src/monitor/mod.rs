@@ -21,7 +21,7 @@ use reshuffle_shell::{
 };
 
 use self::{http::Response, totals::JobTotals};
-use crate::{commands::node, flags};
+use crate::{flags, host};
 
 const MASTER_DEFAULT: &str = "127.0.0.1:7401";
 /// The master counts a node this quiet as gone.
@@ -73,7 +73,7 @@ impl MetricsFlag {
 
 fn listen(address: &str) -> Result<TcpListener> {
     let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
-    node::outlast_predecessor(|| TcpListener::bind(address), is_busy).map_err(|error| {
+    host::outlast_predecessor(|| TcpListener::bind(address), is_busy).map_err(|error| {
         anyhow!("cannot serve metrics on {address}: {error}; give --metrics another address")
     })
 }

@@ -1,0 +1,53 @@
+//! What a process asks of the machine that it runs on.
+
+use std::{fs, path::Path, thread, time::Duration};
+
+use reshuffle_node::Memory;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// A node that was killed a moment ago may not yet have let go of its port and its folder.
+pub fn outlast_predecessor<T, E>(
+    mut attempt: impl FnMut() -> Result<T, E>,
+    is_busy: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    for _ in 0..100 {
+        match attempt() {
+            Err(error) if is_busy(&error) => thread::sleep(Duration::from_millis(20)),
+            outcome => return outcome,
+        }
+    }
+    attempt()
+}
+
+/// A thousand workers need more sockets than the usual soft limit allows.
+pub fn allow_many_files() {
+    let limit = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// Half of what the machine, the control group and `ulimit -v` allow.
+pub fn memory() -> Memory {
+    let machine = rustix::system::sysinfo();
+    let machine_bytes = u64::from(machine.mem_unit).saturating_mul(machine.totalram as _);
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let own_group = groups.lines().filter_map(|line| line.strip_prefix("0::/"));
+    let group_limits = own_group.flat_map(|group| Path::new(group).ancestors()).filter_map(|group| {
+        let limit = fs::read_to_string(Path::new("/sys/fs/cgroup").join(group).join("memory.max")).ok()?;
+        limit.trim().parse().ok()
+    });
+    Memory { bytes: group_limits.chain(getrlimit(Resource::As).current).fold(machine_bytes, u64::min) / 2 }
+}
+
+/// TLS allocates every record and frees them by the dozen. Left alone, glibc hands that memory back to the
+/// kernel each time, and faults it in again.
+pub fn keep_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    for setting in [libc::M_TRIM_THRESHOLD, libc::M_MMAP_THRESHOLD] {
+        // SAFETY: this only sets a number, under the allocator's own lock.
+        unsafe { libc::mallopt(setting, 4 << 20) };
+    }
+}
+
+pub fn random() -> u64 {
+    getrandom::u64().expect("the kernel supplies random numbers")
+}
