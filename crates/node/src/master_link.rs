@@ -134,7 +134,7 @@ impl MasterLink {
         (self.link, self.welcomed, self.deadline) = (None, false, now + REDIAL_AFTER);
     }
 
-    pub fn drop_link(&mut self, now: Time, out: &mut Outbox) {
+    fn drop_link(&mut self, now: Time, out: &mut Outbox) {
         if let Some(link) = self.link {
             out.close(link);
         }

@@ -123,7 +123,7 @@ impl StorageMap {
     }
 
     /// The cheapest packets we can find from which every receiver gets what it still wants.
-    pub fn adapt(&self, group: &Group) -> Option<Broadcast> {
+    fn adapt(&self, group: &Group) -> Option<Broadcast> {
         let amended = group.receivers.iter().map(|&r| self.needs[r.worker as usize].amend(r, &group.samples));
         let receivers: SmallVec<[Receiver; 8]> = amended.filter(|receiver| receiver.wants != 0).collect();
         if receivers.is_empty() {

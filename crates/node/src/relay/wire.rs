@@ -86,7 +86,7 @@ impl Wire {
     }
 
     /// Until the master has named the cap, having none does not mean that there is none.
-    pub fn knows_its_cap(&self) -> bool {
+    fn knows_its_cap(&self) -> bool {
         self.tallies[0].0 > 0
     }
 

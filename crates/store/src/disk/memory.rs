@@ -202,10 +202,6 @@ impl MemoryDisk {
         self.state().files[file as usize].visible.len() as u64
     }
 
-    pub fn is_synced(&self, file: File) -> bool {
-        self.state().files[file as usize].unsynced.is_empty()
-    }
-
     /// The file's greatest length since the last call, restore or wipe.
     pub fn take_peak_len(&self, file: File) -> u64 {
         let contents = &mut self.state().files[file as usize];
