@@ -26,7 +26,8 @@ another job's folder is refused even with no header.
 
 ## Fragmentation: a little headroom beats a clever allocator
 
-`cargo run --release -p reshuffle-store --example churn`. Log-normal sizes, sigma 1, mean 4,000 bytes, a budget of three slices.
+`cargo run --release -p reshuffle-store --example churn` at b5a1cd1; the `placement` example, which follows the real planner, has
+since replaced it. Log-normal sizes, sigma 1, mean 4,000 bytes, a budget of three slices.
 Equal sizes never split. Figures are mean extents a sample, and the worst bookkeeping as a share of its allowance.
 
 | slice freed at once | headroom | 720 samples, 2,000 epochs | 30,000 samples, 100 epochs |
