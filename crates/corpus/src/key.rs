@@ -2,11 +2,11 @@
 
 use std::fmt::Write;
 
-pub const MAX_KEY_BYTES: usize = 4096;
+use reshuffle_plan::Label;
 
 /// Whether `key` is a relative path that stays inside whatever folder it is joined to.
 pub fn is_contained(key: &[u8]) -> bool {
-    key.len() <= MAX_KEY_BYTES
+    key.len() <= Label::MAX_KEY_BYTES
         && !key.contains(&0)
         && key.split(|&byte| byte == b'/').all(|part| !matches!(part, b"" | b"." | b".."))
 }

@@ -15,7 +15,6 @@ use crate::message::{Malformed, decode_head};
 pub const MAX_PAYLOAD_BYTES: u64 = 4 << 20;
 /// Room for the payload and for the longest keys.
 pub const MAX_BLOCK_BYTES: usize = MAX_PAYLOAD_BYTES as usize + (256 << 10);
-const MAX_KEY_BYTES: usize = 4096;
 const MAX_SAMPLE_BYTES: u64 = 1 << 42;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +70,7 @@ impl Header {
             && self
                 .labels
                 .iter()
-                .all(|label| label.size <= MAX_SAMPLE_BYTES && label.key.len() <= MAX_KEY_BYTES)
+                .all(|label| label.size <= MAX_SAMPLE_BYTES && label.key.len() <= Label::MAX_KEY_BYTES)
             && self.packets.iter().all(|&packet| packet != 0 && u64::from(packet) >> samples == 0)
             && self.stripe < self.stripes()
     }

@@ -57,6 +57,13 @@ pub struct Goal {
     pub stream: Stream,
 }
 
+impl Goal {
+    /// No step leads to epoch 0, and no honest master names one.
+    pub fn is_reachable(&self) -> bool {
+        self.epoch > 0 || self.stream != Stream::Step
+    }
+}
+
 /// How the shared link behaves. Unlike the spec, this may differ from one run of a job to the next.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LinkSettings {

@@ -7,7 +7,7 @@
 //! Slots have one width, so a label costs one read and no table. Every part is *sealed*: a checksum, then
 //! postcard. A slot's checksum is keyed by its manifest and id, so a misplaced slot fails like a damaged one.
 
-use reshuffle_plan::{SampleId, SizeProfile};
+use reshuffle_plan::{Label, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -21,7 +21,7 @@ use crate::{
 /// The last byte is the format's version.
 pub const MAGIC: &[u8; 20] = b"reshuffle manifest\n1";
 pub const MAX_SUMMARY_BYTES: u64 = 64 << 20;
-pub const MAX_ENTRY_BYTES: usize = 2 * key::MAX_KEY_BYTES;
+pub const MAX_ENTRY_BYTES: usize = 2 * Label::MAX_KEY_BYTES;
 /// Room for a sealed [`Slot::Spilled`].
 pub const MIN_SLOT_BYTES: usize = 32;
 const CHECKSUM_BYTES: usize = 8;

@@ -10,7 +10,7 @@ mod share;
 mod snag;
 
 use bytes::Bytes;
-use reshuffle_plan::{JobSpec, SizeProfile, Stream};
+use reshuffle_plan::{JobSpec, SizeProfile};
 use reshuffle_wire::{
     control::{Order, Role, SenderReport, ToMaster},
     frame::Incarnation,
@@ -111,9 +111,7 @@ impl Sender {
                 self.abandon_stream();
             }
             (Order::Relays(listed), ..) => self.relays.list(listed, out),
-            (Order::Pursue { goal, members }, Some(spec), last)
-                if goal.epoch > 0 || goal.stream != Stream::Step =>
-            {
+            (Order::Pursue { goal, members }, Some(spec), last) if goal.is_reachable() => {
                 if let Err(line) = self.memory.admit(spec.sender_memory_bytes(members.count(), goal.stream)) {
                     return out.fail(format!("this sender {line}"));
                 }

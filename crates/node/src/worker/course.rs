@@ -91,7 +91,7 @@ impl Course {
             let members = members.unwrap_or_else(|| self.state.roster.members.clone());
             self.state.release = Some(Release { serial, epoch, members });
         }
-        self.goal = goal.filter(|goal| goal.epoch > 0 || goal.stream != Stream::Step);
+        self.goal = goal.filter(Goal::is_reachable);
 
         let aim = Aim {
             release: self.state.release.clone(),

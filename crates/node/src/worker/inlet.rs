@@ -11,6 +11,7 @@ use std::{
 
 use reshuffle_plan::{JobSpec, SampleId};
 use reshuffle_wire::{
+    block::MAX_PAYLOAD_BYTES,
     control::{LinkSettings, RelayAddress},
     frame::frames,
     message::{self, Malformed},
@@ -95,7 +96,7 @@ impl Inlet {
 
     /// On a slow link a repair may wait for a whole block to cross.
     pub fn suit(&mut self, spec: &JobSpec, link: &LinkSettings) {
-        let block_bits = spec.sizes.largest().saturating_mul(3).min(4 << 20) as f64 * 8.0;
+        let block_bits = spec.sizes.largest().saturating_mul(3).min(MAX_PAYLOAD_BYTES) as f64 * 8.0;
         let crossing_s = link.bits_per_second.map_or(0.0, |rate| block_bits / rate.max(1) as f64);
         self.repair_patience = MIN_REPAIR_PATIENCE + Duration::from_secs_f64(2.0 * crossing_s);
     }
