@@ -218,7 +218,11 @@ def test_the_link_rests_once_a_trainer_asks_for_a_jump(up, larger):
 
 @pytest.mark.parametrize("rate", ["25Mbit", "100Mbit"])
 def test_a_jump_abandons_the_stream_that_is_under_way(up, larger, rate):
-    """The relay has 0.1 s of the link queued, which at the higher rate is 8% of a pass."""
+    """The relay has 0.1 s of the link queued, which at the higher rate is 8% of a pass.
+
+    On a slow machine the stream may end before the jump. The sender's and the relay's own tests of
+    withdrawing do not depend on that.
+    """
     folder, corpus, corpus_bytes = larger
     cluster = up(12, "--rate", rate, "--disk", corpus_bytes * 5 // 12, corpus=folder)
     cluster.epoch(1000)

@@ -1,4 +1,4 @@
-//! A worker that asks for a repair long after the block was sent.
+//! What a sender does about bursts that have left it: it repairs them long after, or withdraws them.
 
 use std::{
     cell::RefCell,
@@ -16,13 +16,15 @@ use reshuffle_node::{
     Action, Identity, LinkId, Machine, Memory, Outbox, Time,
     sender::{Batch, Encoder, Encoders, Sender, SenderConfig},
 };
-use reshuffle_plan::{JobSpec, Label, SampleId, SchemeKind, SizeProfile};
+use reshuffle_plan::{
+    JobSpec, Label, Membership, Needs, SEGMENTS, SampleId, SchemeKind, SizeProfile, Stream,
+};
 use reshuffle_wire::{
     block::Block,
-    control::{FromMaster, LinkSettings, Loss, Order, RelayAddress},
+    control::{FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress},
     frame::frames,
     message::{self, LENGTH_BYTES},
-    relay::{FromRelay, Wanted},
+    relay::{FromRelay, ToRelay, Wanted},
     repair::Assembler,
 };
 use serde::Serialize;
@@ -124,13 +126,29 @@ impl Rig {
         rig
     }
 
-    /// Returns the frames of each burst that comes of it.
-    fn say(&mut self, link: LinkId, value: &impl Serialize) -> Vec<Bytes> {
+    fn tell(&mut self, link: LinkId, value: &impl Serialize) {
         self.sender.receive(Time::ZERO, link, message::encode(value).slice(LENGTH_BYTES..), &mut self.out);
         self.sender.poll(Time::ZERO, &mut self.out);
         while !self.finished.borrow().is_empty() {
             self.sender.poll(Time::ZERO, &mut self.out);
         }
+    }
+
+    /// Returns what the relay is told as a result.
+    fn order(&mut self, order: Order) -> Vec<ToRelay> {
+        self.tell(MASTER, &FromMaster { term: 1, order });
+        let to_relay = |action| match action {
+            Action::Send { link: RELAY, head, .. } => {
+                Some(message::decode_head(&head[LENGTH_BYTES..]).unwrap().0)
+            }
+            _ => None,
+        };
+        self.out.actions.drain(..).filter_map(to_relay).collect()
+    }
+
+    /// Returns the frames of each burst that comes of it.
+    fn say(&mut self, link: LinkId, value: &impl Serialize) -> Vec<Bytes> {
+        self.tell(link, value);
         let burst = |action| match action {
             Action::Send { link: RELAY, mut tail, .. } => tail.pop().filter(|burst| !burst.is_empty()),
             _ => None,
@@ -166,4 +184,18 @@ fn an_old_block_is_made_again_from_the_corpus_and_a_new_one_is_not() {
     assert_eq!(bursts.len(), 2 * SAMPLES as usize);
     assert_eq!(rig.reads_to_repair(&bursts[1]), 1);
     assert_eq!(rig.reads_to_repair(bursts.last().unwrap()), 0);
+}
+
+#[test]
+fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch() {
+    let (mut rig, members) = (Rig::on_a_lossy_link(), Membership::numbered(1).unwrap());
+    let pursue = |id, epoch| Order::Pursue {
+        goal: Goal { id, epoch, stream: Stream::Fill },
+        members: members.clone(),
+    };
+    rig.order(pursue(1, 1001));
+    rig.order(Order::Map { worker: 0, needs: Needs::NO_EXCEPTIONS });
+    assert!(matches!(rig.order(Order::Send { segments: 0..SEGMENTS / 8 })[..], [ToRelay::Burst(_), ..]));
+    assert!(rig.order(pursue(2, 1001)).is_empty());
+    assert!(matches!(rig.order(pursue(3, 5))[..], [ToRelay::Withdraw]));
 }
