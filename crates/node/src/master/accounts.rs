@@ -10,10 +10,9 @@ use super::Record;
 pub struct Accounts {
     /// The master's own orders to workers since the last release.
     pub control_bytes: u64,
-    /// Relays report running totals, so a new master gets the whole epoch's and a dead relay's stay.
+    /// Relays report running totals, so a new master gets the whole epoch's from those that live.
+    /// A dead relay's stay for as long as this master does.
     tallies: BTreeMap<(u64, Incarnation), Tally>,
-    /// The last release, if this master made it and so has all that its figures came from.
-    closed: Option<u64>,
 }
 
 impl Accounts {
@@ -28,10 +27,14 @@ impl Accounts {
         for (serial, tally) in tallies {
             if serial == record.state.serial() + 1 {
                 self.tallies.insert((serial, relay), tally);
-            } else if Some(serial) == self.closed {
-                was_missing |= self.tallies.insert((serial, relay), tally).is_none() && tally.link_bytes > 0;
-                let figures = record.epochs.last_mut().filter(|figures| figures.serial == serial);
-                figures.into_iter().for_each(|figures| figures.set_tally(self.total(serial)));
+            } else if let Some(figures) = record.epochs.last_mut().filter(|last| last.serial == serial) {
+                let is_first = self.tallies.insert((serial, relay), tally).is_none();
+                let (total, saved_bytes) = (self.total(serial), figures.link_bytes);
+                // An earlier master may have counted relays that this one has not heard from.
+                if total.link_bytes.saturating_add(figures.control_bytes) >= saved_bytes {
+                    figures.set_tally(total);
+                }
+                was_missing |= is_first && figures.link_bytes > saved_bytes;
             }
         }
         was_missing
@@ -47,6 +50,46 @@ impl Accounts {
         figures.control_bytes = std::mem::take(&mut self.control_bytes);
         figures.set_tally(self.total(figures.serial));
         self.tallies.retain(|&(serial, _), _| serial == figures.serial);
-        self.closed = Some(figures.serial);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
+    use reshuffle_wire::{
+        control::{JobState, Release, Roster},
+        status::CorpusPaths,
+    };
+
+    use super::*;
+
+    const CONTROL_BYTES: u64 = 2700;
+
+    /// As left by a master that made release 1 when the relays had told it of so many bytes.
+    fn record_with(link_bytes: u64) -> Record {
+        let (members, sizes) = (Membership::numbered(1).unwrap(), SizeProfile::of(1, |_| 1));
+        let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
+        let release = Some(Release { serial: 1, epoch: 0, members: members.clone() });
+        let state = JobState { spec, roster: Roster { version: 1, members, removed: vec![] }, release };
+        let mut figures = EpochFigures { serial: 1, control_bytes: CONTROL_BYTES, ..Default::default() };
+        figures.set_tally(Tally { link_bytes, ..Tally::default() });
+        let corpus = CorpusPaths { location: String::new(), manifest: String::new() };
+        Record { term: 2, state, link: Default::default(), corpus, epochs: vec![figures], events: vec![] }
+    }
+
+    /// Whether a new master saves, and the bytes that it shows, after each of two relays reports 500.
+    fn after_two_relays(mut record: Record) -> [(bool, u64); 2] {
+        let (mut accounts, tally) = (Accounts::default(), Tally { link_bytes: 500, ..Tally::default() });
+        [1, 2].map(|relay| {
+            let saves = accounts.take_tallies(relay, [(2, Tally::default()), (1, tally)], &mut record);
+            (saves, record.epochs[0].link_bytes - CONTROL_BYTES)
+        })
+    }
+
+    #[test]
+    fn a_new_master_completes_the_last_releases_figures_and_never_lowers_them() {
+        assert_eq!(after_two_relays(record_with(0)), [(true, 500), (true, 1000)]);
+        assert_eq!(after_two_relays(record_with(900)), [(false, 900), (true, 1000)]);
+        assert_eq!(after_two_relays(record_with(1500)), [(false, 1500), (false, 1500)]);
     }
 }
