@@ -159,6 +159,8 @@ impl Partial {
     }
 
     fn ask(&mut self, block: BlockId, now: Duration, patience: Duration) -> RepairRequest {
+        // It may have been given a far longer block's memory, which the limits do not count.
+        self.bytes.shrink_to(2 * self.bytes.len());
         let parity_from = self.parity_from.max(self.asked_to);
         self.asked_to = parity_from.saturating_add(self.short_by);
         self.ask_at = now + patience * (1 << (self.silent_requests / 2));

@@ -72,6 +72,18 @@ fn a_damaged_frame_counts_as_lost() {
     assert_eq!(assembler.requests(Duration::ZERO, PATIENCE)[0].missing, [1]);
 }
 
+#[test]
+fn a_short_block_that_waits_for_repair_does_not_hold_a_long_ones_memory() {
+    let sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &[5; 10_000], &Pool::default());
+    let (_, tail) = decode_head::<FromRelay>(&sent.message()[LENGTH_BYTES..]).unwrap();
+    let (mut assembler, mut frames) = (Assembler::default(), frames(tail).map(Result::unwrap));
+    assembler.recycle(vec![0; 4 << 20]);
+    assembler.accept(Duration::ZERO, frames.next().unwrap());
+    assembler.requests(Duration::ZERO, PATIENCE);
+    let block = assembler.accept(Duration::ZERO, frames.next().unwrap()).unwrap();
+    assert!(block == [5; 10_000] && block.capacity() < 30_000);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]
