@@ -21,6 +21,18 @@ struct Flip {
     was: u8,
     is: u8,
     place: Place,
+    /// The sample, and the byte of it, in which it was handed over after a move.
+    seen_in: Option<(SampleId, usize)>,
+}
+
+/// A byte of a sample that is not what it should be.
+pub struct WrongByte {
+    /// The sample, and which of its bytes.
+    pub of: (SampleId, usize),
+    /// In the data file.
+    pub at: u64,
+    pub right: u8,
+    pub found: u8,
 }
 
 /// A shrink moves bytes unchecked, so a flipped one may turn up elsewhere.
@@ -43,6 +55,7 @@ impl Damage {
                 was,
                 is,
                 place: Place::Unchanged,
+                seen_in: None,
             }));
         }
     }
@@ -84,10 +97,22 @@ impl Damage {
         })
     }
 
-    /// Whether a flip is why the data file has this byte there. One that was moved keeps its value.
-    pub fn explains(&self, at: u64, byte: u8) -> bool {
-        let may_be_there = |flip: &Flip| flip.at as u64 == at || flip.place != Place::Unchanged;
-        self.flips.iter().any(|flip| (flip.file, flip.is) == (File::Data, byte) && may_be_there(flip))
+    /// Whether a flip is why. One that was moved keeps its values, and answers for one byte of one sample.
+    pub fn explains(&mut self, wrong: WrongByte) -> bool {
+        let in_data = || self.flips.iter().filter(|flip| flip.file == File::Data);
+        if in_data().any(|flip| (flip.at as u64, flip.is) == (wrong.at, wrong.found)) {
+            return true;
+        }
+        let moved_here = |flip: &Flip| {
+            (flip.file, flip.is) == (File::Data, wrong.found)
+                && flip.place != Place::Unchanged
+                && flip.seen_in.is_none_or(|seen_in| seen_in == wrong.of)
+                // The same byte may have been flipped more than once.
+                && in_data().any(|first| (first.at, first.was) == (flip.at, wrong.right))
+        };
+        let Some(number) = self.flips.iter().position(moved_here) else { return false };
+        self.flips[number].seen_in = Some(wrong.of);
+        true
     }
 
     /// The last resort, for a sample that no flip accounts for where it lies. Each flip that may have been

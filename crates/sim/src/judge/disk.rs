@@ -7,7 +7,11 @@ use reshuffle_plan::{JobId, SampleId};
 use reshuffle_store::{Disk, File, MemoryDisk, Snapshot, Store};
 use reshuffle_wire::control::WorkerReport;
 
-use super::{Verdict, damage::Damage, ensure};
+use super::{
+    Verdict,
+    damage::{Damage, WrongByte},
+    ensure,
+};
 
 const RECOVERS_WITHIN: Duration = Duration::from_secs(2);
 
@@ -137,8 +141,14 @@ impl DiskWatch {
         self.note_shrinking();
         let offsets = extents.iter().flat_map(|&(offset, len)| offset..offset + len);
         let is_right_but_for_flips = |bytes: Vec<u8>| {
-            let mut wrong = offsets.zip(bytes.iter().zip(content)).filter(|(_, (byte, right))| byte != right);
-            bytes == content || wrong.all(|(at, (&byte, _))| self.damage.explains(at, byte))
+            let wrong = offsets.enumerate().filter(|&(nth, _)| bytes[nth] != content[nth]);
+            let mut wrong = wrong.map(|(nth, at)| WrongByte {
+                of: (sample, nth),
+                at,
+                right: content[nth],
+                found: bytes[nth],
+            });
+            bytes == content || wrong.all(|wrong| self.damage.explains(wrong))
         };
         let bytes = self.disk.read_extents(extents).filter(|bytes| bytes.len() == content.len());
         ensure!(
@@ -214,6 +224,24 @@ mod tests {
         store.sync().unwrap();
         assert_eq!(watch.check_durable(0..2, "has"), Ok(()));
         assert!(watch.check_durable(2..3, "has").is_err());
+    }
+
+    #[test]
+    fn a_flip_that_may_have_moved_excuses_one_byte_of_one_sample() {
+        let (mut watch, mut store, _) = flipped_while_writing();
+        let copies = [2, 3, 4].map(|sample| {
+            store.put(&Label::of(sample, "key", &content(0)), &content(0)).unwrap();
+            store.locate(sample).unwrap().unwrap().extents.to_vec()
+        });
+        copies.iter().for_each(|extents| watch.disk.flip_byte(File::Data, extents[0].0));
+        watch.set_budget(0);
+        assert!(watch.check_bytes(2, &copies[0], &[&[77], &content(0)[1..]].concat()).is_err());
+        for _twice in 0..2 {
+            assert_eq!(watch.check_bytes(3, &copies[1], &content(0)), Ok(()));
+        }
+        assert!(watch.check_bytes(4, &copies[2], &content(0)).is_err());
+        watch.disk.flip_byte(File::Data, copies[1][0].0 + 1);
+        assert!(watch.check_bytes(3, &copies[1], &content(0)).is_err());
     }
 
     #[test]
