@@ -182,6 +182,15 @@ fn any_epoch() {
 }
 
 #[test]
+fn a_worker_can_look_ahead_from_the_last_epoch() {
+    for kind in SchemeKind::ALL {
+        for spare in [0.0, 0.5, 2.0] {
+            Job::new(kind, 5, equal(83), spare).scheme.last_uses(Epoch::MAX, 0);
+        }
+    }
+}
+
+#[test]
 fn ring_lanes_restart_without_a_gap() {
     // Every lane starts a new era once in each of these ranges.
     Job::new(SchemeKind::Ring, 5, equal(50), 2.0).check(1_020..2_070);

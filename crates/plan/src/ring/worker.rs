@@ -50,7 +50,7 @@ impl OwnSeats {
         let (period, now) = lane.clock(epoch);
         let epochs = lane.shape.period() - now;
         let (segments, rings) =
-            (steps.to(lanes, epoch.saturating_add(epochs.into())), lane.rings(period + 1));
+            (steps.to(lanes, epoch.saturating_add(epochs.into())), lane.rings(period.saturating_add(1)));
         uses.extend(self.cursor.after(&lane, period).all().iter().map(|&slot| {
             let ring = rings.around(rings.position(slot));
             LastUse { sample: lane.sample(slot), epochs, segment: segments.of(lane.seat(ring.start as Slot)) }
