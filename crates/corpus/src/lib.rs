@@ -1,6 +1,6 @@
 //! The samples of a job: where they are, what they hash to, and how to read them.
 //!
-//! [`index`] reads a [`Location`] once and leaves a [`Manifest`] of keys, sizes and hashes. [`open`] joins
+//! [`index()`] reads a [`Location`] once and leaves a [`Manifest`] of keys, sizes and hashes. [`open`] joins
 //! the two into a [`Corpus`] for a sender. Every call blocks, and nothing here writes into a corpus.
 //!
 //! # Samples in tar shards

@@ -1,7 +1,7 @@
 //! What the fuzz targets do, kept here so that the ordinary tests can run it too.
 //!
 //! An input is a list of pieces: messages, or the parts of a file. Examples come from real runs, and
-//! [`mutate`] changes them in ways that mostly stay well formed. Checksums are made good afterwards, since
+//! [`mutate()`] changes them in ways that mostly stay well formed. Checksums are made good afterwards, since
 //! a hostile peer can do that too. A target passes if it does not panic and allocates little.
 
 mod machines;
