@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p reshuffle-store --example placement
 //!
-//! One of 240 workers follows the real planner and disk policy at a spare of 2, syncing 12 times an epoch.
+//! One of 240 workers follows the real planner and disk policy at a spare of 2.
 //! A run ends wherever a write does not begin at the end of an earlier one of the same epoch.
 
 use std::{collections::BTreeSet, f64::consts::TAU, thread};
@@ -15,7 +15,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const WORKERS: u32 = 240;
 const EPOCHS: u64 = 200;
-const SYNCS_AN_EPOCH: u32 = 12;
 const MEAN_BYTES: f64 = 1000.0;
 
 fn main() {
@@ -54,16 +53,15 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
         [intake.take_spent(), intake.shed_excess()].concat().into_iter().for_each(|it| store.remove(it));
         store.shrink_to(intake.limit().max(store.used_bytes())).unwrap();
         store.allow_growth_to(intake.limit());
-        let (mut ends, mut syncs) = (BTreeSet::new(), 0);
+        let mut ends = BTreeSet::new();
         for (segment, sample) in coming {
             let bytes = vec![0; sizes[sample as usize] as usize];
             let is_wanted = intake.wants(sample);
-            intake.stop_awaiting(sample);
-            if segment * SYNCS_AN_EPOCH / SEGMENTS > syncs || !intake.has_room(bytes.len() as u64) {
-                syncs = segment * SYNCS_AN_EPOCH / SEGMENTS;
+            if cohorts.has_left_by(segment) || !intake.has_room(bytes.len() as u64) {
                 store.sync().unwrap();
                 intake.take_spent().into_iter().for_each(|spent| store.remove(spent));
             }
+            intake.stop_awaiting(sample);
             let Some(victims) = is_wanted.then(|| intake.make_room(sample, bytes.len() as u64)).flatten()
             else {
                 continue;

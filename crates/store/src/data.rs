@@ -8,7 +8,11 @@ use crate::{Disk, File, space::total_len};
 pub(crate) const CHUNK_BYTES: u64 = 256 << 10;
 
 /// Where `len` bytes from `offset` of a sample lie: each piece's offset in the file and range in the buffer.
-fn pieces(extents: &[(u64, u64)], offset: u64, len: usize) -> impl Iterator<Item = (u64, Range<usize>)> {
+pub(crate) fn pieces(
+    extents: &[(u64, u64)],
+    offset: u64,
+    len: usize,
+) -> impl Iterator<Item = (u64, Range<usize>)> {
     let (mut skip, mut done) = (offset, 0);
     extents.iter().filter_map(move |&(start, extent_len)| {
         let skipped = skip.min(extent_len);

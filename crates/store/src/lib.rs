@@ -24,6 +24,7 @@ mod runs;
 mod shrink;
 mod space;
 mod store;
+mod writeback;
 
 pub use disk::{Disk, File, FolderDisk, MemoryDisk, Snapshot};
 pub use error::{OpenError, PutError, SyncError};

@@ -113,6 +113,7 @@ impl Store {
             index,
             space,
             runs: Default::default(),
+            writeback: Default::default(),
             growth_limit: 0,
             held: Default::default(),
             drafts: Default::default(),

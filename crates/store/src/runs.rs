@@ -23,6 +23,10 @@ impl Runs {
         self.open.values().map(|run| run.end - run.start).sum()
     }
 
+    pub fn goes_on_at(&self, offset: u64) -> bool {
+        self.open.values().any(|run| run.start == offset && !run.is_empty())
+    }
+
     /// How long a run the cohort would open for a sample of this size, if its present one is too short.
     pub fn wanted_len(&self, size: u64, cohort: Cohort, file_limit: u64) -> Option<u64> {
         let left = self.open.get(&cohort.departure).map_or(0, |run| run.end - run.start);

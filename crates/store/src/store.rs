@@ -16,6 +16,7 @@ use crate::{
     record::{Record, Slot, job_tag},
     runs::Runs,
     space::Space,
+    writeback::Writeback,
 };
 
 /// Every sample put before a successful [`sync`](Self::sync), and not removed since, survives any crash.
@@ -29,6 +30,7 @@ pub struct Store {
     /// Of the data file.
     pub(crate) space: Space,
     pub(crate) runs: Runs,
+    pub(crate) writeback: Writeback,
     /// See [`Store::allow_growth_to`].
     pub(crate) growth_limit: u64,
     pub(crate) held: Holdings,
@@ -171,12 +173,8 @@ impl Store {
         })
     }
 
-    /// Has the disk begin on what was put, so that the next sync finds little left. Waits for nothing.
-    pub fn start_writeback(&mut self) {
-        self.disk.start_writeback(File::Data);
-    }
-
     pub(crate) fn sync_files(&mut self) -> io::Result<()> {
+        self.writeback.synced();
         self.index.flush(&mut *self.disk)?;
         File::ALL.into_iter().try_for_each(|file| self.disk.sync(file))
     }
@@ -220,7 +218,14 @@ impl Store {
     pub(crate) fn write(&mut self, extents: &[(u64, u64)], offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.leave_no_gap_before(extents)
             .and_then(|()| data::write(&mut *self.disk, extents, offset, bytes))
-            .inspect_err(|_| self.growth_limit = 0)
+            .inspect_err(|_| self.growth_limit = 0)?;
+        for (start, piece) in data::pieces(extents, offset, bytes.len()) {
+            let end = start + piece.len() as u64;
+            if let Some(due) = self.writeback.wrote(start..end, self.runs.goes_on_at(end)) {
+                self.disk.start_writeback(File::Data, due);
+            }
+        }
+        Ok(())
     }
 
     /// A write may land behind a part of a draft that has yet to come. On a full disk the gap would later

@@ -9,11 +9,8 @@ use reshuffle_wire::{block::Block, local::Entry, message::Malformed};
 use super::leg::{Bearing, Leg};
 use crate::{Time, machine::ms};
 
-/// Bounds what a crash costs, and how long the epoch's last sync takes.
-const SYNC_EVERY: Duration = ms(1000);
-/// The disk is set to work on what has piled up once that is an eighth of what is still to come, within
-/// these bounds. Early on it gets long writes, and at the end it has little left while everybody waits.
-const WRITEBACK_BYTES: (u64, u64) = (64 << 10, 2 << 20);
+/// Bounds what a crash costs. A sync cuts short every run that is being written, so they are kept few.
+const SYNC_EVERY: Duration = ms(8000);
 const RETRY_DISK_AFTER: Duration = ms(1000);
 
 pub struct Shelf {
@@ -27,8 +24,6 @@ pub struct Shelf {
     drafts: BTreeMap<SampleId, Vec<Range<u64>>>,
     /// When the oldest write that is not yet durable was made.
     unsynced_since: Option<Time>,
-    /// Written since the disk was last set to work.
-    piled_up_bytes: u64,
     /// Something has happened that may call for a fetch.
     pub lacks_more: bool,
     /// The horizon may have moved.
@@ -65,7 +60,6 @@ impl Shelf {
             cohorts: Cohorts::default(),
             next: None,
             sizes,
-            piled_up_bytes: 0,
             drafts: BTreeMap::new(),
             unsynced_since: None,
             lacks_more: false,
@@ -128,6 +122,10 @@ impl Shelf {
         if let Some(next) = self.next.as_mut().filter(|next| wants == 0 && is_for(next)) {
             next.keep_early(bytes);
             return Ok(());
+        }
+        let segment = bits(wants).find_map(|index| self.intake.segment_of(block.header.labels[index].sample));
+        if segment.is_some_and(|segment| self.cohorts.has_left_by(segment)) && self.intake.has_spent() {
+            self.sync(now);
         }
         let mut used = Vec::new();
         let decoding = block.decode(holds, wants, &mut self.scratch, |label, offset, into| {
@@ -192,7 +190,7 @@ impl Shelf {
         }
         self.store.put_among(self.cohorts.arrive(label.sample), label, bytes)?;
         self.intake.stored(label.sample, label.size);
-        self.wrote(now, label.size);
+        self.wrote(now);
         Ok(true)
     }
 
@@ -225,7 +223,7 @@ impl Shelf {
             self.store.finish(label.sample)?;
             self.intake.stop_awaiting(label.sample);
         }
-        self.wrote(now, bytes.len() as u64);
+        self.wrote(now);
         Ok(true)
     }
 
@@ -239,13 +237,7 @@ impl Shelf {
         true
     }
 
-    fn wrote(&mut self, now: Time, bytes: u64) {
-        self.piled_up_bytes += bytes;
-        let (least, most) = WRITEBACK_BYTES;
-        if self.piled_up_bytes >= least && self.piled_up_bytes >= most.min(self.cohorts.bytes_to_come() / 8) {
-            self.piled_up_bytes = 0;
-            self.store.start_writeback();
-        }
+    fn wrote(&mut self, now: Time) {
         self.unsynced_since.get_or_insert(now);
         self.trouble.iter_mut().for_each(|trouble| trouble.easing = now >= trouble.retry_at);
     }
@@ -271,7 +263,6 @@ impl Shelf {
     /// Makes what was written durable, or forgets it, and then frees what it was decoded from.
     pub fn sync(&mut self, now: Time) {
         if self.unsynced_since.take().is_some() {
-            self.piled_up_bytes = 0;
             match self.store.sync() {
                 Ok(()) => self.trouble = self.trouble.take().filter(|trouble| !trouble.easing),
                 Err(error) => {

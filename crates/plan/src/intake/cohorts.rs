@@ -11,7 +11,7 @@ use crate::{Holding, LastUse, SEGMENTS, SampleId, SizeProfile};
 
 /// Side information goes bit by bit during a stream, and a cohort's room is whole only once its last
 /// member has gone. Room gets scarcer towards the stream's end, so the cohorts there are shorter.
-const ENDS_PERCENT: [u32; 4] = [40, 65, 80, 90];
+const ENDS_PERCENT: [u32; 3] = [45, 72, 88];
 
 /// When a cohort leaves, counted from the epoch that it comes for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,14 +34,17 @@ pub struct Cohorts {
     /// With the size that each was counted at.
     expected: FxHashMap<SampleId, (Departure, u64)>,
     bytes_to_come: BTreeMap<Departure, u64>,
+    ends_passed: usize,
+}
+
+fn ends_before(segment: u32) -> usize {
+    ENDS_PERCENT.partition_point(|end| end * SEGMENTS <= segment * 100)
 }
 
 impl Departure {
     fn of(holding: Holding, last_use: Option<&LastUse>) -> Self {
         let (epochs, part) = match last_use {
-            Some(LastUse { epochs, segment, .. }) => {
-                (*epochs, 1 + ENDS_PERCENT.partition_point(|end| end * SEGMENTS <= segment * 100))
-            }
+            Some(LastUse { epochs, segment, .. }) => (*epochs, 1 + ends_before(*segment)),
             None => (holding.due.map_or(u32::MAX, |due| due + 1), 0),
         };
         Self { epochs: epochs.try_into().unwrap_or(u16::MAX), part: part as u8 }
@@ -70,7 +73,11 @@ impl Cohorts {
         Some(Cohort { departure, bytes_to_come: *bytes_to_come })
     }
 
-    pub fn bytes_to_come(&self) -> u64 {
-        self.bytes_to_come.values().sum()
+    /// The stream has come to this segment. True once for each older cohort that it has used up by then,
+    /// whose room is therefore worth a sync.
+    pub fn has_left_by(&mut self, segment: u32) -> bool {
+        let before = self.ends_passed;
+        self.ends_passed = before.max(ends_before(segment));
+        self.ends_passed > before
     }
 }

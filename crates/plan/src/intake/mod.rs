@@ -170,6 +170,11 @@ impl Intake {
         self.is(sample, |e| !e.held && (e.pinned || e.awaited || e.restore || e.place == Place::Slice))
     }
 
+    /// Where in the stream the sample comes, if that is known.
+    pub fn segment_of(&self, sample: SampleId) -> Option<u32> {
+        Some(self.arrivals[self.entries.get(&sample)?.arrival? as usize].0.segment)
+    }
+
     pub fn holds(&self, sample: SampleId) -> bool {
         self.is(sample, |entry| entry.held)
     }

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, DirEntry},
     io::{self, Read, Write},
+    ops::Range,
     path::{Path, PathBuf},
 };
 
@@ -85,8 +86,8 @@ impl Disk for FolderDisk {
         self.sync_names()
     }
 
-    fn start_writeback(&mut self, file: File) {
-        self.files[file as usize].start_writeback();
+    fn start_writeback(&mut self, file: File, bytes: Range<u64>) {
+        self.files[file as usize].start_writeback(bytes);
     }
 
     fn drop_cache(&mut self, file: File) {

@@ -4,7 +4,7 @@ mod folder;
 mod memory;
 mod synced_file;
 
-use std::io;
+use std::{io, ops::Range};
 
 pub use folder::FolderDisk;
 pub use memory::{MemoryDisk, Snapshot};
@@ -36,8 +36,8 @@ pub trait Disk: Send {
     /// After a failure the unsynced changes may be gone, even though a later sync succeeds.
     fn sync(&mut self, file: File) -> io::Result<()>;
 
-    /// Begins to write out the changes so far, and promises nothing.
-    fn start_writeback(&mut self, _file: File) {}
+    /// Begins to write out the changes in this range, and promises nothing.
+    fn start_writeback(&mut self, _file: File, _bytes: Range<u64>) {}
 
     /// Makes the next reads come from the device, so that no cache vouches for bytes it failed to write.
     fn drop_cache(&mut self, _file: File) {}

@@ -1,7 +1,7 @@
 //! A real file that keeps its syncs cheap. Nothing here changes what the file holds, only when and in what
 //! shape the kernel writes it out.
 
-use std::{collections::BTreeMap, fs, io, mem, os::unix::fs::FileExt, path::Path};
+use std::{collections::BTreeMap, fs, io, mem, ops::Range, os::unix::fs::FileExt, path::Path};
 
 const PAGE_BYTES: u64 = 4096;
 /// A disk writes a block of this many pages in about the time that it takes over one.
@@ -13,7 +13,7 @@ const SMALL_WRITE_BYTES: usize = 16 << 10;
 pub(super) struct SyncedFile {
     handle: fs::File,
     dirty: bool,
-    /// For each block, the pages that small writes have touched since the disk was last set to work.
+    /// For each block, the pages that small writes have touched and that are yet to be written out.
     touched: BTreeMap<u64, u16>,
 }
 
@@ -52,9 +52,12 @@ impl SyncedFile {
         self.handle.set_len(len)
     }
 
-    pub fn start_writeback(&mut self) {
-        self.join_scattered_writes();
-        hints::start_writeback(&self.handle);
+    pub fn start_writeback(&mut self, bytes: Range<u64>) {
+        // Or joining would make dirty again what is now to be written out.
+        for page in bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES) {
+            self.touched.entry(page / BLOCK_PAGES).and_modify(|pages| *pages &= !(1 << (page % BLOCK_PAGES)));
+        }
+        hints::start_writeback(&self.handle, bytes.start, bytes.end - bytes.start);
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
@@ -76,7 +79,7 @@ impl SyncedFile {
         let mut bytes = Vec::new();
         for (block, pages) in mem::take(&mut self.touched) {
             let (first, end) = (pages.trailing_zeros(), u16::BITS - pages.leading_zeros());
-            if pages.count_ones() < end - first {
+            if first + pages.count_ones() < end {
                 let offset = (block * BLOCK_PAGES + u64::from(first)) * PAGE_BYTES;
                 bytes.resize((end - first) as usize * PAGE_BYTES as usize, 0);
                 // Only speed depends on this, and the sync reports any fault that touches the real changes.
@@ -100,9 +103,11 @@ mod hints {
     }
 
     /// Waits for nothing, and so leaves any error for the next sync to report.
-    pub fn start_writeback(file: &File) {
+    pub fn start_writeback(file: &File, offset: u64, len: u64) {
         // SAFETY: as above.
-        unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+        unsafe {
+            libc::sync_file_range(file.as_raw_fd(), offset as i64, len as i64, libc::SYNC_FILE_RANGE_WRITE)
+        };
     }
 
     pub fn drop_cache(file: &File) {
@@ -117,7 +122,7 @@ mod hints {
         Ok(())
     }
 
-    pub fn start_writeback(_: &std::fs::File) {}
+    pub fn start_writeback(_: &std::fs::File, _: u64, _: u64) {}
 
     pub fn drop_cache(_: &std::fs::File) {}
 }
