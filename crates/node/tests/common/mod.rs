@@ -1,0 +1,68 @@
+//! A master, with the test playing every other node.
+
+use std::time::Duration;
+
+use reshuffle_node::{
+    Action, LinkId, Machine, Outbox, Time,
+    master::{Ledger, Master, MasterConfig, Record},
+};
+use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
+use reshuffle_wire::{
+    control::{FromMaster, Order, PROTOCOL_VERSION, Role, ToMaster},
+    message::{self, LENGTH_BYTES},
+};
+
+pub const WORKER: Role = Role::Worker { disk_bytes: None, remembered: None };
+
+struct AnyLedger;
+
+impl Ledger for AnyLedger {
+    fn save(&mut self, _: &Record) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+pub struct Stage {
+    master: Master,
+    pub out: Outbox,
+    now: Time,
+}
+
+impl Stage {
+    pub fn new(workers: usize) -> Self {
+        let sizes = SizeProfile::of(4, |_| 1);
+        let config = MasterConfig {
+            spec: JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 0.5, sizes, corpus: [0; 32] },
+            members: Membership::numbered(workers).unwrap(),
+            link: Default::default(),
+            corpus: Default::default(),
+            evict_after: Duration::from_secs(600),
+        };
+        let master = Master::take_over(config, None, Box::new(AnyLedger), Time::ZERO).unwrap();
+        Self { master, out: Outbox::default(), now: Time::ZERO }
+    }
+
+    pub fn greet(&mut self, link: LinkId, name: &str, role: Role) {
+        let (version, name, incarnation, role) = (PROTOCOL_VERSION, name.into(), link.0 as u32, role.into());
+        self.say(link, &ToMaster::Hello { version, term_seen: 0, name, incarnation, role });
+    }
+
+    pub fn say(&mut self, link: LinkId, message: &ToMaster) {
+        self.master.receive(self.now, link, message::encode(message).slice(LENGTH_BYTES..), &mut self.out);
+        self.wait();
+    }
+
+    pub fn wait(&mut self) {
+        self.now += Duration::from_millis(200);
+        self.master.poll(self.now, &mut self.out);
+    }
+
+    pub fn orders_to(&self, to: LinkId) -> impl Iterator<Item = Order> {
+        self.out.actions.iter().filter_map(move |action| match action {
+            Action::Send { link, head, .. } if *link == to => {
+                Some(message::decode::<FromMaster>(&head[LENGTH_BYTES..]).unwrap().order)
+            }
+            _ => None,
+        })
+    }
+}
