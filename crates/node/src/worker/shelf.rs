@@ -289,7 +289,9 @@ impl Shelf {
         if self.shrink_again_at.is_some_and(|at| now >= at) {
             self.fit_to_budget(now);
         }
-        if self.unsynced_since.is_none_or(|since| now >= since + SYNC_EVERY || self.intake.is_settled()) {
+        // Only a good sync ends trouble.
+        let patience = if self.trouble.is_some() { RETRY_DISK_AFTER } else { SYNC_EVERY };
+        if self.unsynced_since.is_none_or(|since| now >= since + patience || self.intake.is_settled()) {
             self.sync(now);
         }
     }
