@@ -1,6 +1,6 @@
 //! What the master's word means for this worker: which slice trainers may read, and which comes next.
 
-use reshuffle_plan::{Budget, Cohorts, Epoch, LastUse, Membership, SampleId, Scheme, Share, Stream};
+use reshuffle_plan::{Budget, Epoch, LastUse, Membership, SampleId, Scheme, Share, Stream};
 use reshuffle_wire::{
     control::{Directive, Goal, JobState, Outlook, Release},
     local::{Lease, NO_LEASE},
@@ -151,14 +151,14 @@ impl Course {
     fn turn_shelf(
         &mut self,
         now: Time,
-        share: Result<(Share, Option<Vec<LastUse>>), String>,
+        share: Result<(Share, Vec<LastUse>), String>,
         is_new_release: bool,
         demanded: Vec<SampleId>,
         shelf: &mut Shelf,
     ) {
         self.shortfall = share.as_ref().err().cloned();
         self.shortfall.iter().for_each(|line| tracing::info!("this worker {line}"));
-        let (share, last_uses) = share.unwrap_or_else(|_| (Share::keeping(shelf.intake.held()), None));
+        let (share, last_uses) = share.unwrap_or_else(|_| (Share::keeping(shelf.intake.held()), Vec::new()));
         let readable = self.readable.as_ref();
         let pinned = readable.filter(|_| is_new_release).map_or(&demanded, |readable| &readable.samples);
         let outgoing_bytes = readable.map_or(0, |readable| readable.bytes);
@@ -204,18 +204,16 @@ impl Course {
         })
     }
 
-    fn share_of(&mut self, aim: &Aim, shelf: &Shelf) -> Result<(Share, Option<Vec<LastUse>>), String> {
+    fn share_of(&mut self, aim: &Aim, shelf: &Shelf) -> Result<(Share, Vec<LastUse>), String> {
         aim.release.iter().try_for_each(|release| self.check_memory(&release.members, Stream::Step))?;
         aim.goal.iter().try_for_each(|&(_, stream)| self.check_memory(&aim.members, stream))?;
         let samples = self.state.spec.sizes.samples();
-        let has_cohorts = Cohorts::repay(&self.state.spec.sizes, aim.members.count());
         let (share, last_uses) = match (aim.goal, aim.members.index_of(&self.name)) {
             (Some((epoch, stream)), Some(worker)) => {
                 let scheme = self.scheme_for(&aim.members);
-                let share = Share::new(scheme, stream, epoch, worker, samples);
-                (share, has_cohorts.then(|| scheme.last_uses(epoch, worker)))
+                (Share::new(scheme, stream, epoch, worker, samples), scheme.last_uses(epoch, worker))
             }
-            _ => (Share::NONE, None),
+            _ => (Share::NONE, Vec::new()),
         };
         let least_bytes = share.slice().map(|sample| self.least_size(sample, shelf));
         self.disk_shortfall(least_bytes.fold(0, u64::saturating_add)).map_or(Ok((share, last_uses)), Err)

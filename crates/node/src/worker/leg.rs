@@ -9,8 +9,7 @@ const MAX_EARLY_BYTES: usize = 16 << 20;
 /// All that a leg is worked out from, besides what the disk holds.
 pub struct Bearing<'a> {
     pub share: Share,
-    /// Absent if samples are to be placed without cohorts.
-    pub last_uses: Option<Vec<LastUse>>,
+    pub last_uses: Vec<LastUse>,
     pub budget: Budget,
     /// What trainers may still read. Only what is held stays pinned.
     pub pinned: &'a [SampleId],
@@ -32,7 +31,7 @@ impl Leg {
     pub fn new(bearing: Bearing, store: &Store, sizes: &SizeProfile) -> Self {
         let Bearing { share, last_uses, budget, pinned, outgoing_bytes } = bearing;
         let missing = share.holdings.iter().filter(|holding| store.size_of(holding.sample).is_none());
-        let cohorts = last_uses.map(|uses| Cohorts::new(sizes, missing.copied(), uses)).unwrap_or_default();
+        let cohorts = Cohorts::new(sizes, missing.copied(), last_uses);
         let mut intake =
             Intake::new(share, sizes, budget, store.samples(), pinned.iter().copied(), outgoing_bytes);
         let to_remove = [intake.take_spent(), intake.shed_excess()].concat();

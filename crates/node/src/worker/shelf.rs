@@ -388,10 +388,7 @@ pub(super) mod tests {
         let mut shelf = Shelf::new(store, SizeProfile::of(2, |_| size as u64));
         let holdings = [0, 1].map(|sample| Holding { sample, due: Some(sample) }).into();
         let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(3 * size as u64));
-        shelf.aim(
-            Time::ZERO,
-            Bearing { share, last_uses: Some(vec![]), budget, pinned: &[], outgoing_bytes: 0 },
-        );
+        shelf.aim(Time::ZERO, Bearing { share, last_uses: vec![], budget, pinned: &[], outgoing_bytes: 0 });
         shelf
     }
 

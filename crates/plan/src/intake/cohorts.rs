@@ -52,12 +52,6 @@ impl Departure {
 }
 
 impl Cohorts {
-    /// Not for a great many samples that are smaller than their records: the index's writes outweigh theirs,
-    /// and keeping count of them costs more than it saves.
-    pub fn repay(sizes: &SizeProfile, workers: u32) -> bool {
-        sizes.bytes() / u64::from(sizes.samples()) >= 128 || sizes.samples() / workers < 10_000
-    }
-
     /// `missing` are the holdings that the worker has yet to get.
     pub fn new(sizes: &SizeProfile, missing: impl Iterator<Item = Holding>, last_uses: Vec<LastUse>) -> Self {
         let last_uses: FxHashMap<_, _> = last_uses.into_iter().map(|it| (it.sample, it)).collect();
