@@ -79,7 +79,7 @@ One such worker peaks at 21 MB resident, opens its 225,000 samples in 1.1 s and 
 | `24 240 125000 1` | 0.22 to 0.27 | 0.32 to 0.36 | 0.21 to 0.24 | 0.003 to 0.016 |
 
 It loses when the disk is saturated, since requests are smaller. We kept it because a link paces real writes, and the last sync is
-the one that every trainer waits for.
+the one that every trainer waits for. Where samples go, and when they are written out, has [changed since](writing-in-runs.md).
 
 ## What the tests found
 

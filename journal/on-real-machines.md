@@ -72,3 +72,32 @@ were 6.4 s and 39.1 s. The power cuts were real: on restart most workers dropped
 The worst epoch has a plain cause. Every trainer had asked for the next epoch, so workers had freed the old slice; the restarted
 trainers then asked for the old epoch again, and all 240 fetched it plain. Trainers that resume at the epoch they had asked for
 would not pay that; [since then](going-back-and-jumping.md) the epochs after it are spared. The relay's row led to [repeating the stream](one-broadcast-then-each-worker-fetches.md), which only the second run has.
+
+## Again, after the store and the planner had changed
+
+At `08428c4`, on another set of 41 machines, with etcd and TLS throughout. These were much slower. With a quarter of the corpus, run
+in turn on them, `b5a1cd1` took 4.3 to 6.5 s an epoch (2.3 s on the first set, without TLS) and `08428c4` 3.6 to 7.4 s.
+
+One job, no cap, with senders and relays stopped and started in three rounds. The gain was 6.2 to 6.3.
+
+| senders and relays | periods that lay wholly in a round, s |
+|---|---|
+| 1 and 1 | 44.3, 43.1; 41.7, 43.1; 43.9, 42.1 |
+| 2 and 2 | 23.2; 22.2; 27.8 |
+| 4 and 4 | 17.6, 16.9, 16.1; 18.8; 16.8 (and 14.1 to 20.9 before the first round) |
+
+That is **2.3 to 2.7 times, under the aim of 3**; I did not find which machines were the limit. Nor did they sustain 5 Gbit/s: periods were
+15.4 to 19.5 s, and I did not search for their highest cap. At 1.5 Gbit/s, below, fault-free periods were within 7% of the bytes' 6.14 s.
+
+The faults were set up as before. **38 epochs, 2,248,320 samples read: no breach**, again with no reference and no looks at disks.
+The median period was 6.4 s and the worst 44.2 s.
+
+| fault | the epoch that it struck |
+|---|---|
+| power cut on one worker machine | 7.9 s, 1,248 MB |
+| two worker machines cut off both ways, 10 s | 15.9 s, 1,204 MB |
+| one cut off one way, 10 s | 19.1 s, 1,158 MB |
+| a machine's disk capped at 15 MiB/s | 12.1 s, 1,152 MB |
+| power cut on all 30, with trainers that go back | 44.2 s, 6,943 MB, and a normal epoch next |
+| a worker machine destroyed, and evicted after 30 s | 37.0 s, 1,960 MB |
+| the leading master's machine destroyed | 10.1 s, 1,152 MB |

@@ -1,25 +1,26 @@
 # The baseline, and where we stand against it
 
 **The baseline is commit `6aadb5f`**, the first that ran a job from corpus to trainer. It already had all four schemes, since they
-share one data path, so later commits differ from it in robustness, CPU and memory, and not in bytes.
+share one data path, so on the scaled job later commits differ from it in time, CPU and memory, and not in bytes.
 
 `SCALED` below is `reshuffle bench --workers 240 --samples 57600 --sample-size 125000 --rate 800Mbit --epochs 13`. All machines
 are AMD EPYC VMs with one virtual disk (ext4) under all 240 workers. Every sample was checked in every run.
 
 ## Against the baseline
 
-`SCALED`, three runs of each in turn on one otherwise idle machine of 32 cores.
+`SCALED`, three runs of each in turn on one otherwise idle machine of 32 cores. The bytes need 11.39 s.
 
-| commit | gain | median period, s | worst period, s | workers' CPU, s | sender's memory |
-|---|---|---|---|---|---|
-| `6aadb5f` | 6.29 | 15.27, 13.80, 12.88 | 17.00, 16.04, 14.55 | 518, 442, 400 | 166 to 173 MB |
-| `717252a` | 6.29 | 13.54, 13.57, 12.75 | 16.53, 15.05, 14.85 | 417, 420, 372 | 47 MB |
+| commit | gain | median period, s | worst period, s | over 12.0 s | workers' CPU, s | sender's memory |
+|---|---|---|---|---|---|---|
+| `6aadb5f` | 6.29 | 14.11, 12.10, 12.17 | 16.99, 14.37, 13.64 | 23 of 36 | 494, 362, 340 | 164 to 171 MB |
+| `08428c4` | 6.29 | 11.77, 11.54, 11.60 | 12.96, 13.21, 12.92 | 11 of 36 | 291, 291, 290 | 59 to 63 MB |
 
-The periods do not differ by more than the baseline's own spread, and **all are far above the 11.39 s that the bytes need**.
-On another machine of the same kind, `4ce8559` gave a median of 11.60 s in each of three runs, and worst periods of 12.16, 12.28
-and 12.20 s: 8 epochs of 36 were over the aim of 12.0 s.
+On three machines of 8 cores, a seed each, `08428c4` gave medians of 11.71, 12.00 and 11.74 s, and worst periods of 11.88, 12.07 and 12.08 s.
+**The aim of every period under 12.0 s is met in one run of these six.** What is left is the shared disk's [slow state](writing-in-runs.md).
 
-## Why some epochs are slow
+Before that was understood, `717252a` could not be told from the baseline: medians of 12.75 to 13.57 s, and 16.53 s at worst.
+
+## The first search for the slow epochs
 
 The bytes are the same in every epoch, and the best epochs take 11.5 s everywhere.
 
@@ -35,19 +36,20 @@ So I had workers sync every 150 ms during the last eighth of the stream, and ran
 after the first each. The machines' medians averaged 11.81 s before and 11.78 s after, and the worst epochs were 12.16 and 12.56 s. That
 is no gain, and it was dropped.
 
-The aim of *every* period under 12.0 s is therefore not met on these disks. Untried: syncing on a second thread, so that a worker goes
-on decoding during a slow write, and writes aligned to pages.
+It could not help, since the disk's limit was [scattered writes](writing-in-runs.md), which the bare loop did not make.
 
 ## The four schemes on the scaled job
 
-`SCALED --scheme S` at `717252a` on 8 cores, one run each (5 epochs for `uncoded`); for `ring`, the 32-core runs above.
+`SCALED --scheme S --seed N` at `08428c4` on three machines of 8 cores, a seed each, with 3, 5, 7 and 13 epochs.
 
-| scheme | first epoch | link bytes | gain, mean and last | median period | `plan` is off by |
-|---|---|---|---|---|---|
-| `uncoded` | 72.5 s | 7,189 MB | 1.00, 1.00 | 72.2 s | under 0.01% |
-| `structured` | 72.8 s | 3,679 MB | 1.95, 1.95 | 37.6 s, at worst 2.7% over its bytes | under 0.01% |
-| `lookahead` | 72.4 s | 1,498 MB | 4.79, 4.77 | 15.3 s | under 0.01% |
-| `ring` | 72.3 s | 1,139 MB | 6.29, 6.29 | 11.6 s | under 0.01% |
+| scheme | gain | median periods, s | worst, s |
+|---|---|---|---|
+| `uncoded` | 1.00 | 72.2, 72.3, 72.2 | 72.3 |
+| `structured` | 1.95 | 37.7, 37.9, 38.0 | 38.3 |
+| `lookahead` | 4.80 | 15.6, 15.6, 15.3 | 15.8 |
+| `ring` | 6.29 | 11.7, 12.0, 11.7 | 12.1 |
+
+At `717252a` the first epoch took 72.3 to 72.8 s under all four, and `plan` was off by under 0.01% of the bytes.
 
 Only `ring` was run at this size on the baseline commit itself.
 
@@ -62,37 +64,41 @@ Only `ring` was run at this size on the baseline commit itself.
 
 ## Other jobs
 
-At `717252a` on 8 cores, three seeds each unless it says otherwise.
+At `08428c4` on three machines of 8 cores, a seed each, unless it says otherwise.
 
 | flags for `reshuffle bench` | gain | period |
 |---|---|---|
-| `--workers 1000 --samples 120000 --sample-size 32000 --rate 426.67Mbit --epochs 9` | 6.30 | median 12.17 to 12.36 s, worst 12.46; up in 3.9 s; worker 10 MB, master 19 MB |
-| `--workers 240 --samples 240000 --sample-size 16000 --sigma 1 --rate 427Mbit --epochs 7` | 5.90 | median 14.3 to 14.5 s, where the bytes need 12.1 |
-| `--workers 240 --samples 57600 --sample-size 32000 --rate 205Mbit --epochs 6 --first-epoch 1000`, one run | 6.28 | 11.62 s, worst 11.63 |
-| `--workers 240 --samples 18000000 --sample-size 64 --epochs 4` | 2.4 | median 43 to 48 s, worst 79 |
-| the same with `--epochs 3`, at `4ce8559` on 32 cores | 2.54 | 17.0 to 19.9 s; the first epoch 46 to 52 s; master 11 MB |
+| `--workers 1000 --samples 120000 --sample-size 32000 --rate 426.67Mbit --epochs 9` | 6.30 | median 12.30 to 12.51 s, worst 12.73; up in 6.1 s; worker 12 MB, master 21 MB |
+| `--workers 240 --samples 240000 --sample-size 16000 --sigma 1 --rate 427Mbit --epochs 7` | 6.13 | median 12.5 to 12.6 s, where the bytes need 11.7; it was 14.3 to 14.5 s at `717252a` |
+| `--workers 240 --samples 57600 --sample-size 32000 --rate 205Mbit --epochs 6 --first-epoch 1000`, one run at `717252a` | 6.28 | 11.62 s, worst 11.63 |
+| `--workers 240 --samples 18000000 --sample-size 64 --epochs 4` | 2.6 | median 84 to 117 s, worst 126 |
+| the same with 370e354 undone, as it now is; two machines | 2.6 | 57 to 63 s; the first epoch 135 and 163 s |
+| that on 32 cores, one run | 2.64 | 24 to 29 s; the first epoch 96 s; master 12 MB |
 
-The second row is limited by the shared disk: at 1 Gbit/s it took 10.4 s on disk and 5.9 s with stores in memory. Streams go from large
-samples to small, so the small writes all come at the end; mixing the sizes is untried.
+The last rows hold a mistake and a loss. Cohorts cost tiny samples CPU, so I left them out there on the strength of a profile with stores in
+memory; on a disk that was far slower. And this job has got slower since `717252a`, where it took 43 to 48 s on 8 cores and 17 to 20 s on 32.
+Side by side on a quarter of it, `b5a1cd1` took 11 to 14 s an epoch and the later code 12 to 17. Workers use a quarter more CPU, spread over
+the planner and the cohorts' accounts.
 
 With 18 million samples the first period was 70 s on 8 cores. The largest single cost was a worker recomputing its horizon over
 300,000 samples every 20 ms; others were two `open` calls for each read by a trainer, and a B-tree of held samples. After those it was 36 to 42 s.
 
 ## What faults cost
 
-`benchmarks/faults.py` at `717252a` on 8 cores; each figure is one run, against that run's own fault-free epochs.
+`benchmarks/faults.py` at `08428c4` on three machines of 8 cores; each figure is one run, against that run's own fault-free epochs.
 
 | fault | link bytes | time | six epochs later, the worse of bytes and time |
 |---|---|---|---|
-| 1% loss | 1.039x | 1.04x | 1.000x |
-| 1% loss, 1 MB samples, 24 workers | 1.020x; `plan` off by 0.02% | 1.03x | 1.000x |
-| a worker wiped | 1.030x, 1.030x | 1.09x, 1.04x | 1.000x, 1.007x |
-| a worker paused for a period | 1.000x | the others 0.99x | **1.046x** |
-| the master killed | 1.010x, 1.009x | 1.1 s, 0.7 s more | 1.000x, 1.000x |
-| the master killed, with a standby | 1.000x | 3.3 s more | 1.000x |
-| a worker leaves (1.33% of samples move) | 1.106x, 1.106x | 1.17x, 1.09x | **1.083x**, 1.000x |
-| a worker joins (1.33%) | 1.105x, 1.105x | 1.13x, 1.13x | 1.018x, 1.000x |
-| 1,000 workers: loss, a wipe and a master crash at once | 1.070x, 1.071x, 1.069x | 1.08x in all three | 1.000x, 1.006x, 1.000x |
+| 1% loss | 1.038x, 1.038x, **1.061x** | 1.03x, 1.02x, **1.26x** | 1.000x in all |
+| 1% loss, 1 MB samples, 24 workers | 1.018x to 1.019x; `plan` off by 0.1% | 1.02x, 1.02x, 1.04x | 0.999x |
+| a worker wiped | 1.029x | 1.02x, 1.00x, 1.10x | 1.000x |
+| a worker paused for a period | 1.000x | the others 0.98x to 0.99x | 1.000x |
+| the master killed | 1.009x | 0.02 to 0.16 s more | 1.000x |
+| the master killed, with a standby | 1.000x | 3.2 to 3.8 s more | 1.007x at worst |
+| a worker leaves (1.30% of samples move) | 1.102x | 1.08x, 1.10x, 1.13x | 1.000x |
+| a worker joins (1.30%) | 1.104x | 1.08x, 1.09x, 1.08x | 1.000x, 1.000x, **1.037x** |
+| 1,000 workers: loss, a wipe and a master crash at once | 1.070x | 1.10x, 1.10x, 1.12x | 1.023x at worst |
 
-The two in bold miss the aim of 1.03. The pause cost no extra bytes in any epoch, so its miss is in time; fault-free periods on those
-machines vary by as much, but that does not prove it noise.
+Those in bold miss their aims (1.05, 1.10 and 1.03), and are all from the machine whose fault-free epochs were slowest. The join's miss is in
+time alone. The lossy epoch also sent more bytes, which a slow disk should not cause: I suspect that workers blocked in a sync ask for
+repairs again or give up on them, and have not shown it.

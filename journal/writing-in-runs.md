@@ -1,0 +1,70 @@
+# Writing a full disk in long runs
+
+## The problem
+
+The scaled job's 240 workers share one disk, which must take the corpus every period: 630 MB/s. On one machine the median period
+was 13.5 s where the bytes need 11.39. I had put that down to noise, and planned to move syncs to a second thread.
+
+A trace of `/sys/block/vda/stat` showed something else. These virtual disks have a fast state and a slow one, which comes for about
+10 s in every 35. In the slow state the queue is always full, so no thread would help. What matters then is the pattern. With a
+throwaway C program on 240 files of 86 MB, on 32-core AMD EPYC VMs, in MB/s:
+
+| overwriting | 125 KB | 16 KB |
+|---|---|---|
+| at random, as the store did | 420 to 470 | 100 to 200 |
+| the same aligned to pages, or with `O_DIRECT` | 460 to 600 | |
+| seven streams, in runs of five | 670 to 860 | |
+| in order | 1,040 to 1,400 | 700 to 1,100 |
+
+Cloud disks that are sold by the request behave alike, so this is not only a benchmark's problem.
+
+## Cohorts
+
+A store that is 98% full can write only where it has just freed, and it freed samples one by one in random places. A log would
+need room to collect garbage. But the scheme knows when every sample will leave before it has come. Half go together when their
+epoch is over. The others are side information, and go one by one during a later stream, at a segment that is known too.
+
+So samples are grouped in *cohorts* by the epoch, and the part of its stream, in which they leave. Each cohort fills a run that was
+set aside for it. In a model of one worker with 240 samples of one size, the mean samples in a run were:
+
+| placement | |
+|---|---|
+| best fit (before) | 1.3 |
+| cohorts by epoch alone | 2.3 |
+| and by 16 equal parts of the stream | 2.2 to 3.4 |
+| and by 4 parts that get shorter as room does, in fixed zones | 2.0 to 3.1 |
+| the same, in runs of a fixed length | 3.2 |
+| **the same, in runs no longer than what is still to come** | **5.2** |
+
+I expected fixed zones to win, since their edges cannot creep; their unfilled ends cost more. With the real planner and store
+(`cargo run --release -p reshuffle-store --example placement`), without and with cohorts:
+
+| samples a worker, sigma | 240, 0 | 240, 1 | 1,000, 1 | 10,000, 1 |
+|---|---|---|---|---|
+| `ring` | 1.3, 4.5 | 0.8, 3.9 | 0.8, 10.3 | 0.7, 16.4 |
+| `lookahead` | 1.5, 16 | 1.4, 19 | 1.4, 37 | 1.4, 34 |
+
+Room that is set aside is taken with `fallocate`, or on a full file system it would pass for a hole.
+
+This took 240 workers with 1,000 uneven samples of 16 KB from 14.5-15.7 s to 12.6-13.1 s (two 8-core VMs, old and new on each).
+
+## When to write out
+
+| | requests a sample, in a model | the scaled job's slow epochs, two runs each |
+|---|---|---|
+| everything every 2 MiB, sooner near the end, and a sync a second (4188ce2) | 0.5, rising to 1.0 | 12.4 to 13.5 s |
+| **each run when it ends or has 1 MB; a sync when a cohort is used up** | 0.33 | 12.1 to 13.2 s |
+
+The model promised more than that, and the rows are from different machines. On 8-core VMs, whose slow state is milder, the two could
+not be told apart, nor could a third with one more sync at 96% of the stream. The second was kept for making a third of the syncs.
+It costs about 0.1 s at the end of an epoch of small samples, and a crash now loses up to 8 s of writes instead of 1.
+
+## What is left
+
+In its slow state the disk now takes 500 to 600 MB/s of ours, which is still under 630, so about one epoch in three is late on
+the worst machines ([figures](the-baseline.md)). Ways to go further, none of them built:
+
+- Sub-lanes sent in a fixed order would leave three cohorts at a time instead of nine, but thin lanes bend the shuffle's statistics.
+- Only a quarter of what is written is due at the release. Waiting for just that would mean freeing side information before what
+  it yielded is durable, against promise 3.
+- A worker still syncs on its only thread. That costs no throughput, but is the likely reason why one lossy run on a slow disk sent more bytes.
