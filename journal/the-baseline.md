@@ -76,7 +76,7 @@ At `08428c4` on three machines of 8 cores, a seed each, unless it says otherwise
 | that on 32 cores, one run | 2.64 | 24 to 29 s; the first epoch 96 s; master 12 MB |
 
 The last rows hold a mistake and a loss. Cohorts cost tiny samples CPU, so I left them out there on the strength of a profile with stores in
-memory; on a disk that was far slower. And this job has got slower since `717252a`, where it took 43 to 48 s on 8 cores and 17 to 20 s on 32.
+memory; on a disk that was far slower (112 to 119 s on 32 cores), for a reason that I did not find. And this job has got slower since `717252a`, where it took 43 to 48 s on 8 cores and 17 to 20 s on 32.
 Side by side on a quarter of it, `b5a1cd1` took 11 to 14 s an epoch and the later code 12 to 17. Workers use a quarter more CPU, spread over
 the planner and the cohorts' accounts.
 
