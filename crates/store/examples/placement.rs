@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, f64::consts::TAU, thread};
 
 use reshuffle_plan::{
-    Budget, Cohorts, Intake, JobSpec, Membership, SEGMENTS, SchemeKind, Share, SizeProfile, Stream,
+    Budget, Cohort, Cohorts, Intake, JobSpec, Membership, SEGMENTS, SchemeKind, Share, SizeProfile, Stream,
 };
 use reshuffle_store::{File, Label, MemoryDisk, Store};
 use xxhash_rust::xxh3::xxh3_64;
@@ -67,7 +67,7 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
                 continue;
             };
             victims.into_iter().for_each(|victim| store.remove(victim));
-            let cohort = cohorts.arrive(sample).filter(|_| with_cohorts);
+            let cohort = if with_cohorts { cohorts.arrive(sample) } else { Cohort::OF_ONE };
             store.put_among(cohort, &Label::of(sample, [b'k'; 40], &bytes), &bytes).unwrap();
             intake.stored(sample, bytes.len() as u64);
             if epoch >= EPOCHS / 2 {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use reshuffle_plan::{Label, SampleId};
+use reshuffle_plan::{Cohort, Label, SampleId};
 
 use crate::{Extents, PutError, Store, data};
 
@@ -16,7 +16,7 @@ pub(crate) struct Draft {
 impl Store {
     /// Sets aside the whole sample's space. Any earlier copy or draft of it is removed.
     pub fn begin(&mut self, label: &Label) -> io::Result<()> {
-        let extents = self.make_room(label, None)?;
+        let extents = self.make_room(label, Cohort::OF_ONE)?;
         self.drafts.insert(label.sample, Draft { label: label.clone(), extents, hasher: Box::default() });
         Ok(())
     }

@@ -36,8 +36,8 @@ impl Runs {
     }
 
     /// Takes `size` bytes, and grows the file only if the holes and all runs together lack them.
-    pub fn take(&mut self, space: &mut Space, size: u64, cohort: Cohort, file_limit: u64) -> Extents {
-        let run_len = self.wanted_len(size, cohort, file_limit).unwrap_or(size);
+    /// A new run is up to `run_len` long.
+    pub fn take(&mut self, space: &mut Space, size: u64, cohort: Cohort, run_len: u64) -> Extents {
         let (mut run, mut extents) = (self.open.remove(&cohort.departure).unwrap_or(0..0), Extents::new());
         let mut left = size;
         while left > 0 {
@@ -60,7 +60,8 @@ impl Runs {
     }
 
     fn next_run(&mut self, space: &mut Space, last_end: u64, len: u64, least_len: u64) -> Range<u64> {
-        let found = space.take_from(last_end, len).or_else(|| space.take_most(len));
+        let straight_on = (last_end > 0).then(|| space.take_from(last_end, len)).flatten();
+        let found = straight_on.or_else(|| space.take_most(len));
         found.or_else(|| self.halve_longest(least_len)).unwrap_or_else(|| {
             space.grow(least_len);
             space.take_most(least_len).expect("the file has just grown")

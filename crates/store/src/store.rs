@@ -19,6 +19,9 @@ use crate::{
     writeback::Writeback,
 };
 
+/// The file grows by at least an eighth or this much, since taking room costs as much as several tiny puts.
+const GROWTH_STEP_BYTES: u64 = 1 << 20;
+
 /// Every sample put before a successful [`sync`](Self::sync), and not removed since, survives any crash.
 /// A removed sample may come back after a crash, intact, if no sync has succeeded since its removal or
 /// the next one failed.
@@ -104,11 +107,11 @@ impl Store {
     /// Checks the bytes against the label, then writes them. A good copy that is already held stays where
     /// it is; a damaged copy or a draft is replaced.
     pub fn put(&mut self, label: &Label, bytes: &[u8]) -> Result<(), PutError> {
-        self.put_among(None, label, bytes)
+        self.put_among(Cohort::OF_ONE, label, bytes)
     }
 
     /// As [`put`](Self::put), and behind the last sample of the same cohort where there is room.
-    pub fn put_among(&mut self, cohort: Option<Cohort>, label: &Label, bytes: &[u8]) -> Result<(), PutError> {
+    pub fn put_among(&mut self, cohort: Cohort, label: &Label, bytes: &[u8]) -> Result<(), PutError> {
         if !label.matches(bytes) {
             return Err(PutError::WrongHash);
         }
@@ -180,7 +183,7 @@ impl Store {
     }
 
     /// Removes any earlier copy of the sample and finds space for a new one.
-    pub(crate) fn make_room(&mut self, label: &Label, cohort: Option<Cohort>) -> io::Result<Extents> {
+    pub(crate) fn make_room(&mut self, label: &Label, cohort: Cohort) -> io::Result<Extents> {
         if label.key.len() > Label::MAX_KEY_BYTES {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the sample's key is over 4,096 bytes"));
         }
@@ -188,17 +191,11 @@ impl Store {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         self.remove(label.sample);
-        let Some(cohort) = cohort else {
-            if self.space.end_to_fit(label.size).is_some() {
-                self.runs.close(&mut self.space);
-            }
-            self.grow_to_fit(label.size, label.size);
-            return Ok(self.space.take(label.size));
-        };
-        if let Some(len) = self.runs.wanted_len(label.size, cohort, self.growth_limit) {
+        let new_run_len = self.runs.wanted_len(label.size, cohort, self.growth_limit);
+        if let Some(len) = new_run_len {
             self.grow_to_fit(len, label.size);
         }
-        Ok(self.runs.take(&mut self.space, label.size, cohort, self.growth_limit))
+        Ok(self.runs.take(&mut self.space, label.size, cohort, new_run_len.unwrap_or(0)))
     }
 
     /// Grows towards a hole of `len` bytes, by as many `unit`s as the limit allows. The file system must
@@ -206,7 +203,9 @@ impl Store {
     fn grow_to_fit(&mut self, len: u64, unit: u64) {
         let Some(wanted_end) = self.space.end_to_fit(len) else { return };
         let start = self.space.used_end();
-        let end = wanted_end.min(start + self.growth_limit.saturating_sub(start) / unit * unit);
+        let step = (self.space.end() / 8).min(GROWTH_STEP_BYTES) / unit * unit;
+        let end =
+            wanted_end.max(start + step).min(start + self.growth_limit.saturating_sub(start) / unit * unit);
         if end > self.space.end() {
             match self.disk.set_len(File::Data, end) {
                 Ok(()) => self.space.grow(end - self.space.end()),

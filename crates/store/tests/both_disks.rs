@@ -75,6 +75,7 @@ on_both_disks!(
     bad_input_stores_nothing,
     holes_are_filled_before_the_file_grows,
     allowed_growth_keeps_a_sample_whole,
+    tiny_samples_grow_the_file_in_few_steps,
     cohorts_that_arrive_mixed_lie_apart,
     parts_come_in_any_order,
     a_draft_is_judged_by_what_is_on_disk,
@@ -153,6 +154,18 @@ fn allowed_growth_keeps_a_sample_whole(rig: impl Rig) {
     assert_eq!((extents, rig.data().len()), ([1, 2], 1200));
 }
 
+fn tiny_samples_grow_the_file_in_few_steps(rig: impl Rig) {
+    let mut store = rig.open();
+    store.allow_growth_to(64_000);
+    let mut lens = Vec::new();
+    for id in 0..1000 {
+        put(&mut store, id, 64);
+        lens.push(rig.data().len());
+    }
+    lens.dedup();
+    assert!(lens.len() < 100 && lens.last() == Some(&64_000), "{lens:?}");
+}
+
 fn cohorts_that_arrive_mixed_lie_apart(rig: impl Rig) {
     let mut store = rig.open();
     store.allow_growth_to(1 << 20);
@@ -160,7 +173,7 @@ fn cohorts_that_arrive_mixed_lie_apart(rig: impl Rig) {
         let departure = Departure { epochs: id as u16 % 3, part: 0 };
         let (cohort, (label, bytes)) =
             (Cohort { departure, bytes_to_come: u64::from(9 - id / 3) * 100 }, sample(id, 100));
-        store.put_among(Some(cohort), &label, &bytes).unwrap();
+        store.put_among(cohort, &label, &bytes).unwrap();
         assert_eq!(store.used_bytes(), u64::from(id + 1) * 100);
     }
     let by_cohort = (0..3).flat_map(|first| (first..30).step_by(3));

@@ -19,7 +19,7 @@ fn sample(id: SampleId) -> (Label, Vec<u8>) {
 
 #[derive(Clone, Debug)]
 enum Step {
-    Put(SampleId, Option<Cohort>),
+    Put(SampleId, Cohort),
     Begin(SampleId),
     /// Each of these picks one of the open drafts.
     WritePart(usize, usize),
@@ -51,7 +51,7 @@ fn cohort() -> impl Strategy<Value = Cohort> {
 
 fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
-        30 => (0..SAMPLES, prop::option::of(cohort())).prop_map(|(id, cohort)| Step::Put(id, cohort)),
+        30 => (0..SAMPLES, prop_oneof![Just(Cohort::OF_ONE), cohort()]).prop_map(|(id, cohort)| Step::Put(id, cohort)),
         3 => (0..SAMPLES).prop_map(Step::Begin),
         10 => (0..8usize, 0..PARTS).prop_map(|(draft, part)| Step::WritePart(draft, part)),
         3 => (0..8usize).prop_map(Step::Finish),

@@ -29,6 +29,11 @@ pub struct Cohort {
     pub bytes_to_come: u64,
 }
 
+impl Cohort {
+    /// For a sample that nobody foresaw. No other cohort leaves before its own epoch.
+    pub const OF_ONE: Self = Self { departure: Departure { epochs: 0, part: 0 }, bytes_to_come: 0 };
+}
+
 #[derive(Default)]
 pub struct Cohorts {
     /// With the size that each was counted at.
@@ -65,12 +70,12 @@ impl Cohorts {
         cohorts
     }
 
-    /// Counts the sample as come. One that was not expected, or comes a second time, has no cohort.
-    pub fn arrive(&mut self, sample: SampleId) -> Option<Cohort> {
-        let (departure, size) = self.expected.remove(&sample)?;
-        let bytes_to_come = self.bytes_to_come.get_mut(&departure)?;
+    /// Counts the sample as come. One that was not expected, or comes a second time, is on its own.
+    pub fn arrive(&mut self, sample: SampleId) -> Cohort {
+        let Some((departure, size)) = self.expected.remove(&sample) else { return Cohort::OF_ONE };
+        let bytes_to_come = self.bytes_to_come.entry(departure).or_default();
         *bytes_to_come -= size;
-        Some(Cohort { departure, bytes_to_come: *bytes_to_come })
+        Cohort { departure, bytes_to_come: *bytes_to_come }
     }
 
     /// The stream has come to this segment. True once for each older cohort that it has used up by then,
