@@ -85,8 +85,8 @@ fn run(dir: &Path, load: Load, barrier: &Barrier, reports: bool) {
         let start = Instant::now();
         let mut store = open();
         println!("open: {} samples in {:.3} s", store.recovery().kept, start.elapsed().as_secs_f64());
-        let (samples, start) = (Vec::from_iter(store.samples()), Instant::now());
-        samples.iter().for_each(|&(sample, _)| drop(store.locate(sample).unwrap()));
+        let (samples, start) = (Vec::from_iter(store.samples().map(|(sample, _)| sample)), Instant::now());
+        assert!(store.locate_all(&samples).iter().all(Option::is_some));
         println!("locate them all: {:.3} s", start.elapsed().as_secs_f64());
     }
 }

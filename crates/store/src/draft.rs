@@ -41,7 +41,9 @@ impl Store {
         let Draft { label, extents, mut hasher } =
             self.drafts.remove(&sample).ok_or_else(|| no_draft(sample))?;
         let outcome = match data::finish_hash(&*self.disk, &extents, &mut hasher) {
-            Ok(hash) if hash == label.hash => self.commit(&label, &extents).map_err(PutError::Io),
+            Ok(hash) if hash == label.hash => {
+                self.commit(&label, &extents, Cohort::OF_ONE).map_err(PutError::Io)
+            }
             // The file ends early if the last part never came, which is no fault of the disk.
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(PutError::Io(error)),
             _ => Err(PutError::WrongHash),

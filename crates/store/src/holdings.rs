@@ -26,6 +26,15 @@ impl Holdings {
         samples.into_iter()
     }
 
+    /// In ascending order.
+    pub fn select(&self, test: impl Fn(Slot, &Extents) -> bool) -> Vec<SampleId> {
+        let passes =
+            |&sample: &SampleId| self.get(sample).is_some_and(|(slot, extents)| test(slot, &extents));
+        let mut samples: Vec<_> = self.places.keys().copied().filter(passes).collect();
+        samples.sort_unstable();
+        samples
+    }
+
     pub fn size_of(&self, sample: SampleId) -> Option<u64> {
         self.places.get(&sample).map(|place| place.size)
     }

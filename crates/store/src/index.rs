@@ -1,14 +1,17 @@
 //! The index file: records placed in its holes, and zeroed when their samples go.
 //!
 //! Changes wait in memory and are written a run of pages at a time, so that a tiny sample does not cost two
-//! more system calls, and a slot that is freed and refilled is written once.
+//! more system calls, and a slot that is freed and refilled is written once. The records of a cohort lie
+//! side by side as its samples do, so that they dirty few pages and leave few holes.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, mem, ops::Range};
+
+use reshuffle_plan::Departure;
 
 use crate::{
     Disk, File,
     disk::read_padded,
-    record::{CELL_BYTES, Record, Slot},
+    record::{CELL_BYTES, Record, Slot, Unsealed},
     space::Space,
 };
 
@@ -16,15 +19,44 @@ const PAGE_BYTES: u64 = 4096;
 /// The file grows in steps of zeros, so that a full disk fails one put rather than a whole sync.
 const GROWTH_BYTES: u64 = 4 * PAGE_BYTES;
 const RUN_BYTES: u64 = 64 << 10;
+/// Room that is set aside counts against the allowance for bookkeeping, so each cohort gets little.
+const MIN_COHORT_RUNS_A_FILE: u64 = 1024;
 const MAX_WAITING_RECORDS: usize = 4096;
 const MAX_FILE_BYTES: u64 = u32::MAX as u64 * CELL_BYTES;
 
 #[derive(Debug)]
 pub(crate) struct Index {
     pub space: Space,
+    /// What is left of the room set aside for each cohort. In `space` it counts as taken.
+    cohort_runs: BTreeMap<Departure, Range<u64>>,
     to_write: BTreeMap<Slot, Vec<u8>>,
     /// Applied before `to_write`, which may have reused the cells.
     to_erase: Vec<Slot>,
+}
+
+/// The stretch of the file that was last read. Good until the index changes.
+#[derive(Default)]
+pub(crate) struct Window {
+    least_len: u64,
+    start: u64,
+    bytes: Vec<u8>,
+}
+
+impl Window {
+    /// For slots in ascending order.
+    pub fn reading_ahead() -> Self {
+        Self { least_len: GROWTH_BYTES, ..Self::default() }
+    }
+
+    fn over(&mut self, disk: &dyn Disk, slot: Slot) -> io::Result<&[u8]> {
+        if slot.offset() < self.start || slot.end() > self.start + self.bytes.len() as u64 {
+            self.start = slot.offset();
+            self.bytes.resize(slot.len().max(self.least_len) as usize, 0);
+            read_padded(disk, File::Index, self.start, &mut self.bytes)
+                .inspect_err(|_| self.bytes.clear())?;
+        }
+        Ok(&self.bytes[(slot.offset() - self.start) as usize..][..slot.len() as usize])
+    }
 }
 
 impl Index {
@@ -32,13 +64,14 @@ impl Index {
     pub fn new(disk: &dyn Disk) -> io::Result<Self> {
         let len = disk.len(File::Index)?.min(MAX_FILE_BYTES);
         let space = Space::new(len - len % CELL_BYTES);
-        Ok(Self { space, to_write: BTreeMap::new(), to_erase: Vec::new() })
+        Ok(Self { space, cohort_runs: BTreeMap::new(), to_write: BTreeMap::new(), to_erase: Vec::new() })
     }
 
-    pub fn insert(&mut self, disk: &mut dyn Disk, record: &Record) -> io::Result<Slot> {
+    pub fn insert(&mut self, disk: &mut dyn Disk, record: &Record, cohort: Departure) -> io::Result<Slot> {
+        let record = self.admit(disk, record)?;
         loop {
-            match self.insert_in_hole(disk, record)? {
-                Some(slot) => return Ok(slot),
+            match self.take_from_run(record.len(), cohort) {
+                Some(offset) => return Ok(self.place(record, offset)),
                 None => self.grow(disk)?,
             }
         }
@@ -46,33 +79,66 @@ impl Index {
 
     /// Absent if no hole is big enough.
     pub fn insert_in_hole(&mut self, disk: &mut dyn Disk, record: &Record) -> io::Result<Option<Slot>> {
+        let record = self.admit(disk, record)?;
+        Ok(self.space.take_whole(record.len()).map(|offset| self.place(record, offset)))
+    }
+
+    fn admit(&mut self, disk: &mut dyn Disk, record: &Record) -> io::Result<Unsealed> {
         if self.to_write.len() >= MAX_WAITING_RECORDS {
             self.flush(disk)?;
         }
-        let record = record.encode()?;
-        let Some(offset) = self.space.take_whole(u64::from(record.cells()) * CELL_BYTES) else {
-            return Ok(None);
-        };
-        let slot = Slot { start: (offset / CELL_BYTES) as u32, cells: record.cells() };
-        self.to_write.insert(slot, record.seal(slot));
-        Ok(Some(slot))
+        record.encode()
     }
 
-    pub fn erase(&mut self, slot: Slot) {
+    fn place(&mut self, record: Unsealed, offset: u64) -> Slot {
+        let slot = Slot { start: (offset / CELL_BYTES) as u32, cells: record.cells() };
+        self.to_write.insert(slot, record.seal(slot));
+        slot
+    }
+
+    /// Absent if neither the cohort's run nor any hole is big enough.
+    fn take_from_run(&mut self, len: u64, cohort: Departure) -> Option<u64> {
+        let run = self.cohort_runs.entry(cohort).or_default();
+        if run.end - run.start < len {
+            self.space.release(run.start, run.end - run.start);
+            *run = 0..0;
+            let records = ((self.space.end() / MIN_COHORT_RUNS_A_FILE).min(GROWTH_BYTES) / len).max(1);
+            *run = self.space.end_to_fit(len).is_none().then(|| self.space.take_most(records * len))??;
+        }
+        run.start += len;
+        Some(run.start - len)
+    }
+
+    /// Makes holes of the room that is set aside.
+    pub fn close_runs(&mut self) {
+        for run in mem::take(&mut self.cohort_runs).into_values() {
+            self.space.release(run.start, run.end - run.start);
+        }
+    }
+
+    pub fn erase_all(&mut self, slots: &[Slot]) {
         // Erased even if it was still waiting, since a failed flush may have written it.
-        self.to_write.remove(&slot);
-        self.to_erase.push(slot);
-        self.space.release(slot.offset(), slot.len());
+        slots.iter().for_each(|slot| _ = self.to_write.remove(slot));
+        self.to_erase.extend(slots);
+        self.space.release_all(&slots.iter().map(|slot| (slot.offset(), slot.len())).collect::<Vec<_>>());
     }
 
     /// Absent if the record has been damaged.
     pub fn read(&self, disk: &dyn Disk, slot: Slot) -> io::Result<Option<Record>> {
-        if let Some(bytes) = self.to_write.get(&slot) {
-            return Ok(Record::decode(bytes, slot));
-        }
-        let mut bytes = vec![0; slot.len() as usize];
-        read_padded(disk, File::Index, slot.offset(), &mut bytes)?;
-        Ok(Record::decode(&bytes, slot))
+        self.read_through(&mut Window::default(), disk, slot)
+    }
+
+    pub fn read_through(
+        &self,
+        window: &mut Window,
+        disk: &dyn Disk,
+        slot: Slot,
+    ) -> io::Result<Option<Record>> {
+        let bytes = match self.to_write.get(&slot) {
+            Some(waiting) => waiting,
+            None => window.over(disk, slot)?,
+        };
+        Ok(Record::decode(bytes, slot))
     }
 
     /// Writes what is waiting, without syncing. On failure all of it still waits.

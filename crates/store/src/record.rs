@@ -80,8 +80,12 @@ impl Slot {
 pub(crate) struct Unsealed(pub Vec<u8>);
 
 impl Unsealed {
+    pub fn len(&self) -> u64 {
+        self.0.len() as u64
+    }
+
     pub fn cells(&self) -> u32 {
-        (self.0.len() as u64 / CELL_BYTES) as u32
+        (self.len() / CELL_BYTES) as u32
     }
 
     pub fn seal(mut self, slot: Slot) -> Vec<u8> {
@@ -93,6 +97,10 @@ impl Unsealed {
 }
 
 impl Record {
+    pub fn is_of(&self, sample: SampleId, extents: &Extents) -> bool {
+        self.sample == sample && self.extents == *extents
+    }
+
     pub fn encode(&self) -> io::Result<Unsealed> {
         let mut bytes = Vec::with_capacity(96 + self.key.len());
         bytes.resize(PREFIX_BYTES, 0);

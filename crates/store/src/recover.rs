@@ -2,7 +2,7 @@
 
 use std::io;
 
-use reshuffle_plan::JobId;
+use reshuffle_plan::{Cohort, JobId};
 
 use crate::{
     Disk, File, Location, OpenError, Store, data,
@@ -168,9 +168,9 @@ impl Store {
         self.next_sequence = 0;
         for (sample, _) in self.samples().collect::<Vec<_>>() {
             let Some(Location { key, hash, extents }) = self.locate(sample)? else { continue };
-            let slot = self.write_record(sample, hash, key, &extents)?;
+            let slot = self.write_record(sample, hash, key, &extents, Cohort::OF_ONE)?;
             self.sync_files()?;
-            self.held.remove(sample).into_iter().for_each(|(old, _)| self.index.erase(old));
+            self.held.remove(sample).into_iter().for_each(|(old, _)| self.index.erase_all(&[old]));
             self.held.insert(sample, slot, &extents);
         }
         self.sync_files()

@@ -4,7 +4,7 @@
 
 use std::io;
 
-use reshuffle_plan::SampleId;
+use reshuffle_plan::{Cohort, SampleId};
 
 use crate::{
     Extents, File, Store,
@@ -60,7 +60,7 @@ impl Store {
     fn vacate_data_from(&mut self, limit: u64) -> io::Result<()> {
         // The tail's holes, and what each move leaves behind there, stay claimed until the end.
         let mut vacated = self.space.claim_from(limit);
-        let in_the_way = self.held_where(|_, extents| extents.iter().any(|&(at, len)| at + len > limit));
+        let in_the_way = self.held.select(|_, extents| extents.iter().any(|&(at, len)| at + len > limit));
         let outcome = self
             .move_drafts(limit, &mut vacated)
             .and_then(|()| self.move_held(&in_the_way, limit, &mut vacated));
@@ -69,6 +69,7 @@ impl Store {
     }
 
     fn shrink_index(&mut self) -> io::Result<()> {
+        self.index.close_runs();
         let records_bytes = self.index.space.used();
         let limit = records_bytes + records_bytes / INDEX_SLACK_DIVISOR;
         if self.index.space.end() <= limit + INDEX_SLACK_BYTES {
@@ -83,7 +84,7 @@ impl Store {
     }
 
     fn copy_records_below(&mut self, limit: u64, moves: &mut Vec<Move>) -> io::Result<()> {
-        for sample in self.held_where(|slot, _| slot.end() > limit) {
+        for sample in self.held.select(|slot, _| slot.end() > limit) {
             let (old_slot, extents) = self.held.get(sample).expect("only held samples are moved");
             if let Some(record) = self.record_of(sample, old_slot, &extents)? {
                 let slot = self.index.insert_in_hole(&mut *self.disk, &record)?;
@@ -91,12 +92,6 @@ impl Store {
             }
         }
         Ok(())
-    }
-
-    fn held_where(&self, test: impl Fn(Slot, &Extents) -> bool) -> Vec<SampleId> {
-        let passes =
-            |&sample: &SampleId| self.held.get(sample).is_some_and(|(slot, extents)| test(slot, &extents));
-        self.held.samples().map(|(sample, _)| sample).filter(passes).collect()
     }
 
     fn move_drafts(&mut self, limit: u64, vacated: &mut Extents) -> io::Result<()> {
@@ -134,9 +129,7 @@ impl Store {
                 self.space.release_all(&taken);
                 slot
             };
-            if let Some(loser) = loser {
-                self.index.erase(loser);
-            }
+            self.index.erase_all(loser.as_slice());
         }
         old_extents
     }
@@ -154,7 +147,8 @@ impl Store {
             let (old_slot, old) = self.held.get(sample).expect("only held samples are moved");
             let record = self.record_of(sample, old_slot, &old)?;
             let (extents, taken) = self.copy_below(&old, limit)?;
-            let written = record.map(|record| self.write_record(sample, record.hash, record.key, &extents));
+            let written = record
+                .map(|record| self.write_record(sample, record.hash, record.key, &extents, Cohort::OF_ONE));
             let slot = written.transpose().inspect_err(|_| self.space.release_all(&taken))?;
             batch_bytes += slot.map_or(0, Slot::len);
             moves.push(Move { sample, slot, extents, taken });

@@ -153,7 +153,11 @@ impl Space {
     }
 
     pub fn release_all(&mut self, extents: &[(u64, u64)]) {
-        extents.iter().for_each(|&(offset, len)| self.release(offset, len));
+        let mut extents = Extents::from(extents);
+        extents.sort_unstable_by_key(|&(offset, _)| offset);
+        for touching in extents.chunk_by(|&(offset, len), &(next, _)| offset + len == next) {
+            self.release(touching[0].0, total_len(touching));
+        }
     }
 
     fn add_hole(&mut self, offset: u64, len: u64) {

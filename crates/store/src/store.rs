@@ -1,9 +1,6 @@
 //! The samples that a worker holds.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io, mem,
-};
+use std::{collections::BTreeMap, io, mem};
 
 use reshuffle_plan::{Cohort, JobId, Label, SampleId};
 
@@ -12,7 +9,7 @@ use crate::{
     draft::Draft,
     header::Header,
     holdings::Holdings,
-    index::Index,
+    index::{Index, Window},
     record::{Record, Slot, job_tag},
     runs::Runs,
     space::Space,
@@ -39,7 +36,8 @@ pub struct Store {
     pub(crate) held: Holdings,
     pub(crate) drafts: BTreeMap<SampleId, Draft>,
     pub(crate) next_sequence: u64,
-    pub(crate) unsynced: BTreeSet<SampleId>,
+    /// All that were put since the last sync, some perhaps twice or removed again.
+    pub(crate) unsynced: Vec<SampleId>,
     /// A failed sync that the caller has yet to hear of. The disk will not report it twice.
     pub(crate) sync_failure: Option<io::Error>,
     /// The data file was cut short, but a crash could still bring its tail back.
@@ -122,7 +120,7 @@ impl Store {
             return Ok(());
         }
         let extents = self.make_room(label, cohort)?;
-        let outcome = self.write(&extents, 0, bytes).and_then(|()| self.commit(label, &extents));
+        let outcome = self.write(&extents, 0, bytes).and_then(|()| self.commit(label, &extents, cohort));
         Ok(outcome.inspect_err(|_| self.give_back(&extents))?)
     }
 
@@ -149,15 +147,38 @@ impl Store {
         Ok(Some(Location { key, hash, extents }))
     }
 
+    /// As [`locate`](Self::locate) for each, in far fewer reads. Ask that one why a location is absent.
+    pub fn locate_all(&mut self, samples: &[SampleId]) -> Vec<Option<Location>> {
+        let place = |(position, &sample)| Some((self.held.get(sample)?, position));
+        let mut places: Vec<_> = samples.iter().enumerate().filter_map(place).collect();
+        places.sort_unstable_by_key(|((slot, _), _)| slot.start);
+        let (mut locations, mut window) = (vec![None; samples.len()], Window::reading_ahead());
+        for ((slot, extents), position) in places {
+            let record = self.index.read_through(&mut window, &*self.disk, slot).ok().flatten();
+            let record = record.filter(|record| record.is_of(samples[position], &extents));
+            locations[position] = record.map(|Record { key, hash, .. }| Location { key, hash, extents });
+        }
+        locations
+    }
+
     /// Gives up a sample or a draft, if there is one. Its space can be used at once.
     pub fn remove(&mut self, sample: SampleId) {
-        if let Some((slot, extents)) = self.held.remove(sample) {
-            self.index.erase(slot);
-            self.space.release_all(&extents);
-            self.unsynced.remove(&sample);
-        } else if let Some(draft) = self.drafts.remove(&sample) {
-            self.give_back(&draft.extents);
+        self.remove_all(&[sample]);
+    }
+
+    /// Much quicker than one by one, where they lie side by side.
+    pub fn remove_all(&mut self, samples: &[SampleId]) {
+        let (mut slots, mut freed) = (Vec::new(), Vec::new());
+        for &sample in samples {
+            if let Some((slot, extents)) = self.held.remove(sample) {
+                slots.push(slot);
+                freed.extend(extents);
+            } else if let Some(draft) = self.drafts.remove(&sample) {
+                self.give_back(&draft.extents);
+            }
         }
+        self.index.erase_all(&slots);
+        self.space.release_all(&freed);
     }
 
     /// Makes every held sample durable, or else removes those that may not be. Free if nothing has changed.
@@ -169,10 +190,13 @@ impl Store {
         };
         let mut unsynced = mem::take(&mut self.unsynced);
         outcome.map_err(|source| {
+            unsynced.retain(|&sample| self.size_of(sample).is_some());
             // A draft's parts were hashed on their way in, so nothing else would notice their loss.
             unsynced.extend(self.drafts.keys());
-            unsynced.iter().for_each(|&sample| self.remove(sample));
-            SyncError { source, lost: unsynced.into_iter().collect() }
+            unsynced.sort_unstable();
+            unsynced.dedup();
+            self.remove_all(&unsynced);
+            SyncError { source, lost: unsynced }
         })
     }
 
@@ -248,10 +272,10 @@ impl Store {
     }
 
     /// Makes checked and written bytes a held sample.
-    pub(crate) fn commit(&mut self, label: &Label, extents: &[(u64, u64)]) -> io::Result<()> {
-        let slot = self.write_record(label.sample, label.hash, label.key.clone(), extents)?;
+    pub(crate) fn commit(&mut self, label: &Label, extents: &[(u64, u64)], cohort: Cohort) -> io::Result<()> {
+        let slot = self.write_record(label.sample, label.hash, label.key.clone(), extents, cohort)?;
         self.held.insert(label.sample, slot, extents);
-        self.unsynced.insert(label.sample);
+        self.unsynced.push(label.sample);
         Ok(())
     }
 
@@ -261,11 +285,12 @@ impl Store {
         hash: [u8; 32],
         key: Vec<u8>,
         extents: &[(u64, u64)],
+        cohort: Cohort,
     ) -> io::Result<Slot> {
         let (job, sequence) = (job_tag(self.header.job), self.next_sequence);
         self.next_sequence += 1;
-        self.index
-            .insert(&mut *self.disk, &Record { job, sequence, sample, hash, key, extents: extents.into() })
+        let record = Record { job, sequence, sample, hash, key, extents: extents.into() };
+        self.index.insert(&mut *self.disk, &record, cohort.departure)
     }
 
     /// Absent if the slot no longer holds this sample's record.
@@ -275,10 +300,7 @@ impl Store {
         slot: Slot,
         extents: &Extents,
     ) -> io::Result<Option<Record>> {
-        Ok(self
-            .index
-            .read(&*self.disk, slot)?
-            .filter(|record| record.sample == sample && record.extents == *extents))
+        Ok(self.index.read(&*self.disk, slot)?.filter(|record| record.is_of(sample, extents)))
     }
 
     fn intact_record(&self, sample: SampleId) -> Option<Record> {

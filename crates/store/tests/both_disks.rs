@@ -266,3 +266,19 @@ fn tiny_samples_stay_within_the_bookkeeping_allowance(rig: impl Rig) {
     drop(store);
     assert_eq!(ids(&rig.open()), kept);
 }
+
+#[test]
+fn a_cohort_leaves_few_holes_in_a_large_index() {
+    const SAMPLES: u32 = 40_000;
+    let disk = MemoryDisk::new();
+    let mut store = disk.open();
+    for id in 0..SAMPLES {
+        let (departure, (label, bytes)) = (Departure { epochs: 1, part: id as u8 % 4 }, sample(id, 8));
+        store.put_among(Cohort { departure, bytes_to_come: 8 }, &label, &bytes).unwrap();
+    }
+    store.remove_all(&Vec::from_iter((0..SAMPLES).step_by(4)));
+    store.sync().unwrap();
+    let index = disk.snapshot().index;
+    let holes = index.split(|&byte| byte != 0).filter(|zeros| zeros.len() > 32).count();
+    assert!(holes < SAMPLES as usize / 20, "{holes} holes");
+}

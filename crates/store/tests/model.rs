@@ -152,6 +152,9 @@ impl World {
         assert_eq!(self.store.samples().collect::<Vec<_>>(), held);
         let used: u64 = self.held.iter().chain(self.drafts.keys()).map(|&id| sample(id).0.size).sum();
         assert_eq!(self.store.used_bytes(), used);
+        let ids = Vec::from_iter((0..SAMPLES).rev());
+        let one_by_one: Vec<_> = ids.iter().map(|&id| self.store.locate(id).ok().flatten()).collect();
+        assert_eq!(self.store.locate_all(&ids), one_by_one);
         // A failed sync inside a shrink may have harmed samples that the next sync will list as lost.
         for &id in if self.sync_may_fail { &self.durable } else { &self.held } {
             let (label, bytes) = sample(id);

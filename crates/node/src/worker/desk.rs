@@ -221,8 +221,7 @@ impl Desk {
                     return None;
                 }
                 shelf.sync(now);
-                let entries: Option<Vec<_>> =
-                    readable.samples.iter().map(|&sample| shelf.entry(sample)).collect();
+                let entries: Option<Vec<_>> = shelf.entries(&readable.samples).collect();
                 waiter.found = 0;
                 Some(self.hand_over(readable, entries?, course))
             }
@@ -237,9 +236,10 @@ impl Desk {
                     unknown.into_iter().for_each(|&sample| demand(shelf, sample));
                     return None;
                 }
-                let entry =
-                    |sample: &SampleId| shelf.entry(*sample).or_else(|| self.released.get(sample).cloned());
-                let entries: Option<Vec<_>> = readable.samples.iter().map(entry).collect();
+                let or_released =
+                    |(entry, sample): (Option<_>, _)| entry.or_else(|| self.released.get(sample).cloned());
+                let entries: Option<Vec<_>> =
+                    shelf.entries(&readable.samples).zip(&readable.samples).map(or_released).collect();
                 Some(self.hand_over(readable, entries?, course))
             }
             Request::Locate { lease, position } => {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 
 use reshuffle_plan::{Budget, Cohorts, Intake, Label, Mask, SampleId, Share, SizeProfile, bits};
-use reshuffle_store::{PutError, Store};
+use reshuffle_store::{Location, PutError, Store};
 use reshuffle_wire::{block::Block, local::Entry, message::Malformed};
 
 use super::leg::{Bearing, Leg};
@@ -87,7 +87,7 @@ impl Shelf {
     pub fn begin_next(&mut self, now: Time) -> bool {
         let Some(Leg { intake, cohorts, to_remove, early, .. }) = self.next.take() else { return false };
         (self.intake, self.cohorts) = (intake, cohorts);
-        to_remove.into_iter().for_each(|sample| self.store.remove(sample));
+        self.store.remove_all(&to_remove);
         self.fit_to_budget(now);
         (self.lacks_more, self.has_changed) = (true, true);
         for mut block in early {
@@ -275,9 +275,10 @@ impl Shelf {
     }
 
     fn free_spent(&mut self) {
-        for sample in self.intake.take_spent() {
+        let spent = self.intake.take_spent();
+        self.store.remove_all(&spent);
+        for sample in spent {
             self.next = None;
-            self.store.remove(sample);
             self.drafts.remove(&sample);
         }
     }
@@ -344,7 +345,13 @@ impl Shelf {
     /// Where trainers find the sample. Drops it if its record has gone bad.
     pub fn entry(&mut self, sample: SampleId) -> Option<Entry> {
         let location = self.store.locate(sample).inspect_err(|_| self.condemn(sample)).ok()??;
-        Some(Entry { key: location.key, hash: location.hash, extents: Some(location.extents) })
+        Some(entry_at(location))
+    }
+
+    /// The [`entry`](Self::entry) of each.
+    pub fn entries(&mut self, samples: &[SampleId]) -> impl Iterator<Item = Option<Entry>> {
+        let located = self.store.locate_all(samples).into_iter().zip(samples);
+        located.map(|(location, &sample)| location.map(entry_at).or_else(|| self.entry(sample)))
     }
 
     fn condemn(&mut self, sample: SampleId) {
@@ -360,6 +367,10 @@ impl Shelf {
     pub fn set_note(&mut self, note: &[u8]) -> io::Result<()> {
         self.store.set_note(note)
     }
+}
+
+fn entry_at(Location { key, hash, extents }: Location) -> Entry {
+    Entry { key, hash, extents: Some(extents) }
 }
 
 fn is_full(error: &io::Error) -> bool {
