@@ -18,7 +18,7 @@ mod sizes;
 mod structured;
 mod uncoded;
 
-pub use intake::{Budget, Cohort, Cohorts, Departure, Intake, Share};
+pub use intake::{Budget, Cohort, Departure, Intake, Share};
 pub use job::{JobId, JobSpec, SchemeKind};
 pub use label::Label;
 pub use membership::{Membership, MembershipError};

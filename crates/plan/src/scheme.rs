@@ -6,7 +6,7 @@
 
 use smallvec::{SmallVec, smallvec};
 
-use crate::{Epoch, SampleId, WorkerIx};
+use crate::{Epoch, SampleId, Stream, WorkerIx};
 
 /// A stream is cut into this many segments of about equal bytes. They are the unit in which work is
 /// shared among senders, and in which a worker says how far ahead it has room.
@@ -40,9 +40,9 @@ pub trait Scheme: Send {
     /// comes once, with its distinct holders, the owner first.
     fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx]));
 
-    /// Those holdings of `epoch` that a later step will decode with and then free. Only the speed of the
-    /// worker's disk depends on it. Of two entries for one sample, the later holds.
-    fn last_uses(&mut self, _epoch: Epoch, _worker: WorkerIx) -> Vec<LastUse> {
+    /// Of what `stream` brings for `epoch`, the samples that a later step will decode with and then free.
+    /// Only the speed of the worker's disk depends on it. Of two entries for one sample, the later holds.
+    fn last_uses(&mut self, _stream: Stream, _epoch: Epoch, _worker: WorkerIx) -> Vec<LastUse> {
         Vec::new()
     }
 }
@@ -70,7 +70,9 @@ impl Holding {
 
 /// Keeps each sample once, with its earliest need.
 pub(crate) fn merge_holdings(mut holdings: Vec<Holding>) -> Vec<Holding> {
-    holdings.sort_unstable_by_key(|holding| (holding.sample, holding.due.unwrap_or(u32::MAX)));
+    holdings.sort_unstable_by_key(|holding| {
+        u64::from(holding.sample) << 32 | u64::from(holding.due.unwrap_or(u32::MAX))
+    });
     holdings.dedup_by_key(|holding| holding.sample);
     holdings
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{
     Arrival, Epoch, Group, Holding, JobSpec, MAX_GROUP_SAMPLES, Mask, Membership, SEGMENTS, SampleId, Scheme,
-    SchemeKind, SizeProfile, WorkerIx, scheme, slice,
+    SchemeKind, SizeProfile, Stream, WorkerIx, scheme, slice,
 };
 
 type Disk = BTreeSet<SampleId>;
@@ -185,7 +185,7 @@ fn any_epoch() {
 fn a_worker_can_look_ahead_from_the_last_epoch() {
     for kind in SchemeKind::ALL {
         for spare in [0.0, 0.5, 2.0] {
-            Job::new(kind, 5, equal(83), spare).scheme.last_uses(Epoch::MAX, 0);
+            Job::new(kind, 5, equal(83), spare).scheme.last_uses(Stream::Fill, Epoch::MAX, 0);
         }
     }
 }

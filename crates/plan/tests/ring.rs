@@ -1,6 +1,6 @@
 //! What the ring and lookahead schemes save, what disk they need, and how stable their seats are.
 
-use reshuffle_plan::{Epoch, JobSpec, Membership, SEGMENTS, Scheme, SchemeKind, SizeProfile, scheme};
+use reshuffle_plan::{Epoch, JobSpec, Membership, SEGMENTS, Scheme, SchemeKind, SizeProfile, Stream, scheme};
 
 const WORKERS: u32 = 240;
 const SAMPLES: u32 = 240 * WORKERS;
@@ -149,7 +149,10 @@ fn a_copy_is_due_when_it_is_next_trained_on_or_decoded_with() {
 fn samples_leave_the_disk_when_they_were_said_to() {
     for kind in [SchemeKind::Ring, SchemeKind::Lookahead] {
         let mut planner = planner(&spec(kind, 2.0, uneven()));
-        let (holdings, last_uses) = (planner.holdings(5, 0), planner.last_uses(5, 0));
+        let (holdings, last_uses) = (planner.holdings(5, 0), planner.last_uses(Stream::Fill, 5, 0));
+        let arriving: Vec<_> = planner.arrivals(5, 0).into_iter().flat_map(|it| it.wants).collect();
+        let of_step = planner.last_uses(Stream::Step, 5, 0);
+        assert!(last_uses.iter().all(|it| !arriving.contains(&it.sample) || of_step.contains(it)));
         let mut as_said = 0;
         for &holding in &holdings {
             let last_use = last_uses.iter().find(|it| it.sample == holding.sample);

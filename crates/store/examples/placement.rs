@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, f64::consts::TAU, thread};
 
 use reshuffle_plan::{
-    Budget, Cohort, Cohorts, Intake, JobSpec, Membership, SEGMENTS, SchemeKind, Share, SizeProfile, Stream,
+    Budget, Cohort, Intake, JobSpec, Membership, SEGMENTS, SchemeKind, Share, SizeProfile, Stream,
 };
 use reshuffle_store::{File, Label, MemoryDisk, Store};
 use xxhash_rust::xxh3::xxh3_64;
@@ -41,7 +41,6 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
         let stream = if epoch == 0 { Stream::Fill } else { Stream::Step };
         let share = Share::new(&mut *scheme, stream, epoch, 0, samples);
         let missing = share.holdings.iter().copied().filter(|it| store.size_of(it.sample).is_none());
-        let mut cohorts = Cohorts::new(&spec.sizes, missing.clone(), scheme.last_uses(epoch, 0));
         let arriving = share.arrivals.iter().flat_map(|it| it.wants.iter().map(|&want| (it.segment, want)));
         let mut coming: Vec<_> = arriving.collect();
         coming.sort_by_key(|&(segment, _)| segment);
@@ -57,7 +56,7 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
         for (segment, sample) in coming {
             let bytes = vec![0; sizes[sample as usize] as usize];
             let is_wanted = intake.wants(sample);
-            if cohorts.has_left_by(segment) || !intake.has_room(bytes.len() as u64) {
+            if intake.cohort_has_left_by(segment) || !intake.has_room(bytes.len() as u64) {
                 store.sync().unwrap();
                 intake.take_spent().into_iter().for_each(|spent| store.remove(spent));
             }
@@ -67,7 +66,7 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
                 continue;
             };
             victims.into_iter().for_each(|victim| store.remove(victim));
-            let cohort = if with_cohorts { cohorts.arrive(sample) } else { Cohort::OF_ONE };
+            let cohort = if with_cohorts { intake.join_cohort(sample) } else { Cohort::OF_ONE };
             store.put_among(cohort, &Label::of(sample, [b'k'; 40], &bytes), &bytes).unwrap();
             intake.stored(sample, bytes.len() as u64);
             if epoch >= EPOCHS / 2 {

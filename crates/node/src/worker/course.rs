@@ -1,6 +1,6 @@
 //! What the master's word means for this worker: which slice trainers may read, and which comes next.
 
-use reshuffle_plan::{Budget, Epoch, LastUse, Membership, SampleId, Scheme, Share, Stream};
+use reshuffle_plan::{Budget, Epoch, Membership, SampleId, Scheme, Share, Stream};
 use reshuffle_wire::{
     control::{Directive, Goal, JobState, Outlook, Release},
     local::{Lease, NO_LEASE},
@@ -117,7 +117,7 @@ impl Course {
         // With no goal and no release there is nothing to go by yet, and all that is held is kept.
         if aim.goal.is_some() || aim.release.is_some() {
             let share = self.share_of(&aim, shelf);
-            self.newcomers = share.as_ref().map_or(Vec::new(), |it| newcomers(&it.0, self.readable.as_ref()));
+            self.newcomers = share.as_ref().map_or(Vec::new(), |it| newcomers(it, self.readable.as_ref()));
             self.turn_shelf(now, share, is_new_release, demanded, shelf);
         }
         self.aim = Some(aim);
@@ -131,10 +131,10 @@ impl Course {
             Release { serial: self.state.serial().checked_add(1)?, epoch, members: members.clone() };
         let readable = self.slice_of(release.clone(), shelf)?;
         let aim = Aim { release: Some(release), members, goal: Some((epoch.checked_add(1)?, Stream::Step)) };
-        let (share, last_uses) = self.share_of(&aim, shelf).ok()?;
+        let share = self.share_of(&aim, shelf).ok()?;
         let newcomers = newcomers(&share, Some(&readable));
         let (budget, pinned, outgoing_bytes) = (self.budget(), &readable.samples[..], readable.bytes);
-        let intake = shelf.prepare(Bearing { share, last_uses, budget, pinned, outgoing_bytes });
+        let intake = shelf.prepare(Bearing { share, budget, pinned, outgoing_bytes });
         self.foreseen = Some(Foreseen { aim, readable, newcomers });
         Some(Outlook { after: id, needs: intake.needs(), horizon: intake.horizon() })
     }
@@ -151,18 +151,18 @@ impl Course {
     fn turn_shelf(
         &mut self,
         now: Time,
-        share: Result<(Share, Vec<LastUse>), String>,
+        share: Result<Share, String>,
         is_new_release: bool,
         demanded: Vec<SampleId>,
         shelf: &mut Shelf,
     ) {
         self.shortfall = share.as_ref().err().cloned();
         self.shortfall.iter().for_each(|line| tracing::info!("this worker {line}"));
-        let (share, last_uses) = share.unwrap_or_else(|_| (Share::keeping(shelf.intake.held()), Vec::new()));
+        let share = share.unwrap_or_else(|_| Share::keeping(shelf.intake.held()));
         let readable = self.readable.as_ref();
         let pinned = readable.filter(|_| is_new_release).map_or(&demanded, |readable| &readable.samples);
         let outgoing_bytes = readable.map_or(0, |readable| readable.bytes);
-        shelf.aim(now, Bearing { share, last_uses, budget: self.budget(), pinned, outgoing_bytes });
+        shelf.aim(now, Bearing { share, budget: self.budget(), pinned, outgoing_bytes });
         demanded.into_iter().for_each(|sample| shelf.intake.pin(sample));
     }
 
@@ -204,19 +204,18 @@ impl Course {
         })
     }
 
-    fn share_of(&mut self, aim: &Aim, shelf: &Shelf) -> Result<(Share, Vec<LastUse>), String> {
+    fn share_of(&mut self, aim: &Aim, shelf: &Shelf) -> Result<Share, String> {
         aim.release.iter().try_for_each(|release| self.check_memory(&release.members, Stream::Step))?;
         aim.goal.iter().try_for_each(|&(_, stream)| self.check_memory(&aim.members, stream))?;
         let samples = self.state.spec.sizes.samples();
-        let (share, last_uses) = match (aim.goal, aim.members.index_of(&self.name)) {
+        let share = match (aim.goal, aim.members.index_of(&self.name)) {
             (Some((epoch, stream)), Some(worker)) => {
-                let scheme = self.scheme_for(&aim.members);
-                (Share::new(scheme, stream, epoch, worker, samples), scheme.last_uses(epoch, worker))
+                Share::new(self.scheme_for(&aim.members), stream, epoch, worker, samples)
             }
-            _ => (Share::NONE, Vec::new()),
+            _ => Share::NONE,
         };
         let least_bytes = share.slice().map(|sample| self.least_size(sample, shelf));
-        self.disk_shortfall(least_bytes.fold(0, u64::saturating_add)).map_or(Ok((share, last_uses)), Err)
+        self.disk_shortfall(least_bytes.fold(0, u64::saturating_add)).map_or(Ok(share), Err)
     }
 
     fn least_size(&self, sample: SampleId, shelf: &Shelf) -> u64 {

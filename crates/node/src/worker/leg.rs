@@ -1,6 +1,6 @@
 //! A worker's way to one epoch, worked out but not yet begun.
 
-use reshuffle_plan::{Budget, Cohorts, Intake, LastUse, SampleId, Share, SizeProfile};
+use reshuffle_plan::{Budget, Intake, SampleId, Share, SizeProfile};
 use reshuffle_store::Store;
 
 /// The order to begin is sent before the stream is, so only a race makes blocks early, and only a few.
@@ -9,7 +9,6 @@ const MAX_EARLY_BYTES: usize = 16 << 20;
 /// All that a leg is worked out from, besides what the disk holds.
 pub struct Bearing<'a> {
     pub share: Share,
-    pub last_uses: Vec<LastUse>,
     pub budget: Budget,
     /// What trainers may still read. Only what is held stays pinned.
     pub pinned: &'a [SampleId],
@@ -19,7 +18,6 @@ pub struct Bearing<'a> {
 /// Good for as long as the store holds just what it did.
 pub struct Leg {
     pub intake: Intake,
-    pub cohorts: Cohorts,
     /// What the intake already counts as gone.
     pub to_remove: Vec<SampleId>,
     /// Blocks of its stream that overtook the order to begin.
@@ -29,13 +27,11 @@ pub struct Leg {
 
 impl Leg {
     pub fn new(bearing: Bearing, store: &Store, sizes: &SizeProfile) -> Self {
-        let Bearing { share, last_uses, budget, pinned, outgoing_bytes } = bearing;
-        let missing = share.holdings.iter().filter(|holding| store.size_of(holding.sample).is_none());
-        let cohorts = Cohorts::new(sizes, missing.copied(), last_uses);
+        let Bearing { share, budget, pinned, outgoing_bytes } = bearing;
         let mut intake =
             Intake::new(share, sizes, budget, store.samples(), pinned.iter().copied(), outgoing_bytes);
         let to_remove = [intake.take_spent(), intake.shed_excess()].concat();
-        Self { intake, cohorts, to_remove, early: Vec::new(), early_bytes: 0 }
+        Self { intake, to_remove, early: Vec::new(), early_bytes: 0 }
     }
 
     /// What does not fit is lost, and fetched in the end like any other loss.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 
-use reshuffle_plan::{Budget, Cohorts, Intake, Label, Mask, SampleId, Share, SizeProfile, bits};
+use reshuffle_plan::{Budget, Intake, Label, Mask, SampleId, Share, SizeProfile, bits};
 use reshuffle_store::{Location, PutError, Store};
 use reshuffle_wire::{block::Block, local::Entry, message::Malformed};
 
@@ -16,7 +16,6 @@ const RETRY_DISK_AFTER: Duration = ms(1000);
 pub struct Shelf {
     store: Store,
     pub intake: Intake,
-    cohorts: Cohorts,
     /// The leg after this one, until anything is put or removed.
     next: Option<Leg>,
     sizes: SizeProfile,
@@ -57,7 +56,6 @@ impl Shelf {
             damaged_samples: store.recovery().dropped as u64,
             store,
             intake,
-            cohorts: Cohorts::default(),
             next: None,
             sizes,
             drafts: BTreeMap::new(),
@@ -85,8 +83,8 @@ impl Shelf {
 
     /// Returns whether there was one to begin.
     pub fn begin_next(&mut self, now: Time) -> bool {
-        let Some(Leg { intake, cohorts, to_remove, early, .. }) = self.next.take() else { return false };
-        (self.intake, self.cohorts) = (intake, cohorts);
+        let Some(Leg { intake, to_remove, early, .. }) = self.next.take() else { return false };
+        self.intake = intake;
         self.store.remove_all(&to_remove);
         self.fit_to_budget(now);
         (self.lacks_more, self.has_changed) = (true, true);
@@ -124,7 +122,7 @@ impl Shelf {
             return Ok(());
         }
         let segment = bits(wants).find_map(|index| self.intake.segment_of(block.header.labels[index].sample));
-        if segment.is_some_and(|segment| self.cohorts.has_left_by(segment)) && self.intake.has_spent() {
+        if segment.is_some_and(|segment| self.intake.cohort_has_left_by(segment)) && self.intake.has_spent() {
             self.sync(now);
         }
         let mut used = Vec::new();
@@ -188,7 +186,7 @@ impl Shelf {
         if !self.make_room(now, label) {
             return Ok(false);
         }
-        self.store.put_among(self.cohorts.arrive(label.sample), label, bytes)?;
+        self.store.put_among(self.intake.join_cohort(label.sample), label, bytes)?;
         self.intake.stored(label.sample, label.size);
         self.wrote(now);
         Ok(true)
@@ -206,7 +204,7 @@ impl Shelf {
                 return Ok(false);
             }
             self.store.begin(label)?;
-            self.cohorts.arrive(label.sample);
+            self.intake.join_cohort(label.sample);
             self.intake.stored(label.sample, label.size);
         }
         let to_come =
@@ -399,7 +397,7 @@ pub(super) mod tests {
         let mut shelf = Shelf::new(store, SizeProfile::of(2, |_| size as u64));
         let holdings = [0, 1].map(|sample| Holding { sample, due: Some(sample) }).into();
         let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(3 * size as u64));
-        shelf.aim(Time::ZERO, Bearing { share, last_uses: vec![], budget, pinned: &[], outgoing_bytes: 0 });
+        shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
         shelf
     }
 

@@ -5,8 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
-
+use super::{Entry, Intake, SampleMap};
 use crate::{Holding, LastUse, SEGMENTS, SampleId, SizeProfile};
 
 /// Side information goes bit by bit during a stream, and a cohort's room is whole only once its last
@@ -34,10 +33,7 @@ impl Cohort {
     pub const OF_ONE: Self = Self { departure: Departure { epochs: 0, part: 0 }, bytes_to_come: 0 };
 }
 
-#[derive(Default)]
-pub struct Cohorts {
-    /// With the size that each was counted at.
-    expected: FxHashMap<SampleId, (Departure, u64)>,
+pub(super) struct Cohorts {
     bytes_to_come: BTreeMap<Departure, u64>,
     ends_passed: usize,
 }
@@ -47,42 +43,47 @@ fn ends_before(segment: u32) -> usize {
 }
 
 impl Departure {
-    fn of(holding: Holding, last_use: Option<&LastUse>) -> Self {
-        let (epochs, part) = match last_use {
-            Some(LastUse { epochs, segment, .. }) => (*epochs, 1 + ends_before(*segment)),
-            None => (holding.due.map_or(u32::MAX, |due| due + 1), 0),
-        };
+    /// For one that goes once it has been trained on.
+    pub(super) fn after(holding: Holding) -> Self {
+        Self::new(holding.due.map_or(u32::MAX, |due| due + 1), 0)
+    }
+
+    pub(super) fn at(last_use: LastUse) -> Self {
+        Self::new(last_use.epochs, 1 + ends_before(last_use.segment))
+    }
+
+    fn new(epochs: u32, part: usize) -> Self {
         Self { epochs: epochs.try_into().unwrap_or(u16::MAX), part: part as u8 }
     }
 }
 
 impl Cohorts {
-    /// `missing` are the holdings that the worker has yet to get.
-    pub fn new(sizes: &SizeProfile, missing: impl Iterator<Item = Holding>, last_uses: Vec<LastUse>) -> Self {
-        let last_uses: FxHashMap<_, _> = last_uses.into_iter().map(|it| (it.sample, it)).collect();
-        let mut cohorts = Self::default();
-        for holding in missing {
-            let departure = Departure::of(holding, last_uses.get(&holding.sample));
-            let size = sizes.estimate(holding.sample);
-            cohorts.expected.insert(holding.sample, (departure, size));
-            *cohorts.bytes_to_come.entry(departure).or_default() += size;
+    pub fn of(sizes: &SizeProfile, entries: &SampleMap<Entry>) -> Self {
+        let mut bytes_to_come = BTreeMap::new();
+        for (sample, entry) in entries.iter() {
+            if let Some(departure) = entry.departure {
+                *bytes_to_come.entry(departure).or_default() += sizes.estimate(sample);
+            }
         }
-        cohorts
+        Self { bytes_to_come, ends_passed: 0 }
     }
+}
 
+impl Intake {
     /// Counts the sample as come. One that was not expected, or comes a second time, is on its own.
-    pub fn arrive(&mut self, sample: SampleId) -> Cohort {
-        let Some((departure, size)) = self.expected.remove(&sample) else { return Cohort::OF_ONE };
-        let bytes_to_come = self.bytes_to_come.entry(departure).or_default();
-        *bytes_to_come -= size;
+    pub fn join_cohort(&mut self, sample: SampleId) -> Cohort {
+        let departure = self.entries.get_mut(sample).and_then(|entry| entry.departure.take());
+        let Some(departure) = departure else { return Cohort::OF_ONE };
+        let bytes_to_come = self.cohorts.bytes_to_come.entry(departure).or_default();
+        *bytes_to_come -= self.sizes.estimate(sample);
         Cohort { departure, bytes_to_come: *bytes_to_come }
     }
 
     /// The stream has come to this segment. True once for each older cohort that it has used up by then,
     /// whose room is therefore worth a sync.
-    pub fn has_left_by(&mut self, segment: u32) -> bool {
-        let before = self.ends_passed;
-        self.ends_passed = before.max(ends_before(segment));
-        self.ends_passed > before
+    pub fn cohort_has_left_by(&mut self, segment: u32) -> bool {
+        let before = self.cohorts.ends_passed;
+        self.cohorts.ends_passed = before.max(ends_before(segment));
+        self.cohorts.ends_passed > before
     }
 }

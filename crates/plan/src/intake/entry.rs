@@ -1,5 +1,7 @@
 //! What an intake knows of one sample, and so what that sample is worth.
 
+use super::Departure;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Entry {
     /// Exact once seen; until then a lower bound.
@@ -18,6 +20,8 @@ pub struct Entry {
     /// How many arrivals still need it to decode.
     pub uses: u32,
     pub arrival: Option<u32>,
+    /// Of the cohort that expects it, until it has come.
+    pub departure: Option<Departure>,
 }
 
 /// Ordered from most to least precious.
@@ -34,7 +38,7 @@ pub enum Place {
 impl Entry {
     pub fn new(size: u64, place: Place) -> Self {
         let (held, pinned, offered, awaited, restore) = Default::default();
-        Self { size, held, place, pinned, offered, awaited, restore, uses: 0, arrival: None }
+        Self { size, held, place, pinned, offered, awaited, restore, uses: 0, arrival: None, departure: None }
     }
 
     pub fn worth(&self) -> Place {

@@ -24,7 +24,7 @@ impl Intake {
         let mut room = i128::from(self.limit()) - i128::from(self.used_bytes);
         let makes_way =
             |worth| worth == Place::None || (self.is_hurried && worth == Place::DueIn(Holding::DISPENSABLE));
-        for (&sample, entry) in &self.entries {
+        for (sample, entry) in self.entries.iter() {
             if entry.held && makes_way(entry.worth()) {
                 room += i128::from(entry.size);
             } else if entry.is_fetched() || (entry.awaited && self.stream != Stream::Step) {
@@ -35,9 +35,9 @@ impl Intake {
             return if room < 0 { 0 } else { SEGMENTS };
         }
         for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
-            let coming = arrival.wants.iter().filter(|&sample| self.entries[sample].awaited);
+            let coming = arrival.wants.iter().filter(|&&sample| self.entries[sample].awaited);
             room -= coming.map(|&sample| most(sample)).sum::<i128>();
-            let used = arrival.uses.iter().map(|sample| &self.entries[sample]);
+            let used = arrival.uses.iter().map(|&sample| &self.entries[sample]);
             let freed = used.filter(|e| e.held && !e.pinned && e.uses == 1 && e.place == Place::None);
             room += freed.map(|entry| i128::from(entry.size)).sum::<i128>();
             if room < 0 {

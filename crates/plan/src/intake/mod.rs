@@ -7,17 +7,20 @@ mod cohorts;
 mod entry;
 mod horizon;
 mod room;
+mod sample_map;
 mod share;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BinaryHeap;
 
-use rustc_hash::FxHashMap;
-
-use self::entry::{Entry, Place};
+use self::{
+    cohorts::Cohorts,
+    entry::{Entry, Place},
+    sample_map::SampleMap,
+};
 pub use self::{
-    cohorts::{Cohort, Cohorts, Departure},
+    cohorts::{Cohort, Departure},
     room::Budget,
     share::Share,
 };
@@ -26,7 +29,8 @@ use crate::{Arrival, Needs, SampleId, SizeProfile, Stream, Wanted};
 pub struct Intake {
     sizes: SizeProfile,
     stream: Stream,
-    entries: FxHashMap<SampleId, Entry>,
+    entries: SampleMap<Entry>,
+    cohorts: Cohorts,
     /// In stream order, each with the number of its wants that are still to come.
     arrivals: Vec<(Arrival, u32)>,
     /// Samples still expected from the stream.
@@ -67,22 +71,27 @@ impl Intake {
         pinned: impl IntoIterator<Item = SampleId>,
         outgoing_bytes: u64,
     ) -> Self {
-        let mut entries = FxHashMap::default();
-        entries.reserve(share.holdings.len() * 3 / 2);
-        for holding in &share.holdings {
-            let place = holding
+        let held: Vec<_> = held.into_iter().collect();
+        let samples = share.holdings.iter().map(|it| it.sample).chain(held.iter().map(|it| it.0)).collect();
+        let mut entries = SampleMap::new(samples, |sample| Entry::new(sizes.bounds(sample).0, Place::None));
+        for &holding in &share.holdings {
+            let entry = &mut entries[holding.sample];
+            entry.place = holding
                 .due
                 .map_or(Place::Lasting, |due| if due == 0 { Place::Slice } else { Place::DueIn(due) });
-            let mut entry = Entry::new(sizes.bounds(holding.sample).0, place);
-            entry.offered = share.stream != Stream::Step;
-            entries.insert(holding.sample, entry);
+            (entry.offered, entry.departure) =
+                (share.stream != Stream::Step, Some(Departure::after(holding)));
+        }
+        for &last_use in &share.last_uses {
+            let departure = entries.get_mut(last_use.sample).and_then(|entry| entry.departure.as_mut());
+            departure.into_iter().for_each(|departure| *departure = Departure::at(last_use));
         }
         for (sample, size) in held {
-            let entry = entries.entry(sample).or_insert(Entry::new(size, Place::None));
-            (entry.size, entry.held) = (size, true);
+            let entry = &mut entries[sample];
+            (entry.size, entry.held, entry.departure) = (size, true, None);
         }
         for sample in pinned {
-            entries.entry(sample).and_modify(|entry| entry.pinned = entry.held);
+            entries.get_mut(sample).into_iter().for_each(|entry| entry.pinned = entry.held);
         }
 
         let slice = || entries.values().filter(|entry| entry.place == Place::Slice);
@@ -90,6 +99,7 @@ impl Intake {
         let mut intake = Self {
             sizes: sizes.clone(),
             stream: share.stream,
+            cohorts: Cohorts::of(sizes, &entries),
             arrivals: Vec::new(),
             awaited: 0,
             slice_missing: slice().filter(|entry| !entry.held).count() as u32,
@@ -114,11 +124,11 @@ impl Intake {
 
     /// Takes all that comes at no cost to the link, and of the rest what will fit.
     fn choose_wants(&mut self, mut arrivals: Vec<Arrival>) {
-        arrivals.sort_by_key(|arrival| arrival.segment);
+        arrivals.sort_by_cached_key(|arrival| arrival.segment);
         arrivals.iter_mut().for_each(|arrival| arrival.want_lost_keepsake(|sample| self.holds(sample)));
         for (index, arrival) in arrivals.iter().enumerate() {
             let costs_nothing = !arrival.uses.is_empty() && arrival.uses.iter().all(|&used| self.holds(used));
-            for sample in &arrival.wants {
+            for &sample in &arrival.wants {
                 let Some(entry) = self.entries.get_mut(sample) else { continue };
                 (entry.offered, entry.arrival) = (true, Some(index as u32));
                 entry.awaited = costs_nothing && !entry.held;
@@ -126,7 +136,7 @@ impl Intake {
         }
         let mut restorable = self.slice_samples;
         for sample in self.missing_that_would_fit() {
-            let entry = self.entry(sample);
+            let entry = &mut self.entries[sample];
             entry.awaited = entry.offered;
             // Copies with a due date are replaced by the scheme in time; lasting ones never would be.
             if !entry.offered && entry.place == Place::Lasting && restorable > 0 {
@@ -135,16 +145,17 @@ impl Intake {
             }
         }
         self.awaited = self.entries.values().filter(|entry| entry.awaited).count() as u32;
-        for arrival in arrivals {
+        let await_arrival = |arrival: Arrival| {
             let to_come =
                 arrival.wants.iter().filter(|&&sample| self.is(sample, |entry| entry.awaited)).count();
             if to_come > 0 {
                 for &used in &arrival.uses {
-                    self.entries.entry(used).or_insert(Entry::new(0, Place::None)).uses += 1;
+                    self.entries.get_or_insert(used, || Entry::new(0, Place::None)).uses += 1;
                 }
             }
-            self.arrivals.push((arrival, to_come as u32));
-        }
+            (arrival, to_come as u32)
+        };
+        self.arrivals = arrivals.into_iter().map(await_arrival).collect();
     }
 
     /// This worker's exceptions to the layout, as things stand.
@@ -162,7 +173,7 @@ impl Intake {
     /// then the coming slice, then lasting copies.
     pub fn to_fetch(&self) -> Vec<SampleId> {
         let mut samples = self.sorted(|entry| !entry.held && (entry.pinned || entry.is_fetched()));
-        samples.sort_by_key(|sample| (!self.entries[sample].pinned, self.entries[sample].place));
+        samples.sort_by_cached_key(|&sample| (!self.entries[sample].pinned, self.entries[sample].place));
         samples
     }
 
@@ -172,7 +183,7 @@ impl Intake {
 
     /// Where in the stream the sample comes, if that is known.
     pub fn segment_of(&self, sample: SampleId) -> Option<u32> {
-        Some(self.arrivals[self.entries.get(&sample)?.arrival? as usize].0.segment)
+        Some(self.arrivals[self.entries.get(sample)?.arrival? as usize].0.segment)
     }
 
     pub fn holds(&self, sample: SampleId) -> bool {
@@ -185,7 +196,7 @@ impl Intake {
 
     /// The stream has done all it will for this sample, so its side information may go.
     pub fn stop_awaiting(&mut self, sample: SampleId) {
-        let Some(entry) = self.entries.get_mut(&sample) else { return };
+        let Some(entry) = self.entries.get_mut(sample) else { return };
         entry.restore = false;
         if !std::mem::take(&mut entry.awaited) {
             return;
@@ -221,7 +232,7 @@ impl Intake {
 
     /// Trainers want to read this sample, so it is kept, or fetched if need be.
     pub fn pin(&mut self, sample: SampleId) {
-        self.entries.entry(sample).or_insert(Entry::new(self.sizes.bounds(sample).0, Place::None));
+        self.entries.get_or_insert(sample, || Entry::new(self.sizes.bounds(sample).0, Place::None));
         self.update(sample, |entry| entry.pinned = true);
     }
 
@@ -284,7 +295,7 @@ impl Intake {
     }
 
     fn learn_size(&mut self, sample: SampleId, size: u64) {
-        let entry = self.entry(sample);
+        let entry = &mut self.entries[sample];
         let (was, place, pinned) = (std::mem::replace(&mut entry.size, size), entry.place, entry.pinned);
         if pinned {
             self.pinned_bytes = self.pinned_bytes - was + size;
@@ -297,7 +308,7 @@ impl Intake {
 
     /// Every change that bears on the totals goes through here.
     fn update(&mut self, sample: SampleId, change: impl FnOnce(&mut Entry)) {
-        let Some(entry) = self.entries.get_mut(&sample) else { return };
+        let Some(entry) = self.entries.get_mut(sample) else { return };
         let before = *entry;
         change(entry);
         let after = *entry;
@@ -318,18 +329,14 @@ impl Intake {
         }
     }
 
-    fn entry(&mut self, sample: SampleId) -> &mut Entry {
-        self.entries.get_mut(&sample).expect("only wanted samples are admitted")
-    }
-
     fn is(&self, sample: SampleId, test: impl FnOnce(&Entry) -> bool) -> bool {
-        self.entries.get(&sample).is_some_and(test)
+        self.entries.get(sample).is_some_and(test)
     }
 
     fn sorted(&self, test: impl Fn(&Entry) -> bool) -> Vec<SampleId> {
         let mut samples: Vec<_> =
-            self.entries.iter().filter(|(_, entry)| test(entry)).map(|(&s, _)| s).collect();
-        samples.sort_unstable();
+            self.entries.iter().filter(|(_, entry)| test(entry)).map(|(s, _)| s).collect();
+        samples.sort();
         samples
     }
 }

@@ -91,7 +91,7 @@ impl Intake {
     /// Whether to fetch `sample` now, with `in_flight` bytes already asked for. While trainers still
     /// read the old slice, nothing is given up for the sake of the next.
     pub fn may_fetch(&self, sample: SampleId, in_flight: u64) -> bool {
-        let Some(entry) = self.entries.get(&sample) else { return false };
+        let Some(entry) = self.entries.get(sample) else { return false };
         let urgent = entry.pinned || (self.lingering == 0 && entry.place == Place::Slice);
         urgent || self.has_room(in_flight + self.sizes.bounds(sample).1)
     }
@@ -99,7 +99,7 @@ impl Intake {
     /// The samples to remove so that the wanted `sample` fits, or `None` if it is not worth them.
     pub fn make_room(&mut self, sample: SampleId, size: u64) -> Option<Vec<SampleId>> {
         self.learn_size(sample, size);
-        let entry = self.entries[&sample];
+        let entry = self.entries[sample];
         let short = self.used_bytes.saturating_add(size).saturating_sub(self.limit());
         // A trainer's repair may push out the coming slice, which can be fetched once it has moved on.
         let may_take = |victim: &Entry, taken: u64| match victim.worth().cmp(&entry.worth()) {
@@ -111,7 +111,7 @@ impl Intake {
             return self.evict(short, Claim::Layout, may_take);
         }
         let victims = self.evict(short, Claim::Trainer, may_take)?;
-        self.pushed_out += victims.iter().filter(|&victim| self.entries[victim].offered).count() as u32;
+        self.pushed_out += victims.iter().filter(|&&victim| self.entries[victim].offered).count() as u32;
         Some(victims)
     }
 
@@ -132,12 +132,12 @@ impl Intake {
         }
         let mut victims = self.victims[claim as usize].take().unwrap_or_else(|| {
             let held = self.entries.iter().filter(|(_, entry)| entry.held);
-            held.map(|(&sample, entry)| Victim::new(sample, entry, claim)).collect::<BinaryHeap<_>>()
+            held.map(|(sample, entry)| Victim::new(sample, entry, claim)).collect::<BinaryHeap<_>>()
         });
         let (mut chosen, mut spared, mut taken) = (Vec::new(), Vec::new(), 0);
         while taken < bytes {
             let Some(victim @ Victim { worth, sample: Reverse(sample), .. }) = victims.pop() else { break };
-            let entry = &self.entries[&sample];
+            let entry = &self.entries[sample];
             if !entry.held || entry.worth() != worth || chosen.last() == Some(&victim) {
                 continue;
             }
@@ -163,15 +163,19 @@ impl Intake {
 
     /// The coming layout's missing samples, as far as the budget is expected to reach.
     pub(super) fn missing_that_would_fit(&self) -> Vec<SampleId> {
-        let placed = self.entries.iter().filter(|(_, entry)| entry.place != Place::None);
         let size = |sample, entry: &Entry| if entry.held { entry.size } else { self.sizes.estimate(sample) };
-        let mut layout: Vec<_> =
-            placed.map(|(&s, entry)| (entry.place, !entry.held, s, size(s, entry))).collect();
-        layout.sort_unstable();
-
-        let slice_bytes =
-            layout.iter().take_while(|(place, ..)| *place == Place::Slice).map(|item| item.3).sum();
+        let placed = || {
+            let placed = self.entries.iter().filter(|(_, entry)| entry.place != Place::None);
+            placed.map(|(sample, entry)| (entry.place, !entry.held, sample, size(sample, entry)))
+        };
+        let slice_bytes = placed().filter(|(place, ..)| *place == Place::Slice).map(|item| item.3).sum();
         let (limit, mut bytes) = (self.budget.bytes(self.outgoing_bytes.max(slice_bytes)), 0);
+        if placed().map(|item| item.3).sum::<u64>() <= limit {
+            return self.sorted(|entry| entry.place != Place::None && !entry.held);
+        }
+
+        let mut layout: Vec<_> = placed().collect();
+        layout.sort_unstable();
         let fitting = layout.into_iter().filter(|&(place, _, _, size)| {
             let fits = place == Place::Slice || bytes + size <= limit;
             bytes += if fits { size } else { 0 };

@@ -1,6 +1,6 @@
 //! One worker's part in one stream.
 
-use crate::{Arrival, Epoch, Holding, SampleId, Scheme, Stream, WorkerIx};
+use crate::{Arrival, Epoch, Holding, LastUse, SampleId, Scheme, Stream, WorkerIx};
 
 #[derive(Clone, Debug)]
 pub struct Share {
@@ -9,11 +9,13 @@ pub struct Share {
     pub holdings: Vec<Holding>,
     /// Empty unless the stream is a step; the other streams offer every holding.
     pub arrivals: Vec<Arrival>,
+    pub last_uses: Vec<LastUse>,
 }
 
 impl Share {
     /// For a worker that is no member.
-    pub const NONE: Self = Self { stream: Stream::Step, holdings: Vec::new(), arrivals: Vec::new() };
+    pub const NONE: Self =
+        Self { stream: Stream::Step, holdings: Vec::new(), arrivals: Vec::new(), last_uses: Vec::new() };
 
     /// For a worker that cannot take part: it wants nothing, and keeps what it has for when it can.
     pub fn keeping(held: Vec<SampleId>) -> Self {
@@ -41,6 +43,6 @@ impl Share {
             holdings.into_iter().for_each(|holding| all[holding.sample as usize] = holding);
             holdings = all;
         }
-        Self { stream, holdings, arrivals }
+        Self { stream, holdings, arrivals, last_uses: scheme.last_uses(stream, epoch, worker) }
     }
 }

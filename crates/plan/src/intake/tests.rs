@@ -13,7 +13,7 @@ fn intake(budget_samples: u64, held: &[SampleId]) -> Intake {
         Arrival { segment: 700, wants: smallvec![12, 13], uses: smallvec![2], keepsake: None },
         Arrival { segment: 300, wants: smallvec![10, 11], uses: smallvec![1], keepsake: None },
     ];
-    let share = Share { stream: Stream::Step, holdings: holdings.into(), arrivals };
+    let share = Share { holdings: holdings.into(), arrivals, ..Share::NONE };
     let (sizes, budget) = (SizeProfile::of(20, |_| SIZE), Budget::Fixed(budget_samples * SIZE));
     Intake::new(share, &sizes, budget, held.iter().map(|&sample| (sample, SIZE)), [0, 1], 2 * SIZE)
 }

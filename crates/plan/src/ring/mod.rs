@@ -25,7 +25,7 @@ use self::{
     worker::OwnSeats,
 };
 use crate::{
-    Arrival, Epoch, Group, Holding, JobSpec, LastUse, Membership, SampleId, Scheme, WorkerIx,
+    Arrival, Epoch, Group, Holding, JobSpec, LastUse, Membership, SampleId, Scheme, Stream, WorkerIx,
     scheme::merge_holdings,
     seats::{Seat, Seats},
     segments::Segments,
@@ -110,12 +110,15 @@ impl Scheme for RingScheme {
         }
     }
 
-    fn last_uses(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<LastUse> {
+    fn last_uses(&mut self, stream: Stream, epoch: Epoch, worker: WorkerIx) -> Vec<LastUse> {
         let mut uses = Vec::new();
         for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
+            let lane = self.lanes.of(own.lane_first);
+            if stream == Stream::Step && lane.period_started_by(epoch).is_none() {
+                continue;
+            }
             own.last_uses(&self.lanes, &mut self.steps, epoch, &mut uses);
             // Keepsakes outlast the samples that they come with, so they are set apart from those.
-            let lane = self.lanes.of(own.lane_first);
             let last_epoch = epoch.saturating_add((lane.shape.period() - 1 - lane.clock(epoch).1).into());
             let kept = self.keepsakes.held(&lane, &self.seats, last_epoch, 0..lane.len);
             let far_off = |sample| LastUse { sample: lane.sample(sample), epochs: u32::MAX, segment: 0 };

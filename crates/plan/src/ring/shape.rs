@@ -4,6 +4,8 @@ use crate::Key;
 
 /// Each source adds 3 to the gain. Past this there is almost nothing left to save.
 const MAX_SOURCES: u32 = 24;
+// Workers keep a bit for each step of a period.
+const _: () = assert!(2 * MAX_SOURCES <= u64::BITS);
 
 /// Rings of `ring_len` samples, decoded with the slices of the last `sources` epochs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -13,6 +13,10 @@ use crate::{Arrival, Epoch, Holding, LastUse, SampleId, seats::Seat, segments::S
 pub(super) struct OwnSeats {
     pub lane_first: Seat,
     cursor: Cursor<Occupants>,
+    /// Step by step, the samples in these seats. Each is asked for in every epoch that it is held.
+    owned: Box<[SampleId]>,
+    /// The period that `owned` is of, and a bit for each step that it has.
+    known: (u64, u64),
 }
 
 impl OwnSeats {
@@ -24,15 +28,16 @@ impl OwnSeats {
         for seats in seats.chunk_by(|a, b| a.0 == b.0) {
             let lane = lanes.of(seats[0].0);
             let occupants = Occupants::new(&lane, seats.iter().map(|&(_, seat)| lane.slot(seat)).collect());
-            bytes += 2 * (size_of::<Self>() + size_of_val(occupants.all()));
-            all.push(Self { lane_first: lane.first, cursor: Cursor::new(occupants) });
+            let owned: Box<[_]> = vec![0; seats.len() * lane.shape.period() as usize].into();
+            bytes += 2 * (size_of::<Self>() + size_of_val(occupants.all())) + size_of_val(&*owned);
+            all.push(Self { lane_first: lane.first, cursor: Cursor::new(occupants), owned, known: (0, 0) });
         }
         (all, bytes)
     }
 
     pub fn slice(&mut self, lane: &Lane, epoch: Epoch, slice: &mut Vec<SampleId>) {
         let (period, now) = lane.clock(epoch);
-        slice.extend(self.owned(lane, period, now));
+        slice.extend_from_slice(self.owned(lane, period, now));
     }
 
     /// A sample may come more than once.
@@ -41,7 +46,7 @@ impl OwnSeats {
         for time in lane.shape.first_holder(now)..lane.shape.period() {
             // What has been trained on and is still held is side information for the next period.
             let due = Some(time.checked_sub(now).unwrap_or(lane.shape.period() - now));
-            holdings.extend(self.owned(lane, period, time).map(|sample| Holding { sample, due }));
+            holdings.extend(self.owned(lane, period, time).iter().map(|&sample| Holding { sample, due }));
         }
     }
 
@@ -58,12 +63,22 @@ impl OwnSeats {
     }
 
     /// The samples in these seats in one step of a period.
-    fn owned(&mut self, lane: &Lane, period: u64, time: u32) -> impl Iterator<Item = SampleId> {
-        let (step, rings) = (lane.route[time as usize], lane.rings(period));
-        self.cursor.seek(lane, period).of_source(step.source).iter().map(move |&occupant| {
-            let position = rings.position(occupant);
-            lane.sample(rings.sample(round(&rings.around(position), position, -(step.mate as i32))))
-        })
+    fn owned(&mut self, lane: &Lane, period: u64, time: u32) -> &[SampleId] {
+        let seats = self.owned.len() / lane.shape.period() as usize;
+        let owned = &mut self.owned[time as usize * seats..][..seats];
+        let known_steps = if self.known.0 == period { self.known.1 } else { 0 };
+        if known_steps >> time & 1 == 0 {
+            let (step, rings) = (lane.route[time as usize], lane.rings(period));
+            for (sample, &occupant) in
+                owned.iter_mut().zip(self.cursor.seek(lane, period).of_source(step.source))
+            {
+                let position = rings.position(occupant);
+                *sample =
+                    lane.sample(rings.sample(round(&rings.around(position), position, -(step.mate as i32))));
+            }
+            self.known = (period, known_steps | 1 << time);
+        }
+        owned
     }
 
     /// What starts `period`, for a worker that has `kept` some samples besides its sources. They are sorted.
