@@ -11,12 +11,14 @@ import pytest
 ROOT = Path(__file__).parent.parent
 
 TRAINER = """
-import importlib.resources, importlib.util, sys
+import importlib.metadata, importlib.resources, importlib.util, sys
 import reshuffle
 
 assert reshuffle.__file__.startswith(sys.prefix)
 assert importlib.util.find_spec("torch") is None
 assert importlib.resources.files(reshuffle).joinpath("py.typed").is_file()
+# The other tests have numpy anyway, and would not notice that ranks cannot find each other without it.
+assert "numpy ; extra == 'torch'" in importlib.metadata.requires("reshuffle")
 with reshuffle.connect(sys.argv[1]) as worker:
     print(sum(map(len, worker.epoch(0, timeout=120))))
 """
