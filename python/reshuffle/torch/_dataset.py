@@ -13,6 +13,7 @@ import torch.utils.data
 
 from reshuffle import Error, Job, Slice, StateMismatch, Timeout, Worker, connect
 from reshuffle.torch._cursor import Cursor, SharedCursor
+from reshuffle.torch._order import OrderWatch
 from reshuffle.torch._ranks import MembershipWatch, Ranks
 from reshuffle.torch._share import Share, Tail, equal_length
 
@@ -62,6 +63,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
         self._awaits_group = local is None
         self._cursor = SharedCursor()
+        self._order = OrderWatch()
         self._opened: Slice | None = None
         self._saved: dict[str, Any] | None = None
         self._join(group)
@@ -132,6 +134,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         return self._read([index])[0]
 
     def __getitems__(self, indices: Sequence[int]) -> list[T]:
+        self._order.see(indices)
         # DataLoader prefers this method, which would bypass a subclass's own __getitem__.
         if type(self).__getitem__ is not Dataset.__getitem__:
             return [self[index] for index in indices]
@@ -171,6 +174,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         Never changes the epoch itself: StatefulDataLoader also loads the state of an epoch that is over.
         """
         self._saved = dict(state)
+        self._order = OrderWatch()
         if state and self._cursor.get().lease and (part := self.part).epoch == state["epoch"]:
             self._cursor.set(Cursor(part.lease, self._start_of(state, part)))
 
