@@ -219,3 +219,22 @@ fn what_indexing_skips_is_said() {
     assert!(String::from_utf8_lossy(&output.stdout).starts_with("40 samples"));
     assert!(String::from_utf8_lossy(&output.stderr).contains("train/loop"));
 }
+
+#[test]
+fn files_that_were_hardly_meant_as_samples_are_named() {
+    let site = Site::new();
+    site.put_shard("0.tar", 0);
+    let warnings = |flags: &[&str]| {
+        let output = site.run(&[&["index", "bucket/train"], flags].concat());
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    for name in ["0_stats.json", "1_stats.json", "1.tar.gz"] {
+        fs::write(site.path("bucket/train").join(name), "{}").unwrap();
+    }
+    let said = warnings(&[]);
+    assert!(said.contains("train/0_stats.json (and 1 more) lies beside tar shards"), "{said}");
+    assert!(said.contains("train/1.tar.gz is compressed"), "{said}");
+    assert!(!warnings(&["--exclude", "*.json", "--exclude", "*.gz"]).contains("WARN"));
+    assert!(!warnings(&["--plain-tars"]).contains("WARN"));
+}

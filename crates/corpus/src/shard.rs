@@ -22,6 +22,10 @@ pub fn is_shard(path: &[u8]) -> bool {
     path.ends_with(b".tar")
 }
 
+pub fn is_compressed(path: &[u8]) -> bool {
+    [".tar.gz", ".tgz", ".tar.bz2", ".tar.xz", ".tar.zst"].iter().any(|end| path.ends_with(end.as_bytes()))
+}
+
 /// `name` is the shard's, for errors.
 pub fn samples(scan: Scan, name: &str) -> Result<Vec<Extent>, CorpusError> {
     let mut shard = Shard { scan, name, at_end_marker: false };

@@ -65,6 +65,7 @@ pub fn index(
     // An empty object `a` and a folder marker `a/` are listed under one name.
     files.dedup_by(|a, b| a.path == b.path);
     refuse_clashes(source, &files, &rules)?;
+    warn_of_unlikely_samples(source, &files, &rules);
 
     let (mut known, expected) = match old.as_ref().map(recall).transpose() {
         Ok(Some(known)) if !options.refresh => (known.clone(), Some(known)),
@@ -129,6 +130,29 @@ fn refuse_clashes(source: &dyn Source, files: &[File], rules: &Rules) -> Result<
         }
     }
     Ok(())
+}
+
+/// Whoever has a folder of shards seldom means to train on the other files in it.
+fn warn_of_unlikely_samples(source: &dyn Source, files: &[File], rules: &Rules) {
+    let whole = || files.iter().filter(|file| !rules.is_shard(&file.path));
+    let warn = |strays: Vec<&File>, what: &str| {
+        if let Some(first) = strays.first() {
+            let others =
+                if strays.len() > 1 { format!(" (and {} more)", strays.len() - 1) } else { "".into() };
+            tracing::warn!("{}{others} {what}", source.name(&first.path));
+        }
+    };
+    if !rules.plain_tars {
+        let compressed = whole().filter(|file| shard::is_compressed(&file.path));
+        warn(compressed.collect(), "is compressed, and so is one sample; decompress it if it is a shard");
+    }
+    if files.iter().any(|file| rules.is_shard(&file.path)) {
+        let beside = whole().filter(|file| !shard::is_compressed(&file.path));
+        warn(
+            beside.collect(),
+            "lies beside tar shards, and is a sample too; `reshuffle index --exclude GLOB` leaves it out",
+        );
+    }
 }
 
 /// Reads a manifest back into the files that it was made from.
