@@ -61,6 +61,10 @@ def test_nonsense_in_a_flag(start, flag):
     assert_refused([*start, flag], flag.partition("=")[0])
 
 
+def test_too_much_spare_is_told_the_limit(start):
+    assert_refused([*start, "--spare=1e9"], "from 0 to 1000000")
+
+
 @pytest.mark.parametrize("workers", ["0", "-1", "two", "99999999999"])
 def test_nonsense_for_workers(start, workers):
     assert_refused([*start[:-1], workers], "--workers")

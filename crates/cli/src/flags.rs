@@ -172,9 +172,11 @@ pub fn address(text: &str) -> Result<String, &'static str> {
     has_port.then(|| text.to_owned()).ok_or("write an address as HOST:PORT")
 }
 
-fn spare(text: &str) -> Result<f64, &'static str> {
+fn spare(text: &str) -> Result<f64, String> {
     let spare = text.parse::<f64>().ok().filter(|spare| (0.0..=JobSpec::MAX_SPARE).contains(spare));
-    spare.map(f64::abs).ok_or("write a number of slices from 0 up, such as 2 or 1.5")
+    spare
+        .map(f64::abs)
+        .ok_or_else(|| format!("write a number of slices from 0 to {}, such as 2 or 1.5", JobSpec::MAX_SPARE))
 }
 
 fn loss(text: &str) -> Result<f64, &'static str> {
