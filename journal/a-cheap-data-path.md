@@ -71,6 +71,16 @@ A peer that had sent one message could hold 32 MB on each of its links. Unfinish
 with the oldest is cut, since honest ones are unfinished for moments. Making links wait for room would let a stalled peer hold up
 all the others. A turn no longer ends inside a long message, or a busy worker would hold one for each relay.
 
+## Unsent messages
+
+Each link could hold 256 MiB of answers, and that was looked at only once a turn, in which a peer can ask 100,000 questions. Forty links
+that each asked a master for its status 40,000 times, and read nothing, took it to 10.3 GB. Now the bounds are kept as each message is
+queued, and all links share 2 GiB. The same flood peaks at 4.0 GB, as a short message's buffer can be twice its length.
+
+Adding up the links' queues would not do: a relay's may honestly come to 8 GiB, most of it the same broadcasts. So when that sum is over
+the bound, the queued pieces are sorted by address and counted once. Nor can the bound be much lower, since a relay waits only once its
+workers are about 1 GiB behind in all, and with `uncoded` none of that is shared.
+
 ## The part of an epoch that more senders do not shorten
 
 A trace of the master's horizon and sweep, with `--senders 4 --relays 4` and 1 MB samples. A stream starts within 0.12 s, mostly 0.02.

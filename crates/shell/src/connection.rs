@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind, IoSlice},
+    ops::Range,
 };
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -15,6 +16,8 @@ use crate::{
 
 /// Shorter pieces are copied together; it is cheaper than handing the kernel each apart.
 const COPIED_BYTES: usize = 2048;
+/// A buffer lives for as long as any part of it waits, or is still to be filled, so each is kept short.
+const MAX_GATHERED_BYTES: usize = 64 << 10;
 const SLICES_A_WRITE: usize = 64;
 /// A peer that asks and never reads is cut off here. A relay's own queues are shorter.
 const MAX_UNSENT_BYTES: usize = 256 << 20;
@@ -26,6 +29,8 @@ pub struct Connection {
     /// Goes after all of `unsent`.
     gathered: BytesMut,
     unsent_bytes: usize,
+    /// When the socket last took anything, or what waits now began to.
+    pub moved_at: Time,
     /// The socket is full, and writing is pointless until it says otherwise.
     pub blocked: bool,
     /// A whole message has come, which the machine has had the chance to judge.
@@ -43,6 +48,7 @@ impl Connection {
             unsent,
             gathered,
             unsent_bytes: 0,
+            moved_at: Time::ZERO,
             blocked: false,
             has_spoken: false,
             message_began: Time::ZERO,
@@ -63,14 +69,34 @@ impl Connection {
         self.incoming.read(&mut *self.stream, budget, buffers, messages)
     }
 
-    pub fn queue(&mut self, piece: Bytes) {
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent_bytes
+    }
+
+    /// Where in memory they lie.
+    pub fn unsent_addresses(&self) -> impl Iterator<Item = Range<usize>> {
+        let pieces = self.unsent.iter().map(|piece| &piece[..]).chain([&self.gathered[..]]);
+        pieces.map(|piece| piece.as_ptr().addr()..piece.as_ptr().addr() + piece.len())
+    }
+
+    pub fn queue(&mut self, now: Time, piece: Bytes) -> io::Result<()> {
+        if self.unsent_bytes == 0 {
+            self.moved_at = now;
+        }
         self.unsent_bytes += piece.len();
-        if piece.len() <= COPIED_BYTES {
-            self.gathered.extend_from_slice(&piece);
-        } else {
+        if piece.len() > COPIED_BYTES {
             self.seal();
             self.unsent.push_back(piece);
+        } else {
+            if self.gathered.len() + piece.len() > MAX_GATHERED_BYTES {
+                self.seal();
+            }
+            self.gathered.extend_from_slice(&piece);
         }
+        if self.unsent_bytes > MAX_UNSENT_BYTES {
+            return Err(io::Error::other("the peer reads nothing"));
+        }
+        Ok(())
     }
 
     fn seal(&mut self) {
@@ -79,17 +105,14 @@ impl Connection {
         }
     }
 
-    pub fn flush(&mut self) -> io::Result<()> {
-        if self.unsent_bytes > MAX_UNSENT_BYTES {
-            return Err(io::Error::other("the peer reads nothing"));
-        }
+    pub fn flush(&mut self, now: Time) -> io::Result<()> {
         while !self.blocked && self.unsent_bytes > 0 {
             self.seal();
             let slices: Vec<_> =
                 self.unsent.iter().take(SLICES_A_WRITE).map(|piece| IoSlice::new(piece)).collect();
             match self.stream.write_vectored(&slices) {
                 Ok(0) => return Err(ErrorKind::WriteZero.into()),
-                Ok(bytes) => self.drop_sent(bytes),
+                Ok(bytes) => self.drop_sent(now, bytes),
                 Err(error) if is_not_ready(&error) => self.blocked = true,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
@@ -103,12 +126,16 @@ impl Connection {
         Ok(())
     }
 
-    fn drop_sent(&mut self, mut bytes: usize) {
+    fn drop_sent(&mut self, now: Time, mut bytes: usize) {
+        self.moved_at = now;
         self.unsent_bytes -= bytes;
         while let Some(piece) = self.unsent.pop_front_if(|piece| piece.len() <= bytes) {
             bytes -= piece.len();
         }
         self.unsent.front_mut().into_iter().for_each(|piece| piece.advance(bytes));
+        if self.unsent.is_empty() {
+            self.unsent.shrink_to(SLICES_A_WRITE);
+        }
     }
 }
 
@@ -129,11 +156,11 @@ mod tests {
         let (mut left, mut right) = pair();
         let sizes = [0, 1, 5000, 3, 70_000, 2047, 3_000_000, 300_000, 2];
         let sent: Vec<_> = sizes.iter().map(|&size| encode(&vec![size as u8; size])).collect();
-        sent.iter().for_each(|message| left.queue(message.clone()));
+        sent.iter().for_each(|message| left.queue(Time::ZERO, message.clone()).unwrap());
         let (mut received, mut buffers) = (Vec::new(), Buffers::default());
         while received.len() < sent.len() {
             left.blocked = false;
-            left.flush().unwrap();
+            left.flush(Time::ZERO).unwrap();
             right.read(10_000, &mut buffers, &mut received).unwrap();
         }
         assert!(sent.iter().zip(&received).all(|(sent, body)| sent[LENGTH_BYTES..] == body[..]));
@@ -142,8 +169,8 @@ mod tests {
     #[test]
     fn an_absurd_length_breaks_the_link() {
         let (mut left, mut right) = pair();
-        left.queue(Bytes::from_static(&[0xff; 8]));
-        left.flush().unwrap();
+        left.queue(Time::ZERO, Bytes::from_static(&[0xff; 8])).unwrap();
+        left.flush(Time::ZERO).unwrap();
         assert!(right.read(100, &mut Buffers::default(), &mut Vec::new()).is_err());
     }
 }

@@ -10,6 +10,7 @@ pub mod probe;
 pub mod security;
 mod socket;
 mod unfinished;
+mod unsent;
 
 pub use encoders::EncoderThreads;
 pub use network::Network;

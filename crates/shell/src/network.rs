@@ -10,9 +10,10 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use bytes::Bytes;
 use indexmap::IndexSet;
 use mio::{Events, Interest, Poll, Token, Waker};
-use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time};
+use reshuffle_node::{Action, Exit, LinkId, Machine, Memory, Outbox, Time};
 use reshuffle_wire::message;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -23,6 +24,7 @@ use crate::{
     security::{Distrust, Handshakes, Security},
     socket::{self, Listener, Stream},
     unfinished::{RECOUNT_AFTER_BYTES, Unfinished, beyond_bounds},
+    unsent::UnsentBound,
 };
 
 const WAKER: Token = Token(usize::MAX);
@@ -46,6 +48,7 @@ pub struct Network {
     broken: Vec<LinkId>,
     /// Set aside for unfinished messages since they were last counted.
     uncounted_bytes: usize,
+    unsent: UnsentBound,
     out: Outbox,
     /// Why the shell itself ends the run.
     verdict: Option<Exit>,
@@ -74,11 +77,17 @@ impl Network {
             unflushed,
             broken,
             uncounted_bytes: 0,
+            unsent: UnsentBound::default(),
             out,
             started,
             probe,
             traffic,
         })
+    }
+
+    /// On a small machine, less may wait to be sent.
+    pub fn within(self, memory: Memory) -> Self {
+        Self { unsent: UnsentBound::within(memory), ..self }
     }
 
     pub fn listen(&mut self, address: &str) -> io::Result<SocketAddr> {
@@ -124,9 +133,9 @@ impl Network {
             let now = self.now();
             let exit = self.take_in(machine, now, &mut buffers).or_else(|| {
                 wake = machine.poll(now, &mut self.out).min(self.handshakes.next_deadline());
-                self.carry_out()
+                self.carry_out(now)
             });
-            self.flush();
+            self.flush(now);
             if let Some(exit) = exit {
                 self.connections.clear();
                 (self.readable, self.broken) = Default::default();
@@ -240,7 +249,7 @@ impl Network {
                 if self.connections.contains_key(&link) {
                     machine.receive(now, link, body, &mut self.out);
                 }
-                if let Some(exit) = self.carry_out() {
+                if let Some(exit) = self.carry_out(now) {
                     return Some(exit);
                 }
             }
@@ -276,26 +285,18 @@ impl Network {
         }
     }
 
-    fn carry_out(&mut self) -> Option<Exit> {
+    fn carry_out(&mut self, now: Time) -> Option<Exit> {
         let (mut actions, mut exit) = (std::mem::take(&mut self.out.actions), None);
         for action in actions.drain(..) {
             match action {
                 Action::Dial { link, address } => self.adopt(link, socket::dial(&address, &self.security)),
-                Action::Send { link, head, tail } => {
-                    if let Some(connection) = self.connections.get_mut(&link) {
-                        for piece in std::iter::once(head).chain(tail) {
-                            self.traffic.sent_bytes += piece.len() as u64;
-                            connection.queue(piece);
-                        }
-                        self.unflushed.insert(link);
-                    }
-                }
+                Action::Send { link, head, tail } => self.send(now, link, std::iter::once(head).chain(tail)),
                 Action::Close(link) => {
                     self.broken.retain(|&broken| broken != link);
                     self.connections
                         .remove(&link)
                         .into_iter()
-                        .for_each(|mut connection| _ = connection.flush());
+                        .for_each(|mut connection| _ = connection.flush(now));
                 }
                 Action::Exit(why) => exit = exit.or(Some(why)),
             }
@@ -304,9 +305,27 @@ impl Network {
         exit.or(self.verdict.take())
     }
 
-    fn flush(&mut self) {
+    /// The bounds are kept here, and not once a turn: one turn can bring a hundred thousand questions.
+    fn send(&mut self, now: Time, link: LinkId, mut pieces: impl Iterator<Item = Bytes>) {
+        let Some(connection) = self.connections.get_mut(&link) else { return };
+        let before = connection.unsent_bytes();
+        if let Err(error) = pieces.try_for_each(|piece| connection.queue(now, piece)) {
+            return self.break_link(link, &error);
+        }
+        let bytes = connection.unsent_bytes() - before;
+        self.traffic.sent_bytes += bytes as u64;
+        self.unflushed.insert(link);
+        if self.unsent.add(bytes) {
+            for link in self.unsent.beyond(self.connections.iter()) {
+                self.break_link(link, &io::Error::other("too much waits for peers that do not read"));
+            }
+        }
+    }
+
+    fn flush(&mut self, now: Time) {
         for link in std::mem::take(&mut self.unflushed) {
-            if let Some(Err(error)) = self.connections.get_mut(&link).map(Connection::flush) {
+            if let Some(Err(error)) = self.connections.get_mut(&link).map(|connection| connection.flush(now))
+            {
                 match error.kind() {
                     // The peer's last words, such as a refusal, may still be there to read.
                     io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset => {

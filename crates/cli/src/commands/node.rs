@@ -59,7 +59,8 @@ pub fn begin(name: String, security: &SecurityFlags) -> Result<(Identity, Networ
     host::keep_freed_memory();
     // By default a write beyond `ulimit -f` kills. With a handler it fails, as on any full disk.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default())?;
-    Ok((Identity { name, incarnation: host::random() as u32 }, Network::new(security.load()?)?))
+    let network = Network::new(security.load()?)?.within(host::memory());
+    Ok((Identity { name, incarnation: host::random() as u32 }, network))
 }
 
 pub fn listen(network: &mut Network, address: &str) -> Result<SocketAddr> {
