@@ -102,7 +102,13 @@ def test_a_changed_file_is_named_never_delivered_and_waited_for(up, tmp_path, co
 
     wait_until(link_is_quiet, "nothing is sent in vain")
     assert cluster.status()["epoch"] is None
+
+    def events(kind, words):
+        return sum(it["kind"] == kind and words in it["text"] for it in cluster.status()["events"])
+
+    assert (events("fault", key), events("recovery", "corpus")) == (senders, 0)
     path.write_bytes(corpus[key])
+    wait_until(lambda: events("recovery", "can read the corpus again") == senders, "the record says so")
     assert_whole(cluster.epoch(0), corpus)
     wait_until(lambda: "the job goes on" in cluster.log.read_text(), "`up` says so")
 

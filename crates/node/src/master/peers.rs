@@ -171,6 +171,9 @@ impl Master {
                 let problem = report.problem.map(clipped);
                 if let Some(problem) = problem.as_ref().filter(|_| report.is_blocked && !last.is_blocked) {
                     self.record.note(now, format!("sender {}: {problem}", node.name));
+                } else if last.is_blocked && !report.is_blocked {
+                    let line = format!("sender {} can read the corpus again", node.name);
+                    self.record.note_as(EventKind::Recovery, now, line);
                 }
                 *last = SenderReport { problem, ..report };
             }
