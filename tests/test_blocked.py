@@ -1,5 +1,6 @@
 """Faults that last until somebody acts: the job says so, loses nothing, and carries on afterwards."""
 
+import re
 import shutil
 import subprocess
 import time
@@ -157,3 +158,25 @@ def test_bench_ends_when_a_later_slice_outgrows_the_disk(tmp_path):
     done = subprocess.run(list(map(str, argv)), capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 2
     assert "for its slice" in done.stderr.splitlines()[-1]
+
+
+def test_bench_refuses_a_corpus_that_its_disk_cannot_hold(tmp_path):
+    sample_bytes = shutil.disk_usage(tmp_path).total // 50_000
+    argv = ["reshuffle", "bench", "--samples", 100_000, "--sample-size", sample_bytes, "--workers", 4]
+    argv += ["--epochs", 1, "--dir", tmp_path / "run"]
+    done = subprocess.run(list(map(str, argv)), capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 2
+    assert f"of disk, and {tmp_path / 'run'} has" in done.stderr
+    assert not (tmp_path / "run").exists()
+
+
+@pytest.mark.parametrize(
+    "arguments", ["demo", "bench --samples 400 --sample-size 20000 --workers 4 --epochs 2"]
+)
+def test_bench_and_demo_end_when_a_workers_disk_fills(arguments):
+    argv = ["prlimit", "--fsize=1000000", "reshuffle", *arguments.split()]
+    done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 2
+    assert re.match(
+        r"error: worker w\d+ cannot write to its disk: .* make room", done.stderr.splitlines()[-1]
+    )

@@ -38,6 +38,12 @@ pub fn memory() -> Memory {
     Memory { bytes: group_limits.chain(getrlimit(Resource::As).current).fold(machine_bytes, u64::min) / 2 }
 }
 
+/// The room on the disk where `path` is or would be made, if that file system keeps count.
+pub fn free_bytes(path: &Path) -> Option<u64> {
+    let disk = std::path::absolute(path).ok()?.ancestors().find_map(|it| rustix::fs::statvfs(it).ok())?;
+    (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
 /// TLS allocates every record and frees them by the dozen. Left alone, glibc hands that memory back to the
 /// kernel each time, and faults it in again.
 pub fn keep_freed_memory() {

@@ -1,5 +1,6 @@
 //! Running a real cluster under stand-in trainers, checking all that they get, and measuring it.
 
+mod room;
 mod trainer;
 mod usage;
 
@@ -55,8 +56,12 @@ pub fn measure(
 ) -> Result<Outcome> {
     let temporary = tempfile::Builder::new().prefix("reshuffle-bench-").tempdir();
     let temporary = temporary.context("cannot make a temporary folder; set TMPDIR")?;
+    let dir = dir.unwrap_or(temporary.path());
+    // A generated corpus need not be hashed to know that it is too large.
+    let known_bytes = if let Location::Synthetic(it) = corpus { it.sizes().bytes() } else { 0 };
+    room::for_slices(dir, known_bytes, nodes)?;
     let began = Instant::now();
-    let mut cluster = Cluster::start(dir.unwrap_or(temporary.path()), corpus, job, nodes)?;
+    let mut cluster = Cluster::start(dir, corpus, job, nodes)?;
     let up_s = began.elapsed().as_secs_f64();
     let is_fresh = cluster.status().is_some_and(|status| status.epoch.is_none());
     ensure!(
@@ -64,6 +69,8 @@ pub fn measure(
         "{} has run before, so its disks are not empty; give a new --dir",
         cluster.folder.path.display()
     );
+
+    room::for_job(dir, &job.spec(&cluster.manifest), nodes)?;
 
     let sockets: Vec<_> = cluster.nodes().filter_map(|node| node.socket.clone()).collect();
     let (manifest, stop) = (cluster.manifest.clone(), AtomicBool::new(false));
@@ -124,9 +131,16 @@ fn watch(
         for dir in cluster.nodes().filter(|node| node.role == "worker").filter_map(|node| node.dir.as_ref()) {
             peak.cover(dir);
         }
-        let Some(Status { epochs, next: Some(next), .. }) = cluster.status() else { continue };
+        let Some(Status { epochs, workers, next: Some(next), .. }) = cluster.status() else {
+            room::for_master(&cluster.folder.path)?;
+            continue;
+        };
+        // A real job would wait for its disks, or go on with less side information. Neither is worth timing.
+        let ailing =
+            workers.iter().find_map(|it| Some(format!("worker {} {}", it.name, it.problem.as_ref()?)));
         // What only the epoch after the last runs into spoils nothing.
-        if let Some(why) = next.blocked.filter(|_| next.epoch.is_none_or(|it| training.epochs.contains(&it)))
+        if let Some(why) =
+            next.blocked.or(ailing).filter(|_| next.epoch.is_none_or(|it| training.epochs.contains(&it)))
         {
             bail!("{why}");
         }
