@@ -30,6 +30,19 @@ Against a real worker, installed with `pip install .`, three runs of `python ben
 (4.1 to 5.2 GB/s; the machine was busy, and the worst single round was 63%). Three later runs, at e9c392e, gave 95% each
 (4.7 to 5.0 GB/s, worst round 91%).
 
+**Keeping the files open, and going back on it.** For tiny samples a slice came to keep both files, and to open them afresh if they were
+2 ms old. But only a read looks at their age, so a slice that nobody read kept a wiped disk's room, and its worker could wait for ever.
+Closing them whenever the trainer waits misses loader processes, which just sit idle. A worker that was dead during the wipe cannot
+truncate its old file. A thread to close them does not survive a fork. So the data file is opened for each read again, and only the lease
+file, of one block, is kept. That costs about 4 microseconds a read. The same benchmark, on a debug build and a busy machine, two runs each:
+
+| `--sample-size` | 1,000 | 16,000 | 125,000 | 1,000,000 |
+|---|---|---|---|---|
+| kept open | 75%, 70% | 94%, 93% | 93%, 95% | 94%, 95% |
+| opened for each read | 42%, 40% | 75%, 78% | 86%, 86% | 93%, 93% |
+
+A Rust caller that reads without pause, as `bench` does, can hold a `Reader` and open it once.
+
 **A timeout must name somebody.** With a floor of 0.2 s and then 0.5 s on timeouts, `epoch(t, timeout=0)` named nobody: the
 worker's next heartbeat tells the master that a trainer is waiting, and only then does the answer come back. Now a timeout
 ends as soon as it has both run out and been explained, or after 1.5 s if that is later.

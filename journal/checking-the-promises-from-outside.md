@@ -150,5 +150,5 @@ around releases. The job stalled for good, though the slice fitted. There were t
 
 With the first mended, 1 run of 6 still stalled. With all three, none of 7 did, in 670 epochs.
 
-Left as it is: a trainer's slice keeps the data file open. If that is deleted, its blocks stay taken until the slice is dropped, and a
-file system without room for both waits. Opening the file for each read would end that, at a cost to small samples that was not measured.
+A trainer's slice also kept the data file open. If that was deleted, its blocks stayed taken, and a file system without room for both
+waited. It is now [opened for each read](a-client-that-holds-nothing.md).

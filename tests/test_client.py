@@ -144,6 +144,19 @@ def test_a_reader_rides_out_a_restart_on_a_wiped_disk(up, corpus):
     assert list(part) == [corpus[key] for key in part.keys]
 
 
+def test_a_slice_keeps_none_of_a_wiped_disks_room(up, corpus):
+    """Not even one that is never read again, as in a loader process that waits for the next epoch."""
+    cluster = up(2)
+    part, folder = cluster.epoch(0)["w0"], Path(cluster.nodes["w0"]["dir"])
+    with (folder / "reshuffle.data").open("rb") as data:
+        assert part[0] == corpus[part.keys[0]]
+        cluster.kill("w0")
+        shutil.rmtree(folder)
+        descriptors = [it for it in Path("/proc/self/fd").iterdir() if it.exists()]
+        holders = [it.name for it in descriptors if os.path.samestat(it.stat(), os.fstat(data.fileno()))]
+        assert holders == [str(data.fileno())]
+
+
 def test_damage_under_a_reader_is_repaired(up, corpus):
     cluster = up(2)
     part = cluster.epoch(0)["w0"]
