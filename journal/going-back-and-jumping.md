@@ -42,7 +42,8 @@ What the link fetched early for the next epoch is lost when trainers ask for ano
 what they hold, but a fill sends a sample if any one of its holders lacks it. So:
 
 - The relays note their count when the goal's epoch changes, and `status` shows that as `abandoned_bytes`, inside `link_bytes`. The
-  master cannot take the figure itself, as its copy of the counts is up to 0.2 s old, and dies with it.
+  master cannot take the figure itself, as its copy of the counts is up to 0.2 s old, and dies with it. It does take it for a
+  relay that died before the turn: of 2.5 MB that such a relay had carried, none was shown as abandoned, and the jump seemed to cost 1.13 passes.
 - The link used to go on until a majority had asked for the jump. Now it rests while more workers ask for another epoch than for the goal.
   With `uncoded`, and one trainer of 12 asking early, the jump's line fell from 1.75 passes to under 1.05
   (`test_the_link_rests_once_a_trainer_asks_for_a_jump`).

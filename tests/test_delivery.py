@@ -234,6 +234,18 @@ def test_a_jump_abandons_the_stream_that_is_under_way(up, larger, rate):
     assert figures(cluster, "link_bytes")[-1] - turned["next"]["link_bytes"] <= 1.05 * corpus_bytes
 
 
+def test_what_a_dead_relay_carried_for_a_skipped_epoch_is_abandoned_too(up, larger):
+    folder, _, corpus_bytes = larger
+    cluster = up(12, "--disk", corpus_bytes * 5 // 12, corpus=folder)
+    cluster.epoch(1000)
+    status = at_rest(cluster, lambda status: all(worker["ready"] for worker in status["workers"]))
+    assert status["next"]["link_bytes"] > corpus_bytes / 10
+    cluster.kill("r0")
+    cluster.restart("r0")
+    cluster.epoch(5)
+    assert figures(cluster, "abandoned_bytes")[-1] == pytest.approx(status["next"]["link_bytes"], rel=0.02)
+
+
 @pytest.mark.parametrize(("slices", "release"), [(4.3, False), (3.1, True)])
 def test_the_next_epoch_arrives_while_trainers_train(up, larger, slices, release):
     folder, corpus, corpus_bytes = larger

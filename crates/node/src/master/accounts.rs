@@ -26,9 +26,9 @@ impl Accounts {
         let mut was_missing = false;
         for (serial, tally) in tallies {
             if serial == record.state.serial() + 1 {
-                self.tallies.insert((serial, relay), tally);
+                self.keep(serial, relay, tally);
             } else if let Some(figures) = record.epochs.last_mut().filter(|last| last.serial == serial) {
-                let is_first = self.tallies.insert((serial, relay), tally).is_none();
+                let is_first = self.keep(serial, relay, tally);
                 let (total, saved_bytes) = (self.total(serial), figures.link_bytes);
                 // An earlier master may have counted relays that this one has not heard from.
                 if total.link_bytes.saturating_add(figures.control_bytes) >= saved_bytes {
@@ -38,6 +38,20 @@ impl Accounts {
             }
         }
         was_missing
+    }
+
+    /// Returns whether it is this relay's first. One that was sent before a turn may come after it.
+    fn keep(&mut self, serial: u64, relay: Incarnation, tally: Tally) -> bool {
+        let last = self.tallies.get(&(serial, relay));
+        let abandoned_bytes = tally.abandoned_bytes.max(last.map_or(0, |last| last.abandoned_bytes));
+        self.tallies.insert((serial, relay), Tally { abandoned_bytes, ..tally }).is_none()
+    }
+
+    /// The link turns to another epoch. Live relays will say more exactly what was in vain; dead ones cannot.
+    pub fn abandon(&mut self, serial: u64) {
+        for (_, tally) in self.tallies.range_mut((serial, 0)..=(serial, Incarnation::MAX)) {
+            tally.abandoned_bytes = tally.link_bytes;
+        }
     }
 
     pub fn total(&self, serial: u64) -> Tally {

@@ -85,6 +85,10 @@ impl Master {
         }
         self.goals_set += 1;
         let state = &self.record.state;
+        let under_way = self.pursuit.as_ref().filter(|pursuit| pursuit.release_serial == state.serial());
+        if under_way.zip(wanted).is_some_and(|(pursuit, (epoch, _))| pursuit.goal.epoch != epoch) {
+            self.accounts.abandon(state.serial() + 1);
+        }
         self.pursuit = wanted.map(|(epoch, stream)| Pursuit {
             goal: Goal { id: self.goals_set, epoch, stream },
             roster_version: state.roster.version,
