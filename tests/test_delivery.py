@@ -1,18 +1,20 @@
 """What arrives, and how many bytes cross the link for it."""
 
+import contextlib
 import hashlib
 import json
 import os
 import random
+import re
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, assert_whole, peak_memory_bytes, wait_until, write_corpus
+from cluster import PATIENCE_S, assert_whole, in_parallel, peak_memory_bytes, wait_until, write_corpus
 from faults.run import SCHEMES
+from test_metrics import get, restart_with_metrics
 
 # What a sender keeps of its latest blocks once the link has lost a frame.
 REPAIR_CACHE_BYTES = 128 << 20
@@ -216,22 +218,52 @@ def test_the_link_rests_once_a_trainer_asks_for_a_jump(up, larger):
     assert figures(cluster, "link_bytes")[-1] <= 1.05 * corpus_bytes
 
 
-@pytest.mark.parametrize("rate", ["25Mbit", "100Mbit"])
-def test_a_jump_abandons_the_stream_that_is_under_way(up, larger, rate):
+@pytest.mark.parametrize(("mbit", "under_way"), [(25, 1001), (100, 2000)])
+def test_a_jump_abandons_the_stream_that_is_under_way(up, larger, mbit, under_way):
     """The relay has 0.1 s of the link queued, which at the higher rate is 8% of a pass.
 
-    On a slow machine the stream may end before the jump. The sender's and the relay's own tests of
-    withdrawing do not depend on that.
+    Every jump must keep the limit, and they go on until one is seen to have met such a queue. At the higher
+    rate the next epoch's stream is too short to aim at, so there the jump cuts into another jump.
     """
     folder, corpus, corpus_bytes = larger
-    cluster = up(12, "--rate", rate, "--disk", corpus_bytes * 5 // 12, corpus=folder)
-    cluster.epoch(1000)
-    wait_until(lambda: cluster.status()["next"]["sent"] > 0, "epoch 1001 is under way")
-    with ThreadPoolExecutor() as threads:
-        parts = threads.submit(cluster.epoch, 5)
-        turned = wait_until(lambda: (it := cluster.status())["next"]["epoch"] == 5 and it, "the link turns")
-    assert_whole(parts.result(), corpus)
-    assert figures(cluster, "link_bytes")[-1] - turned["next"]["link_bytes"] <= 1.05 * corpus_bytes
+    cluster = up(12, "--rate", f"{mbit}Mbit", "--disk", corpus_bytes * 5 // 12, corpus=folder)
+    relay_metrics = restart_with_metrics(cluster, "r0")
+
+    def ask_and_leave(worker):
+        def leave(_):
+            raise InterruptedError
+
+        with contextlib.suppress(InterruptedError):
+            cluster.connect(worker).epoch(under_way, PATIENCE_S, on_wait=leave)
+
+    def dropped_bytes():
+        """What has entered the relay and never crossed the link."""
+        status = at_rest(cluster, lambda status: all(worker["ready"] for worker in status["workers"]))
+        received = re.search(
+            r"^reshuffle_node_received_bytes\S* (\S+)", get(relay_metrics, "/metrics")[1], re.M
+        )
+        return float(received[1]) - sum(it["link_bytes"] for it in [*status["epochs"], status["next"]])
+
+    def is_under_way():
+        status = cluster.status()
+        return status["epoch"] == under_way or (
+            status["next"]["epoch"] == under_way and status["next"]["sent"] > 0
+        )
+
+    def jump_meets_a_queue():
+        cluster.epoch(5)
+        before = dropped_bytes()
+        cluster.epoch(1000)
+        if under_way != 1001:
+            at_rest(cluster, lambda status: all(worker["ready"] for worker in status["workers"]))
+            in_parallel(ask_and_leave, cluster.workers)
+        wait_until(is_under_way, "the stream is under way")
+        assert_whole(cluster.epoch(5), corpus)
+        dropped, jump = dropped_bytes() - before, cluster.status()["epochs"][-1]
+        assert jump["link_bytes"] - jump["abandoned_bytes"] <= 1.05 * corpus_bytes
+        return dropped >= 0.9 * 0.1 * mbit * 1e6 / 8
+
+    wait_until(jump_meets_a_queue, "a jump meets a full queue")
 
 
 def test_what_a_dead_relay_carried_for_a_skipped_epoch_is_abandoned_too(up, larger):
