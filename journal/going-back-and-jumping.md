@@ -36,6 +36,10 @@ has `resume_at`, which is the next epoch once the saved one is over. Two ways to
 a finished epoch, `part` and `dropped_keys` would have no answer in it, and a loop that logs them would fail only on that rare resume.
 If the state's `epoch` itself moved on, a loop with its own counter would silently train on the finished epoch twice.
 
+Is it within the 1.05 passes that going back may cost? Yes, even at its worst. With 85% and 98% of the stream sent, the extra was 5.58 and
+5.78 epochs' bytes, or 0.88 and 0.92 of a pass, of which 0.61 and 0.66 were fetched plain. The struck period came to 1.04 and 1.07 passes,
+but it holds two requests: the one that goes back, and the ordinary epoch after it. So this was left as it is.
+
 ## Jumping
 
 What the link fetched early for the next epoch is lost when trainers ask for another. Little of it can be saved. Workers never asked for
