@@ -1,5 +1,6 @@
 """Bad input gets one line that names the cause, a non-zero exit, and loses nothing."""
 
+import json
 import os
 import signal
 import socket
@@ -153,3 +154,22 @@ def test_up_leaves_no_node_behind(up, number):
     cluster.signal("w1", signal.SIGSTOP)
     os.kill(cluster.pid, number)
     wait_until(lambda: not any(is_running(node["pid"]) for node in cluster.nodes.values()), "all have ended")
+
+
+def test_up_under_nohup_outlives_its_terminal(start, corpus, tmp_path):
+    run = tmp_path / "run0"
+    argv = ["nohup", "reshuffle", *map(str, start)]
+    streams = {"stdin": subprocess.DEVNULL, "stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE}
+    with subprocess.Popen(argv, **streams) as job:
+        try:
+            assert any(b"/metrics" in line for line in job.stderr)
+            job.send_signal(signal.SIGHUP)
+            job.stderr.close()
+            # `up` tells of each death, to nobody. It must be there to see the second.
+            for node in json.loads((run / "cluster.json").read_text())["nodes"][-2:]:
+                os.kill(node["pid"], signal.SIGKILL)
+                wait_until(lambda node=node: not os.path.exists(f"/proc/{node['pid']}"), "it is reaped")
+                subprocess.run(["reshuffle", "members", run, "add", "w0"], check=True, timeout=PATIENCE_S)
+            assert job.poll() is None
+        finally:
+            job.terminate()

@@ -25,6 +25,14 @@ pub fn allow_many_files() {
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
+pub fn ignores_signal(signal: libc::c_int) -> bool {
+    // SAFETY: zeroes are a valid action, and with no new action the call only fills in the present one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
 /// Half of what the machine, the control group and `ulimit -v` allow.
 pub fn memory() -> Memory {
     let machine = rustix::system::sysinfo();

@@ -1,6 +1,9 @@
 //! Logs go to standard error, as text for people or as one JSON object a line for programs.
 
-use std::{io, sync::OnceLock};
+use std::{
+    io::{self, Write},
+    sync::OnceLock,
+};
 
 use clap::ValueEnum;
 use tracing::{Level, level_filters::LevelFilter};
@@ -60,12 +63,17 @@ pub fn to_args() -> Vec<String> {
 
 /// A line for whoever started the program, which needs no time or level unless a program reads it.
 pub fn tell(line: &str) {
-    if is_json() { tracing::info!("{line}") } else { eprintln!("{line}") }
+    if is_json() { tracing::info!("{line}") } else { print_line(line) }
 }
 
 /// The program's last line.
 pub fn tell_fatal(line: &str) {
-    if is_json() { tracing::error!(fatal = true, "{line}") } else { eprintln!("error: {line}") }
+    if is_json() { tracing::error!(fatal = true, "{line}") } else { print_line(&format!("error: {line}")) }
+}
+
+/// `eprintln!` would panic on a closed terminal or a full disk, and take the whole job with it.
+fn print_line(line: &str) {
+    _ = writeln!(io::stderr(), "{line}");
 }
 
 /// What [`tell_fatal`] was given, if this line of a log is from it.

@@ -71,8 +71,12 @@ impl Cluster {
             security_args,
             interrupted: Arc::default(),
         };
-        for signal in [SIGINT, SIGTERM, SIGHUP] {
+        for signal in [SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, cluster.interrupted.clone())?;
+        }
+        // Under `nohup` the job must outlive its terminal.
+        if !host::ignores_signal(SIGHUP) {
+            signal_hook::flag::register(SIGHUP, cluster.interrupted.clone())?;
         }
         let workers_before = cluster.workers_of_last_run();
         let description_before = fs::read(cluster.folder.description());
