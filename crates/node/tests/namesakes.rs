@@ -10,7 +10,7 @@ const FIRST: LinkId = LinkId(1);
 const SECOND: LinkId = LinkId(2);
 
 fn clash() -> Stage {
-    let mut stage = Stage::new(1);
+    let mut stage = Stage::new(1, Default::default());
     [FIRST, SECOND].into_iter().for_each(|link| stage.greet(link, "w0", WORKER));
     stage
 }

@@ -13,7 +13,7 @@ const SENDER: LinkId = LinkId(9);
 
 /// Two workers complete the barrier of epoch 0. Each gives an outlook if it is given a horizon.
 fn sent_at_the_release(horizons: [Option<u32>; 2], goals_late: u64) -> Vec<Range<u32>> {
-    let (mut stage, workers) = (Stage::new(2), [LinkId(1), LinkId(2)]);
+    let (mut stage, workers) = (Stage::new(2, Default::default()), [LinkId(1), LinkId(2)]);
     let asking = WorkerReport { roster_version: 1, asking: Some(0), ..WorkerReport::default() };
     for (link, name) in workers.into_iter().zip(["w0", "w1"]) {
         stage.greet(link, name, WORKER);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{frame::Incarnation, repair::RepairMode, status::Status};
 
 /// Raised whenever any message changes shape.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 
 /// Each master that takes over has a higher one. Orders of an older term are refused.
 pub type Term = u64;
@@ -122,6 +122,8 @@ pub enum ToMaster {
     Present {
         number: u64,
     },
+    /// Said again and again while a relay holds bursts back because its workers' queues are long.
+    Swamped,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -184,6 +186,18 @@ pub struct SenderReport {
     pub problem: Option<String>,
     /// The problem will not pass until somebody acts.
     pub is_blocked: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charge {
+    /// This relay's share of the cap.
+    pub bits_per_second: Option<u64>,
+    /// The release that bytes now count towards.
+    pub serial: u64,
+    /// The goal's.
+    pub epoch: Option<Epoch>,
+    pub workers: u32,
+    pub relays: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -255,14 +269,8 @@ pub enum Order {
         segments: Range<u32>,
     },
 
-    /// To a relay: its share of the cap, the release that bytes now count towards, the goal's epoch, and
-    /// how many workers to expect.
-    Charge {
-        bits_per_second: Option<u64>,
-        serial: u64,
-        epoch: Option<Epoch>,
-        workers: u32,
-    },
+    /// To a relay.
+    Charge(Charge),
 
     Status(Box<Status>),
     /// To a worker whose name another process claims. Answered by `Present` with the same number.

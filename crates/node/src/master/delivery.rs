@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reshuffle_plan::{Epoch, Needs, SEGMENTS};
 use reshuffle_wire::{
-    control::{GoalId, Order, RelayAddress},
+    control::{Charge, GoalId, Order, RelayAddress},
     status::Presence,
 };
 
@@ -33,17 +33,18 @@ impl Master {
         });
         self.relays = listed.collect();
         let (goal, state, mut orders) = (self.goal(), &self.record.state, Vec::new());
-        let share = self.record.link.bits_per_second.map(|rate| rate / self.relays.len().max(1) as u64);
-        let charge = (share, state.serial() + 1, goal.map(|goal| goal.epoch), state.roster.members.count());
+        let (serial, epoch) = (state.serial() + 1, goal.map(|goal| goal.epoch));
+        let (workers, relays) = (state.roster.members.count(), self.relays.len() as u32);
         for (&link, node) in &mut self.nodes {
             let (told, is_sender) = (&mut node.told, matches!(node.kind, NodeKind::Sender(_)));
             orders.extend(
                 introductions(told, &self.record, is_sender.then_some(&self.relays))
                     .map(|order| (link, order)),
             );
+            let bits_per_second = self.record.link.bits_per_second.map(|cap| self.shares.of(link, cap));
+            let charge = Charge { bits_per_second, serial, epoch, workers, relays };
             if !is_sender && told.charge.replace(charge) != Some(charge) {
-                let (bits_per_second, serial, epoch, workers) = charge;
-                orders.push((link, Order::Charge { bits_per_second, serial, epoch, workers }));
+                orders.push((link, Order::Charge(charge)));
             }
             if let Some(goal) = goal.filter(|goal| is_sender && !told.pursues(goal.id)) {
                 told.directive = Some((state.roster.version, state.serial(), Some(goal.id)));

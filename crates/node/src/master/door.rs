@@ -90,7 +90,10 @@ impl Master {
                 return Ok(());
             }
             Role::Sender { .. } => NodeKind::Sender(SenderReport::default()),
-            Role::Relay { address } => NodeKind::Relay { address: clipped(address) },
+            Role::Relay { address } => {
+                self.shares.join(link);
+                NodeKind::Relay { address: clipped(address) }
+            }
         };
         self.catch_up(now, term_seen, None, out);
         let old_links =

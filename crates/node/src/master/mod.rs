@@ -10,6 +10,7 @@ mod peers;
 mod record;
 mod repeat;
 mod roster;
+mod shares;
 mod status;
 mod sweep;
 
@@ -28,6 +29,7 @@ pub(crate) use self::status::some_of;
 use self::{
     accounts::Accounts,
     peers::{Node, Peer, WorkerSlot},
+    shares::Shares,
     sweep::Sweep,
 };
 use crate::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals, machine::ms};
@@ -60,6 +62,7 @@ pub struct Master {
     /// Senders and relays.
     nodes: BTreeMap<LinkId, Node>,
     relays: Vec<RelayAddress>,
+    shares: Shares,
     pursuit: Option<Pursuit>,
     goals_set: u64,
     accounts: Accounts,
@@ -124,6 +127,7 @@ impl Master {
             workers: BTreeMap::new(),
             nodes: BTreeMap::new(),
             relays: Vec::new(),
+            shares: Shares::default(),
             pursuit: None,
             goals_set: 0,
             accounts: Accounts::default(),
@@ -183,6 +187,7 @@ impl Master {
             self.release_if_ready(now, out);
             self.choose_goal(out);
             self.consider_repeating(now, out);
+            self.shares.weigh(now);
             self.brief_nodes(out);
             self.drive_stream(now, out);
             self.brief_workers(out);

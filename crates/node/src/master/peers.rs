@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use reshuffle_plan::{Epoch, Needs, WorkerIx};
 use reshuffle_wire::{
-    control::{GoalId, GoalProgress, Order, Outlook, RelayAddress, SenderReport, ToMaster, WorkerReport},
+    control::{
+        Charge, GoalId, GoalProgress, Order, Outlook, RelayAddress, SenderReport, ToMaster, WorkerReport,
+    },
     frame::Incarnation,
     status::{EventKind, Presence},
 };
@@ -54,7 +56,7 @@ pub struct Told {
     pub directive: Option<(u64, u64, Option<GoalId>)>,
     pub stream_over: Option<GoalId>,
     pub fetch_the_rest: Option<GoalId>,
-    pub charge: Option<(Option<u64>, u64, Option<Epoch>, u32)>,
+    pub charge: Option<Charge>,
     pub waiting_for: String,
     /// Alternates, so that a quiet link carries a word every other time that the master speaks.
     pub reassured: bool,
@@ -189,6 +191,7 @@ impl Master {
                     self.save(out);
                 }
             }
+            (ToMaster::Swamped, NodeKind::Relay { .. }) => self.shares.swamped(link),
             _ => {}
         }
     }
@@ -234,6 +237,7 @@ impl Master {
         }
         if let Some(node) = self.nodes.remove(&link) {
             self.record.note(now, format!("{} {} is gone", node.kind.role(), node.name));
+            self.shares.leave(link);
             self.pursuit.iter_mut().for_each(|pursuit| pursuit.sweep.take_back(link));
         }
     }

@@ -20,14 +20,19 @@ use crate::{LinkId, Outbox, Time, machine::ms};
 /// A worker that takes nothing in for this long is not waited for, and one that is sent nothing for this
 /// long has no say in whether the link is too fast.
 const PATIENCE: Duration = ms(1000);
+/// With no cap, all that the senders have waiting could cross in one instant.
+const JUDGE_AFTER_BYTES: u64 = 8 << 20;
+const MIN_LONG_QUEUE_BYTES: u64 = 1 << 20;
 
 pub struct Audience {
     workers: FxHashMap<LinkId, Listener>,
     by_address: FxHashMap<Address, SmallVec<[LinkId; 1]>>,
     loss: Loss,
     seed: u64,
+    relays: u64,
     swamped: bool,
     judge_at: Time,
+    unjudged_bytes: u64,
 }
 
 struct Listener {
@@ -50,11 +55,24 @@ impl Listener {
 impl Audience {
     pub fn new(seed: u64) -> Self {
         let (workers, by_address, loss) = Default::default();
-        Self { workers, by_address, loss, seed, swamped: false, judge_at: Time::ZERO }
+        Self {
+            workers,
+            by_address,
+            loss,
+            seed,
+            relays: 1,
+            swamped: false,
+            judge_at: Time::ZERO,
+            unjudged_bytes: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
         self.workers.len()
+    }
+
+    pub fn share_with(&mut self, relays: u32) {
+        self.relays = relays.max(1).into();
     }
 
     pub fn set_loss(&mut self, loss: Loss) {
@@ -101,6 +119,7 @@ impl Audience {
         let (full_at, mut overflows) = (8 * self.long_queue_bytes(), 0);
         let mut deliver = |link: LinkId, worker: &mut Listener| {
             worker.sent_at = now;
+            self.unjudged_bytes += message.len() as u64;
             if worker.backlog() >= full_at {
                 overflows += 1;
             } else if let Some((head, tail)) = worker.path.carry(message) {
@@ -125,9 +144,11 @@ impl Audience {
 
     /// Whether the workers at large, and not just a few, are falling behind.
     pub fn is_swamped(&mut self, now: Time) -> bool {
-        if now >= self.judge_at {
-            self.judge_at = now + ms(1);
-            let (long, mut busy, mut behind) = (self.long_queue_bytes(), 0, 0);
+        if now >= self.judge_at || self.unjudged_bytes >= JUDGE_AFTER_BYTES {
+            (self.judge_at, self.unjudged_bytes) = (now + ms(1), 0);
+            // A worker has a queue at every relay. What waits here can no longer go through a faster one.
+            let long = (self.long_queue_bytes() / self.relays).max(MIN_LONG_QUEUE_BYTES);
+            let (mut busy, mut behind) = (0, 0);
             for worker in self.workers.values() {
                 if worker.backlog() <= long {
                     busy += usize::from(now < worker.sent_at + PATIENCE);
@@ -142,6 +163,6 @@ impl Audience {
     }
 
     fn long_queue_bytes(&self) -> u64 {
-        ((1 << 30) / self.workers.len().max(1) as u64).clamp(1 << 20, 8 << 20)
+        ((1 << 30) / self.workers.len().max(1) as u64).clamp(MIN_LONG_QUEUE_BYTES, 8 << 20)
     }
 }

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use reshuffle_plan::JobId;
 use reshuffle_wire::{
-    control::{Order, Role, ToMaster},
+    control::{Charge, Order, Role, ToMaster},
     frame::Incarnation,
     message::{self, Malformed},
     relay::{Address, Envelope, FromRelay, Purpose, ToRelay, Wanted},
@@ -30,6 +30,7 @@ const MAX_FETCHES_A_WORKER: usize = 8;
 /// How long a relay that has just appeared holds the stream for workers that have yet to find it.
 const GATHER_FOR: Duration = ms(1000);
 const TALLY_EVERY: Duration = ms(20);
+const COMPLAIN_EVERY: Duration = ms(50);
 
 pub struct RelayConfig {
     pub identity: Identity,
@@ -52,6 +53,7 @@ pub struct Relay {
     /// Counts from the first sender's hello.
     gather_until: Option<Time>,
     tally_at: Time,
+    complain_at: Time,
 }
 
 struct Feeder {
@@ -88,6 +90,7 @@ impl Relay {
             expected_workers: 0,
             gather_until: None,
             tally_at: Time::ZERO,
+            complain_at: Time::ZERO,
         }
     }
 
@@ -99,10 +102,11 @@ impl Relay {
                 }
                 self.audience.set_loss(link.loss);
             }
-            Order::Charge { bits_per_second, serial, epoch, workers } => {
+            Order::Charge(Charge { bits_per_second, serial, epoch, workers, relays }) => {
                 self.wire.charge(bits_per_second, serial);
                 epoch.into_iter().for_each(|epoch| self.wire.work_towards(epoch));
                 self.expected_workers = workers as usize;
+                self.audience.share_with(relays);
                 self.senders.values_mut().for_each(|feeder| feeder.ack_is_due = true);
             }
             _ => {}
@@ -237,7 +241,7 @@ impl Relay {
     fn forward(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
         let gathering =
             self.gather_until.is_some_and(|until| now < until) && self.audience.len() < self.expected_workers;
-        let held = gathering || self.audience.is_swamped(now);
+        let mut held = gathering || self.audience.is_swamped(now);
         while let Some(Parcel { sender, cargo, .. }) = self.wire.take_crossed(now, held) {
             match cargo {
                 Cargo::Burst { envelope: Envelope { to, purpose, .. }, message } => {
@@ -247,6 +251,7 @@ impl Relay {
                         feeder.ack_is_due = true;
                     }
                     self.wire.tally().overflows += self.audience.deliver(now, &to, &message, out);
+                    held = held || self.audience.is_swamped(now);
                 }
                 Cargo::Fetched { ticket } => {
                     if let Some(Fetch { worker, number, .. }) = self.fetches.remove(&ticket) {
@@ -305,6 +310,10 @@ impl Machine for Relay {
         }
 
         let mut wake = self.master.poll(now, out, || Role::Relay { address: self.address.clone() });
+        if next_crossing.is_some() && self.audience.is_swamped(now) && now >= self.complain_at {
+            self.master.send(&ToMaster::Swamped, out);
+            self.complain_at = now + COMPLAIN_EVERY;
+        }
         // An idle link is tallied at once, so that an epoch's figures are whole by its release.
         let tally_is_due = self.wire.has_news() && (now >= self.tally_at || next_crossing.is_none());
         if tally_is_due || self.master.heartbeat_is_due(now) {

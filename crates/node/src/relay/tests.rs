@@ -1,6 +1,7 @@
 use reshuffle_wire::relay::{Receivers, frames_head};
 
 use super::*;
+use crate::Action;
 
 fn relay() -> Relay {
     let identity = Identity { name: "r0".into(), incarnation: 1 };
@@ -40,4 +41,29 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
     };
     assert!(send(Purpose::Repair).is_ok());
     assert!(send(Purpose::Stream).is_err());
+}
+
+/// A relay with no cap, as one of so many, and 240 workers that have yet to read anything. Returns how many
+/// of 64 bursts of 256 KiB for all of them it takes in one instant, and whether it then tells the master.
+fn bursts_taken(relays: u32) -> (u64, bool) {
+    let (mut relay, now, sender, out) = (relay(), Time::ZERO, LinkId(0), &mut Outbox::default());
+    let charge = Charge { bits_per_second: None, serial: 1, epoch: None, workers: 240, relays };
+    relay.obey(Order::Charge(charge), out);
+    (1..=240).for_each(|worker| relay.audience.attach(now, LinkId(worker), format!("w{worker}")));
+    relay.senders.insert(sender, Feeder::new(2, now));
+    let mut message = frames_head((256 << 10) - frames_head(0).len());
+    message.resize(256 << 10, 0);
+    for message in vec![Bytes::from(message); 64] {
+        let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Stream, payload_bytes: 0 };
+        relay.hear_sender(now, sender, ToRelay::Burst(envelope), message).unwrap();
+    }
+    relay.poll(now, out);
+    let swamped = message::encode(&ToMaster::Swamped);
+    let complains = out.actions.iter().any(|it| matches!(it, Action::Send { head, .. } if *head == swamped));
+    (relay.senders[&sender].forwarded_bytes >> 18, complains)
+}
+
+#[test]
+fn several_relays_together_queue_about_as_much_as_one() {
+    assert_eq!([1, 2, 4].map(bursts_taken), [(18, true), (9, true), (5, true)]);
 }

@@ -8,7 +8,7 @@ use reshuffle_node::{
 };
 use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
 use reshuffle_wire::{
-    control::{FromMaster, Order, PROTOCOL_VERSION, Role, ToMaster},
+    control::{FromMaster, LinkSettings, Order, PROTOCOL_VERSION, Role, ToMaster},
     message::{self, LENGTH_BYTES},
 };
 
@@ -29,12 +29,12 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub fn new(workers: usize) -> Self {
+    pub fn new(workers: usize, link: LinkSettings) -> Self {
         let sizes = SizeProfile::of(4, |_| 1);
         let config = MasterConfig {
             spec: JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 0.5, sizes, corpus: [0; 32] },
             members: Membership::numbered(workers).unwrap(),
-            link: Default::default(),
+            link,
             corpus: Default::default(),
             evict_after: Duration::from_secs(600),
         };
