@@ -229,6 +229,7 @@ impl Shelf {
         self.next = None;
         if !self.intake.has_room(label.size) && self.intake.has_spent() {
             self.sync(now);
+            self.intake.make_headroom(label.size).into_iter().for_each(|victim| self.discard(victim));
         }
         let Some(victims) = self.intake.make_room(label.sample, label.size) else { return false };
         victims.into_iter().for_each(|victim| self.discard(victim));

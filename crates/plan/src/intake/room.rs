@@ -6,6 +6,14 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 use super::{Entry, Intake, Place};
 use crate::{JobSpec, SampleId};
 
+/// A layout that fits needs a few syncs for room, each winning about half as much as the last.
+const CRAMPED_AFTER_SYNCS: u32 = 16;
+/// What a cramped disk keeps free after a sync: a share of it, up to this much.
+const HEADROOM_DIVISOR: u64 = 128;
+const MAX_HEADROOM_BYTES: u64 = 256 << 10;
+/// Samples so large that fewer fit in the headroom are worth a sync each.
+const LEAST_SAMPLES_IN_HEADROOM: u64 = 16;
+
 /// The most sample bytes that a worker may hold at any instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Budget {
@@ -113,6 +121,21 @@ impl Intake {
         let victims = self.evict(short, Claim::Trainer, may_take)?;
         self.pushed_out += victims.iter().filter(|&&victim| self.entries[victim].offered).count() as u32;
         Some(victims)
+    }
+
+    /// The samples to remove after a sync that was made to find room for `size` bytes. A disk that is too
+    /// small for the layout stays full to the last byte, and each block would need a sync to free the side
+    /// information of the one before. So what must go anyway goes a batch at a time.
+    pub fn make_headroom(&mut self, size: u64) -> Vec<SampleId> {
+        let headroom = (self.limit() / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES);
+        // While trainers are in the way, room comes from them.
+        if self.lingering > 0 || size > headroom / LEAST_SAMPLES_IN_HEADROOM {
+            return Vec::new();
+        }
+        self.syncs_for_room += 1;
+        let short = (self.used_bytes + headroom).saturating_sub(self.limit());
+        let short = if self.syncs_for_room > CRAMPED_AFTER_SYNCS { short } else { 0 };
+        self.evict(short, Claim::Layout, |victim, _| victim.worth() > Place::Slice).unwrap_or_default()
     }
 
     /// The samples to remove to come back under a limit that has fallen.

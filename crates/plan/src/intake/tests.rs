@@ -99,3 +99,29 @@ fn what_the_stream_missed_is_fetched_only_if_it_is_in_the_slice() {
     intake.removed(1);
     assert_eq!(intake.to_fetch(), [1, 10, 12]);
 }
+
+#[test]
+fn a_disk_that_is_too_small_for_the_layout_does_not_sync_for_every_sample() {
+    // Each of the first samples decodes two of the slice, and the last make way for those.
+    const RINGS: u32 = 5000;
+    let holding = |sample| Holding { sample, due: Some(u32::from(sample >= 3 * RINGS)) };
+    let wants = |ring| smallvec![RINGS + 2 * ring, RINGS + 2 * ring + 1];
+    let arrival = |ring| Arrival { segment: 0, wants: wants(ring), uses: smallvec![ring], keepsake: None };
+    let (holdings, arrivals) = ((RINGS..5 * RINGS).map(holding).collect(), (0..RINGS).map(arrival).collect());
+    let held = (0..RINGS).chain(3 * RINGS..5 * RINGS).map(|sample| (sample, SIZE));
+    let (sizes, budget) = (SizeProfile::of(5 * RINGS, |_| SIZE), Budget::Fixed(u64::from(3 * RINGS) * SIZE));
+    let mut intake = Intake::new(Share { holdings, arrivals, ..Share::NONE }, &sizes, budget, held, [], 0);
+    let mut syncs = 0;
+    for sample in RINGS..3 * RINGS {
+        intake.stop_awaiting(sample);
+        if !intake.has_room(SIZE) && intake.has_spent() {
+            syncs += 1;
+            intake.take_spent();
+            intake.make_headroom(SIZE);
+        }
+        receive(&mut intake, sample).unwrap();
+    }
+    assert!(intake.is_settled() && syncs < RINGS / 40, "{syncs} syncs");
+    intake.take_spent();
+    assert!(intake.used_bytes() >= intake.limit() / 100 * 98);
+}
