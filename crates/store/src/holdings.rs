@@ -35,6 +35,10 @@ impl Holdings {
         samples
     }
 
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
     pub fn size_of(&self, sample: SampleId) -> Option<u64> {
         self.places.get(&sample).map(|place| place.size)
     }

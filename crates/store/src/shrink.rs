@@ -19,6 +19,8 @@ const BATCH_BYTES: u64 = 64 << 10;
 /// Holes that the index may keep, as a share of its records and a constant. They are its working room.
 const INDEX_SLACK_DIVISOR: u64 = 32;
 const INDEX_SLACK_BYTES: u64 = 64 << 10;
+/// Well within the allowance. Records with short keys leave room for more holes, and are not moved every epoch.
+const INDEX_BYTES_A_SAMPLE: u64 = 104;
 
 /// A held sample's new place, which is not yet known to be durable.
 struct Move {
@@ -72,7 +74,9 @@ impl Store {
         self.index.close_runs();
         let records_bytes = self.index.space.used();
         let limit = records_bytes + records_bytes / INDEX_SLACK_DIVISOR;
-        if self.index.space.end() <= limit + INDEX_SLACK_BYTES {
+        if self.index.space.end()
+            <= limit.max(self.held.len() as u64 * INDEX_BYTES_A_SAMPLE) + INDEX_SLACK_BYTES
+        {
             return Ok(());
         }
         let tail = self.index.space.claim_from(limit);
