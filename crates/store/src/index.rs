@@ -143,6 +143,8 @@ impl Index {
 
     /// Writes what is waiting, without syncing. On failure all of it still waits.
     pub fn flush(&mut self, disk: &mut dyn Disk) -> io::Result<()> {
+        // Or a worker that is merely killed would leave records without their bytes, which look like damage.
+        disk.publish(File::Data);
         let erasures = self.to_erase.iter().map(|&slot| (slot, None));
         let writes = self.to_write.iter().map(|(&slot, bytes)| (slot, Some(&bytes[..])));
         let mut edits: Vec<Edit> = erasures.chain(writes).collect();

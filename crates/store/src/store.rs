@@ -140,6 +140,7 @@ impl Store {
     /// Good until the sample is removed or the store is shrunk. Fails with `InvalidData` if the sample's
     /// record has been damaged; remove it and fetch it again.
     pub fn locate(&mut self, sample: SampleId) -> io::Result<Option<Location>> {
+        self.disk.publish(File::Data);
         let Some((slot, extents)) = self.held.get(sample) else { return Ok(None) };
         let damaged =
             || io::Error::new(io::ErrorKind::InvalidData, format!("sample {sample}'s record is damaged"));
@@ -149,6 +150,7 @@ impl Store {
 
     /// As [`locate`](Self::locate) for each, in far fewer reads. Ask that one why a location is absent.
     pub fn locate_all(&mut self, samples: &[SampleId]) -> Vec<Option<Location>> {
+        self.disk.publish(File::Data);
         let place = |(position, &sample)| Some((self.held.get(sample)?, position));
         let mut places: Vec<_> = samples.iter().enumerate().filter_map(place).collect();
         places.sort_unstable_by_key(|((slot, _), _)| slot.start);

@@ -176,6 +176,7 @@ fn cohorts_that_arrive_mixed_lie_apart(rig: impl Rig) {
         store.put_among(cohort, &label, &bytes).unwrap();
         assert_eq!(store.used_bytes(), u64::from(id + 1) * 100);
     }
+    store.sync().unwrap();
     let by_cohort = (0..3).flat_map(|first| (first..30).step_by(3));
     assert_eq!(rig.data(), by_cohort.flat_map(|id| sample(id, 100).1).collect::<Vec<_>>());
 }

@@ -86,6 +86,10 @@ impl Disk for FolderDisk {
         self.sync_names()
     }
 
+    fn publish(&mut self, file: File) {
+        self.files[file as usize].write_gathered();
+    }
+
     fn start_writeback(&mut self, file: File, bytes: Range<u64>) {
         self.files[file as usize].start_writeback(bytes);
     }

@@ -1,6 +1,7 @@
 //! The little that a store needs of a disk, so that the same code runs on a real and a simulated one.
 
 mod folder;
+mod gathered;
 mod memory;
 mod synced_file;
 
@@ -35,6 +36,9 @@ pub trait Disk: Send {
 
     /// After a failure the unsynced changes may be gone, even though a later sync succeeds.
     fn sync(&mut self, file: File) -> io::Result<()>;
+
+    /// Lets other processes see what was written, as a sync does. A failure is left for the next sync.
+    fn publish(&mut self, _file: File) {}
 
     /// Begins to write out the changes in this range, and promises nothing.
     fn start_writeback(&mut self, _file: File, _bytes: Range<u64>) {}

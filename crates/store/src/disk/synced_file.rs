@@ -1,7 +1,9 @@
-//! A real file that keeps its syncs cheap. Nothing here changes what the file holds, only when and in what
-//! shape the kernel writes it out.
+//! A real file that keeps its writes and syncs cheap. Nothing here changes what the file holds, only when and
+//! in what shape it is written out.
 
 use std::{collections::BTreeMap, fs, io, mem, ops::Range, os::unix::fs::FileExt, path::Path};
+
+use super::gathered::Gathered;
 
 const PAGE_BYTES: u64 = 4096;
 /// A disk writes a block of this many pages in about the time that it takes over one.
@@ -13,6 +15,11 @@ const SMALL_WRITE_BYTES: usize = 16 << 10;
 pub(super) struct SyncedFile {
     handle: fs::File,
     dirty: bool,
+    gathered: Gathered,
+    /// The file is known to have room up to here. Writes beyond are made at once, since the disk may be full.
+    room_end: u64,
+    /// Of a gathered write. The next sync reports it, as it would one of the kernel's own delayed writes.
+    failure: Option<io::Error>,
     /// For each block, the pages that small writes have touched and that are yet to be written out.
     touched: BTreeMap<u64, u16>,
 }
@@ -21,7 +28,8 @@ impl SyncedFile {
     pub fn open(path: &Path) -> io::Result<Self> {
         let handle = fs::File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         // A worker that was killed may have left unsynced writes in the page cache.
-        Ok(Self { handle, dirty: true, touched: BTreeMap::new() })
+        let (room_end, (gathered, failure, touched)) = (handle.metadata()?.len(), Default::default());
+        Ok(Self { handle, dirty: true, gathered, room_end, failure, touched })
     }
 
     pub fn len(&self) -> io::Result<u64> {
@@ -29,11 +37,25 @@ impl SyncedFile {
     }
 
     pub fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        self.handle.read_exact_at(into, offset)
+        self.handle.read_exact_at(into, offset).map(|()| self.gathered.lay_over(offset, into))
     }
 
     pub fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.dirty = true;
+        if offset.saturating_add(bytes.len() as u64) <= self.room_end && self.gathered.add(offset, bytes) {
+            return Ok(());
+        }
+        self.write_gathered();
+        self.write_now(offset, bytes)
+    }
+
+    pub fn write_gathered(&mut self) {
+        let stretches = self.gathered.take();
+        let outcome = stretches.iter().try_for_each(|(&offset, bytes)| self.write_now(offset, bytes));
+        self.failure = self.failure.take().or(outcome.err());
+    }
+
+    fn write_now(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.handle.write_all_at(bytes, offset)?;
         if bytes.len() <= SMALL_WRITE_BYTES {
             for page in offset / PAGE_BYTES..(offset + bytes.len() as u64).div_ceil(PAGE_BYTES) {
@@ -45,14 +67,17 @@ impl SyncedFile {
 
     pub fn set_len(&mut self, len: u64) -> io::Result<()> {
         self.dirty = true;
+        self.write_gathered();
+        self.room_end = self.room_end.min(len);
         let old_len = self.len()?;
         if len > old_len {
             hints::allocate(&self.handle, old_len, len - old_len)?;
         }
-        self.handle.set_len(len)
+        self.handle.set_len(len).map(|()| self.room_end = len)
     }
 
     pub fn start_writeback(&mut self, bytes: Range<u64>) {
+        self.write_gathered();
         // Or joining would make dirty again what is now to be written out.
         for page in bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES) {
             self.touched.entry(page / BLOCK_PAGES).and_modify(|pages| *pages &= !(1 << (page % BLOCK_PAGES)));
@@ -62,6 +87,8 @@ impl SyncedFile {
 
     pub fn sync(&mut self) -> io::Result<()> {
         if self.dirty {
+            self.write_gathered();
+            self.failure.take().map_or(Ok(()), Err)?;
             self.join_scattered_writes();
             self.handle.sync_data()?;
             self.dirty = false;
@@ -125,4 +152,25 @@ mod hints {
     pub fn start_writeback(_: &std::fs::File, _: u64, _: u64) {}
 
     pub fn drop_cache(_: &std::fs::File) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gathered_write_that_fails_makes_the_next_sync_fail() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("file");
+        let mut file = SyncedFile::open(&path).unwrap();
+        file.set_len(100).unwrap();
+        file.write_at(0, b"lost").unwrap();
+        let writable = mem::replace(&mut file.handle, fs::File::open(&path).unwrap());
+        file.write_gathered();
+        file.handle = writable;
+        file.write_at(4, b"kept").unwrap();
+        assert!(file.sync().is_err());
+        file.sync().unwrap();
+        assert_eq!(fs::read(&path).unwrap()[..8], *b"\0\0\0\0kept");
+    }
 }
