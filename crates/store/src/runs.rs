@@ -36,13 +36,14 @@ impl Runs {
     }
 
     /// Takes `size` bytes, and grows the file only if the holes and all runs together lack them.
-    /// A new run is up to `run_len` long.
-    pub fn take(&mut self, space: &mut Space, size: u64, cohort: Cohort, run_len: u64) -> Extents {
+    /// The runs that it opens are together up to `run_len` long.
+    pub fn take(&mut self, space: &mut Space, size: u64, cohort: Cohort, mut run_len: u64) -> Extents {
         let (mut run, mut extents) = (self.open.remove(&cohort.departure).unwrap_or(0..0), Extents::new());
         let mut left = size;
         while left > 0 {
             if run.is_empty() {
                 run = self.next_run(space, run.end, run_len, left);
+                run_len = run_len.saturating_sub(run.end - run.start);
             }
             let piece = left.min(run.end - run.start);
             match extents.last_mut() {
