@@ -103,7 +103,9 @@ impl Index {
             self.space.release(run.start, run.end - run.start);
             *run = 0..0;
             let records = ((self.space.end() / MIN_COHORT_RUNS_A_FILE).min(GROWTH_BYTES) / len).max(1);
-            *run = self.space.end_to_fit(len).is_none().then(|| self.space.take_most(records * len))??;
+            // Records differ in length, so lesser holes go by best fit, or they would all end as scraps.
+            let mut take = |len| self.space.take_whole(len).map(|offset| offset..offset + len);
+            *run = take(records * len).or_else(|| take(len))?;
         }
         run.start += len;
         Some(run.start - len)
