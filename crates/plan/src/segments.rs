@@ -10,6 +10,9 @@ const HEADER_BYTES: u64 = 64;
 /// Samples of this many times the mean size are sent first, while disks have most room.
 const GIANT: u64 = 32;
 
+/// Hastened ranges come this many times as thick. Any thicker, and their small samples would swamp workers.
+const HASTE: u16 = 3;
+
 /// Ranges of ids with about equal bytes, in an order that jumps about the corpus. Small samples cost a
 /// worker more for each byte than large ones, so every stretch of the stream gets its share of both.
 pub(crate) struct Segments {
@@ -37,7 +40,20 @@ impl Segments {
 
         let mean_bytes = sizes.bytes() / u64::from(samples);
         let giants = bounds[1..].partition_point(|&first| sizes.estimate(first) / GIANT > mean_bytes);
-        let rank_of_segment = ranks_in_order((giants as u16).min(SEGMENTS as u16 / 4));
+        Self::in_order(bounds, ranks_in_order((giants as u16).min(SEGMENTS as u16 / 4)))
+    }
+
+    /// The same ranges, with those that end by `end` brought forward into the first part of the stream.
+    pub fn hastening(self, end: SampleId) -> Self {
+        let Self { bounds, mut rank_of_segment, segment_of_rank } = self;
+        rank_of_segment.sort_by_key(|&rank| {
+            let segment = segment_of_rank[usize::from(rank)];
+            if bounds[usize::from(rank)] <= end { segment / HASTE } else { segment }
+        });
+        Self::in_order(bounds, rank_of_segment)
+    }
+
+    fn in_order(bounds: Vec<SampleId>, rank_of_segment: Vec<u16>) -> Self {
         let mut segment_of_rank = vec![0; SEGMENTS as usize];
         (0..).zip(&rank_of_segment).for_each(|(segment, &rank)| segment_of_rank[usize::from(rank)] = segment);
         Self { bounds, rank_of_segment, segment_of_rank }
@@ -78,4 +94,17 @@ pub(crate) fn first_where(mut range: Range<u32>, reached: impl Fn(u32) -> bool) 
         }
     }
     range.start
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hastened_samples_come_early_and_both_directions_still_agree() {
+        let segments = Segments::new(&SizeProfile::of(10_240, |_| 1_000)).hastening(1_000);
+        assert!((0..10_240).all(|sample| segments.samples(segments.of(sample)).contains(&sample)));
+        let latest = (0..1_000).map(|sample| segments.of(sample)).max();
+        assert!((SEGMENTS / 3..SEGMENTS * 45 / 100).contains(&latest.unwrap()));
+    }
 }

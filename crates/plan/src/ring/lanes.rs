@@ -97,11 +97,15 @@ impl Lanes {
     }
 
     /// For the step to `epoch`. A ring counts as the seat whose slot is its first position.
+    ///
+    /// The richer shape gives disks most to write for a byte on the link, so it comes early, while a
+    /// slow disk still has time to catch up.
     fn step_segments(&self, epoch: Epoch) -> Segments {
-        self.segments(|lane| match lane.clock(epoch) {
+        let segments = self.segments(|lane| match lane.clock(epoch) {
             (_, 0) => f64::from(lane.shape.period()) / f64::from(lane.shape.gain()),
             _ => 0.0,
-        })
+        });
+        segments.hastening(self.parts[self.parts.len() - 1].samples.start)
     }
 
     /// A lane's bytes are spread evenly over its seats, since its samples come in random order.
