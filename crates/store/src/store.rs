@@ -16,8 +16,9 @@ use crate::{
     writeback::Writeback,
 };
 
-/// The file grows by at least an eighth or this much, since taking room costs as much as several tiny puts.
-const GROWTH_STEP_BYTES: u64 = 1 << 20;
+/// The file grows by at least a half or this much. Each step costs as much as several tiny puts, and where
+/// other files grow too, it leaves a seam on the disk that cuts every later write across it in two.
+const GROWTH_STEP_BYTES: u64 = 64 << 20;
 
 /// Every sample put before a successful [`sync`](Self::sync), and not removed since, survives any crash.
 /// A removed sample may come back after a crash, intact, if no sync has succeeded since its removal or
@@ -229,7 +230,7 @@ impl Store {
     fn grow_to_fit(&mut self, len: u64, unit: u64) {
         let Some(wanted_end) = self.space.end_to_fit(len) else { return };
         let start = self.space.used_end();
-        let step = (self.space.end() / 8).min(GROWTH_STEP_BYTES) / unit * unit;
+        let step = (self.space.end() / 2).min(GROWTH_STEP_BYTES) / unit * unit;
         let end =
             wanted_end.max(start + step).min(start + self.growth_limit.saturating_sub(start) / unit * unit);
         if end > self.space.end() {
