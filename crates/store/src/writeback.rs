@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, ops::Range};
 
 /// A shorter stretch is left to the next sync: its pages may well be written again before.
 const LEAST_BYTES: u64 = 64 << 10;
-const MOST_BYTES: u64 = 1_000_000;
+/// What waits here in a dozen stretches must all be written after the stream's end, with the link idle.
+const MOST_BYTES: u64 = 192 << 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct Writeback {
@@ -37,9 +38,9 @@ mod tests {
     #[test]
     fn a_stretch_goes_out_whole_when_it_ends_or_is_long() {
         let mut writeback = Writeback::default();
-        assert_eq!(writeback.wrote(0..400_000, true), None);
+        assert_eq!(writeback.wrote(0..100_000, true), None);
         assert_eq!(writeback.wrote(5_000_000..5_100_000, true), None);
-        assert_eq!(writeback.wrote(400_000..1_200_000, true), Some(0..1_200_000));
+        assert_eq!(writeback.wrote(100_000..1_200_000, true), Some(0..1_200_000));
         assert_eq!(writeback.wrote(5_100_000..5_100_001, false), Some(5_000_000..5_100_001));
         assert_eq!(writeback.wrote(1_200_000..1_200_100, false), None);
     }
