@@ -30,18 +30,24 @@ Against a real worker, installed with `pip install .`, three runs of `python ben
 (4.1 to 5.2 GB/s; the machine was busy, and the worst single round was 63%). Three later runs, at e9c392e, gave 95% each
 (4.7 to 5.0 GB/s, worst round 91%).
 
-**Keeping the files open, and going back on it.** For tiny samples a slice came to keep both files, and to open them afresh if they were
+**Keeping the files open, for a moment.** For tiny samples a slice came to keep both files, and to open them afresh if they were
 2 ms old. But only a read looks at their age, so a slice that nobody read kept a wiped disk's room, and its worker could wait for ever.
 Closing them whenever the trainer waits misses loader processes, which just sit idle. A worker that was dead during the wipe cannot
-truncate its old file. A thread to close them does not survive a fork. So the data file is opened for each read again, and only the lease
-file, of one block, is kept. That costs about 4 microseconds a read. The same benchmark, on a debug build and a busy machine, two runs each:
+truncate its old file. Opening the data file for each read again cost about 4 microseconds a read, which is too dear for so rare a case.
+
+I had ruled out a thread to close them, since it does not survive a fork. It need not. Whichever process opens the files starts a thread that
+sleeps for 0.1 s, closes them and ends; a child sees from the process id that it needs its own. A reader still never waits for the lock.
+The same benchmark, on a debug build and a busy machine, two runs each; the last row is from a later hour than the others:
 
 | `--sample-size` | 1,000 | 16,000 | 125,000 | 1,000,000 |
 |---|---|---|---|---|
 | kept open | 75%, 70% | 94%, 93% | 93%, 95% | 94%, 95% |
 | opened for each read | 42%, 40% | 75%, 78% | 86%, 86% | 93%, 93% |
+| closed by a thread (kept) | 81%, 82% | 95%, 92% | 91%, 93% | 95%, 95% |
 
-A Rust caller that reads without pause, as `bench` does, can hold a `Reader` and open it once.
+What is left: a child that is forked within 0.1 s of its parent's read keeps the files until it reads or drops that slice itself. Fork
+handlers would end that, at the price of a list of all slices and of unsafe code. From Python 3.12, such a fork also gets the
+`DeprecationWarning` about threads.
 
 **A timeout must name somebody.** With a floor of 0.2 s and then 0.5 s on timeouts, `epoch(t, timeout=0)` named nobody: the
 worker's next heartbeat tells the master that a trainer is waiting, and only then does the answer come back. Now a timeout

@@ -151,4 +151,4 @@ around releases. The job stalled for good, though the slice fitted. There were t
 With the first mended, 1 run of 6 still stalled. With all three, none of 7 did, in 670 epochs.
 
 A trainer's slice also kept the data file open. If that was deleted, its blocks stayed taken, and a file system without room for both
-waited. It is now [opened for each read](a-client-that-holds-nothing.md).
+waited. It is now [closed soon after a read](a-client-that-holds-nothing.md).

@@ -1,5 +1,6 @@
 """The Python client against real workers."""
 
+import contextlib
 import io
 import json
 import multiprocessing
@@ -144,17 +145,36 @@ def test_a_reader_rides_out_a_restart_on_a_wiped_disk(up, corpus):
     assert list(part) == [corpus[key] for key in part.keys]
 
 
-def test_a_slice_keeps_none_of_a_wiped_disks_room(up, corpus):
-    """Not even one that is never read again, as in a loader process that waits for the next epoch."""
+def test_idle_slices_let_go_of_a_wiped_disks_room(up, corpus):
+    """Though never read again, as in a loader process that was forked just after a read."""
     cluster = up(2)
     part, folder = cluster.epoch(0)["w0"], Path(cluster.nodes["w0"]["dir"])
-    with (folder / "reshuffle.data").open("rb") as data:
-        assert part[0] == corpus[part.keys[0]]
+    context = multiprocessing.get_context("fork")
+    has_read = context.Event()
+
+    def read_and_idle():
+        assert part[1] == corpus[part.keys[1]]
+        has_read.set()
+        signal.pause()
+
+    def holds_a_file(pid):
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if descriptor.readlink().is_relative_to(folder.resolve()):
+                    return True
+        return False
+
+    loader = context.Process(target=read_and_idle, daemon=True)
+    assert part[0] == corpus[part.keys[0]]
+    loader.start()
+    try:
+        assert has_read.wait(PATIENCE_S)
         cluster.kill("w0")
         shutil.rmtree(folder)
-        descriptors = [it for it in Path("/proc/self/fd").iterdir() if it.exists()]
-        holders = [it.name for it in descriptors if os.path.samestat(it.stat(), os.fstat(data.fileno()))]
-        assert holders == [str(data.fileno())]
+        wait_until(lambda: not holds_a_file("self") and not holds_a_file(loader.pid), "the files are closed")
+        assert loader.is_alive()
+    finally:
+        loader.kill()
 
 
 def test_damage_under_a_reader_is_repaired(up, corpus):

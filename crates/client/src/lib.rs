@@ -1,12 +1,12 @@
 //! A trainer's side of reshuffle: ask the machine's worker for an epoch, then read verified samples.
 //!
-//! Data loaders fork, so nothing here keeps a thread, a lock, a connection or the data file between
-//! calls. A [`Worker`] or a [`Slice`] works the same in a forked child, from many threads at once, and
+//! Data loaders fork, so nothing here keeps a lock or a connection between calls, or needs a thread to
+//! survive. A [`Worker`] or a [`Slice`] works the same in a forked child, from many threads at once, and
 //! after its worker has restarted.
 
 mod error;
 mod exchange;
-mod lease;
+mod files;
 mod slice;
 mod worker;
 
@@ -14,7 +14,7 @@ use std::ops::ControlFlow;
 
 pub use error::ClientError;
 pub use reshuffle_wire::local::{JobSummary, Lease, LocalRank, Progress, Refusal};
-pub use slice::{Reader, Slice};
+pub use slice::Slice;
 pub use worker::{Identity, Worker};
 
 /// Called about twenty times a second while a call waits. `Break` ends the call with

@@ -14,8 +14,8 @@ use reshuffle_wire::local::{Entry, Lease, Request, Response, SliceHeader};
 use crate::{
     ClientError, OnWait,
     exchange::{Answer, Exchange},
+    files::OpenFiles,
     keep_waiting,
-    lease::LeaseFile,
 };
 
 /// (offset, length) in the data file.
@@ -37,37 +37,7 @@ pub struct Slice {
     header: SliceHeader,
     entries: Vec<Entry>,
     read_timeout: Option<Duration>,
-    lease_file: LeaseFile,
-}
-
-/// For many reads in a row, which then open the data file only once. Do not keep one while idle: were that
-/// file deleted, its room would stay taken, and the worker may need it.
-#[derive(Debug)]
-pub struct Reader<'a> {
-    slice: &'a Slice,
-    data: Option<File>,
-}
-
-impl Reader<'_> {
-    /// As [`Slice::read_into`].
-    pub fn read_into(
-        &mut self,
-        position: usize,
-        buffer: &mut [u8],
-        on_wait: OnWait,
-    ) -> Result<(), ClientError> {
-        let Slice { header, lease_file, .. } = self.slice;
-        let entry = self.slice.entry(position)?;
-        if let Ok(data) = self.data.take().map_or_else(|| File::open(&header.data_file), Ok)
-            && let Some(extents) = &entry.extents
-            && lease_file.read(&header.lease_file).is_ok_and(|lease| lease == header.lease)
-            && read_verified(&data, extents, &entry.hash, buffer).is_ok()
-        {
-            self.data = Some(data);
-            return Ok(());
-        }
-        self.slice.read_located(position, buffer, on_wait)
-    }
+    files: OpenFiles,
 }
 
 impl Slice {
@@ -94,7 +64,7 @@ impl Slice {
             header,
             entries,
             read_timeout: Some(Self::READ_TIMEOUT),
-            lease_file: LeaseFile::default(),
+            files: OpenFiles::default(),
         })
     }
 
@@ -167,16 +137,15 @@ impl Slice {
     /// Fills `buffer`, which must be exactly [`Slice::size`] long, with the verified sample. A damaged
     /// copy is repaired first. After an error the buffer's contents mean nothing.
     pub fn read_into(&self, position: usize, buffer: &mut [u8], on_wait: OnWait) -> Result<(), ClientError> {
-        self.reader().read_into(position, buffer, on_wait)
-    }
-
-    pub fn reader(&self) -> Reader<'_> {
-        Reader { slice: self, data: None }
-    }
-
-    /// The lease file of a restarting worker may lag, so only the worker itself can refuse us.
-    fn read_located(&self, position: usize, buffer: &mut [u8], on_wait: OnWait) -> Result<(), ClientError> {
         let entry = self.entry(position)?;
+        if let Some(extents) = &entry.extents
+            && let Ok(files) = self.files.recent(&self.header)
+            && files.lease().is_ok_and(|lease| lease == self.header.lease)
+            && read_verified(&files.data, extents, &entry.hash, buffer).is_ok()
+        {
+            return Ok(());
+        }
+        // The lease file of a restarting worker may lag, so only the worker itself can refuse us.
         let mut exchange = self.repair_exchange(position, on_wait);
         let mut outcome = Ok(());
         for attempt in 0..MAX_LOCATES {

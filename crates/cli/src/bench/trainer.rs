@@ -63,11 +63,10 @@ pub fn train(socket: &Path, training: &Training, stop: &AtomicBool) -> Result<Ve
         let slice = worker.epoch(epoch, None, None, on_wait)?;
         let time = training.time.mul_f64(1.0 - training.spread * random() as f64 / u64::MAX as f64);
         let (began, mut receipt, mut released) = (Instant::now(), Receipt::default(), 0);
-        let mut reader = slice.reader();
         for position in 0..slice.len() {
             ensure!(!is_stopped(), "interrupted");
             sample.resize(slice.size(position, on_wait)?, 0);
-            reader.read_into(position, &mut sample, on_wait)?;
+            slice.read_into(position, &mut sample, on_wait)?;
             receipt = receipt.plus(Receipt::of(slice.key(position), slice.hash(position)));
             let ahead =
                 time.mul_f64((position + 1) as f64 / slice.len() as f64).saturating_sub(began.elapsed());
