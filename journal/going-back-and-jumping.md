@@ -57,4 +57,8 @@ what they hold, but a fill sends a sample if any one of its holders lacks it. So
   `test_a_jump_abandons_the_stream_that_is_under_way`, eight jumps took 1.06-1.08 passes before and 0.98-1.00 after. The relay could instead
   drop on the master's word, but every burst would need its goal's number, and a new goal's bursts can arrive before that word does.
 
+The test jumps until the relay is seen to drop a full queue, and holds every jump to the limit, so no failure is tried again. With a relay
+that ignores withdrawals, the first jump at 100 Mbit/s fails, at 1.077 passes. At 25 Mbit/s the queue fits within the limit (1.005), and the
+test fails only for never seeing one dropped. Each jump is counted twice: by `abandoned_bytes`, and from outside, in case that is overstated.
+
 Samples of 500 B cannot meet 1.05 passes: the hash alone is 6.4% of each.

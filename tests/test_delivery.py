@@ -7,6 +7,7 @@ import os
 import random
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -218,12 +219,15 @@ def test_the_link_rests_once_a_trainer_asks_for_a_jump(up, larger):
     assert figures(cluster, "link_bytes")[-1] <= 1.05 * corpus_bytes
 
 
-@pytest.mark.parametrize(("mbit", "under_way"), [(25, 1001), (100, 2000)])
-def test_a_jump_abandons_the_stream_that_is_under_way(up, larger, mbit, under_way):
+@pytest.mark.parametrize(
+    ("mbit", "under_way", "can_aim"), [(25, 1001, True), (100, 1001, False), (100, 2000, True)]
+)
+def test_a_jump_abandons_the_stream_that_is_under_way(up, larger, mbit, under_way, can_aim):
     """The relay has 0.1 s of the link queued, which at the higher rate is 8% of a pass.
 
     Every jump must keep the limit, and they go on until one is seen to have met such a queue. At the higher
-    rate the next epoch's stream is too short to aim at, so there the jump cuts into another jump.
+    rate the next epoch's stream is too short to aim at, so it gets one jump, and more cut into another jump.
+    Only at that rate does a queue that was met and not dropped break the limit, and so end the test at once.
     """
     folder, corpus, corpus_bytes = larger
     cluster = up(12, "--rate", f"{mbit}Mbit", "--disk", corpus_bytes * 5 // 12, corpus=folder)
@@ -258,10 +262,17 @@ def test_a_jump_abandons_the_stream_that_is_under_way(up, larger, mbit, under_wa
             at_rest(cluster, lambda status: all(worker["ready"] for worker in status["workers"]))
             in_parallel(ask_and_leave, cluster.workers)
         wait_until(is_under_way, "the stream is under way")
-        assert_whole(cluster.epoch(5), corpus)
+        with ThreadPoolExecutor() as threads:
+            parts = threads.submit(cluster.epoch, 5)
+            turned = wait_until(
+                lambda: (it := cluster.status()["next"])["epoch"] == 5 and it, "the link turns"
+            )
+        assert_whole(parts.result(), corpus)
         dropped, jump = dropped_bytes() - before, cluster.status()["epochs"][-1]
         assert jump["link_bytes"] - jump["abandoned_bytes"] <= 1.05 * corpus_bytes
-        return dropped >= 0.9 * 0.1 * mbit * 1e6 / 8
+        # The job's own word for what it abandoned could hide any excess.
+        assert jump["link_bytes"] - turned["link_bytes"] <= 1.05 * corpus_bytes
+        return not can_aim or dropped >= 0.9 * 0.1 * mbit * 1e6 / 8
 
     wait_until(jump_meets_a_queue, "a jump meets a full queue")
 
