@@ -49,3 +49,33 @@ comparing a period with the time of its bytes found it.
 
 A worker in a slow sync asks late, so senders then kept four seconds of blocks. They now make old blocks again instead, and parity
 has become far cheaper than it was for the figures above: see [a cheap data path](a-cheap-data-path.md).
+
+## A slow disk made repair dear
+
+On a machine with a slow disk, 1% loss cost 1.061x the bytes, where others paid 1.038x. To repeat that anywhere, I kept the stores in memory and
+preloaded a library into `reshuffle bench` that made each of a worker's syncs sleep for 0.3 to 1.5 s, and then also each `sync_file_range` for up to 0.2 s.
+
+The cause was a timer. A worker asked again after 80 ms, each time for *fresh* parity, and gave the block up after six requests. But a worker that has
+been held up cannot tell a lost repair from one that waits in its queue. Two other guesses were wrong. Requests that come seconds apart still share
+their parity, since they name ranges; and a sender that has shed the block makes it again. Neither was changed, and neither costs anything below.
+
+A probe of the relay before each repeat would cover the worker's backlog, but not a sender that is busy or is reading the corpus again. So now
+the sender answers every request with `Repaired`, behind whatever frames it called for, and a worker repeats a request only after that. If the sender has
+gone, the relay says so. The timer went, and with it a guess at how long a block takes to cross. The answers add 0.01% to the bytes.
+
+`bench --workers 48 --samples 11520 --sample-size 125000 --rate 320Mbit --epochs 5`, on a busy 32-core VM. Each figure is the mean of one run's
+last four epochs. Bytes and periods with loss are against the same disk with none, whose link bytes were 228 to 229 MB.
+
+| disk | period with no loss | with the timer: parity, bytes, period | with answers |
+|---|---|---|---|
+| fast | 5.7 s | 8.2 MB, 1.036x, 1.04x | 8.4 MB, 1.037x, 1.03x |
+| slow syncs | 14.2 s | 11.2 MB, 1.048x, 1.09x | 8.4 MB, 1.036x, 1.05x |
+| slow syncs and write-outs | 19.2 s | 29.2 MB, 1.143x, 1.05x | 8.4 MB, 1.036x, 1.09x |
+
+The bytes no longer depend on the disk. The time is not shown to be better: these periods are set by the disk, and vary by 5% or more from epoch to epoch.
+Over 16 epochs of half that job, on the last row's disk, loss still cost 1.07x the period. A count on a faster such disk found 1% more syncs with loss, and 11% more
+write-outs. Probably a repaired block, being late, cuts a run on the disk short; I have not shown that. The machine with the real slow disk was not measured again.
+
+With `--workers 24 --samples 2400 --sample-size 1MB`, loss costs 1.019x the bytes, and 1.02x the period at 2 Gbit/s. At 8 Gbit/s the cores set the pace, at
+0.69 to 0.73 s with no loss and 0.75 to 0.85 s with it (three runs each; the link needs 0.38 s). With slow syncs parity stays at 7.0 MB, where the timer made it 8.1
+and 8.8. But there 5 MB an epoch are fetched plain, and 5 to 28 MB with no loss at all, most of it soon after the first epoch.

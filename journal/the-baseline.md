@@ -100,5 +100,5 @@ With 18 million samples the first period was 70 s on 8 cores. The largest single
 | 1,000 workers: loss, a wipe and a master crash at once | 1.070x | 1.10x, 1.10x, 1.12x | 1.023x at worst |
 
 Those in bold miss their aims (1.05, 1.10 and 1.03), and are all from the machine whose fault-free epochs were slowest. The join's miss is in
-time alone. The lossy epoch also sent more bytes, which a slow disk should not cause: I suspect that workers blocked in a sync ask for
-repairs again or give up on them, and have not shown it.
+time alone. The lossy epoch also sent more bytes, which a slow disk should not cause: workers that the disk held up asked for
+repairs again. That has [since been mended](parity-against-resending.md#a-slow-disk-made-repair-dear).

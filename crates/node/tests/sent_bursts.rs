@@ -22,10 +22,10 @@ use reshuffle_plan::{
 use reshuffle_wire::{
     block::Block,
     control::{FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress},
-    frame::frames,
+    frame::{BlockId, frames},
     message::{self, LENGTH_BYTES},
     relay::{FromRelay, ToRelay, Wanted},
-    repair::Assembler,
+    repair::{Assembler, RepairRequest},
 };
 use serde::Serialize;
 
@@ -136,7 +136,11 @@ impl Rig {
 
     /// Returns what the relay is told as a result.
     fn order(&mut self, order: Order) -> Vec<ToRelay> {
-        self.tell(MASTER, &FromMaster { term: 1, order });
+        self.replies(MASTER, &FromMaster { term: 1, order })
+    }
+
+    fn replies(&mut self, link: LinkId, value: &impl Serialize) -> Vec<ToRelay> {
+        self.tell(link, value);
         let to_relay = |action| match action {
             Action::Send { link: RELAY, head, .. } => {
                 Some(message::decode_head(&head[LENGTH_BYTES..]).unwrap().0)
@@ -162,7 +166,7 @@ impl Rig {
         frames(burst)
             .skip(3)
             .for_each(|frame| assert!(assembler.accept(Time::ZERO, frame.unwrap()).is_none()));
-        let request = assembler.requests(Time::ZERO, Time::ZERO).remove(0);
+        let request = assembler.requests().remove(0);
         let ask = |from| FromRelay::Repair { from, request: request.clone() };
         let repair = self.say(RELAY, &ask(7)).concat();
         assert!(self.say(RELAY, &ask(8)).is_empty(), "the same parity was sent twice");
@@ -184,6 +188,21 @@ fn an_old_block_is_made_again_from_the_corpus_and_a_new_one_is_not() {
     assert_eq!(bursts.len(), 2 * SAMPLES as usize);
     assert_eq!(rig.reads_to_repair(&bursts[1]), 1);
     assert_eq!(rig.reads_to_repair(bursts.last().unwrap()), 0);
+}
+
+#[test]
+fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
+    let mut rig = Rig::on_a_lossy_link();
+    let wanted = Wanted { samples: (0..SAMPLES).collect(), span: None };
+    rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
+    let (shed, whole, unknown) = (0, 2 * SAMPLES - 1, 1000);
+    for (number, has_frames) in [(shed, true), (whole, true), (whole, false), (unknown, false)] {
+        let block = BlockId { sender: 1, number };
+        let request = RepairRequest { block, missing: vec![0], parity_from: 0 };
+        let mut replies = rig.replies(RELAY, &FromRelay::Repair { from: 7, request });
+        assert_eq!(replies.pop(), Some(ToRelay::Repaired { asker: 7, block }));
+        assert_eq!(replies.len(), usize::from(has_frames));
+    }
 }
 
 #[test]

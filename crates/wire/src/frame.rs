@@ -7,6 +7,8 @@
 //!
 //! The second form is for a block of one frame. Nobody assembles or asks about that, so it needs no id.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -28,6 +30,12 @@ pub type Incarnation = u32;
 pub struct BlockId {
     pub sender: Incarnation,
     pub number: u32,
+}
+
+impl BlockId {
+    pub fn all_from(sender: Incarnation) -> RangeInclusive<Self> {
+        Self { sender, number: 0 }..=Self { sender, number: u32::MAX }
+    }
 }
 
 /// How a block of some length is cut up. The first `originals` shards are the block itself, in equal

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    frame::Incarnation,
+    frame::{BlockId, Incarnation},
     message::{at_most, encode_head},
     repair::RepairRequest,
 };
@@ -44,6 +44,7 @@ pub enum ToRelay {
     Probe {
         number: u64,
     },
+    /// From a worker. Always answered by `Repaired` or `SenderGone`, whether or not frames came.
     Repair(RepairRequest),
     /// From a worker: send these plain. Always answered by `Fetched`, whether or not they came.
     Fetch {
@@ -57,6 +58,11 @@ pub enum ToRelay {
 
     /// From a sender: its stream bursts so far are for a goal that was abandoned, and need not cross.
     Withdraw,
+    /// From a sender: all the frames that this worker's request called for have gone before.
+    Repaired {
+        asker: Address,
+        block: BlockId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,6 +121,15 @@ pub enum FromRelay {
         from: Address,
         ticket: u64,
         wanted: Wanted,
+    },
+
+    /// To a worker, behind whatever was sent for its request.
+    Repaired {
+        block: BlockId,
+    },
+    /// To all workers: the requests that this sender had will not be answered.
+    SenderGone {
+        sender: Incarnation,
     },
 }
 

@@ -104,6 +104,14 @@ impl Audience {
         Some(self.workers.get(&link)?.address)
     }
 
+    pub fn links(&self) -> Vec<LinkId> {
+        self.workers.keys().copied().collect()
+    }
+
+    pub fn links_at(&self, address: Address) -> SmallVec<[LinkId; 1]> {
+        self.by_address.get(&address).cloned().unwrap_or_default()
+    }
+
     pub fn link_of(&self, name: &str) -> Option<LinkId> {
         self.by_address.get(&address_of(name))?.iter().copied().find(|link| self.workers[link].name == name)
     }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use reshuffle_plan::JobId;
 use reshuffle_wire::{
     control::{Charge, Order, Role, ToMaster},
-    frame::Incarnation,
+    frame::{BlockId, Incarnation},
     message::{self, Malformed},
     relay::{Address, Envelope, FromRelay, Purpose, ToRelay, Wanted},
 };
@@ -143,6 +143,7 @@ impl Relay {
         link: LinkId,
         message: ToRelay,
         tail: Bytes,
+        out: &mut Outbox,
     ) -> Result<(), Malformed> {
         let Some(feeder) = self.senders.get_mut(&link) else { return Ok(()) };
         feeder.heard_at = now;
@@ -158,6 +159,7 @@ impl Relay {
                 return Ok(());
             }
             ToRelay::Fetched { ticket } => Cargo::Fetched { ticket },
+            ToRelay::Repaired { asker, block } => Cargo::Repaired { asker, block },
             ToRelay::Burst(envelope) => {
                 if envelope.purpose != Purpose::Repair {
                     if feeder.received_bytes - feeder.forwarded_bytes > wire::MAX_WINDOW_BYTES {
@@ -169,7 +171,12 @@ impl Relay {
             }
             _ => return Err(Malformed("message from a sender")),
         };
-        self.wire.load(Parcel { sender: link, arrived: now, cargo });
+        // An answer that is early costs some parity, where one that never came would stall its worker.
+        if let Some(Cargo::Repaired { asker, block }) =
+            self.wire.load(Parcel { sender: link, arrived: now, cargo })
+        {
+            self.tell_repaired(asker, block, out);
+        }
         Ok(())
     }
 
@@ -188,8 +195,9 @@ impl Relay {
             ToRelay::Repair(request) => {
                 let origin =
                     self.senders.iter().find(|(_, feeder)| feeder.incarnation == request.block.sender);
-                if let Some((&sender, _)) = origin {
-                    out.send(sender, &FromRelay::Repair { from, request });
+                match origin {
+                    Some((&sender, _)) => _ = out.send(sender, &FromRelay::Repair { from, request }),
+                    None => self.tell_worker(link, &FromRelay::Repaired { block: request.block }, out),
                 }
             }
             ToRelay::Fetch { number, wanted } => self.pass_on_fetch(link, from, number, wanted, out),
@@ -221,6 +229,12 @@ impl Relay {
         self.wire.tally().link_bytes += out.send(link, message);
     }
 
+    fn tell_repaired(&mut self, asker: Address, block: BlockId, out: &mut Outbox) {
+        for link in self.audience.links_at(asker) {
+            self.tell_worker(link, &FromRelay::Repaired { block }, out);
+        }
+    }
+
     fn hang_up(&mut self, link: LinkId, out: &mut Outbox) {
         out.close(link);
         self.forget(link, out);
@@ -228,8 +242,11 @@ impl Relay {
 
     fn forget(&mut self, link: LinkId, out: &mut Outbox) {
         self.audience.detach(link);
-        if self.senders.remove(&link).is_some() {
+        if let Some(feeder) = self.senders.remove(&link) {
             self.wire.unload(link);
+            for worker in self.audience.links() {
+                self.tell_worker(worker, &FromRelay::SenderGone { sender: feeder.incarnation }, out);
+            }
         }
         let ended = self.fetches.extract_if(.., |_, fetch| fetch.sender == link || fetch.worker == link);
         for (_, fetch) in ended.filter(|(_, fetch)| fetch.sender == link).collect::<Vec<_>>() {
@@ -253,6 +270,7 @@ impl Relay {
                     self.wire.tally().overflows += self.audience.deliver(now, &to, &message, out);
                     held = held || self.audience.is_swamped(now);
                 }
+                Cargo::Repaired { asker, block } => self.tell_repaired(asker, block, out),
                 Cargo::Fetched { ticket } => {
                     if let Some(Fetch { worker, number, .. }) = self.fetches.remove(&ticket) {
                         self.tell_worker(worker, &FromRelay::Fetched { number }, out);
@@ -274,7 +292,7 @@ impl Machine for Relay {
         }
         let heard = message::decode_head(&body).and_then(|(message, tail)| {
             if self.senders.contains_key(&link) {
-                self.hear_sender(now, link, message, body.slice_ref(tail))
+                self.hear_sender(now, link, message, body.slice_ref(tail), out)
             } else if let Some(address) = self.audience.address_of(link) {
                 self.hear_worker(now, link, address, message, out)
             } else {

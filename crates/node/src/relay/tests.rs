@@ -1,4 +1,8 @@
-use reshuffle_wire::relay::{Receivers, frames_head};
+use reshuffle_wire::{
+    message::LENGTH_BYTES,
+    relay::{Receivers, address_of, frames_head},
+    repair::RepairRequest,
+};
 
 use super::*;
 use crate::Action;
@@ -16,11 +20,11 @@ fn withdrawn_bursts_free_the_window_and_only_they_do_not_cross() {
     for link in [ours, other] {
         relay.senders.insert(link, Feeder::new(2, now));
         for purpose in [Purpose::Stream, Purpose::Fetch, Purpose::Stream] {
-            relay.hear_sender(now, link, burst(purpose), message.clone()).unwrap();
+            relay.hear_sender(now, link, burst(purpose), message.clone(), &mut Outbox::default()).unwrap();
         }
     }
-    relay.hear_sender(now, ours, ToRelay::Withdraw, Bytes::new()).unwrap();
-    relay.hear_sender(now, ours, burst(Purpose::Stream), message).unwrap();
+    relay.hear_sender(now, ours, ToRelay::Withdraw, Bytes::new(), &mut Outbox::default()).unwrap();
+    relay.hear_sender(now, ours, burst(Purpose::Stream), message, &mut Outbox::default()).unwrap();
     let confirmed = |relay: &Relay| [ours, other].map(|link| relay.senders[&link].forwarded_bytes / bytes);
     assert_eq!(confirmed(&relay), [2, 0]);
     relay.forward(now, &mut Outbox::default());
@@ -37,7 +41,7 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
     relay.senders.insert(link, Feeder { received_bytes, ..Feeder::new(2, now) });
     let mut send = |purpose| {
         let burst = ToRelay::Burst(Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 });
-        relay.hear_sender(now, link, burst, frames_head(0).into())
+        relay.hear_sender(now, link, burst, frames_head(0).into(), &mut Outbox::default())
     };
     assert!(send(Purpose::Repair).is_ok());
     assert!(send(Purpose::Stream).is_err());
@@ -55,7 +59,7 @@ fn bursts_taken(relays: u32) -> (u64, bool) {
     message.resize(256 << 10, 0);
     for message in vec![Bytes::from(message); 64] {
         let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Stream, payload_bytes: 0 };
-        relay.hear_sender(now, sender, ToRelay::Burst(envelope), message).unwrap();
+        relay.hear_sender(now, sender, ToRelay::Burst(envelope), message, out).unwrap();
     }
     relay.poll(now, out);
     let swamped = message::encode(&ToMaster::Swamped);
@@ -66,4 +70,53 @@ fn bursts_taken(relays: u32) -> (u64, bool) {
 #[test]
 fn several_relays_together_queue_about_as_much_as_one() {
     assert_eq!([1, 2, 4].map(bursts_taken), [(18, true), (9, true), (5, true)]);
+}
+
+const SENDER: LinkId = LinkId(1);
+const WORKER: LinkId = LinkId(2);
+const BLOCK: BlockId = BlockId { sender: 2, number: 7 };
+
+fn relay_with_a_sender_and_a_worker() -> Relay {
+    let mut relay = relay();
+    relay.senders.insert(SENDER, Feeder::new(BLOCK.sender, Time::ZERO));
+    relay.audience.attach(Time::ZERO, WORKER, "w0".into());
+    relay
+}
+
+fn told_to_the_worker(out: &mut Outbox) -> Vec<FromRelay> {
+    let told = |action| match action {
+        Action::Send { link: WORKER, head, .. } => {
+            Some(message::decode_head(&head[LENGTH_BYTES..]).unwrap().0)
+        }
+        _ => None,
+    };
+    out.actions.drain(..).filter_map(told).collect()
+}
+
+#[test]
+fn the_answer_to_a_request_for_repair_follows_its_frames_and_is_never_dropped() {
+    let (mut relay, now, out) = (relay_with_a_sender_and_a_worker(), Time::ZERO, &mut Outbox::default());
+    let parity = Envelope { to: Receivers::Everybody, purpose: Purpose::Repair, payload_bytes: 0 };
+    let answer = || ToRelay::Repaired { asker: address_of("w0"), block: BLOCK };
+    relay.hear_sender(now, SENDER, ToRelay::Burst(parity), frames_head(0).into(), out).unwrap();
+    relay.hear_sender(now, SENDER, answer(), Bytes::new(), out).unwrap();
+    relay.forward(now, out);
+    assert_eq!(told_to_the_worker(out), [FromRelay::Frames, FromRelay::Repaired { block: BLOCK }]);
+
+    let too_many = wire::MAX_WAITING_REPAIRS + 1;
+    (0..too_many).for_each(|_| relay.hear_sender(now, SENDER, answer(), Bytes::new(), out).unwrap());
+    relay.forward(now, out);
+    assert_eq!(told_to_the_worker(out).len(), too_many);
+}
+
+#[test]
+fn no_request_for_repair_is_left_open_by_a_sender_that_has_gone() {
+    let (mut relay, now, out) = (relay_with_a_sender_and_a_worker(), Time::ZERO, &mut Outbox::default());
+    let request = || ToRelay::Repair(RepairRequest { block: BLOCK, missing: vec![0], parity_from: 0 });
+    relay.hear_worker(now, WORKER, address_of("w0"), request(), out).unwrap();
+    assert_eq!(told_to_the_worker(out), []);
+    relay.closed(now, SENDER, out);
+    assert_eq!(told_to_the_worker(out), [FromRelay::SenderGone { sender: BLOCK.sender }]);
+    relay.hear_worker(now, WORKER, address_of("w0"), request(), out).unwrap();
+    assert_eq!(told_to_the_worker(out), [FromRelay::Repaired { block: BLOCK }]);
 }

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use reshuffle_plan::Epoch;
 use reshuffle_wire::{
     control::Tally,
+    frame::BlockId,
     message::{self, LENGTH_BYTES, Malformed},
-    relay::{Envelope, FromRelay, Purpose, Receivers},
+    relay::{Address, Envelope, FromRelay, Purpose, Receivers},
 };
 
 use crate::{LinkId, Time};
@@ -18,6 +19,7 @@ const MIN_WINDOW_BYTES: u64 = 64 << 10;
 /// Enough waiting work to keep the link busy while a sender is off its core.
 const WINDOW_SECONDS: f64 = 0.1;
 const MAX_WAITING_REPAIR_BYTES: u64 = 64 << 20;
+pub const MAX_WAITING_REPAIRS: usize = 1 << 16;
 const MAX_WAITING_PARCELS: usize = 1 << 20;
 
 pub struct Parcel {
@@ -29,6 +31,7 @@ pub struct Parcel {
 pub enum Cargo {
     Burst { envelope: Envelope, message: Bytes },
     Fetched { ticket: u64 },
+    Repaired { asker: Address, block: BlockId },
 }
 
 impl Cargo {
@@ -50,7 +53,7 @@ impl Cargo {
                 (message.len() + size_of_val(&addresses[..])) as u64
             }
             Self::Burst { message, .. } => message.len() as u64,
-            Self::Fetched { .. } => 0,
+            Self::Fetched { .. } | Self::Repaired { .. } => 0,
         }
     }
 }
@@ -98,17 +101,22 @@ impl Wire {
         bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
-    pub fn load(&mut self, parcel: Parcel) {
+    /// Hands back what there is no room for.
+    pub fn load(&mut self, parcel: Parcel) -> Option<Cargo> {
         match &parcel.cargo {
-            Cargo::Burst { envelope: Envelope { purpose: Purpose::Repair, .. }, .. } => {
-                if self.repair_bytes < MAX_WAITING_REPAIR_BYTES {
-                    self.repair_bytes += parcel.cargo.link_bytes();
-                    self.repairs.push_back(parcel);
+            Cargo::Burst { envelope: Envelope { purpose: Purpose::Repair, .. }, .. }
+            | Cargo::Repaired { .. } => {
+                if self.repair_bytes >= MAX_WAITING_REPAIR_BYTES || self.repairs.len() >= MAX_WAITING_REPAIRS
+                {
+                    return Some(parcel.cargo);
                 }
+                self.repair_bytes += parcel.cargo.link_bytes();
+                self.repairs.push_back(parcel);
             }
-            Cargo::Fetched { .. } if self.parcels.len() >= MAX_WAITING_PARCELS => {}
+            Cargo::Fetched { .. } if self.parcels.len() >= MAX_WAITING_PARCELS => return Some(parcel.cargo),
             _ => self.parcels.push_back(parcel),
         }
+        None
     }
 
     /// Drops a departed sender's work, which will be given to another.
@@ -201,7 +209,7 @@ mod tests {
     fn nothing_crosses_early_and_idle_time_is_not_saved_up() {
         let mut wire = Wire::default();
         wire.charge(Some(8_000_000), 1);
-        (0..10).for_each(|_| wire.load(burst(Purpose::Stream, ms(5000))));
+        (0..10).for_each(|_| _ = wire.load(burst(Purpose::Stream, ms(5000))));
         assert_eq!([5000, 5003, 5100].map(|now| crossed(&mut wire, ms(now))), [0, 3, 7]);
         assert_eq!((wire.tally().link_bytes, wire.tally().payload_bytes), (10_000, 9000));
     }

@@ -2,14 +2,14 @@
 //!
 //! Most requests come at once, and are answered from the few blocks that are kept whole. But a worker asks
 //! only when it gets to the block, which may be seconds later. So of many more the recipe is kept, and they
-//! are made again from the corpus. A request for a still older one goes unanswered, and its receiver
+//! are made again from the corpus. A request for a still older one is answered with no frames, and its receiver
 //! fetches the samples instead.
 
 use std::collections::VecDeque;
 
 use reshuffle_wire::{
     control::LinkSettings,
-    relay::{Address, Envelope, Purpose, Receivers, burst_head},
+    relay::{Address, Envelope, Purpose, Receivers, ToRelay, burst_head},
     repair::{Audience, RepairMode, RepairRequest},
 };
 use rustc_hash::FxHashMap;
@@ -29,6 +29,13 @@ pub struct Ask {
     pub relay: LinkId,
     pub from: Address,
     pub request: RepairRequest,
+}
+
+impl Ask {
+    /// Every request ends here, since its receiver waits for that however long it takes.
+    fn close(self, out: &mut Outbox) {
+        out.send(self.relay, &ToRelay::Repaired { asker: self.from, block: self.request.block });
+    }
 }
 
 #[derive(Default)]
@@ -78,29 +85,25 @@ impl RecentBlocks {
 
     pub fn answer(&mut self, ask: Ask, out: &mut Outbox) {
         self.link_loses = true;
-        let Some(Encoded { block, item, .. }) = self.blocks.get_mut(&ask.request.block.number) else {
-            return;
-        };
-        if block.lacks_frames_for(&ask.request, self.mode) {
-            self.put_off(ask);
-        } else if let Some((audience, message)) = block.repair(&ask.request, self.mode) {
-            let to = match audience {
-                Audience::Asker => Receivers::These([ask.from][..].into()),
-                Audience::AllReceivers => item.to.clone(),
-            };
-            let envelope = Envelope { to, purpose: Purpose::Repair, payload_bytes: 0 };
-            out.send_parts(ask.relay, burst_head(envelope, &message), [message]);
+        if let Some(Encoded { block, item, .. }) = self.blocks.get_mut(&ask.request.block.number) {
+            if block.lacks_frames_for(&ask.request, self.mode) && self.waiting.len() < MAX_WAITING_ASKS {
+                return self.put_off(ask);
+            }
+            if let Some((audience, message)) = block.repair(&ask.request, self.mode) {
+                let to = match audience {
+                    Audience::Asker => Receivers::These([ask.from][..].into()),
+                    Audience::AllReceivers => item.to.clone(),
+                };
+                let envelope = Envelope { to, purpose: Purpose::Repair, payload_bytes: 0 };
+                out.send_parts(ask.relay, burst_head(envelope, &message), [message]);
+            }
         }
+        ask.close(out);
     }
 
     fn put_off(&mut self, ask: Ask) {
         let number = ask.request.block.number;
-        let mut earlier = self.waiting.iter().filter(|other| other.request.block.number == number);
-        let is_first = earlier.clone().next().is_none();
-        // A receiver that asks twice has only run out of patience, and one answer will do.
-        if self.waiting.len() >= MAX_WAITING_ASKS || earlier.any(|other| other.from == ask.from) {
-            return;
-        }
+        let is_first = self.waiting.iter().all(|other| other.request.block.number != number);
         self.waiting.push(ask);
         if is_first {
             let Encoded { item, stripe, .. } = &self.blocks[&number];
@@ -126,6 +129,8 @@ impl RecentBlocks {
             let bytes = block.message().len();
             self.count_whole(number, bytes);
             asks.into_iter().for_each(|ask| self.answer(ask, out));
+        } else {
+            asks.into_iter().for_each(|ask| ask.close(out));
         }
     }
 }

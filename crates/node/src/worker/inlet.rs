@@ -1,19 +1,18 @@
 //! A worker's side of the relays: taking in frames, asking for lost ones, finding out when the stream has
 //! truly ended, and fetching plain what it did not bring.
 //!
-//! Nothing here guesses by a timer that data is lost. A relay answers probes and fetches behind whatever
-//! it has queued for us, so once the answer is in, what is missing will not come.
+//! Nothing here guesses by a timer that data is lost. A relay answers probes, fetches and requests for repair
+//! behind whatever it has queued for us, so once the answer is in, what is missing will not come.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
-use reshuffle_plan::{JobSpec, SampleId};
+use reshuffle_plan::SampleId;
 use reshuffle_wire::{
-    block::MAX_PAYLOAD_BYTES,
-    control::{LinkSettings, RelayAddress},
-    frame::frames,
+    control::RelayAddress,
+    frame::{BlockId, frames},
     message::{self, Malformed},
     relay::{FromRelay, MAX_FETCH_SAMPLES, ToRelay, Wanted},
     repair::Assembler,
@@ -27,11 +26,9 @@ const FETCH_BYTES: u64 = 1 << 20;
 /// Far less than a relay will queue for us, so that mending converges however slow the disk is.
 const MEND_BYTES: u64 = 8 << 20;
 const FETCHES_AT_ONCE: usize = 4;
-const MIN_REPAIR_PATIENCE: Duration = ms(80);
 
 pub struct Inlet {
     relays: RelayLinks<Feed>,
-    repair_patience: Duration,
     /// Probes and fetches share one series of numbers.
     questions: u64,
     end_of_stream: EndOfStream,
@@ -82,7 +79,6 @@ impl Inlet {
     pub fn new() -> Self {
         Self {
             relays: RelayLinks::new(),
-            repair_patience: MIN_REPAIR_PATIENCE,
             questions: 0,
             end_of_stream: EndOfStream::NotAnnounced,
             to_fetch: VecDeque::new(),
@@ -92,13 +88,6 @@ impl Inlet {
             fruitless: 0,
             fetch_at: Time::ZERO,
         }
-    }
-
-    /// On a slow link a repair may wait for a whole block to cross.
-    pub fn suit(&mut self, spec: &JobSpec, link: &LinkSettings) {
-        let block_bits = spec.sizes.largest().saturating_mul(3).min(MAX_PAYLOAD_BYTES) as f64 * 8.0;
-        let crossing_s = link.bits_per_second.map_or(0.0, |rate| block_bits / rate.max(1) as f64);
-        self.repair_patience = MIN_REPAIR_PATIENCE + Duration::from_secs_f64(2.0 * crossing_s);
     }
 
     pub fn list(&mut self, relays: Vec<RelayAddress>, out: &mut Outbox) {
@@ -162,21 +151,19 @@ impl Inlet {
     ) -> Option<Time> {
         self.relays.poll(now, out, hello, |feed| feed.probe.is_some() || !feed.fetches.is_empty());
         let mut ended: Vec<_> = self.relays.take_lost().into_iter().flat_map(|feed| feed.fetches).collect();
-        let mut wake = None;
         for link in self.relays.confirmed() {
             let Feed { assembler, fetches, probe, .. } = &mut link.state;
-            for request in assembler.requests(now, self.repair_patience) {
+            for request in assembler.requests() {
                 out.send(link.id, &ToRelay::Repair(request));
             }
             ended.extend(fetches.extract_if(.., |(question, _)| question.is_settled(assembler)));
             probe.take_if(|question| question.is_settled(assembler));
-            wake = wake.into_iter().chain(assembler.next_request_at()).min();
         }
         ended.into_iter().for_each(|(_, samples)| self.end_fetch(now, &samples, shelf));
         self.watch_end_of_stream(shelf, out);
         self.fetch(now, shelf, out);
         let list_at = shelf.lacks_more.then_some(self.list_lacks_at);
-        wake.into_iter().chain(list_at).chain(Some(self.fetch_at).filter(|&at| at > now)).min()
+        list_at.into_iter().chain(Some(self.fetch_at).filter(|&at| at > now)).min()
     }
 
     fn watch_end_of_stream(&mut self, shelf: &mut Shelf, out: &mut Outbox) {
@@ -283,6 +270,14 @@ impl Feed {
                 }
                 return Ok(());
             }
+            (FromRelay::Repaired { block }, _) => {
+                self.assembler.answered(block..=block);
+                return Ok(());
+            }
+            (FromRelay::SenderGone { sender }, _) => {
+                self.assembler.answered(BlockId::all_from(sender));
+                return Ok(());
+            }
             (FromRelay::Probed { number }, _) => (self.probe.as_mut(), number),
             (FromRelay::Fetched { number }, _) => (
                 self.fetches
@@ -303,8 +298,10 @@ impl Feed {
 #[cfg(test)]
 mod tests {
     use reshuffle_store::MemoryDisk;
+    use reshuffle_wire::{message::LENGTH_BYTES, pool::Pool, relay::frames_head, repair::SentBlock};
 
     use super::{super::shelf::tests::*, *};
+    use crate::Action;
 
     #[test]
     fn a_stripe_that_comes_after_the_streams_end_is_mended() {
@@ -315,5 +312,75 @@ mod tests {
         inlet.watch_end_of_stream(&mut shelf, &mut Outbox::default());
         assert!(!shelf.is_ready() && shelf.intake.to_fetch().is_empty());
         assert_eq!(inlet.next_gap(&shelf).map(|wanted| wanted.samples), Some(vec![0]));
+    }
+
+    /// A worker that has heard all but the first frame of a block.
+    struct Asker {
+        inlet: Inlet,
+        shelf: Shelf,
+        now: Time,
+    }
+
+    const RELAY: LinkId = LinkId(1);
+    const BLOCK: BlockId = BlockId { sender: 1, number: 2 };
+
+    impl Asker {
+        fn new() -> Self {
+            let shelf = shelf_wanting_sample_0(&MemoryDisk::new(), 5 << 20);
+            let (mut asker, out) =
+                (Self { inlet: Inlet::new(), shelf, now: Time::ZERO }, &mut Outbox::default());
+            asker.inlet.list(vec![RelayAddress { address: "r0".into(), incarnation: 3 }], out);
+            asker.requests_after(Duration::ZERO);
+            let sent = SentBlock::new(BLOCK, &[5; 10_000], &Pool::default());
+            let (_, tail) = message::decode_head::<FromRelay>(&sent.message()[LENGTH_BYTES..]).unwrap();
+            let last = frames(tail).last().unwrap().unwrap().bytes;
+            asker.hear(&[&frames_head(last.len()), last].concat());
+            assert_eq!(asker.requests_after(Duration::ZERO), 1);
+            asker
+        }
+
+        fn hear(&mut self, message: &[u8]) {
+            let (body, out) = (&message[LENGTH_BYTES..], &mut Outbox::default());
+            assert!(self.inlet.receive(self.now, RELAY, body, &mut self.shelf, out));
+        }
+
+        fn requests_after(&mut self, time: Duration) -> usize {
+            self.now += time;
+            let mut out = Outbox::default();
+            self.inlet.poll(self.now, || ToRelay::Ping, &mut self.shelf, &mut out);
+            let is_request = |action: &&Action| {
+                matches!(action, Action::Send { head, .. }
+                    if matches!(message::decode(&head[LENGTH_BYTES..]), Ok(ToRelay::Repair(_))))
+            };
+            out.actions.iter().filter(is_request).count()
+        }
+
+        fn requests_on(&mut self, message: &FromRelay) -> usize {
+            self.hear(&message::encode(message));
+            self.requests_after(Duration::ZERO)
+        }
+    }
+
+    #[test]
+    fn a_request_for_repair_is_repeated_once_it_is_answered_and_not_before() {
+        let mut asker = Asker::new();
+        for _ in 0..20 {
+            assert_eq!(asker.requests_after(ms(1500)), 0);
+            assert_eq!(asker.requests_on(&FromRelay::Probed { number: 0 }), 0);
+        }
+        assert_eq!(asker.requests_on(&FromRelay::Repaired { block: BlockId { number: 3, ..BLOCK } }), 0);
+        assert_eq!(asker.requests_on(&FromRelay::Repaired { block: BLOCK }), 1);
+        assert_eq!(asker.requests_on(&FromRelay::SenderGone { sender: 2 }), 0);
+        assert_eq!(asker.requests_on(&FromRelay::SenderGone { sender: BLOCK.sender }), 1);
+    }
+
+    #[test]
+    fn a_block_is_given_up_when_answers_bring_nothing() {
+        let mut asker = Asker::new();
+        let repeats: usize = (0..20).map(|_| asker.requests_on(&FromRelay::Repaired { block: BLOCK })).sum();
+        assert_eq!(repeats, 5);
+        assert!(
+            asker.inlet.relays.confirmed().all(|link| !link.state.assembler.is_repairing_since(Time::MAX))
+        );
     }
 }

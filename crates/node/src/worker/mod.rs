@@ -133,8 +133,7 @@ impl Worker {
         };
         let Some(order) = order else { return };
         match order {
-            Order::Welcome { spec, link } => {
-                self.inlet.suit(&spec, &link);
+            Order::Welcome { spec, .. } => {
                 // Goal ids are this master's own, and what the last one was told it has not been.
                 self.course.iter_mut().for_each(|course| course.goal = None);
                 (self.needs_due, self.needs_sent_for) = (None, None);

@@ -80,7 +80,8 @@ fn assemble(messages: &Pieces) -> Pieces {
         let (now, message) = (Duration::from_secs(seconds), resealed(message));
         let frames = frames(message.get(1..).unwrap_or_default()).flatten();
         blocks.extend(frames.filter_map(|frame| assembler.accept(now, frame)));
-        for request in assembler.requests(now, Duration::ZERO) {
+        assembler.answered(..);
+        for request in assembler.requests() {
             sent.repair(&request, RepairMode::Parity);
         }
     }

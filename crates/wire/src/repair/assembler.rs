@@ -1,7 +1,11 @@
 //! The receiver's side: putting blocks together from frames, and asking for what is missing.
+//!
+//! A request is repeated only once it has been answered, never because time has passed. A receiver that was
+//! held up cannot tell a lost repair from one that waits in its queue, and each repeat costs fresh parity.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::RangeBounds,
     time::Duration,
 };
 
@@ -33,7 +37,7 @@ struct Partial {
     short_by: u16,
     parity_from: u16,
     opened: Duration,
-    ask_at: Duration,
+    awaits_answer: bool,
     /// Requests since the last useful frame.
     silent_requests: u32,
     asked_to: u16,
@@ -59,7 +63,7 @@ impl Assembler {
             self.open(now, frame.block, cut);
         }
         let partial = self.partial.get_mut(&frame.block).filter(|partial| partial.cut == cut)?;
-        partial.add(now, frame);
+        partial.add(frame);
         if partial.short_by > 0 { None } else { self.close(frame.block).map(Partial::into_block) }
     }
 
@@ -69,28 +73,28 @@ impl Assembler {
     }
 
     /// Requests that are due. Call it whenever the frames that came together have all been accepted.
-    /// `patience` is how long a repair may take to arrive before it is taken for lost.
-    pub fn requests(&mut self, now: Duration, patience: Duration) -> Vec<RepairRequest> {
+    pub fn requests(&mut self) -> Vec<RepairRequest> {
         let due: Vec<_> =
-            self.partial.iter().filter(|(_, p)| p.ask_at <= now).map(|(&block, _)| block).collect();
+            self.partial.iter().filter(|(_, p)| !p.awaits_answer).map(|(&block, _)| block).collect();
         let mut requests = Vec::new();
         for block in due {
             match self.partial.get_mut(&block).filter(|partial| partial.silent_requests < MAX_SILENT_REQUESTS)
             {
-                Some(partial) => requests.push(partial.ask(block, now, patience)),
+                Some(partial) => requests.push(partial.ask(block)),
                 None => drop(self.close(block)),
             }
         }
         requests
     }
 
+    /// Nothing more will come of the requests for these blocks, so what they still lack is lost.
+    pub fn answered(&mut self, blocks: impl RangeBounds<BlockId>) {
+        self.partial.range_mut(blocks).for_each(|(_, partial)| partial.awaits_answer = false);
+    }
+
     /// Whether a block begun at or before `time` may still be completed.
     pub fn is_repairing_since(&self, time: Duration) -> bool {
         self.partial.values().any(|partial| partial.opened <= time)
-    }
-
-    pub fn next_request_at(&self) -> Option<Duration> {
-        self.partial.values().map(|partial| partial.ask_at).min()
     }
 
     fn open(&mut self, now: Duration, block: BlockId, cut: Cut) {
@@ -114,7 +118,7 @@ impl Assembler {
             short_by: cut.originals,
             parity_from: 0,
             opened: now,
-            ask_at: now,
+            awaits_answer: false,
             silent_requests: 0,
             asked_to: 0,
         };
@@ -134,7 +138,7 @@ impl Assembler {
 }
 
 impl Partial {
-    fn add(&mut self, now: Duration, frame: Frame<'_>) {
+    fn add(&mut self, frame: Frame<'_>) {
         let content = frame.content();
         let is_new = match frame.shard.checked_sub(self.cut.originals) {
             Some(index) => {
@@ -150,20 +154,15 @@ impl Partial {
         if is_new {
             self.short_by -= 1;
             self.silent_requests = 0;
-            // The answer to our own request comes in one piece, so what it lacks now is lost, not late.
-            // Earlier parity may be the answer to another receiver's.
-            if frame.shard.checked_sub(self.cut.originals).is_none_or(|index| index + 1 >= self.asked_to) {
-                self.ask_at = now;
-            }
         }
     }
 
-    fn ask(&mut self, block: BlockId, now: Duration, patience: Duration) -> RepairRequest {
+    fn ask(&mut self, block: BlockId) -> RepairRequest {
         // It may have been given a far longer block's memory, which the limits do not count.
         self.bytes.shrink_to(2 * self.bytes.len());
         let parity_from = self.parity_from.max(self.asked_to);
         self.asked_to = parity_from.saturating_add(self.short_by);
-        self.ask_at = now + patience * (1 << (self.silent_requests / 2));
+        self.awaits_answer = true;
         self.silent_requests += 1;
         let missing = (0..self.cut.originals).filter(|&shard| !self.present[usize::from(shard)]);
         RepairRequest { block, missing: missing.take(self.short_by.into()).collect(), parity_from }

@@ -12,8 +12,6 @@ use crate::{
     relay::FromRelay,
 };
 
-const PATIENCE: Duration = Duration::from_millis(100);
-
 /// Broadcasts one block to six receivers that each lose `loss_percent` of the frames, repairs it, and
 /// returns how many frames the repair took.
 fn deliver(block_bytes: usize, loss_percent: u64, mode: RepairMode, seed: u64) -> usize {
@@ -21,34 +19,34 @@ fn deliver(block_bytes: usize, loss_percent: u64, mode: RepairMode, seed: u64) -
     let mut sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &block, &Pool::default());
     let mut receivers: Vec<_> = (0..6).map(|_| (Assembler::default(), None)).collect();
     let mut queue: Vec<(Option<usize>, Bytes)> = vec![(None, sent.message().clone())];
-    let (mut now, mut draws, mut repair_frames) = (Duration::ZERO, 0u64, 0);
+    let (mut round, mut draws, mut repair_frames) = (0, 0u64, 0);
 
     while receivers.iter().any(|(_, got)| got.is_none()) {
-        assert!(now < Duration::from_secs(60), "repair never finished");
+        assert!(round < 600, "repair never finished");
         for (only, message) in queue.drain(..) {
             let (_, tail) = decode_head::<FromRelay>(&message[LENGTH_BYTES..]).unwrap();
             for frame in frames(tail).map(Result::unwrap) {
                 assert!(frame.bytes.len() <= MAX_FRAME_BYTES);
-                repair_frames += usize::from(!now.is_zero());
+                repair_frames += usize::from(round > 0);
                 for (index, (assembler, got)) in receivers.iter_mut().enumerate() {
                     draws += 1;
                     // A receiver that hears nothing at all cannot ask, so the first frame is spared.
                     let lost =
                         frame.shard > 0 && xxh3_64_with_seed(&draws.to_le_bytes(), seed) % 100 < loss_percent;
                     if !lost && only.is_none_or(|only| only == index) {
-                        *got = assembler.accept(now, frame).or(got.take());
+                        *got = assembler.accept(Duration::ZERO, frame).or(got.take());
                     }
                 }
             }
         }
         for (index, (assembler, _)) in receivers.iter_mut().enumerate() {
-            let answers =
-                assembler.requests(now, PATIENCE).into_iter().filter_map(|ask| sent.repair(&ask, mode));
+            assembler.answered(..);
+            let answers = assembler.requests().into_iter().filter_map(|ask| sent.repair(&ask, mode));
             queue.extend(
                 answers.map(|(audience, message)| ((audience == Audience::Asker).then_some(index), message)),
             );
         }
-        now += PATIENCE;
+        round += 1;
     }
     assert!(receivers.iter().all(|(_, got)| got.as_ref() == Some(&block)));
     repair_frames
@@ -69,7 +67,7 @@ fn a_damaged_frame_counts_as_lost() {
     let (_, tail) = decode_head::<FromRelay>(&message[LENGTH_BYTES..]).unwrap();
     let mut assembler = Assembler::default();
     assert!(frames(tail).all(|frame| assembler.accept(Duration::ZERO, frame.unwrap()).is_none()));
-    assert_eq!(assembler.requests(Duration::ZERO, PATIENCE)[0].missing, [1]);
+    assert_eq!(assembler.requests()[0].missing, [1]);
 }
 
 #[test]
@@ -79,7 +77,7 @@ fn a_short_block_that_waits_for_repair_does_not_hold_a_long_ones_memory() {
     let (mut assembler, mut frames) = (Assembler::default(), frames(tail).map(Result::unwrap));
     assembler.recycle(vec![0; 4 << 20]);
     assembler.accept(Duration::ZERO, frames.next().unwrap());
-    assembler.requests(Duration::ZERO, PATIENCE);
+    assembler.requests();
     let block = assembler.accept(Duration::ZERO, frames.next().unwrap()).unwrap();
     assert!(block == [5; 10_000] && block.capacity() < 30_000);
 }
