@@ -55,7 +55,8 @@ bytes still never pass the budget.
 
 ## Syncs
 
-`cargo run --release -p reshuffle-store --example throughput -- WORKERS SLICE_SAMPLES SAMPLE_BYTES SYNCS`, seconds an epoch.
+`cargo run --release -p reshuffle-store --example throughput -- WORKERS SLICE_SAMPLES SAMPLE_BYTES SYNCS COHORTS`, seconds an epoch.
+These are from before there were cohorts, which is nearest to a last number of 0.
 
 **Tiny samples.** We expected system calls to be the cost, and batched the index's writes for that reason. The cost is dirty pages:
 2,500 samples in random holes dirty most pages of the files, and leave clean ones between them, so that each is a request of its own.

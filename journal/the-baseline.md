@@ -78,7 +78,7 @@ At `08428c4` on three machines of 8 cores, a seed each, unless it says otherwise
 The last rows hold a mistake and a loss. Cohorts cost tiny samples CPU, so I left them out there on the strength of a profile with stores in
 memory; on a disk that was far slower (112 to 119 s on 32 cores), for a reason that I did not find. And this job has got slower since `717252a`, where it took 43 to 48 s on 8 cores and 17 to 20 s on 32.
 Side by side on a quarter of it, `b5a1cd1` took 11 to 14 s an epoch and the later code 12 to 17. Workers use a quarter more CPU, spread over
-the planner and the cohorts' accounts.
+the planner and the cohorts' accounts. Both have been [looked into since](tiny-samples.md).
 
 With 18 million samples the first period was 70 s on 8 cores. The largest single cost was a worker recomputing its horizon over
 300,000 samples every 20 ms; others were two `open` calls for each read by a trainer, and a B-tree of held samples. After those it was 36 to 42 s.
