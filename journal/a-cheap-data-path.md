@@ -89,7 +89,7 @@ A trace of the master's horizon and sweep, with `--senders 4 --relays 4` and 1 M
   asked again: 17 to 20% of the stream at 180 samples a worker, under 1% at 15. With `--workers 240 --samples 3600 --rate 4Gbit`
   the bytes need 1.14 s. Periods were 1.59, 1.48 and 1.38 s, and the link stood for 0.42, 0.33 and 0.23 s: nearly all of the
   excess. With a fourth slice of `--disk` they were 1.32, 1.31 and 1.25 s. On [separate machines](on-real-machines.md), eight Python
-  trainers shared two cores, so this is the likeliest cause of their 0.8 s. That is an inference; they were not run again.
+  trainers shared two cores, so this is the likeliest cause of their 0.8 s. That was an inference, and [a later look](a-slow-relay.md) found more in the relays.
 - **A slow sender finished last.** Each had 24 chunks in hand whatever its speed, and with eight senders that is a fifth of the
   stream. Near the end each now gets its share, by its speed, of what is unsent. In a model of the sweep alone, one sender of eight
   at half speed cost 16% and now costs 1%. On processes, with one sender starved of CPU, the change was lost in the noise

@@ -1,5 +1,7 @@
 # On real machines: throughput, and faults under load
 
+In the order in which they were run. The latest figures are [at the end](#with-relays-of-unlike-speeds).
+
 ## The set-up
 
 41 AMD EPYC virtual machines: 3 of one core, each with an etcd member and a master; 4 senders of two cores; 4 relays of
@@ -86,7 +88,7 @@ One job, no cap, with senders and relays stopped and started in three rounds. Th
 | 2 and 2 | 23.2; 22.2; 27.8 |
 | 4 and 4 | 17.6, 16.9, 16.1; 18.8; 16.8 (and 14.1 to 20.9 before the first round) |
 
-That is **2.3 to 2.7 times, under the aim of 3**; I did not find which machines were the limit. Nor did they sustain 5 Gbit/s: periods were
+That is **2.3 to 2.7 times, under the aim of 3**; I did not find which machines were the limit, though [a slow relay](a-slow-relay.md) would explain it. Nor did they sustain 5 Gbit/s: periods were
 15.4 to 19.5 s, and I did not search for their highest cap. At 1.5 Gbit/s, below, fault-free periods were within 7% of the bytes' 6.14 s.
 
 The faults were set up as before. **38 epochs, 2,248,320 samples read: no breach**, again with no reference and no looks at disks.
@@ -101,3 +103,51 @@ The median period was 6.4 s and the worst 44.2 s.
 | power cut on all 30, with trainers that go back | 44.2 s, 6,943 MB, and a normal epoch next |
 | a worker machine destroyed, and evicted after 30 s | 37.0 s, 1,960 MB |
 | the leading master's machine destroyed | 10.1 s, 1,152 MB |
+
+## With relays of unlike speeds
+
+At `76ec60f` with [the changes for a slow relay](a-slow-relay.md), on a new set of machines of the same sizes. Two of the four
+relays' machines were half as fast as the others, and their speeds drifted. The relays' machines were the limit in every run without a cap.
+Three masters with etcd, TLS, stores on the machines' disks, and every sample checked. On each machine:
+
+```sh
+python benchmarks/machines.py --me HOST --job NAME --etcd URLS --masters ... --senders ... --relays ... --hosts ... \
+    --workers 240 --dir /var/tmp --credentials K --corpus synthetic:samples=28800,size=1000000 --epochs 4 --rate 5Gbit
+```
+
+Each run is a new job, and semicolons part them. **From one to four**, with 14,400 samples and no cap:
+
+| senders and relays | periods, s | link, Gbit/s | first epoch, s |
+|---|---|---|---|
+| 1 and 1, each of the four pairs | 24.7, 26.0; 12.8, 12.9; 13.2, 13.6; 28.0, 26.7 | 0.73; 1.42; 1.36; 0.67 | 61 to 166 |
+| 2 and 2, each half | 9.4, 9.2; 8.0, 7.7 | 1.96; 2.33 | 25 to 34 |
+| 4 and 4 | 4.22, 4.15, 7.68; 4.21, 4.11, 4.67; 4.56, 4.36, 4.20 | 3.40; 4.20; 4.16 | 16 to 18 |
+
+Four carried **3.3, 4.0 and 4.0 times** what the four pairs averaged alone. Against the fastest pair that is 2.4, 3.0 and 2.9 times, where
+the four pairs' own rates add up to 2.9 times. An epoch was 2,277 MB on the link with any number of relays, but for 2,305 and 2,313 MB on the first slow pair.
+
+**The highest cap** was 5 Gbit/s. With 28,800 samples the gain was 6.30 in every epoch, and the first took 3% more than a pass.
+
+| cap | time of the bytes | periods, s | worst over it |
+|---|---|---|---|
+| 4 Gbit/s | 9.11 s | 9.55, 9.74, 9.29 | 7% |
+| 4.5 Gbit/s | 8.10 s | 8.71, 8.34, 8.31; 8.51, 8.34, 8.30; 8.48, 8.54, 8.34 | 8% |
+| **5 Gbit/s** | 7.29 s | 7.94, 7.72, 7.75; 8.04, 7.88, 7.69; 7.92, 7.60, 7.66 | **10%** |
+| 5.5 Gbit/s | 6.62 s | 7.97, 7.94, 7.91 | 20%: not sustained |
+
+Just before those changes, a set with relays of like speeds had sustained 6 Gbit/s (6.47, 6.34, 6.33 s) and not 7 (8.48, 8.99, 7.56 s), in one run each.
+
+**Faults**, on the same machines at `1c28d39`. They were set up as before, but the corpus was generated, and its listing worked out by a separate
+program. **One run, 27 epochs, 1,614,720 samples read: no breach**, with no reference and no looks at disks. The median period was 6.5 s and the worst 45.6 s.
+
+| fault | the epoch that it struck |
+|---|---|
+| power cut on one worker machine | 7.2 s, 1,259 MB |
+| two worker machines cut off both ways, 10 s | 18.6 s, 1,203 MB |
+| one cut off one way, 10 s | 18.1 s, 1,160 MB |
+| a machine's disk capped at 15 MiB/s | 11.6 s, 1,153 MB |
+| a relay cut off from the workers one way, 10 s | 12.7 s, 1,417 MB |
+| power cut on all three masters and etcd | 13.5 s, 1,196 MB |
+| power cut on all 30, with trainers that go back | 45.6 s, 7,586 MB, and a normal epoch next |
+| a worker machine cut off, destroyed, and evicted after 30 s | 39.1 s, 2,021 MB, then 8.7 and 7.2 s |
+| the leading master's machine destroyed | 15.5 s, 1,157 MB |
