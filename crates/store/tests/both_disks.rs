@@ -76,6 +76,7 @@ on_both_disks!(
     holes_are_filled_before_the_file_grows,
     allowed_growth_keeps_a_sample_whole,
     tiny_samples_grow_the_file_in_few_steps,
+    a_sample_is_in_the_file_once_it_is_located,
     cohorts_that_arrive_mixed_lie_apart,
     parts_come_in_any_order,
     a_draft_is_judged_by_what_is_on_disk,
@@ -164,6 +165,18 @@ fn tiny_samples_grow_the_file_in_few_steps(rig: impl Rig) {
     }
     lens.dedup();
     assert!(lens.len() < 100 && lens.last() == Some(&64_000), "{lens:?}");
+}
+
+fn a_sample_is_in_the_file_once_it_is_located(rig: impl Rig) {
+    let mut store = rig.open();
+    store.allow_growth_to(1 << 20);
+    for id in (0..20).step_by(2) {
+        put(&mut store, id, 100);
+        assert_eq!(rig.read_as_trainer(&mut store, id), sample(id, 100).1);
+        put(&mut store, id + 1, 100);
+        let (offset, _) = store.locate_all(&[id + 1]).remove(0).unwrap().extents[0];
+        assert_eq!(rig.data()[offset as usize..][..100], sample(id + 1, 100).1);
+    }
 }
 
 fn cohorts_that_arrive_mixed_lie_apart(rig: impl Rig) {
