@@ -276,10 +276,23 @@ impl Store {
 
     /// Makes checked and written bytes a held sample.
     pub(crate) fn commit(&mut self, label: &Label, extents: &[(u64, u64)], cohort: Cohort) -> io::Result<()> {
-        let slot = self.write_record(label.sample, label.hash, label.key.clone(), extents, cohort)?;
+        let slot = self
+            .write_record(label.sample, label.hash, label.key.clone(), extents, cohort)
+            .inspect_err(|_| self.cut_unused_tail())?;
         self.held.insert(label.sample, slot, extents);
         self.unsynced.push(label.sample);
         Ok(())
+    }
+
+    /// The data file grows ahead of its samples, and may have taken the last room that the index could have.
+    fn cut_unused_tail(&mut self) {
+        self.growth_limit = 0;
+        self.runs.close(&mut self.space);
+        let end = self.space.used_end();
+        if self.disk.len(File::Data).is_ok_and(|len| len > end) {
+            self.cut_unsynced |= self.disk.set_len(File::Data, end).is_ok();
+            self.space.trim(end);
+        }
     }
 
     pub(crate) fn write_record(

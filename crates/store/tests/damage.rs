@@ -199,3 +199,20 @@ fn a_power_cut_at_any_point_of_a_shrink_loses_nothing() {
         }
     }
 }
+
+#[test]
+fn room_that_the_data_file_took_ahead_does_not_starve_the_index() {
+    for samples in (2000..3000).step_by(100) {
+        let fill = |disk: &MemoryDisk, growth_limit| {
+            let mut store = open(disk);
+            store.allow_growth_to(growth_limit);
+            for (label, bytes) in (0..samples).map(|id| sample(id, 200)) {
+                store.put(&label, &bytes).or_else(|_| store.put(&label, &bytes)).unwrap();
+            }
+        };
+        let (exact, tight) = (MemoryDisk::new(), MemoryDisk::new());
+        fill(&exact, 0);
+        tight.set_capacity(Some(exact.file_len(File::Data) + exact.bookkeeping_bytes() + (32 << 10)));
+        fill(&tight, 1 << 30);
+    }
+}
