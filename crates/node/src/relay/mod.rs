@@ -103,11 +103,15 @@ impl Relay {
                 self.audience.set_loss(link.loss);
             }
             Order::Charge(Charge { bits_per_second, serial, epoch, workers, relays }) => {
+                // Later windows go with the next answer. A sender that is told something all the time never
+                // pings, and if it is idle it would be taken for dead.
+                if !self.wire.knows_its_cap() {
+                    self.senders.values_mut().for_each(|feeder| feeder.ack_is_due = true);
+                }
                 self.wire.charge(bits_per_second, serial);
                 epoch.into_iter().for_each(|epoch| self.wire.work_towards(epoch));
                 self.expected_workers = workers as usize;
                 self.audience.share_with(relays);
-                self.senders.values_mut().for_each(|feeder| feeder.ack_is_due = true);
             }
             _ => {}
         }

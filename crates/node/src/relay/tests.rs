@@ -1,11 +1,14 @@
 use reshuffle_wire::{
+    control::RelayAddress,
     message::LENGTH_BYTES,
     relay::{Receivers, address_of, frames_head},
     repair::RepairRequest,
 };
 
 use super::*;
-use crate::Action;
+use crate::{Action, relay_links::RelayLinks};
+
+const CHARGE: Charge = Charge { bits_per_second: None, serial: 1, epoch: None, workers: 240, relays: 1 };
 
 fn relay() -> Relay {
     let identity = Identity { name: "r0".into(), incarnation: 1 };
@@ -51,8 +54,7 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
 /// of 64 bursts of 256 KiB for all of them it takes in one instant, and whether it then tells the master.
 fn bursts_taken(relays: u32) -> (u64, bool) {
     let (mut relay, now, sender, out) = (relay(), Time::ZERO, LinkId(0), &mut Outbox::default());
-    let charge = Charge { bits_per_second: None, serial: 1, epoch: None, workers: 240, relays };
-    relay.obey(Order::Charge(charge), out);
+    relay.obey(Order::Charge(Charge { relays, ..CHARGE }), out);
     (1..=240).for_each(|worker| relay.audience.attach(now, LinkId(worker), format!("w{worker}")));
     relay.senders.insert(sender, Feeder::new(2, now));
     let mut message = frames_head((256 << 10) - frames_head(0).len());
@@ -119,4 +121,30 @@ fn no_request_for_repair_is_left_open_by_a_sender_that_has_gone() {
     assert_eq!(told_to_the_worker(out), [FromRelay::SenderGone { sender: BLOCK.sender }]);
     relay.hear_worker(now, WORKER, address_of("w0"), request(), out).unwrap();
     assert_eq!(told_to_the_worker(out), [FromRelay::Repaired { block: BLOCK }]);
+}
+
+/// A sender pings only a relay that has gone quiet, and a relay hangs up on a sender that has.
+#[test]
+fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
+    let (mut relay, mut links) = (relay(), RelayLinks::<()>::new());
+    links.list(vec![RelayAddress { address: "r0".into(), incarnation: 1 }], &mut Outbox::default());
+    relay.senders.insert(SENDER, Feeder::new(2, Time::ZERO));
+    let (sender_out, out) = (&mut Outbox::default(), &mut Outbox::default());
+    // The relay's own dials must not be given the sender's link.
+    (0..2).for_each(|_| _ = out.dial("m0"));
+    for step in 0..100 {
+        let now = ms(100 * step);
+        links.poll(now, sender_out, || ToRelay::Ping, |()| true);
+        for action in sender_out.actions.drain(..) {
+            if let Action::Send { head, .. } = action {
+                relay.receive(now, SENDER, head.slice(LENGTH_BYTES..), out);
+            }
+        }
+        relay.obey(Order::Charge(Charge { bits_per_second: Some(80_000_000 + step), ..CHARGE }), out);
+        relay.poll(now, out);
+        if out.actions.drain(..).any(|action| matches!(action, Action::Send { link: SENDER, .. })) {
+            links.heard(now, SENDER).unwrap();
+        }
+        assert!(relay.senders.contains_key(&SENDER), "hung up after {now:?}");
+    }
 }

@@ -89,7 +89,7 @@ impl Wire {
     }
 
     /// Until the master has named the cap, having none does not mean that there is none.
-    fn knows_its_cap(&self) -> bool {
+    pub fn knows_its_cap(&self) -> bool {
         self.tallies[0].0 > 0
     }
 
