@@ -48,5 +48,8 @@ In the fourth row the relays' machines retransmitted a third as many segments af
 In the epoch of 7.7 s one worker machine, idle, received nothing for over 2 s, while connections to it from two relays were in TCP's
 third back-off. That looks like its tunnel. The epoch of 10.3 s also ended with a wait for one machine.
 
-A slow relay still holds each sender's window, up to 16 MiB, when the stream ends: about 0.3 s here. A relay that the senders cannot
-reach, but the master can, is never swamped and keeps its share.
+A slow relay still holds each sender's window, up to 16 MiB, when the stream ends: about 0.3 s here.
+
+Two faults were found by reading, and have tests. A relay that no sender could reach was never swamped, and kept its share; now it
+yields it in the same way, down to an eighth of another's. And each new share made a relay speak to its senders, so that an idle one
+never pinged, and was hung up on after 3 s; now a window goes with the next answer.

@@ -122,8 +122,9 @@ pub enum ToMaster {
     Present {
         number: u64,
     },
-    /// Said again and again while a relay holds bursts back because its workers' queues are long.
-    Swamped,
+    /// Said again and again while a relay cannot use its share of the cap: its workers' queues are long, or
+    /// no sender reaches it.
+    Hindered,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

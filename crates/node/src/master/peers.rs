@@ -191,7 +191,7 @@ impl Master {
                     self.save(out);
                 }
             }
-            (ToMaster::Swamped, NodeKind::Relay { .. }) => self.shares.swamped(link),
+            (ToMaster::Hindered, NodeKind::Relay { .. }) => self.shares.hindered(link),
             _ => {}
         }
     }

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use crate::{LinkId, Time, machine::ms};
 
 const WEIGH_EVERY: Duration = ms(100);
-const WHEN_SWAMPED: f64 = 0.93;
+const WHEN_HINDERED: f64 = 0.93;
 const OTHERWISE: f64 = 1.01;
 /// Repairs and fetches cannot go round a slow relay, so it must keep something.
 const LEAST_WEIGHT: f64 = 0.125;
@@ -21,30 +21,30 @@ struct Claim {
     /// The greatest is 1.
     weight: f64,
     /// Since the last weighing.
-    was_swamped: bool,
+    was_hindered: bool,
 }
 
 impl Shares {
     pub fn join(&mut self, relay: LinkId) {
-        self.relays.insert(relay, Claim { weight: 1.0, was_swamped: false });
+        self.relays.insert(relay, Claim { weight: 1.0, was_hindered: false });
     }
 
     pub fn leave(&mut self, relay: LinkId) {
         self.relays.remove(&relay);
     }
 
-    pub fn swamped(&mut self, relay: LinkId) {
-        self.relays.entry(relay).and_modify(|claim| claim.was_swamped = true);
+    pub fn hindered(&mut self, relay: LinkId) {
+        self.relays.entry(relay).and_modify(|claim| claim.was_hindered = true);
     }
 
-    /// If all are swamped it is the workers that are slow, and the shares stay as they are.
+    /// If all are hindered the cause lies elsewhere, and the shares stay as they are.
     pub fn weigh(&mut self, now: Time) {
         if now < self.weigh_at {
             return;
         }
         self.weigh_at = now + WEIGH_EVERY;
         for claim in self.relays.values_mut() {
-            let factor = if std::mem::take(&mut claim.was_swamped) { WHEN_SWAMPED } else { OTHERWISE };
+            let factor = if std::mem::take(&mut claim.was_hindered) { WHEN_HINDERED } else { OTHERWISE };
             claim.weight = (claim.weight * factor).min(1.0);
         }
         let greatest = self.relays.values().map(|claim| claim.weight).fold(0.0, f64::max);
@@ -71,7 +71,7 @@ mod tests {
             let given = [0, 1, 2, 3].map(|relay| shares.of(LinkId(relay), CAP));
             assert!(given.iter().sum::<u64>() <= CAP);
             let swamped = (0..4).filter(|&relay| given[relay] > abilities[relay]);
-            swamped.for_each(|relay| shares.swamped(LinkId(relay as u64)));
+            swamped.for_each(|relay| shares.hindered(LinkId(relay as u64)));
             shares.weigh(shares.weigh_at);
             given.iter().zip(abilities).map(|(&given, ability)| given.min(ability)).sum::<u64>()
         };

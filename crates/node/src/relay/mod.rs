@@ -332,9 +332,12 @@ impl Machine for Relay {
         }
 
         let mut wake = self.master.poll(now, out, || Role::Relay { address: self.address.clone() });
-        if next_crossing.is_some() && self.audience.is_swamped(now) && now >= self.complain_at {
-            self.master.send(&ToMaster::Swamped, out);
-            self.complain_at = now + COMPLAIN_EVERY;
+        if self.senders.is_empty() || (next_crossing.is_some() && self.audience.is_swamped(now)) {
+            if now >= self.complain_at {
+                self.master.send(&ToMaster::Hindered, out);
+                self.complain_at = now + COMPLAIN_EVERY;
+            }
+            wake = wake.min(self.complain_at);
         }
         // An idle link is tallied at once, so that an epoch's figures are whole by its release.
         let tally_is_due = self.wire.has_news() && (now >= self.tally_at || next_crossing.is_none());

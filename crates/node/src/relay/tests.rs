@@ -64,9 +64,26 @@ fn bursts_taken(relays: u32) -> (u64, bool) {
         relay.hear_sender(now, sender, ToRelay::Burst(envelope), message, out).unwrap();
     }
     relay.poll(now, out);
-    let swamped = message::encode(&ToMaster::Swamped);
-    let complains = out.actions.iter().any(|it| matches!(it, Action::Send { head, .. } if *head == swamped));
-    (relay.senders[&sender].forwarded_bytes >> 18, complains)
+    (relay.senders[&sender].forwarded_bytes >> 18, complains(out))
+}
+
+fn complains(out: &mut Outbox) -> bool {
+    let hindered = message::encode(&ToMaster::Hindered);
+    out.actions.drain(..).any(|it| matches!(it, Action::Send { head, .. } if head == hindered))
+}
+
+#[test]
+fn a_relay_yields_its_share_for_as_long_as_no_sender_reaches_it() {
+    let (mut relay, mut now, out) = (relay(), Time::ZERO, &mut Outbox::default());
+    while now < ms(1000) {
+        let wake = relay.poll(now, out);
+        assert!(complains(out) || now < relay.complain_at);
+        assert!(wake <= now + COMPLAIN_EVERY);
+        now = wake;
+    }
+    relay.senders.insert(SENDER, Feeder::new(2, now));
+    relay.poll(now + COMPLAIN_EVERY, out);
+    assert!(!complains(out));
 }
 
 #[test]
