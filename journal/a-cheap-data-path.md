@@ -79,7 +79,8 @@ queued, and all links share 2 GiB. The same flood peaks at 4.0 GB, as a short me
 
 Adding up the links' queues would not do: a relay's may honestly come to 8 GiB, most of it the same broadcasts. So when that sum is over
 the bound, the queued pieces are sorted by address and counted once. Nor can the bound be much lower, since a relay waits only once its
-workers are about 1 GiB behind in all, and with `uncoded` none of that is shared.
+workers are about 1 GiB behind in all, and with `uncoded` none of that is shared. On a small machine the bound is lower,
+so there a relay waits sooner too, at half of it, though never before its workers are 1 MiB behind each.
 
 ## The part of an epoch that more senders do not shorten
 

@@ -50,7 +50,8 @@ impl Scenario {
     }
 
     pub fn relay(&self, identity: Identity) -> Relay {
-        Relay::new(RelayConfig { address: identity.name.clone(), identity, masters: self.master_addresses() })
+        let (masters, memory) = (self.master_addresses(), Memory { bytes: u64::MAX });
+        Relay::new(RelayConfig { address: identity.name.clone(), identity, masters, memory })
     }
 
     pub fn worker(&self, worker: usize, identity: Identity, folder: &Folder) -> Result<Worker, OpenError> {

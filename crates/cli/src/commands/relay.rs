@@ -2,7 +2,7 @@ use anyhow::{Result, bail};
 use reshuffle_node::relay::{Relay, RelayConfig};
 
 use super::node;
-use crate::flags;
+use crate::{flags, host};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,5 +30,5 @@ pub fn run(args: Args) -> Result<()> {
         None => bound.to_string(),
     };
     network.security().permit_later(&address)?;
-    node::serve(network, &mut Relay::new(RelayConfig { identity, masters, address }))
+    node::serve(network, &mut Relay::new(RelayConfig { identity, masters, address, memory: host::memory() }))
 }

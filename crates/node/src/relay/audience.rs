@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::loss::LossyPath;
-use crate::{LinkId, Outbox, Time, machine::ms};
+use crate::{LinkId, Memory, Outbox, Time, machine::ms};
 
 /// A worker that takes nothing in for this long is not waited for, and one that is sent nothing for this
 /// long has no say in whether the link is too fast.
@@ -23,6 +23,7 @@ const PATIENCE: Duration = ms(1000);
 /// With no cap, all that the senders have waiting could cross in one instant.
 const JUDGE_AFTER_BYTES: u64 = 8 << 20;
 const MIN_LONG_QUEUE_BYTES: u64 = 1 << 20;
+const MAX_ALL_QUEUES_BYTES: u64 = 1 << 30;
 
 pub struct Audience {
     workers: FxHashMap<LinkId, Listener>,
@@ -30,6 +31,8 @@ pub struct Audience {
     loss: Loss,
     seed: u64,
     relays: u64,
+    /// What the queues come to when all are long. At twice this, links are cut for want of memory.
+    all_queues_bytes: u64,
     swamped: bool,
     judge_at: Time,
     unjudged_bytes: u64,
@@ -53,7 +56,7 @@ impl Listener {
 }
 
 impl Audience {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, memory: Memory) -> Self {
         let (workers, by_address, loss) = Default::default();
         Self {
             workers,
@@ -61,6 +64,7 @@ impl Audience {
             loss,
             seed,
             relays: 1,
+            all_queues_bytes: (memory.bytes / 4).min(MAX_ALL_QUEUES_BYTES),
             swamped: false,
             judge_at: Time::ZERO,
             unjudged_bytes: 0,
@@ -171,6 +175,6 @@ impl Audience {
     }
 
     fn long_queue_bytes(&self) -> u64 {
-        ((1 << 30) / self.workers.len().max(1) as u64).clamp(MIN_LONG_QUEUE_BYTES, 8 << 20)
+        (self.all_queues_bytes / self.workers.len().max(1) as u64).clamp(MIN_LONG_QUEUE_BYTES, 8 << 20)
     }
 }

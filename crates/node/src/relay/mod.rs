@@ -22,7 +22,7 @@ use self::{
     audience::Audience,
     wire::{Cargo, Parcel, Wire},
 };
-use crate::{Identity, LinkId, Machine, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
+use crate::{Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
 
 /// Senders ping twice a second, so one this quiet is paused or cut off.
 const SENDER_GONE_AFTER: Duration = ms(3000);
@@ -37,6 +37,7 @@ pub struct RelayConfig {
     pub masters: Vec<String>,
     /// Where senders and workers can reach this relay.
     pub address: String,
+    pub memory: Memory,
 }
 
 pub struct Relay {
@@ -79,7 +80,7 @@ impl Feeder {
 impl Relay {
     pub fn new(config: RelayConfig) -> Self {
         Self {
-            audience: Audience::new(config.identity.incarnation.into()),
+            audience: Audience::new(config.identity.incarnation.into(), config.memory),
             master: MasterLink::new(config.identity, config.masters, 0),
             address: config.address,
             job: None,

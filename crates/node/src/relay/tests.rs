@@ -10,9 +10,15 @@ use crate::{Action, relay_links::RelayLinks};
 
 const CHARGE: Charge = Charge { bits_per_second: None, serial: 1, epoch: None, workers: 240, relays: 1 };
 
+const AMPLE: Memory = Memory { bytes: u64::MAX };
+
 fn relay() -> Relay {
+    relay_within(AMPLE)
+}
+
+fn relay_within(memory: Memory) -> Relay {
     let identity = Identity { name: "r0".into(), incarnation: 1 };
-    Relay::new(RelayConfig { identity, masters: vec!["m0".into()], address: "r0".into() })
+    Relay::new(RelayConfig { identity, masters: vec!["m0".into()], address: "r0".into(), memory })
 }
 
 #[test]
@@ -52,8 +58,8 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
 
 /// A relay with no cap, as one of so many, and 240 workers that have yet to read anything. Returns how many
 /// of 64 bursts of 256 KiB for all of them it takes in one instant, and whether it then tells the master.
-fn bursts_taken(relays: u32) -> (u64, bool) {
-    let (mut relay, now, sender, out) = (relay(), Time::ZERO, LinkId(0), &mut Outbox::default());
+fn bursts_taken(relays: u32, memory: Memory) -> (u64, bool) {
+    let (mut relay, now, sender, out) = (relay_within(memory), Time::ZERO, LinkId(0), &mut Outbox::default());
     relay.obey(Order::Charge(Charge { relays, ..CHARGE }), out);
     (1..=240).for_each(|worker| relay.audience.attach(now, LinkId(worker), format!("w{worker}")));
     relay.senders.insert(sender, Feeder::new(2, now));
@@ -88,7 +94,15 @@ fn a_relay_yields_its_share_for_as_long_as_no_sender_reaches_it() {
 
 #[test]
 fn several_relays_together_queue_about_as_much_as_one() {
-    assert_eq!([1, 2, 4].map(bursts_taken), [(18, true), (9, true), (5, true)]);
+    assert_eq!([1, 2, 4].map(|relays| bursts_taken(relays, AMPLE)), [(18, true), (9, true), (5, true)]);
+}
+
+/// With `uncoded`, each worker's queue holds bytes of its own.
+#[test]
+fn a_small_relay_holds_back_before_its_links_would_be_cut() {
+    let memory = Memory { bytes: 1 << 30 };
+    let (bursts, _) = bursts_taken(1, memory);
+    assert!(240 * (bursts << 18) < memory.bytes / 2, "{bursts} bursts");
 }
 
 const SENDER: LinkId = LinkId(1);
