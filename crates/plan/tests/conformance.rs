@@ -185,7 +185,9 @@ fn any_epoch() {
 fn a_worker_can_look_ahead_from_the_last_epoch() {
     for kind in SchemeKind::ALL {
         for spare in [0.0, 0.5, 2.0] {
-            Job::new(kind, 5, equal(83), spare).scheme.last_uses(Stream::Fill, Epoch::MAX, 0);
+            for stream in [Stream::Fill, Stream::Step] {
+                Job::new(kind, 5, equal(83), spare).scheme.last_uses(stream, Epoch::MAX, 0);
+            }
         }
     }
 }
