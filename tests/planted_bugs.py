@@ -26,8 +26,8 @@ TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *ha
 NODES_IGNORE_THE_TERM = ("node/src/master_link.rs", "_ if term < self.term => false,", "")
 BUGS = {
     "acknowledge before sync": [
-        ("node/src/worker/shelf.rs", " || self.intake.is_settled())", ")"),
-        ("node/src/worker/shelf.rs", " && self.unsynced_since.is_none()", ""),
+        ("node/src/worker/shelf/mod.rs", " || self.intake.is_settled())", ")"),
+        ("node/src/worker/shelf/mod.rs", " && self.unsynced_since.is_none()", ""),
     ],
     "skip the hash after decoding": [
         ("store/src/store.rs", "if !label.matches(bytes) {", "if false {"),

@@ -1,0 +1,158 @@
+//! From a block to the disk: decoding it, and finding room for what it yields, whole or in stripes.
+
+use std::ops::Range;
+
+use reshuffle_plan::{Label, Mask, SampleId, bits};
+use reshuffle_store::PutError;
+use reshuffle_wire::{block::Block, message::Malformed};
+
+use super::{Leg, Shelf, is_full};
+use crate::Time;
+
+impl Shelf {
+    pub fn receive(&mut self, now: Time, bytes: &mut [u8]) -> Result<(), Malformed> {
+        let mut block = Block::parse(bytes)?;
+        let (mut holds, mut wants) = (0 as Mask, 0 as Mask);
+        for (index, label) in block.header.labels.iter().enumerate() {
+            let (least, most) = self.sizes.bounds(label.sample);
+            if !(least..=most).contains(&label.size) {
+                return Err(Malformed("label"));
+            }
+            holds |= Mask::from(self.store.size_of(label.sample) == Some(label.size)) << index;
+            wants |= Mask::from(self.wants(label.sample)) << index;
+        }
+        let is_for = |next: &&mut Leg| block.header.labels.iter().any(|it| next.intake.wants(it.sample));
+        if let Some(next) = self.next.as_mut().filter(|next| wants == 0 && is_for(next)) {
+            next.keep_early(bytes);
+            return Ok(());
+        }
+        let segment = bits(wants).find_map(|index| self.intake.segment_of(block.header.labels[index].sample));
+        if segment.is_some_and(|segment| self.intake.cohort_has_left_by(segment)) && self.intake.has_spent() {
+            self.sync(now);
+        }
+        let mut used = Vec::new();
+        let decoding = block.decode(holds, wants, &mut self.scratch, |label, offset, into| {
+            used.push(label.sample);
+            self.store.read_at(label.sample, offset, into)
+        });
+
+        let (labels, is_whole) = (&block.header.labels, block.header.stripes() == 1);
+        if is_whole {
+            // All of it is in memory now, so if room is short the side information can make way.
+            bits(wants).for_each(|index| self.intake.stop_awaiting(labels[index].sample));
+        }
+        let mut suspect = decoding.is_err();
+        for index in bits(wants) {
+            let label = &labels[index];
+            let mut outcome = self.take_from(now, &block, index);
+            // Side information makes way only while the limit is squeezed, and the next copy may come later.
+            if let Err(PutError::Io(error)) = &outcome
+                && is_full(error)
+            {
+                self.discard(label.sample);
+                self.complain(now, error);
+                outcome = self.take_from(now, &block, index);
+            }
+            match &outcome {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(PutError::WrongHash) => suspect = true,
+                Err(PutError::Io(error)) => self.complain(now, error),
+            }
+            self.discard(label.sample);
+            self.intake.stop_awaiting(label.sample);
+        }
+        if suspect {
+            used.into_iter().for_each(|sample| _ = self.verify(sample));
+        }
+        self.has_changed = true;
+        Ok(())
+    }
+
+    /// Whether the sample was decoded, and there was room.
+    fn take_from(&mut self, now: Time, block: &Block, index: usize) -> Result<bool, PutError> {
+        let (label, is_whole) = (&block.header.labels[index], block.header.stripes() == 1);
+        match block.decoded(index) {
+            _ if self.store.size_of(label.sample).is_some() => Ok(true),
+            Some(bytes) if is_whole && !self.drafts.contains_key(&label.sample) => {
+                self.put(now, label, bytes)
+            }
+            Some(bytes) => self.put_stripe(now, label, block.header.span(index), bytes),
+            None => Ok(false),
+        }
+    }
+
+    fn wants(&self, sample: SampleId) -> bool {
+        self.intake.wants(sample) || self.drafts.contains_key(&sample)
+    }
+
+    /// Whether there was room.
+    fn put(&mut self, now: Time, label: &Label, bytes: &[u8]) -> Result<bool, PutError> {
+        if !self.make_room(now, label) {
+            return Ok(false);
+        }
+        self.store.put_among(self.intake.join_cohort(label.sample), label, bytes)?;
+        self.intake.stored(label.sample, label.size);
+        self.wrote(now);
+        Ok(true)
+    }
+
+    fn put_stripe(
+        &mut self,
+        now: Time,
+        label: &Label,
+        span: Range<u64>,
+        bytes: &[u8],
+    ) -> Result<bool, PutError> {
+        if !self.drafts.contains_key(&label.sample) {
+            if !self.make_room(now, label) {
+                return Ok(false);
+            }
+            self.store.begin(label)?;
+            self.intake.join_cohort(label.sample);
+            self.intake.stored(label.sample, label.size);
+        }
+        let to_come =
+            self.drafts.entry(label.sample).or_insert_with(|| std::iter::once(0..label.size).collect());
+        let around =
+            |gap: &Range<u64>| [gap.start..gap.end.min(span.start), gap.start.max(span.end)..gap.end];
+        *to_come = to_come.iter().flat_map(around).filter(|gap| !gap.is_empty()).collect();
+        let is_last = to_come.is_empty();
+        if !bytes.is_empty() {
+            self.store.write_part(label.sample, span.start, bytes)?;
+        }
+        if is_last {
+            self.drafts.remove(&label.sample);
+            self.store.finish(label.sample)?;
+            self.intake.stop_awaiting(label.sample);
+        }
+        self.wrote(now);
+        Ok(true)
+    }
+
+    fn make_room(&mut self, now: Time, label: &Label) -> bool {
+        self.next = None;
+        if !self.intake.has_room(label.size) && self.intake.has_spent() {
+            self.sync(now);
+            self.intake.make_headroom(label.size).into_iter().for_each(|victim| self.discard(victim));
+        }
+        let Some(victims) = self.intake.make_room(label.sample, label.size) else { return false };
+        victims.into_iter().for_each(|victim| self.discard(victim));
+        true
+    }
+
+    fn wrote(&mut self, now: Time) {
+        self.unsynced_since.get_or_insert(now);
+        self.trouble.iter_mut().for_each(|trouble| trouble.easing = now >= trouble.retry_at);
+    }
+
+    /// The samples that have come in part.
+    pub fn drafts(&self) -> impl Iterator<Item = SampleId> {
+        self.drafts.keys().copied()
+    }
+
+    /// The first bytes that a draft lacks.
+    pub fn first_gap(&self, sample: SampleId) -> Option<Range<u64>> {
+        self.drafts.get(&sample)?.first().cloned()
+    }
+}
