@@ -44,6 +44,8 @@ I expected fixed zones to win, since their edges cannot creep; their unfilled en
 | `ring` | 1.3, 4.5 | 0.8, 3.9 | 0.8, 10.3 | 0.7, 16.4 |
 | `lookahead` | 1.5, 16 | 1.4, 19 | 1.4, 37 | 1.4, 34 |
 
+Sending the richer shape early has since made the figures of `ring` 5.7, 6.0, 13.7 and 16.4.
+
 Room that is set aside is taken with `fallocate`, or on a full file system it would pass for a hole.
 
 This took 240 workers with 1,000 uneven samples of 16 KB from 14.5-15.7 s to 12.6-13.1 s (two 8-core VMs, old and new on each).
@@ -59,12 +61,11 @@ The model promised more than that, and the rows are from different machines. On 
 not be told apart, nor could a third with one more sync at 96% of the stream. The second was kept for making a third of the syncs.
 It costs about 0.1 s at the end of an epoch of small samples, and a crash now loses up to 8 s of writes instead of 1.
 
-## What is left
+[A closer look at the slow state](a-disk-that-stalls.md) has since brought that 1 MB down to 192 KiB, and shows that requests
+are not what it lacks. Runs still spare small samples most of their requests.
 
-In its slow state the disk now takes 500 to 600 MB/s of ours, which is still under 630, so about one epoch in three is late on
-the worst machines ([figures](the-baseline.md)). Ways to go further, none of them built:
+## Not built
 
-- Sub-lanes sent in a fixed order would leave three cohorts at a time instead of nine, but thin lanes bend the shuffle's statistics.
-- Only a quarter of what is written is due at the release. Waiting for just that would mean freeing side information before what
-  it yielded is durable, against promise 3.
-- A worker still syncs on its only thread. That costs no throughput, but is the likely reason why one lossy run on a slow disk sent more bytes.
+- Sub-lanes sent in a fixed order would leave three cohorts at a time instead of nine. In a model that took a worker from 55 requests
+  an epoch only to 50, since holes then cut the runs; and thin lanes bend the shuffle's statistics.
+- A worker still syncs on its only thread. That costs no throughput, and [no longer costs repairs](parity-against-resending.md).

@@ -1,0 +1,67 @@
+# A disk that stalls
+
+## The problem
+
+After [writing in runs](writing-in-runs.md), about one epoch in three of the scaled job still took 12.1 to 13.2 s on some machines,
+where its bytes need 11.39 s. All 240 workers share one virtual disk, which must take 630 MB/s, and which slows down for about 10 s in every 35.
+
+All runs below are of the scaled job on idle 32-core AMD EPYC VMs with ext4: 11 epochs after a first that was sent faster, with
+`/sys/block/vda/stat` read ten times a second. Each row is one run, and holds only three or four slow spells. Each table is one machine.
+
+## Wrong guess: the slow state is short of requests
+
+A bare loop had once shown long writes doing better in it. A model with 0.2 ms a request and 1,150 MB/s fitted our 550 MB/s well, and said
+where the requests came from: of 135 for a worker and epoch, 77 were runs, about 20 were runs cut by seams in the file, and 7 were the
+worker's copy of the job record. So I removed what I could.
+
+| | requests | MB/s in slow spells of over 3 s | epochs over 12.0 s |
+|---|---|---|---|
+| as it was | 129 | 600 to 640 | 12.02, 12.17, 12.19, 12.32, 12.34 |
+| richer shape first, file taken in one piece | 97 | 525 to 740 | 12.32, 12.51, 13.10 |
+| and no job record | 93 | 545 | 12.08, 12.12, 12.46, 12.80 |
+| and runs written at 3 MB, not 1 | 79 | 515 to 630 | 12.16, 12.73, 12.92, 13.50, 13.62 |
+| or at 0.6 MB | 107 | 535 to 560 | 12.15, 12.32, 12.41, 12.55 |
+
+Fewer requests bought nothing, and holding data back for longer runs did harm. A loop that mixed eight patterns, from random 128 KiB to
+sequential and to 4 MiB, then showed the sequential and the longest writes slowed as much as any: about 550 MB/s for the mix. **The slow state is short of bytes.**
+
+## So leave little for the end
+
+An epoch is late by what is unwritten when its stream ends. The trace showed the disk half idle for the first two seconds of each, while
+700 MB gathered in open runs, and it never won that back.
+
+| | requests | worst epochs |
+|---|---|---|
+| as it was | 128 | 12.73, 12.92, 13.09 |
+| file in one piece; a run written once it is a fifth of what its cohort has still to get | 154 | 12.48, 12.67, 12.96 |
+| the same with the richer shape first, two runs | 143 | 12.27, 12.33, 12.60; 12.75, 12.90, 12.91 |
+| **richer shape first, file in one piece, runs written at 0.2 MB** | 173 | **11.90, 12.10, 12.11** |
+| the same with every sample written at once | 275 | 12.36, 12.52, 12.66 |
+
+I expected the taper to win. The plain small threshold did, and is simpler. It makes a third more requests, of about 250 KB where nothing
+cuts them short, which is what disks sold by the request count as one. As kept, the richer shape is spread over the first 40% of the stream, since
+with uneven sizes it has the smallest samples; the rest then needs 600 MB/s. The file grows by halves. The job record stayed as it was.
+Planned gains moved by 0.1% or less on nine jobs.
+
+## Wrong guess: only cold pages are slow
+
+Slow spells seemed to begin in the second half of an epoch, when workers overwrite room last written 46 s before. So I spread such writes over
+the whole stream, with seven or six syncs instead of three and short runs. The worst epochs were 11.91, 12.49 and 12.05 s against 12.10 s, for a quarter
+more requests. Dropped. The spells had only been invisible while we wrote less.
+
+## What is left is the disk
+
+`python benchmarks/disk_pace.py` overwrites 21 GB in order at 630 MB/s, with none of our code. In turn with the job, on one machine:
+
+| | worst epochs, s |
+|---|---|
+| the bare loop | 11.74, 14.15, 15.12 |
+| the job | 11.59, 12.05, 12.19 |
+| the bare loop again | 14.01, 14.06, 14.46 |
+
+On such a disk, no store that has an epoch's writes durable by its release can be sure of 12.0 s. [The figures](the-baseline.md) give machines of both kinds.
+
+**Thought through and not built:** releasing once the *slice* is durable, with `msync` on its ranges, and leaving the rest of the last part
+for the next epoch. Side information may go only when what it yielded is durable, so the margin of spare limits this to 6 or 7% of an epoch's writes, about
+0.7 s. But that margin is also what lets the next stream start before trainers have asked, so it would need a second thread for syncs, and
+would end the plain rule that all of a released layout is durable. That is too much to pay for 240 workers on one disk.
