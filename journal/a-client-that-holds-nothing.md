@@ -36,7 +36,7 @@ Closing them whenever the trainer waits misses loader processes, which just sit 
 truncate its old file. Opening the data file for each read again cost about 4 microseconds a read, which is too dear for so rare a case.
 
 I had ruled out a thread to close them, since it does not survive a fork. It need not. Whichever process opens the files starts a thread that
-sleeps for 0.1 s, closes them and ends; a child sees from the process id that it needs its own. A reader still never waits for the lock.
+sleeps for 0.1 s, closes them and ends; a child sees from the process id, on every read, that it needs its own. A reader still never waits for the lock.
 The same benchmark, on a debug build and a busy machine, two runs each; the last row is from a later hour than the others:
 
 | `--sample-size` | 1,000 | 16,000 | 125,000 | 1,000,000 |

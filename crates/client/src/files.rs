@@ -36,11 +36,13 @@ impl OpenFiles {
     pub fn recent(&self, header: &SliceHeader) -> io::Result<Arc<Files>> {
         // Never waits for the lock: after a fork, the thread that held it does not exist.
         let Ok(mut kept) = self.0.try_lock() else { return Files::open(header) };
+        // No thread here would close what a fork has inherited.
+        kept.take_if(|files| files.process != process::id());
         if let Some(files) = kept.as_ref().filter(|files| files.opened.elapsed() < REOPEN_AFTER) {
             return Ok(files.clone());
         }
         let (last, files) = (kept.take(), Files::open(header)?);
-        if last.is_some_and(|last| last.process == files.process) || self.close_later().is_ok() {
+        if last.is_some() || self.close_later().is_ok() {
             *kept = Some(files.clone());
         }
         Ok(files)
@@ -65,5 +67,33 @@ impl Files {
     pub fn lease(&self) -> io::Result<Lease> {
         let mut lease = [0; 8];
         self.lease.read_exact_at(&mut lease, 0).map(|()| Lease::from_le_bytes(lease))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::{JobId, Membership};
+
+    use super::*;
+
+    #[test]
+    fn a_fork_that_reads_at_once_lets_go_of_its_parents_files() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let header = SliceHeader {
+            lease: 1,
+            job: JobId([1; 16]),
+            epoch: 0,
+            members: Membership::numbered(1).unwrap(),
+            worker: "w0".into(),
+            count: 0,
+            corpus_samples: 0,
+            data_file: file.path().into(),
+            lease_file: file.path().into(),
+        };
+        // They are recent however long this test is held up.
+        let (opened, process) = (Instant::now() + Duration::from_secs(3600), process::id() + 1);
+        let (data, lease) = (file.reopen().unwrap(), file.reopen().unwrap());
+        let files = OpenFiles(Arc::new(Mutex::new(Some(Arc::new(Files { data, lease, opened, process })))));
+        assert_eq!(files.recent(&header).unwrap().process, process::id());
     }
 }
