@@ -49,6 +49,11 @@ What is left: a child that is forked within 0.1 s of its parent's read keeps the
 handlers would end that, at the price of a list of all slices and of unsafe code. From Python 3.12, such a fork also gets the
 `DeprecationWarning` about threads.
 
+**A wiped slice is fetched ahead of its reader.** A reader asks for one lost sample at a time, and each waited for the worker's next list of
+what it lacks, and for a sync. In `make faults ARGS='--only storm --seed 1 --samples 20000 --sample-size 300'`, an epoch with a wipe took
+a minute, some 60 samples a second. Now a miss also fetches what is missing of the next 4,096 samples or 64 MiB. Fetching the whole
+slice would be simpler, but would cost all of it for a trainer that had nearly finished.
+
 **A timeout must name somebody.** With a floor of 0.2 s and then 0.5 s on timeouts, `epoch(t, timeout=0)` named nobody: the
 worker's next heartbeat tells the master that a trainer is waiting, and only then does the answer come back. Now a timeout
 ends as soon as it has both run out and been explained, or after 1.5 s if that is later.

@@ -145,6 +145,22 @@ def test_a_reader_rides_out_a_restart_on_a_wiped_disk(up, corpus):
     assert list(part) == [corpus[key] for key in part.keys]
 
 
+def test_a_wiped_disk_is_filled_ahead_of_its_reader(up, corpus):
+    cluster = up(2, "--scheme", "uncoded", "--disk", 1 << 30)
+    part = cluster.epoch(0)["w0"]
+    cluster.kill("w0")
+    folder = Path(cluster.nodes["w0"]["dir"])
+    shutil.rmtree(folder)
+    cluster.restart("w0")
+    assert part[0] == corpus[part.keys[0]]
+
+    def holds_the_slice():
+        data = (folder / "reshuffle.data").read_bytes()
+        return all(corpus[key] in data for key in part.keys)
+
+    wait_until(holds_the_slice, "the rest has come, though nobody has read it")
+
+
 def test_idle_slices_let_go_of_a_wiped_disks_room(up, corpus):
     """Though never read again, as in a loader process that was forked just after a read."""
     cluster = up(2)

@@ -15,6 +15,9 @@ use crate::{LinkId, Outbox, Time, machine::ms};
 
 const REASSURE_EVERY: Duration = ms(250);
 const ENTRIES_A_MESSAGE: usize = 2048;
+/// How far ahead of a reader a lost slice is fetched. What it never gets to is fetched in vain.
+const AHEAD_SAMPLES: usize = 4096;
+const AHEAD_BYTES: u64 = 64 << 20;
 
 /// Where trainers find samples, and the lease that says whether they still may.
 pub struct Counter {
@@ -247,8 +250,8 @@ impl Desk {
                 let Some(&sample) = readable.samples.get(*position as usize) else {
                     return refuse(Refusal::Invalid(format!("the slice has no position {position}")));
                 };
-                if first_time {
-                    shelf.verify(sample);
+                if first_time && !shelf.verify(sample) {
+                    self.demand_ahead(&readable.samples[*position as usize..], shelf);
                 }
                 demand(shelf, sample);
                 shelf.size_of(sample)?;
@@ -256,6 +259,18 @@ impl Desk {
                 Some(vec![Response::Located(shelf.entry(sample)?)])
             }
             Request::Release { .. } | Request::Identify => Some(Vec::new()),
+        }
+    }
+
+    /// Trainers read in order, and on a wiped disk each sample would wait for a round of fetching of its own.
+    fn demand_ahead(&self, samples: &[SampleId], shelf: &mut Shelf) {
+        let mut bytes = 0u64;
+        for &sample in samples.iter().take(AHEAD_SAMPLES) {
+            bytes = bytes.saturating_add(shelf.most_bytes(sample));
+            if bytes <= AHEAD_BYTES && shelf.size_of(sample).is_none() && !self.released.contains_key(&sample)
+            {
+                demand(shelf, sample);
+            }
         }
     }
 
