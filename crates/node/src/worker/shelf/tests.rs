@@ -1,4 +1,3 @@
-
 use reshuffle_plan::{Holding, JobId, Label};
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::block::{Header, encode};
