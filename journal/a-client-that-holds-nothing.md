@@ -36,7 +36,7 @@ Closing them whenever the trainer waits misses loader processes, which just sit 
 truncate its old file. Opening the data file for each read again cost about 4 microseconds a read, which is too dear for so rare a case.
 
 I had ruled out a thread to close them, since it does not survive a fork. It need not. Whichever process opens the files starts a thread that
-sleeps for 0.1 s, closes them and ends; a child sees from the process id, on every read, that it needs its own. A reader still never waits for the lock.
+sleeps for 0.1 s, closes them and ends; a forked child closes what it inherits at once, and starts its own. A reader still never waits for the lock.
 The same benchmark, on a debug build and a busy machine, two runs each; the last row is from a later hour than the others:
 
 | `--sample-size` | 1,000 | 16,000 | 125,000 | 1,000,000 |
@@ -45,9 +45,9 @@ The same benchmark, on a debug build and a busy machine, two runs each; the last
 | opened for each read | 42%, 40% | 75%, 78% | 86%, 86% | 93%, 93% |
 | closed by a thread (kept) | 81%, 82% | 95%, 92% | 91%, 93% | 95%, 95% |
 
-What is left: a child that is forked within 0.1 s of its parent's read keeps the files until it reads or drops that slice itself. Fork
-handlers would end that, at the price of a list of all slices and of unsafe code. From Python 3.12, such a fork also gets the
-`DeprecationWarning` about threads.
+At first a child noticed the fork by its process id, when it read. One that never read kept the files, and on a nearly full disk that was a
+deadlock: it waited for an epoch that needed their room. A fork handler in Python mends that. What is left: from Python 3.12, a fork
+within 0.1 s of a read gets the `DeprecationWarning` about threads.
 
 **A wiped slice is fetched ahead of its reader.** A reader asks for one lost sample at a time, and each waited for the worker's next list of
 what it lacks, and for a sync. In `make faults ARGS='--only storm --seed 1 --samples 20000 --sample-size 300'`, an epoch with a wipe took

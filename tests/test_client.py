@@ -161,7 +161,8 @@ def test_a_wiped_disk_is_filled_ahead_of_its_reader(up, corpus):
     wait_until(holds_the_slice, "the rest has come, though nobody has read it")
 
 
-def test_idle_slices_let_go_of_a_wiped_disks_room(up, corpus):
+@pytest.mark.parametrize("child_reads", [True, False])
+def test_idle_slices_let_go_of_a_wiped_disks_room(up, corpus, child_reads):
     """Though never read again, as in a loader process that was forked just after a read."""
     cluster = up(2)
     part, folder = cluster.epoch(0)["w0"], Path(cluster.nodes["w0"]["dir"])
@@ -169,7 +170,8 @@ def test_idle_slices_let_go_of_a_wiped_disks_room(up, corpus):
     has_read = context.Event()
 
     def read_and_idle():
-        assert part[1] == corpus[part.keys[1]]
+        if child_reads:
+            assert part[1] == corpus[part.keys[1]]
         has_read.set()
         signal.pause()
 

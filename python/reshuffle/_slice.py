@@ -1,6 +1,8 @@
 """The samples that this machine trains on in one epoch."""
 
 import operator
+import os
+import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from typing import Any, SupportsIndex, TypeVar, overload
@@ -8,6 +10,17 @@ from typing import Any, SupportsIndex, TypeVar, overload
 from reshuffle import _native
 
 T = TypeVar("T")
+
+_live: weakref.WeakSet[_native.Slice] = weakref.WeakSet()
+
+
+def _close_inherited_files() -> None:
+    """Or an idle child would keep the room of a wiped worker's data file, which the worker then needs."""
+    for native in list(_live):
+        native.close_files()
+
+
+os.register_at_fork(after_in_child=_close_inherited_files)
 
 
 class _ByPosition(Sequence[T]):
@@ -67,6 +80,7 @@ class Slice(_ByPosition[bytes]):
     def __init__(self, socket: str, native: _native.Slice) -> None:
         super().__init__(native)
         self._socket = socket
+        _live.add(native)
 
     @classmethod
     def reopen(cls, socket: str, lease: int) -> "Slice":

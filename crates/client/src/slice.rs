@@ -179,6 +179,11 @@ impl Slice {
         Ok(())
     }
 
+    /// For a forked child, which inherits the open files but not the thread that would close them.
+    pub fn close_files(&self) {
+        self.files.close();
+    }
+
     fn entry(&self, position: usize) -> Result<&Entry, ClientError> {
         self.entries.get(position).ok_or(ClientError::OutOfRange { position, len: self.len() })
     }

@@ -69,7 +69,7 @@ impl Worker {
     }
 }
 
-#[pyclass(frozen, module = "reshuffle._native")]
+#[pyclass(frozen, weakref, module = "reshuffle._native")]
 struct Slice(client::Slice);
 
 #[pymethods]
@@ -131,6 +131,10 @@ impl Slice {
 
     fn release(&self, py: Python, positions: Vec<usize>) -> PyResult<()> {
         blocking(py, None, |_| self.0.release(positions))
+    }
+
+    fn close_files(&self) {
+        self.0.close_files();
     }
 }
 
