@@ -155,8 +155,9 @@ def test_a_wiped_disk_is_filled_ahead_of_its_reader(up, corpus):
     assert part[0] == corpus[part.keys[0]]
 
     def holds_the_slice():
-        data = (folder / "reshuffle.data").read_bytes()
-        return all(corpus[key] in data for key in part.keys)
+        # The index names only what was verified. The data file may hold a sample in two pieces.
+        index = (folder / "reshuffle.index").read_bytes()
+        return all(key.encode() in index for key in part.keys)
 
     wait_until(holds_the_slice, "the rest has come, though nobody has read it")
 
