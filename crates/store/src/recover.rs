@@ -120,6 +120,7 @@ impl Store {
             next_sequence: candidates.last().map_or(0, |&(sequence, _)| sequence + 1),
             unsynced: Default::default(),
             sync_failure: None,
+            index_is_starved: false,
             cut_unsynced: false,
         };
         for (_, slot) in candidates.into_iter().rev() {

@@ -1,8 +1,8 @@
-//! Giving space back to the file system when the budget falls.
+//! Giving space back to the file system when the budget falls, or the index needs it.
 //!
 //! A sample moves by getting a second record, and loses its first only once the second is durable.
 
-use std::io;
+use std::{io, mem};
 
 use reshuffle_plan::{Cohort, SampleId};
 
@@ -21,6 +21,9 @@ const INDEX_SLACK_DIVISOR: u64 = 32;
 const INDEX_SLACK_BYTES: u64 = 64 << 10;
 /// Well within the allowance. Records with short keys leave room for more holes, and are not moved every epoch.
 const INDEX_BYTES_A_SAMPLE: u64 = 104;
+/// What the data file yields to a starved index: a share of the index, or at least two of its steps.
+const YIELD_DIVISOR: u64 = 8;
+const LEAST_YIELD_BYTES: u64 = 32 << 10;
 
 /// A held sample's new place, which is not yet known to be durable.
 struct Move {
@@ -59,10 +62,28 @@ impl Store {
         self.shrink_index()
     }
 
+    /// If the last put found no room for its record while the data file has holes, cuts the file's end off.
+    /// Returns the samples and drafts that lay there, which are removed. They are not moved, since a move
+    /// needs a second record. Put again, they fill the holes.
+    pub fn yield_to_index(&mut self) -> Vec<SampleId> {
+        let end = self.space.used_end();
+        let holes_bytes = end.saturating_sub(self.used_bytes());
+        if !mem::take(&mut self.index_is_starved) || holes_bytes < LEAST_YIELD_BYTES {
+            return Vec::new();
+        }
+        let limit = end - (self.index.space.end() / YIELD_DIVISOR).clamp(LEAST_YIELD_BYTES, holes_bytes);
+        let mut lost = self.held.select(|_, extents| reaches_beyond(extents, limit));
+        let drafts = self.drafts.iter().filter(|(_, draft)| reaches_beyond(&draft.extents, limit));
+        lost.extend(drafts.map(|(&sample, _)| sample));
+        self.remove_all(&lost);
+        self.cut_unused_tail();
+        lost
+    }
+
     fn vacate_data_from(&mut self, limit: u64) -> io::Result<()> {
         // The tail's holes, and what each move leaves behind there, stay claimed until the end.
         let mut vacated = self.space.claim_from(limit);
-        let in_the_way = self.held.select(|_, extents| extents.iter().any(|&(at, len)| at + len > limit));
+        let in_the_way = self.held.select(|_, extents| reaches_beyond(extents, limit));
         let outcome = self
             .move_drafts(limit, &mut vacated)
             .and_then(|()| self.move_held(&in_the_way, limit, &mut vacated));
@@ -194,6 +215,10 @@ impl Store {
             self.sync_failure = Some(io::Error::new(error.kind(), error.to_string()));
         })
     }
+}
+
+fn reaches_beyond(extents: &[(u64, u64)], limit: u64) -> bool {
+    extents.iter().any(|&(offset, len)| offset + len > limit)
 }
 
 /// The parts of the extents below the limit, and the parts beyond it.

@@ -43,6 +43,8 @@ pub struct Store {
     pub(crate) sync_failure: Option<io::Error>,
     /// The data file was cut short, but a crash could still bring its tail back.
     pub(crate) cut_unsynced: bool,
+    /// The last put wrote its bytes, but not its record.
+    pub(crate) index_is_starved: bool,
 }
 
 /// All that a trainer needs to read and check a sample.
@@ -218,6 +220,7 @@ impl Store {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         self.remove(label.sample);
+        self.index_is_starved = false;
         let new_run_len = self.runs.wanted_len(label.size, cohort, self.growth_limit);
         if let Some(len) = new_run_len {
             self.grow_to_fit(len, label.size);
@@ -276,16 +279,16 @@ impl Store {
 
     /// Makes checked and written bytes a held sample.
     pub(crate) fn commit(&mut self, label: &Label, extents: &[(u64, u64)], cohort: Cohort) -> io::Result<()> {
-        let slot = self
-            .write_record(label.sample, label.hash, label.key.clone(), extents, cohort)
-            .inspect_err(|_| self.cut_unused_tail())?;
+        let slot = self.write_record(label.sample, label.hash, label.key.clone(), extents, cohort);
+        self.index_is_starved = slot.is_err();
+        let slot = slot.inspect_err(|_| self.cut_unused_tail())?;
         self.held.insert(label.sample, slot, extents);
         self.unsynced.push(label.sample);
         Ok(())
     }
 
     /// The data file grows ahead of its samples, and may have taken the last room that the index could have.
-    fn cut_unused_tail(&mut self) {
+    pub(crate) fn cut_unused_tail(&mut self) {
         self.growth_limit = 0;
         self.runs.close(&mut self.space);
         let end = self.space.used_end();

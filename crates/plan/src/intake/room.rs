@@ -99,9 +99,14 @@ impl Intake {
     /// Whether to fetch `sample` now, with `in_flight` bytes already asked for. While trainers still
     /// read the old slice, nothing is given up for the sake of the next.
     pub fn may_fetch(&self, sample: SampleId, in_flight: u64) -> bool {
-        let Some(entry) = self.entries.get(sample) else { return false };
-        let urgent = entry.pinned || (self.lingering == 0 && entry.place == Place::Slice);
-        urgent || self.has_room(in_flight + self.sizes.bounds(sample).1)
+        let fits = || self.has_room(in_flight + self.sizes.bounds(sample).1);
+        self.entries.get(sample).is_some() && (self.is_urgent(sample) || fits())
+    }
+
+    /// Whether trainers wait for it, so that no room will come from them.
+    pub fn is_urgent(&self, sample: SampleId) -> bool {
+        let is_urgent = |entry: &Entry| entry.pinned || (self.lingering == 0 && entry.place == Place::Slice);
+        self.entries.get(sample).is_some_and(is_urgent)
     }
 
     /// The samples to remove so that the wanted `sample` fits, or `None` if it is not worth them.

@@ -51,6 +51,9 @@ impl Shelf {
             {
                 self.discard(label.sample);
                 self.complain(now, error);
+                if self.intake.is_urgent(label.sample) {
+                    self.store.yield_to_index().into_iter().for_each(|lost| self.discard(lost));
+                }
                 outcome = self.take_from(now, &block, index);
             }
             match &outcome {

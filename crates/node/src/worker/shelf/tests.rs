@@ -1,11 +1,11 @@
 use reshuffle_plan::{Holding, JobId, Label};
-use reshuffle_store::MemoryDisk;
+use reshuffle_store::{File, MemoryDisk};
 use reshuffle_wire::block::{Header, encode};
 
 use super::*;
 
 fn sample(id: SampleId, size: usize) -> (Label, Vec<u8>) {
-    let bytes = vec![id as u8 + 1; size];
+    let bytes = vec![(id as u8).wrapping_add(1); size];
     (Label::of(id, "key", &bytes), bytes)
 }
 
@@ -38,4 +38,28 @@ fn side_information_makes_way_for_the_very_sample_that_finds_the_disk_full() {
     disk.set_capacity(Some(3 << 19));
     deliver(&mut shelf, 0, 1 << 20, 0);
     assert_eq!(shelf.intake.held(), [0]);
+}
+
+#[test]
+fn a_sample_at_the_end_of_a_hollow_data_file_does_not_starve_the_index() {
+    const SAMPLES: SampleId = 1000;
+    const SIZE: usize = 500;
+    let disk = MemoryDisk::new();
+    let mut store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
+    for (label, bytes) in [sample(SAMPLES, 1 << 20), sample(0, SIZE)] {
+        store.put(&label, &bytes).unwrap();
+    }
+    store.remove(SAMPLES);
+    let mut shelf = Shelf::new(store, SizeProfile::of(SAMPLES, |_| SIZE as u64));
+    let holdings = (0..SAMPLES).map(|sample| Holding { sample, due: Some(0) }).collect();
+    let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(2 << 20));
+    shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
+    disk.set_capacity(Some(disk.file_len(File::Data) + disk.bookkeeping_bytes()));
+
+    for round in 1..10 {
+        (0..SAMPLES).for_each(|id| deliver(&mut shelf, id, SIZE, 0));
+        shelf.poll(Time::ZERO + RETRY_DISK_AFTER * round);
+    }
+    assert_eq!(shelf.intake.held().len(), SAMPLES as usize);
+    assert!((0..SAMPLES).all(|id| shelf.store.verify(id)));
 }
