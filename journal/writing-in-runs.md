@@ -50,6 +50,17 @@ Room that is set aside is taken with `fallocate`, or on a full file system it wo
 
 This took 240 workers with 1,000 uneven samples of 16 KB from 14.5-15.7 s to 12.6-13.1 s (two 8-core VMs, old and new on each).
 
+## When the data file takes the index's room
+
+On ext4 of 1.4 slices, a worker stopped for good at 2,707 of 3,000 samples: 2.10 MB in a data file of 2.98 MB, and no room for
+another record. Giving back the file's unused tail was not enough, since one cohort's run near the end keeps all of it. Moving
+samples down needs second records, which is the very room that is lacking; and room kept in reserve would cost every healthy disk.
+So when a sample that trainers wait for finds no room for its record, the worker cuts off the file's end, an eighth of the index's
+length or 32 KiB, and fetches what lay there again, into the holes. That costs about a record's length on the link for each record won.
+
+Workers that share a file system can still starve each other, [as the promises say](../docs/promises.md). Leaving the last slice's
+worth of it free would not cure that: several may be wiped at once, and a worker alone on a small disk would lose side information for nothing.
+
 ## When to write out
 
 | | requests a sample, in a model | the scaled job's slow epochs, two runs each |
