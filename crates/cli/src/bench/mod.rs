@@ -70,7 +70,8 @@ pub fn measure(
         cluster.folder.path.display()
     );
 
-    room::for_job(dir, &job.spec(&cluster.manifest), nodes)?;
+    room::for_slices(dir, cluster.manifest.sizes().bytes(), nodes)?;
+    cluster.warn_of_small_disk(job, nodes);
 
     let sockets: Vec<_> = cluster.nodes().filter_map(|node| node.socket.clone()).collect();
     let (manifest, stop) = (cluster.manifest.clone(), AtomicBool::new(false));

@@ -3,7 +3,6 @@
 use std::path::Path;
 
 use anyhow::{Result, bail};
-use reshuffle_plan::JobSpec;
 
 use crate::{flags::NodeFlags, host::free_bytes, units::show_bytes};
 
@@ -19,19 +18,6 @@ pub fn for_slices(dir: &Path, corpus_bytes: u64, nodes: &NodeFlags) -> Result<()
     if let Some(free) = free_bytes(dir).filter(|&free| free < least) {
         let (least, free, dir) = (show_bytes(least), show_bytes(free), dir.display());
         bail!("this job needs at least {least} of disk, and {dir} has {free} free; {REMEDY}");
-    }
-    Ok(())
-}
-
-/// How much of their budgets the workers will use depends on the scheme, so beyond the slices it only warns.
-pub fn for_job(dir: &Path, spec: &JobSpec, nodes: &NodeFlags) -> Result<()> {
-    let (corpus_bytes, workers) = (spec.sizes.bytes(), u64::from(nodes.workers.count()));
-    for_slices(dir, corpus_bytes, nodes)?;
-    let budget = nodes.disk.unwrap_or(((1.0 + spec.spare) * corpus_bytes as f64 / workers as f64) as u64);
-    let most = budget.min(corpus_bytes).saturating_mul(workers);
-    if let Some(free) = free_bytes(dir).filter(|&free| free < most) {
-        let (most, free, dir) = (show_bytes(most), show_bytes(free), dir.display());
-        eprintln!("warning: the workers may take {most} of disk, and {dir} has {free} free");
     }
     Ok(())
 }

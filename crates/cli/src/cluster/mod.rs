@@ -3,6 +3,7 @@
 mod folder;
 mod masters;
 mod process;
+mod shared_disk;
 
 use std::{
     fs,

@@ -26,6 +26,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let mut cluster = Cluster::start(&args.dir, &args.corpus.absolute(), &args.job, &args.nodes)?;
+    cluster.warn_of_small_disk(&args.job, &args.nodes);
     let (sizes, dir) = (cluster.manifest.sizes(), args.dir.display());
     logging::tell(&format!(
         "up: {} workers, {} samples, {}",

@@ -1,0 +1,61 @@
+//! A cluster's workers share one file system, and one that has room cannot know that another lacks it.
+
+use std::{fs, path::Path};
+
+use super::Cluster;
+use crate::{
+    flags::{JobFlags, NodeFlags},
+    host::free_bytes,
+    units::show_bytes,
+};
+
+/// What a worker's bookkeeping may add to its budget.
+const BYTES_A_SAMPLE: u64 = 128;
+const BYTES_A_WORKER: u64 = 256 << 10;
+
+impl Cluster {
+    /// How much of their budgets the workers will use depends on the scheme, so this only warns.
+    pub fn warn_of_small_disk(&self, job: &JobFlags, nodes: &NodeFlags) {
+        let Some(free) = free_bytes(&self.folder.path) else { return };
+        let workers = self.nodes().filter(|node| node.role == "worker");
+        let taken: u64 = workers.filter_map(|worker| worker.dir.as_deref()).map(folder_bytes).sum();
+        let (sizes, count) = (self.manifest.sizes(), u64::from(nodes.workers.count()));
+        let by_default = (1.0 + job.spec(&self.manifest).spare) * sizes.bytes() as f64 / count as f64;
+        let budget = nodes.disk.unwrap_or(by_default as u64).min(sizes.bytes());
+        let mean_sample_bytes = sizes.bytes() as f64 / sizes.samples() as f64;
+        if let Some(warning) = shortage(count, budget, mean_sample_bytes, free.saturating_add(taken)) {
+            eprintln!("warning: {warning}");
+        }
+    }
+}
+
+fn folder_bytes(dir: &Path) -> u64 {
+    let files = fs::read_dir(dir).into_iter().flatten().flatten();
+    files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+}
+
+fn shortage(workers: u64, budget: u64, mean_sample_bytes: f64, room: u64) -> Option<String> {
+    let with_records = 1.0 + BYTES_A_SAMPLE as f64 / mean_sample_bytes.max(1.0);
+    let most = ((budget as f64 * with_records) as u64 + BYTES_A_WORKER).saturating_mul(workers);
+    let fitting_budget = ((room / workers).saturating_sub(BYTES_A_WORKER) as f64 / with_records) as u64;
+    (room < most).then(|| {
+        format!(
+            "the workers may take {} of disk and have {}, so one may be left without room for its slice; \
+             make room, or keep --disk within {fitting_budget}",
+            show_bytes(most),
+            show_bytes(room)
+        )
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn budgets_must_fit_with_their_bookkeeping_and_the_remedy_does() {
+        let warning = shortage(4, 3 << 20, 128.0, 17 << 20).unwrap();
+        assert!(warning.ends_with(&format!("--disk within {}", 2 << 20)), "{warning}");
+        assert_eq!(shortage(4, 2 << 20, 128.0, 17 << 20), None);
+    }
+}
