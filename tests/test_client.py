@@ -148,6 +148,14 @@ def test_a_reader_rides_out_a_restart_on_a_wiped_disk(up, corpus):
 def test_a_wiped_disk_is_filled_ahead_of_its_reader(up, corpus):
     cluster = up(2, "--scheme", "uncoded", "--disk", 1 << 30)
     part = cluster.epoch(0)["w0"]
+
+    def has_fetched_the_next_epoch():
+        status = cluster.status()
+        is_whole = all(worker["held_samples"] == worker["slice_samples"] for worker in status["workers"])
+        return status["next"]["epoch"] == 1 and is_whole
+
+    # A worker that is wiped just after a release may get that slice again with no reader at all.
+    wait_until(has_fetched_the_next_epoch, "the job is at rest")
     cluster.kill("w0")
     folder = Path(cluster.nodes["w0"]["dir"])
     shutil.rmtree(folder)
