@@ -27,7 +27,7 @@ wait in memory would mend that, but would be the hidden cache that the disk budg
 
 With trainers that release samples as they read, the worst wait rose from 0.45 to 1.05 s once lanes were mixed along the stream. The
 lanes that need most room for a byte had come last, which was bad for the disk and good for the horizon. The unluckiest worker sets
-the pace, so late in a stream the master now overruns the tightest 1 in 32, by at most a 24th of the stream.
+the pace, so late in a stream the master came to overrun the tightest 1 in 32, by at most a 24th of the stream.
 
 `reshuffle bench --workers 240 --samples 57600 --sample-size 12500 --rate 162Mbit --epochs 9 --train-s 7.5 --release`, eight seeds
 on 8-core VMs, stores in memory (7 epochs for the last row):
@@ -36,6 +36,31 @@ on 8-core VMs, stores in memory (7 epochs for the last row):
 |---|---|---|---|
 | rich lanes last (b5a1cd1) | 0.06 s | 0.39 s | |
 | mixed | 0.29 s | 0.54 s | 6.26 (planned) |
-| **mixed, with the overrun** | 0.17 s | 0.42 s | 6.25 to 6.26 |
+| mixed, with the overrun | 0.17 s | 0.42 s | 6.25 to 6.26 |
 
-At full size the worst waits of three seeds are 0.60, 0.61 and 0.79 s. A wider margin of spare should do as much, for 0.8% of the gain.
+At full size the worst waits of three seeds were 0.60, 0.61 and 0.79 s.
+
+## The overrun was not what I thought
+
+[Sending the richer shape early](a-disk-that-stalls.md) took those to 0.86, 1.21 and 1.40 s. So I let the master overrun more workers, and by
+more, and nothing changed at all. A worker that is overrun gives up a copy, its horizon moves on, and others become the tightest few: "a few, by
+a little" was a ratchet with no bound. All that counted was where in the stream it began, and the wait had been made before that, around the middle.
+
+The bound now lies with the worker, which alone knows what it has lost. If its trainers release samples, it counts a *leeway* as room, less
+what it has already given up. The master simply keeps to the least horizon. The leeway goes with the square root of the slice's length, as chance does, so it
+is 11 samples of 240 and 190 of 75,000. The same job, with two seeds of 9 epochs:
+
+| | mean wait, s | worst | gain |
+|---|---|---|---|
+| neither | 0.38, 0.48 | 0.76 | 6.26 |
+| overrun from half way | 0.24, 0.38 | 0.72 | 6.26 |
+| from 31% | 0.01 | 0.01 | 6.21 |
+| from 25% | 0.01 | 0.01 | 6.06, 6.12 |
+| from 20% | 0.00 | 0.01 | 5.78, 5.99 |
+| leeway of 0.4 square roots | 0.09, 0.15 | 0.55 | 6.21, 6.22 |
+| 0.6 | 0.03, 0.06 | 0.37 | 6.16, 6.18 |
+| 0.8 | 0.00, 0.02 | 0.17 | 6.10, 6.13 |
+
+The overrun from 31% is the best row, for this one ratio of training time to link time. But it is on the edge of a cliff, and once begun it runs at the
+link's speed however slow the trainers are: with twice the training, even from half way it cost an epoch 3.6% for no gain in wait, where a leeway of 0.6 cost
+1.5%. It also ran over workers that had some spare disk and released nothing. **A leeway of 0.7 was kept**; the overrun was last in 40755d5.

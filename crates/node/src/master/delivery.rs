@@ -20,8 +20,6 @@ const WAIT_FOR_A_FEW: Duration = ms(1000);
 const WAIT_FOR_MANY: Duration = ms(10_000);
 /// Machines start at their own pace, and the first epoch fills the whole layout.
 const WAIT_AT_THE_START: Duration = ms(30_000);
-const OVERRUN_FROM: u32 = SEGMENTS / 2;
-const OVERRUN_SEGMENTS: u32 = SEGMENTS / 24;
 
 impl Master {
     pub(super) fn brief_nodes(&mut self, out: &mut Outbox) {
@@ -124,29 +122,16 @@ impl Master {
             .filter(|(slot, _)| now < slot.heard_at + patience(slot))
             .map(|(_, horizon)| *horizon)
             .min();
-        let few = (workers + 16) / 32;
-        let live_horizon = past_the_tightest(live.iter().map(|(_, horizon)| *horizon).collect(), few);
+        let live_horizon = live.iter().map(|(_, horizon)| *horizon).min();
 
         // A plain slice each for one worker in 32 adds a fifth to the bytes at most, and saves the others
         // a whole period. With few workers a single slice costs more than that, so all are waited for.
-        let few_lag = (1..=few).contains(&live.len());
+        let few_lag = (1..=(workers + 16) / 32).contains(&live.len());
         let Some(pursuit) = &mut self.pursuit else { return 0 };
         pursuit.lagging_since = few_lag.then(|| pursuit.lagging_since.unwrap_or(now));
         let waited_enough = pursuit.lagging_since.is_some_and(|since| now >= since + wait_for_a_few);
         quiet_horizon.into_iter().chain(live_horizon.filter(|_| !waited_enough)).min().unwrap_or(SEGMENTS)
     }
-}
-
-/// When trainers release samples as they read, the unluckiest of many workers would set everybody's pace. So
-/// late in the stream, where a delay can no longer be made up, a `few` may be overrun by a little. Each gives
-/// up a copy or two, which come plain when they are due.
-fn past_the_tightest(mut horizons: Vec<u32>, few: usize) -> Option<u32> {
-    let tightest = *horizons.iter().min()?;
-    if tightest < OVERRUN_FROM {
-        return Some(tightest);
-    }
-    let others = if few < horizons.len() { *horizons.select_nth_unstable(few).1 } else { SEGMENTS };
-    Some(others.min(tightest + OVERRUN_SEGMENTS))
 }
 
 impl WorkerSlot {
@@ -172,17 +157,4 @@ pub(super) fn introductions(
     let relays = relays.filter(|&relays| told.relays.as_ref() != Some(relays));
     let relays = relays.map(|relays| Order::Relays(told.relays.insert(relays.clone()).clone()));
     welcome.into_iter().chain(relays)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_few_are_overrun_only_by_a_little_and_only_late() {
-        assert_eq!(past_the_tightest(vec![720, 700, 900, 710], 2), Some(720));
-        assert_eq!(past_the_tightest(vec![900, 700], 2), Some(700 + OVERRUN_SEGMENTS));
-        assert_eq!(past_the_tightest(vec![900, 700], 0), Some(700));
-        assert_eq!(past_the_tightest(vec![120, 100, 900, 110], 2), Some(100));
-    }
 }

@@ -3,6 +3,11 @@
 use super::{Intake, Place};
 use crate::{Holding, SEGMENTS, Stream};
 
+/// With fewer workers than this, the unluckiest is not far behind the rest, and its losses weigh more.
+const LEAST_WORKERS_FOR_LEEWAY: u32 = 16;
+/// In tenths of the square root of the slice's length, which is how far workers differ by chance.
+const LEEWAY_TENTHS: u64 = 7;
+
 impl Intake {
     /// Trainers are in nobody's way, so waiting for them would gain nothing.
     pub fn is_unhindered(&self) -> bool {
@@ -15,7 +20,20 @@ impl Intake {
         self.is_hurried = self.pinned_bytes == self.outgoing_bytes;
     }
 
-    /// The stream's segments before this one fit on the disk without giving up anything that is needed.
+    /// When trainers release samples as they read, the unluckiest of many workers would set everybody's
+    /// pace. So each offers to give up a few copies, which come plain when they are due. The stream keeps to
+    /// the least horizon, so only the unluckiest are taken at their word.
+    fn leeway_bytes(&self) -> u64 {
+        let is_releasing = self.pinned_bytes < self.outgoing_bytes;
+        let is_one_of_many = self.sizes.samples() / LEAST_WORKERS_FOR_LEEWAY >= self.slice_samples;
+        if !(is_releasing && is_one_of_many) {
+            return 0;
+        }
+        let by_chance = self.incoming_bytes / u64::from(self.slice_samples.isqrt().max(10));
+        (by_chance / 10 * LEEWAY_TENTHS).saturating_sub(self.given_up_bytes)
+    }
+
+    /// The stream's segments before this one fit on the disk, giving up no more than the leeway.
     pub fn horizon(&self) -> u32 {
         if self.is_unhindered() {
             return SEGMENTS;
@@ -34,6 +52,7 @@ impl Intake {
         if self.stream != Stream::Step {
             return if room < 0 { 0 } else { SEGMENTS };
         }
+        room += i128::from(self.leeway_bytes());
         for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
             let coming = arrival.wants.iter().filter(|&&sample| self.entries[sample].awaited);
             room -= coming.map(|&sample| most(sample)).sum::<i128>();

@@ -49,6 +49,27 @@ fn the_horizon_grows_with_the_disk_and_as_trainers_let_go() {
 }
 
 #[test]
+fn a_worker_whose_trainers_release_offers_a_few_copies_and_only_once() {
+    // Each segment brings one sample to a full disk, whose other half is being read.
+    let horizons = |workers: u32, releases: bool| {
+        let holdings = (400..1200).map(|sample| Holding { sample, due: Some(sample / 800) }).collect();
+        let arrivals = (0..400).map(|segment| Arrival::plain(segment, 400 + segment)).collect();
+        let (sizes, budget) = (SizeProfile::of(400 * workers, |_| SIZE), Budget::Fixed(800 * SIZE));
+        let held = (0..400).chain(800..1200).map(|sample| (sample, SIZE));
+        let share = Share { holdings, arrivals, ..Share::NONE };
+        let mut intake = Intake::new(share, &sizes, budget, held, 0..400, 400 * SIZE);
+        (0..u32::from(releases)).for_each(|sample| intake.unpin(sample));
+        intake.take_spent();
+        let offered = intake.horizon();
+        (0..offered).for_each(|segment| _ = receive(&mut intake, 400 + segment).unwrap());
+        (offered, intake.horizon())
+    };
+    assert_eq!(horizons(16, true), (15, 15));
+    assert_eq!(horizons(16, false), (0, 0));
+    assert_eq!(horizons(8, true), (1, 1));
+}
+
+#[test]
 fn dispensable_copies_make_way_only_for_slow_trainers_that_free_nothing() {
     let with_keepsake = || {
         let mut intake = intake(5, &[0, 1, 2, 7]);
