@@ -26,9 +26,9 @@ Part of what remains is probably PyO3 zeroing the `bytes` first; avoiding that t
 At 16,000 bytes the share is 66%: 21 microseconds a sample against 14. That is the price of the two opens and the
 Python layer, and small beside decoding any sample.
 
-Against a real worker, installed with `pip install .`, three runs of `python benchmarks/read_rate.py` gave 91%, 92% and 92%
-(4.1 to 5.2 GB/s; the machine was busy, and the worst single round was 63%). Three later runs, at e9c392e, gave 95% each
-(4.7 to 5.0 GB/s, worst round 91%).
+Against a real worker, three runs of `python benchmarks/read_rate.py` on a release build of d32f14d gave 93% each, on an idle
+32-core AMD EPYC VM (2.8 to 2.9 GB/s against 3.0 to 3.1; the worst single round was 88%). Earlier versions gave 91% to 95%, and
+on a busy machine a round once fell to 63%.
 
 **Keeping the files open, for a moment.** For tiny samples a slice came to keep both files, and to open them afresh if they were
 2 ms old. But only a read looks at their age, so a slice that nobody read kept a wiped disk's room, and its worker could wait for ever.
