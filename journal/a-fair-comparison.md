@@ -11,7 +11,7 @@ against 0.152 for `ring`:
 |---|---|---|
 | none | 1.002 | 0.15 |
 | LRU | 0.838 | 0.18 |
-| foresight (Belady's rule) | 0.399 | 0.39 |
+| foresight (Belady's rule) | 0.399 | 0.38 |
 
 It is tempting to say that three slices of sixteen can hit only 3/16 of the time. That holds only for a cache that does not
 know the future, and the seed tells it. Our schemes use that knowledge, so a peer should be allowed it too. With it the
@@ -33,7 +33,7 @@ So the epochs that we show apart are a little better for it than a long job. `ri
 which is a quarter of 0.636: against this peer the aim would be met from a little over 32 workers.
 
 **The last two percent.** [Keepsakes](few-workers.md) and a link that no longer rests between epochs took the mean over 16
-epochs from 0.27 of this peer's time to 0.256. A quarter is 2.475 s, and our bytes alone need 2.484 s, so the turn of an epoch
+epochs from 0.27 of this peer's time to 0.252. A quarter is 2.475 s, and our bytes alone need 2.484 s, so the turn of an epoch
 has too little left to give. What remains is the disk's margin, spent on the shapes (`USABLE_SPARE` in `ring/lanes.rs`) or on
 keepsakes (`History::room`). Each was tried by a small edit, with seeds 1 to 3:
 
@@ -60,10 +60,12 @@ more than the small cache holds. Its default is also run on a corpus shuffled wh
 
 **Streaming has no HTTP client.** We could have registered one of ours, but then the fetching would not be Streaming's. Its
 S3 client needs only HEAD and GET, so it uses the same server as the sampler. That costs CPU: at 64 workers and 80 Mbit/s
-its link was busy only 86% of the worst run, against 99% at 16 workers and 40 Mbit/s. The page gives the ratio by bytes too.
+its link was busy only 92% of the worst run, against 99% at 16 workers and 40 Mbit/s. The page gives the time that its bytes need too.
 
 **Side by side.** One after another, three runs would take about an hour. Side by side on separate links they take 15
 minutes, and all meet the same noise. The column *link busy* is there to show when that goes wrong; `--at-once 1` avoids it.
+It did go wrong on a machine shared with other work: at 64 workers our link was busy for 59% of a run, and `ring`'s median was 0.23 of the
+LRU cache's time. On an idle one, at d32f14d, it is 98% and 0.17.
 
 **What failed.** Streaming's first runs died of missing shards, which looked like its cache thrashing. It was the harness:
 a forked trainer ran the exit handlers to free Streaming's shared memory, and among them was the parent's, which deleted
