@@ -26,6 +26,9 @@ pub enum Caveat {
 /// share of a frame's header and addresses.
 const OVERHEAD_BYTES: f64 = 85.0;
 
+/// The master's orders cost up to 200 bytes a worker in a short epoch, and would outweigh a smaller slice.
+const LEAST_SLICE_BYTES: f64 = 1024.0;
+
 /// With two slices of spare, each sample is sent every fourth epoch, and packets with their padding
 /// come to at most this share of the bytes that change owner.
 const SENT_SHARE: f64 = 0.25;
@@ -47,7 +50,9 @@ pub fn caveat(spec: &JobSpec, key_bytes: usize, workers: u32, disk: Option<u64>)
     let (bytes, workers) = (sizes.bytes() as f64, f64::from(workers));
     let mean_bytes = bytes / f64::from(sizes.samples());
     let moved_bytes = mean_bytes * (1.0 - 1.0 / workers);
-    if moved_bytes * PAYLOAD_SHARE + (OVERHEAD_BYTES + key_bytes as f64) * SENT_SHARE > moved_bytes / 2.0 {
+    let overhead_bytes = (OVERHEAD_BYTES + key_bytes as f64) * SENT_SHARE;
+    if moved_bytes * PAYLOAD_SHARE + overhead_bytes > moved_bytes / 2.0 || bytes / workers < LEAST_SLICE_BYTES
+    {
         return Some(Caveat::TinySamples { mean_bytes: mean_bytes as u64 });
     }
     // Less than one slice is an error, which gets a line of its own.
@@ -77,5 +82,19 @@ mod tests {
         let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
         assert_eq!(caveat(&spec, 5, 12, Some(1_300_000)), Some(Caveat::SmallDisk { slices: 1.3 }));
         assert_eq!(caveat(&spec, 5, 12, Some(3_000_000)), None);
+    }
+
+    #[test]
+    fn slices_that_orders_outweigh_are_warned_of() {
+        let of = |samples| {
+            let sizes = SizeProfile::of(samples, |_| 120);
+            caveat(
+                &JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] },
+                5,
+                16,
+                None,
+            )
+        };
+        assert_eq!([96, 9600].map(of), [Some(Caveat::TinySamples { mean_bytes: 120 }), None]);
     }
 }
