@@ -5,7 +5,7 @@ use reshuffle_wire::{
     local::Progress,
 };
 
-use super::{Worker, desk::Desk};
+use super::{Worker, desk::Desk, shelf::Shelf};
 use crate::{Outbox, Time};
 
 impl Worker {
@@ -13,6 +13,7 @@ impl Worker {
         let mut report = WorkerReport {
             curious: self.desk.has_waiters(),
             problem: self.store_problem(),
+            store_identity: self.shelf.as_ref().map_or(0, Shelf::store_identity),
             ..WorkerReport::default()
         };
         if let (Some(course), Some(shelf)) = (&self.course, &self.shelf) {
@@ -39,7 +40,6 @@ impl Worker {
                             set_back: shelf.intake.was_set_back(),
                         }
                     }),
-                store_identity: shelf.store_identity(),
                 disk_used_bytes: shelf.intake.used_bytes(),
                 damaged_samples: shelf.damaged_samples,
                 problem: course.shortfall.clone().or_else(|| shelf.problem()),
