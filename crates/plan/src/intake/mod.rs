@@ -196,6 +196,10 @@ impl Intake {
         self.is(sample, |entry| entry.held)
     }
 
+    pub fn decodes_with(&self, sample: SampleId) -> bool {
+        self.is(sample, |entry| entry.uses > 0)
+    }
+
     pub fn is_pinned(&self, sample: SampleId) -> bool {
         self.is(sample, |entry| entry.pinned)
     }

@@ -1,4 +1,4 @@
-use reshuffle_plan::{Holding, JobId, Label};
+use reshuffle_plan::{Arrival, Holding, JobId, Label};
 use reshuffle_store::{File, MemoryDisk};
 use reshuffle_wire::block::{Header, encode};
 
@@ -62,4 +62,19 @@ fn a_sample_at_the_end_of_a_hollow_data_file_does_not_starve_the_index() {
     }
     assert_eq!(shelf.intake.held().len(), SAMPLES as usize);
     assert!((0..SAMPLES).all(|id| shelf.store.verify(id)));
+}
+
+#[test]
+fn side_information_that_has_come_in_part_is_still_lacking() {
+    const SIZE: usize = 5 << 20;
+    let store = Store::open(Box::new(MemoryDisk::new()), JobId([0; 16]), "w0", 1).unwrap();
+    let mut shelf = Shelf::new(store, SizeProfile::of(2, |_| SIZE as u64));
+    let arrivals = vec![Arrival { uses: [1].into_iter().collect(), ..Arrival::plain(0, 0) }];
+    let share = Share { holdings: vec![Holding { sample: 0, due: Some(0) }], arrivals, ..Share::NONE };
+    shelf.aim(Time::ZERO, Bearing { share, budget: Budget::Fixed(u64::MAX), pinned: &[], outgoing_bytes: 0 });
+    shelf.intake.pin(1);
+    deliver(&mut shelf, 1, SIZE, 0);
+    assert_eq!((shelf.intake.held(), shelf.needs().lacks), (vec![1], vec![1]));
+    deliver(&mut shelf, 1, SIZE, 1);
+    assert!(shelf.needs().lacks.is_empty());
 }
