@@ -1,6 +1,6 @@
 # On real machines: throughput, and faults under load
 
-In the order in which they were run. The latest figures are [at the end](#with-relays-of-unlike-speeds).
+In the order in which they were run. The latest figures are [at the end](#once-more-at-8b1d90b).
 
 ## The set-up
 
@@ -151,3 +151,38 @@ program. **One run, 27 epochs, 1,614,720 samples read: no breach**, with no refe
 | power cut on all 30, with trainers that go back | 45.6 s, 7,586 MB, and a normal epoch next |
 | a worker machine cut off, destroyed, and evicted after 30 s | 39.1 s, 2,021 MB, then 8.7 and 7.2 s |
 | the leading master's machine destroyed | 15.5 s, 1,157 MB |
+
+## Once more, at `8b1d90b`
+
+A new set of machines of the same sizes, with the same command and settings. **From one to four**, with 14,400 samples and no cap:
+
+| senders and relays | periods, s | link, Gbit/s | first epoch, s |
+|---|---|---|---|
+| 1 and 1, each of the four pairs | 14.0, 14.5; 39.1, 32.6; 12.3, 12.3; 23.3, 22.6 | 1.28; 0.52; 1.48; 0.79 | 56 to 141 |
+| 4 and 4 | 4.13, 4.12, 4.44; 4.48, 4.41, 4.61; 5.20, 4.15, 4.23 | 4.31; 4.05; 4.02 | 15 to 16 |
+
+Four carried **4.2, 4.0 and 4.0 times** what the four pairs averaged alone. Against the fastest pair that is 2.9, 2.7 and 2.7 times, under the aim of 3,
+where the four pairs' own rates add up to 2.7 times. An epoch was 2,277 MB on the link, but for 2,319 and 2,307 MB on the slowest pair.
+
+**The highest cap** was 4.5 Gbit/s, a step below the last set's. The two commits were not run on the same machines, so this does not tell
+slower machines from slower code. With 28,800 samples the gain was 6.30 in every epoch after the first.
+
+| cap | time of the bytes | periods, s | worst over it | first epoch, over a pass |
+|---|---|---|---|---|
+| **4.5 Gbit/s** | 8.10 s | 8.89, 8.82, 8.81; 8.79, 8.69, 8.61; 8.68, 8.93, 8.54 | **10%** | 3 to 4% |
+| 5 Gbit/s | 7.29 s | 8.44, 8.48, 8.14 | 16%: not sustained | 27% |
+
+**Faults**, on the same machines, set up as in the run before. **One run, 27 epochs, 1,614,720 samples read: no breach**, with no reference
+and no looks at disks. After the first epoch, the median period was 6.5 s and the worst 43.3 s.
+
+| fault | the epoch that it struck |
+|---|---|
+| power cut on one worker machine | 6.6 s, 1,187 MB |
+| two worker machines cut off both ways, 10 s | 16.9 s, 1,191 MB |
+| one cut off one way, 10 s | 18.7 s, 1,165 MB |
+| a machine's disk capped at 15 MiB/s | 11.7 s, 1,153 MB |
+| a relay cut off from the workers one way, 10 s | 12.7 s, 1,429 MB |
+| power cut on all three masters and etcd | 13.7 s, 1,199 MB |
+| power cut on all 30, with trainers that go back | 43.3 s, 7,158 MB, and a normal epoch next |
+| a worker machine cut off, destroyed, and evicted after 30 s | 40.6 s, 2,002 MB, then 8.8 and 7.1 s |
+| the leading master's machine destroyed | 9.8 s, 1,172 MB |
