@@ -44,6 +44,8 @@ In the order found. The counts are failing seeds in the sweep that showed each.
 | 9 | 1 of 60,000 | After bug 5's repair a change of goal used the old guess again, shed nothing, and overran the budget. | The size is counted anew. |
 | 10 | 1 of 6,000, all with striped samples | A repair that itself lost frames was asked for again only after a full timeout: two minutes for one sample, on a slow link with 20% loss. | Ask again at once. A repair that is lost whole still waits. |
 | 11 | 1 of 100,000 | A release revived the ask that bug 8's fix had set aside, and took a slice from its reader. | Only the newest connection's ask is revived. |
+| 12 | 1 of 100,000 | A half-received striped sample counted as held, so a worker offered a new master to decode with it. That cost a plain send. | It is listed as lacking. |
+| 13 | 1 of 100,000 | A worker whose store opened between a welcome and the first directive reported no store, and no reason. | It reports the store. |
 
 None gave a trainer wrong bytes or a wrong slice: the hashes and the worker's own count of its slice held throughout. Four were hangs.
 Rare shapes hide their bugs: 10 showed only when the scenario was forced, for one sweep, to stripe a sample in every seed.
@@ -73,10 +75,12 @@ cannot reach that allowance.
 965,268 faults and 806,532 epochs, in 236.5 simulated hours. The sweep before it, one fix earlier, found bug 11, so rarer bugs are likely to
 remain: run fresh seeds with `ARGS='--from 100000'`. The 600 seeds of `make test`, with the test of replay, take 21 s on two cores.
 
+Fresh seeds from 300,000, at 8b1d90b, found bugs 12 and 13. With those mended, none of the same 100,000 fails.
+
 ## Planted bugs
 
 `make planted-bugs ARGS='--fault-runs 3'` edits a scratch copy, one bug at a time. With no bug, nothing fails. Both the simulation and the
-fault run catch all twelve; [the table](checking-the-promises-from-outside.md#which-check-catches-which-planted-bug) says how. The two
+fault run catch all thirteen; [the table](checking-the-promises-from-outside.md#which-check-catches-which-planted-bug) says how. The two
 hash bugs also switch off the client's check, which would otherwise hide them. The thinnest catch is the hash after decoding, 9 of 600
 seeds: side information must be damaged between its write and its use.
 

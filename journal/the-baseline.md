@@ -12,13 +12,20 @@ are AMD EPYC VMs with one virtual disk (ext4) under all 240 workers. Every sampl
 
 | commit | gain | median period, s | worst period, s | over 12.0 s | workers' CPU, s | sender's memory |
 |---|---|---|---|---|---|---|
-| `6aadb5f` | 6.29 | 14.11, 12.10, 12.17 | 16.99, 14.37, 13.64 | 23 of 36 | 494, 362, 340 | 164 to 171 MB |
-| `08428c4` | 6.29 | 11.77, 11.54, 11.60 | 12.96, 13.21, 12.92 | 11 of 36 | 291, 291, 290 | 59 to 63 MB |
+| `6aadb5f` | 6.29 | 15.63, 13.57, 13.53 | 17.91, 17.34, 16.68 | 31 of 36 | 570, 436, 422 | 166 MB |
+| `8b1d90b` | 6.29 | 11.48, 11.49, 11.50 | 12.33, 12.50, 12.21 | 10 of 36 | 305, 285, 311 | 59 to 63 MB |
 
-On three machines of 8 cores, a seed each, `08428c4` gave medians of 11.71, 12.00 and 11.74 s, and worst periods of 11.88, 12.07 and 12.08 s.
-**The aim of every period under 12.0 s is met in one run of these six.** What is left is the shared disk's [slow state](writing-in-runs.md).
+That kind of machine has [a disk that stalls](a-disk-that-stalls.md), where a bare loop of the same writes takes up to 15.1 s an epoch. On another of
+them the baseline's worst periods were 13.6 to 17.0 s, and those of `08428c4` 12.9 to 13.2 s. Elsewhere, `8b1d90b` with a seed a run:
 
-Before that was understood, `717252a` could not be told from the baseline: medians of 12.75 to 13.57 s, and 16.53 s at worst.
+| machine | median period, s | worst period, s |
+|---|---|---|
+| one of 32 cores, three runs | 11.42, 11.41, 11.43 | 11.58, 11.64, 11.52 |
+| three of 8 cores | 11.57, 11.60, 11.59 | 11.72, 11.73, 11.68 |
+
+**So the aim of every period under 12.0 s is met in all six runs on these machines, and in none of the three on the first.**
+
+Before the disk was understood, `717252a` could not be told from the baseline: medians of 12.75 to 13.57 s, and 16.53 s at worst.
 
 ## The first search for the slow epochs
 
@@ -64,41 +71,42 @@ Only `ring` was run at this size on the baseline commit itself.
 
 ## Other jobs
 
-At `08428c4` on three machines of 8 cores, a seed each, unless it says otherwise.
+At `8b1d90b` on machines of 8 cores, a seed each, unless it says otherwise.
 
 | flags for `reshuffle bench` | gain | period |
 |---|---|---|
-| `--workers 1000 --samples 120000 --sample-size 32000 --rate 426.67Mbit --epochs 9` | 6.30 | median 12.30 to 12.51 s, worst 12.73; up in 6.1 s; worker 12 MB, master 21 MB |
-| `--workers 240 --samples 240000 --sample-size 16000 --sigma 1 --rate 427Mbit --epochs 7` | 6.13 | median 12.5 to 12.6 s, where the bytes need 11.7; it was 14.3 to 14.5 s at `717252a` |
+| `--workers 1000 --samples 120000 --sample-size 32000 --rate 426.67Mbit --epochs 9`, two runs, and two at `40755d5` | 6.30 | median 11.89 to 12.01 s, worst 12.18; up in 1.9 s; worker 11 MB, master 21 MB |
+| `--workers 240 --samples 240000 --sample-size 16000 --sigma 1 --rate 427Mbit --epochs 7`, three runs at `40755d5` | 6.13 | median 12.05 to 12.14 s, worst 12.22, where the bytes need 11.7; it was 14.3 to 14.5 s at `717252a` |
+| `SCALED --scheme lookahead`, three runs of 7 epochs at `40755d5` | 4.80 | median 15.2 to 15.3 s, worst 15.4 |
+| `SCALED --train-s 15 --release`, three runs | 6.14 to 6.17 | worst waits of 0.50, 0.90 and 0.04 s; 31 of 36 under 0.1 s |
+| `SCALED --train-s 15 --disk 120MB`, one run of 7 epochs on 32 cores | 6.29 | worst wait 0.01 s |
 | `--workers 240 --samples 57600 --sample-size 32000 --rate 205Mbit --epochs 6 --first-epoch 1000`, one run at `717252a` | 6.28 | 11.62 s, worst 11.63 |
-| `--workers 240 --samples 18000000 --sample-size 64 --epochs 4` | 2.6 | median 84 to 117 s, worst 126 |
-| the same with 370e354 undone, as it now is; two machines | 2.6 | 57 to 63 s; the first epoch 135 and 163 s |
-| that on 32 cores, one run | 2.64 | 24 to 29 s; the first epoch 96 s; master 12 MB |
+| `--workers 240 --samples 18000000 --sample-size 64 --epochs 4`, two runs, and two at `40755d5` | 2.65 | median 25 to 32 s, worst 32.4; the first epoch 58 to 75 s; master 11 MB, 6 files a worker |
 
-The last rows hold a mistake and a loss. Cohorts cost tiny samples CPU, so I left them out there on the strength of a profile with stores in
-memory; on a disk that was far slower (112 to 119 s on 32 cores), for a reason that I did not find. And this job has got slower since `717252a`, where it took 43 to 48 s on 8 cores and 17 to 20 s on 32.
-Side by side on a quarter of it, `b5a1cd1` took 11 to 14 s an epoch and the later code 12 to 17. Workers use a quarter more CPU, spread over
-the planner and the cohorts' accounts. Both have been [looked into since](tiny-samples.md).
+With those 18 million samples, a replacement master has the stream moving again after 2.5 to 3.8 s (`benchmarks/resume.py`, six replacements).
+
+That job took 43 to 48 s at `717252a`, and 57 to 63 s once there were cohorts, until [tiny samples](tiny-samples.md) were looked into. On the way I left cohorts out for
+them, on the strength of a profile with stores in memory; on a disk that took 84 to 117 s.
 
 With 18 million samples the first period was 70 s on 8 cores. The largest single cost was a worker recomputing its horizon over
 300,000 samples every 20 ms; others were two `open` calls for each read by a trainer, and a B-tree of held samples. After those it was 36 to 42 s.
 
 ## What faults cost
 
-`benchmarks/faults.py` at `08428c4` on three machines of 8 cores; each figure is one run, against that run's own fault-free epochs.
+`benchmarks/faults.py` at `8b1d90b` on three machines of 8 cores; each figure is one run, against that run's own fault-free epochs.
 
 | fault | link bytes | time | six epochs later, the worse of bytes and time |
 |---|---|---|---|
-| 1% loss | 1.038x, 1.038x, **1.061x** | 1.03x, 1.02x, **1.26x** | 1.000x in all |
-| 1% loss, 1 MB samples, 24 workers | 1.018x to 1.019x; `plan` off by 0.1% | 1.02x, 1.02x, 1.04x | 0.999x |
-| a worker wiped | 1.029x | 1.02x, 1.00x, 1.10x | 1.000x |
+| 1% loss | 1.038x | 1.02x, 1.02x, 1.01x | 1.000x in all |
+| 1% loss, 1 MB samples, 24 workers | 1.019x; `plan` off by 0.1% | 1.01x, 1.02x, 1.02x | 0.999x |
+| a worker wiped | 1.029x | 1.01x, 1.01x, 1.00x | 1.000x |
 | a worker paused for a period | 1.000x | the others 0.98x to 0.99x | 1.000x |
-| the master killed | 1.009x | 0.02 to 0.16 s more | 1.000x |
-| the master killed, with a standby | 1.000x | 3.2 to 3.8 s more | 1.007x at worst |
-| a worker leaves (1.30% of samples move) | 1.102x | 1.08x, 1.10x, 1.13x | 1.000x |
-| a worker joins (1.30%) | 1.104x | 1.08x, 1.09x, 1.08x | 1.000x, 1.000x, **1.037x** |
-| 1,000 workers: loss, a wipe and a master crash at once | 1.070x | 1.10x, 1.10x, 1.12x | 1.023x at worst |
+| the master killed | 1.008x | up to 0.18 s more | 1.000x |
+| the master killed, with a standby | 1.000x | 2.6 to 3.3 s more | 1.000x |
+| a worker leaves (1.30% of samples move) | 1.102x | 1.10x, 1.09x, 1.09x | **1.034x**, 1.000x, 1.000x |
+| a worker joins (1.30%) | 1.104x | 1.09x, 1.08x, 1.09x | 1.000x |
+| 1,000 workers: loss, a wipe and a master crash at once, two runs | 1.071x | 1.09x, 1.12x | 1.020x at worst |
 
-Those in bold miss their aims (1.05, 1.10 and 1.03), and are all from the machine whose fault-free epochs were slowest. The join's miss is in
-time alone. The lossy epoch also sent more bytes, which a slow disk should not cause: workers that the disk held up asked for
-repairs again. That has [since been mended](parity-against-resending.md#a-slow-disk-made-repair-dear).
+The aim of 1.03 is on the bytes, which were back to 1.000x in every run. The figure in bold is time, on a machine whose epochs then took 11.6 to 13.2 s for the same bytes. Three runs at `40755d5`, half an hour before, stayed under 1.004x in both.
+
+At `08428c4` a machine with a slow disk paid 1.061x the bytes and 1.26x the time for 1% loss, because [repairs had a timer](parity-against-resending.md).
