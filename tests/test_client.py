@@ -60,6 +60,7 @@ def test_odd_names_and_empty_samples_arrive(up, tmp_path):
 @pytest.mark.parametrize("tar_format", [tarfile.GNU_FORMAT, tarfile.PAX_FORMAT])
 def test_a_sample_from_a_shard_splits_into_its_fields(up, tmp_path, tar_format):
     samples = {"v1.0/a": {"jpg": b"x" * 700, "seg.png": b"", "cls": b"3"}, "long" * 40: {"txt": b"y" * 512}}
+    samples[".hidden"] = {"jpg": b"z"}
     (folder := tmp_path / "shards").mkdir()
     with tarfile.open(folder / "0.tar", "w", format=tar_format) as shard:
         for stem, fields in samples.items():

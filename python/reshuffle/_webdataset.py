@@ -16,7 +16,8 @@ def fields(sample: bytes) -> dict[str, bytes]:
         with tarfile.open(fileobj=io.BytesIO(padded), mode="r:") as entries:
             for entry in entries:
                 if entry.isfile() and (file := entries.extractfile(entry)):
-                    found[posixpath.basename(entry.name).partition(".")[2].lower()] = file.read()
+                    name = posixpath.basename(entry.name).lstrip(".")  # leading dots are the stem's
+                    found[name.partition(".")[2].lower()] = file.read()
     except tarfile.TarError as error:
         raise ValueError(
             f"this sample is not from a tar shard ({error}); use its bytes as they are"
