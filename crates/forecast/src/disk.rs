@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use reshuffle_plan::{Arrival, Budget, Intake, Needs, SEGMENTS, SampleId, Share, Stream, Wanted};
+use reshuffle_plan::{Arrival, Budget, Intake, Needs, SEGMENTS, SampleId, Share, Stream};
 use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
 use crate::{DiskTooSmall, Job, Trainers};
@@ -34,8 +34,7 @@ pub(crate) struct Turn {
 impl Disk {
     pub fn begin_turn<'a>(&'a mut self, job: &'a Job, share: Share) -> Result<Turning<'a>, DiskTooSmall> {
         let layout: Vec<_> = share.holdings.iter().map(|holding| holding.sample).collect();
-        let owned = share.holdings.iter().filter(|holding| holding.due == Some(0));
-        let mut slice: Vec<_> = owned.map(|holding| holding.sample).collect();
+        let mut slice: Vec<_> = share.slice().collect();
         slice.sort_unstable();
         let slice_bytes = slice.iter().map(|&sample| job.size(sample)).sum();
         if let Some(disk_bytes) = job.disk.filter(|&disk_bytes| disk_bytes < slice_bytes) {
@@ -101,15 +100,11 @@ impl Turning<'_> {
     pub fn hear_until(&mut self, horizon: u32) {
         self.intake.take_spent();
         self.intake.shed_excess();
-        let awaited = |wanted: &Wanted, sample: &SampleId| match wanted {
-            Wanted::AllBut(skipped) => skipped.binary_search(sample).is_err(),
-            Wanted::Only(wanted) => wanted.binary_search(sample).is_ok(),
-        };
         while let Some(mut arrival) = self.arrivals.pop_front_if(|arrival| arrival.segment < horizon) {
             arrival.want_lost_keepsake(|sample| self.needs.lacks.binary_search(&sample).is_err());
             let Arrival { mut wants, uses, .. } = arrival;
             let offered = wants.len();
-            wants.retain(|sample| awaited(&self.needs.wanted, sample));
+            wants.retain(|&mut sample| self.needs.wants(sample));
             self.missed += offered - wants.len();
             // Side information can make way for what it yields, unless that comes stripe by stripe.
             let fits_block =

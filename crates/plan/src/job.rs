@@ -25,6 +25,11 @@ pub struct JobId(pub [u8; 16]);
 impl JobSpec {
     pub const MAX_SPARE: f64 = 1e6;
 
+    /// One worker's. The layouts and the budget that they must fit both go by this.
+    pub(crate) fn spare_bytes(&self, workers: u32) -> u64 {
+        (self.spare * self.sizes.bytes() as f64 / f64::from(workers)) as u64
+    }
+
     /// The number in the key rises whenever a seed comes to mean other slices, so that no disk or checkpoint
     /// from before passes for this job's.
     pub fn id(&self) -> JobId {

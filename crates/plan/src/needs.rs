@@ -41,7 +41,7 @@ impl Needs {
         ((listed.capacity() + self.lacks.capacity()) * size_of::<SampleId>()) as u64
     }
 
-    fn wants(&self, sample: SampleId) -> bool {
+    pub fn wants(&self, sample: SampleId) -> bool {
         match &self.wanted {
             Wanted::AllBut(skipped) => skipped.binary_search(&sample).is_err(),
             Wanted::Only(wanted) => wanted.binary_search(&sample).is_ok(),

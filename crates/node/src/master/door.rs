@@ -14,6 +14,9 @@ use super::{
 };
 use crate::{LinkId, Outbox, Time};
 
+/// No honest term, serial or version gets this far, and believing one would leave no room to count on.
+const MAX_COUNT: u64 = u64::MAX / 2;
+
 pub struct Applicant {
     name: String,
     incarnation: Incarnation,
@@ -114,25 +117,25 @@ impl Master {
         if let Some(JobState { roster, release, .. }) = remembered {
             if release
                 .as_ref()
-                .is_some_and(|release| (state.serial() + 1..u64::MAX / 2).contains(&release.serial))
+                .is_some_and(|release| (state.serial() + 1..MAX_COUNT).contains(&release.serial))
             {
                 (state.release, restored) = (release, true);
             }
             // Two first rosters can differ, and the one under which an epoch was released is the job's.
             let supersedes =
                 roster.version > state.roster.version || (restored && roster.version == state.roster.version);
-            if supersedes && roster.version < u64::MAX / 2 {
+            if supersedes && roster.version < MAX_COUNT {
                 (state.roster, restored) = (roster, true);
             }
         }
         // While gathering we have welcomed nobody, so even our own term must be another master's.
         let outdated =
             term_seen > self.record.term || (term_seen == self.record.term && self.gathering_until.is_some());
-        if !(restored || outdated && term_seen < u64::MAX / 2) {
+        if !(restored || outdated && term_seen < MAX_COUNT) {
             return;
         }
         if outdated {
-            self.record.term = term_seen.min(u64::MAX / 2) + 1;
+            self.record.term = term_seen.min(MAX_COUNT) + 1;
         }
         if restored {
             self.record.note_as(EventKind::Recovery, now, "restored the job record from a worker".into());

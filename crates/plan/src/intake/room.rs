@@ -25,8 +25,7 @@ pub enum Budget {
 impl Budget {
     /// `disk` is the worker's `--disk`, if it was given one.
     pub fn new(disk: Option<u64>, spec: &JobSpec, workers: u32) -> Self {
-        let spare_bytes = spec.spare * spec.sizes.bytes() as f64 / f64::from(workers);
-        disk.map_or(Self::SlicePlus(spare_bytes as u64), Self::Fixed)
+        disk.map_or(Self::SlicePlus(spec.spare_bytes(workers)), Self::Fixed)
     }
 
     pub fn holds_whole_corpus(disk: Option<u64>, spec: &JobSpec, workers: u32) -> bool {

@@ -27,7 +27,7 @@ pub(super) struct Rules {
 impl Rules {
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
         let workers = members.count();
-        let spare_bytes = (spec.spare * spec.sizes.bytes() as f64 / f64::from(workers)) as u64;
+        let spare_bytes = spec.spare_bytes(workers);
         let shuffle = Independent::new(spec, members);
         Self {
             worker_in_seat: shuffle.seat_table(),
