@@ -36,7 +36,6 @@ pub struct Slice {
     socket: PathBuf,
     header: SliceHeader,
     entries: Vec<Entry>,
-    read_timeout: Option<Duration>,
     files: OpenFiles,
 }
 
@@ -59,17 +58,7 @@ impl Slice {
         let Answer::Slice(header, entries) = exchange.ask(ask)? else {
             return Err(exchange.protocol_error());
         };
-        Ok(Self {
-            socket: socket.into(),
-            header,
-            entries,
-            read_timeout: Some(Self::READ_TIMEOUT),
-            files: OpenFiles::default(),
-        })
-    }
-
-    pub fn with_read_timeout(self, read_timeout: Option<Duration>) -> Self {
-        Self { read_timeout, ..self }
+        Ok(Self { socket: socket.into(), header, entries, files: OpenFiles::default() })
     }
 
     pub fn len(&self) -> usize {
@@ -190,7 +179,7 @@ impl Slice {
 
     fn repair_exchange<'a>(&'a self, position: usize, on_wait: OnWait<'a>) -> Exchange<'a> {
         let goal = format!("sample {:?}", String::from_utf8_lossy(self.key(position)));
-        Exchange::new(&self.socket, goal, self.read_timeout, on_wait)
+        Exchange::new(&self.socket, goal, Some(Self::READ_TIMEOUT), on_wait)
     }
 
     fn locate(&self, position: usize, exchange: &mut Exchange) -> Result<Vec<Extent>, ClientError> {

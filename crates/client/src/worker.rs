@@ -11,7 +11,6 @@ use reshuffle_wire::local::{JobSummary, LocalRank, Request, Response};
 use crate::{
     ClientError, OnWait, Slice,
     exchange::{Answer, Exchange},
-    keep_waiting,
 };
 
 #[derive(Clone, Debug)]
@@ -28,14 +27,6 @@ pub struct Identity {
 }
 
 impl Worker {
-    /// Schedulers start workers and trainers side by side, so the socket may be a little late.
-    pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-
-    /// Connects as the machine's only trainer; see [`Worker::with_rank`].
-    pub fn connect(socket: &Path) -> Result<Self, ClientError> {
-        Self::connect_within(socket, Some(Self::CONNECT_TIMEOUT), &mut keep_waiting)
-    }
-
     pub fn connect_within(
         socket: &Path,
         timeout: Option<Duration>,

@@ -80,7 +80,7 @@ impl Machine {
     }
 
     fn worker(&self) -> Worker {
-        Worker::connect(&self.path("socket")).unwrap()
+        Worker::at(self.path("socket"))
     }
 
     fn slice(&self) -> Slice {

@@ -10,14 +10,12 @@ use std::{
 };
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
-use serde::{Deserialize, Serialize};
 
 use crate::{Synthetic, key};
 
 /// Written `PATH`, `s3://bucket/prefix` or `synthetic:samples=N,size=BYTES,sigma=S,seed=X`. A path that is
 /// not plain text is written as a percent-encoded `file://` URL.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Location {
     /// A folder tree, or one tar shard.
     Folder(PathBuf),
@@ -126,20 +124,6 @@ impl fmt::Display for Location {
             Self::S3(S3Prefix { bucket, prefix }) => write!(f, "s3://{bucket}/{prefix}"),
             Self::Synthetic(synthetic) => write!(f, "synthetic:{synthetic}"),
         }
-    }
-}
-
-impl TryFrom<String> for Location {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
-    }
-}
-
-impl From<Location> for String {
-    fn from(location: Location) -> Self {
-        location.to_string()
     }
 }
 
