@@ -28,7 +28,7 @@ mod _native {
 #[pyclass(frozen, module = "reshuffle._native")]
 struct Worker(client::Worker);
 
-/// (id, corpus samples, members, last epoch released)
+/// (id, corpus samples, members, last epoch released, whether this worker has a slice in it)
 type Job = (String, u32, Vec<String>, Option<Epoch>, bool);
 
 #[pymethods]

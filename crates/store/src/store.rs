@@ -16,7 +16,7 @@ use crate::{
     writeback::Writeback,
 };
 
-/// The file grows by at least a half or this much. Each step costs as much as several tiny puts, and where
+/// The file grows by a half, or this much if it is less. Each step costs as much as several tiny puts, and where
 /// other files grow too, it leaves a seam on the disk that cuts every later write across it in two.
 const GROWTH_STEP_BYTES: u64 = 64 << 20;
 

@@ -316,7 +316,7 @@ impl Intake {
         }
     }
 
-    /// Every change that bears on the totals goes through here.
+    /// Every change but of size that bears on the totals goes through here.
     fn update(&mut self, sample: SampleId, change: impl FnOnce(&mut Entry)) {
         let Some(entry) = self.entries.get_mut(sample) else { return };
         let before = *entry;

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{Disk, File};
 
 /// A clone is another handle on the same disk: give one to the store and keep one to inject faults.
-/// Drop the store before a crash, a restore or a wipe, as its process would have died.
+/// Drop the store before a crash or a restore, as its process would have died.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryDisk(Arc<Mutex<State>>);
 
@@ -202,7 +202,7 @@ impl MemoryDisk {
         self.state().files[file as usize].visible.len() as u64
     }
 
-    /// The file's greatest length since the last call, restore or wipe.
+    /// The file's greatest length since the last call or restore.
     pub fn take_peak_len(&self, file: File) -> u64 {
         let contents = &mut self.state().files[file as usize];
         std::mem::replace(&mut contents.peak_len, contents.visible.len()) as u64
