@@ -75,7 +75,7 @@ cannot reach that allowance.
 965,268 faults and 806,532 epochs, in 236.5 simulated hours. The sweep before it, one fix earlier, found bug 11, so rarer bugs are likely to
 remain: run fresh seeds with `ARGS='--from 100000'`. The 600 seeds of `make test`, with the test of replay, take 21 s on two cores.
 
-Fresh seeds from 300,000, at 8b1d90b, found bugs 12 and 13. With those mended, none of the same 100,000 fails.
+Fresh seeds from 300,000, at 8b1d90b, found bugs 12 and 13. With those mended, none of the same 100,000 fails, nor of the next 50,000.
 
 ## Planted bugs
 
