@@ -83,6 +83,10 @@ At `8b1d90b` on machines of 8 cores, a seed each, unless it says otherwise.
 | `--workers 240 --samples 57600 --sample-size 32000 --rate 205Mbit --epochs 6 --first-epoch 1000`, one run at `717252a` | 6.28 | 11.62 s, worst 11.63 |
 | `--workers 240 --samples 18000000 --sample-size 64 --epochs 4`, two runs, and two at `40755d5` | 2.65 | median 25 to 32 s, worst 32.4; the first epoch 58 to 75 s; master 11 MB, 6 files a worker |
 
+**On one machine of 32 cores the job of 1,000 workers misses its 13 s:** 12.07 to 13.77 s at `613bc34`, where `76ec60f` took 11.64 to 11.91 s straight
+afterwards (one run each). The wait was at most 11.55 s, so the time goes between a release and the last trainer's request. The cause is not known. The
+client's thread for closing files is a suspect, since `bench` has all its trainers in one process.
+
 With those 18 million samples, a replacement master has the stream moving again after 2.5 to 3.8 s (`benchmarks/resume.py`, six replacements).
 
 That job took 43 to 48 s at `717252a`, and 57 to 63 s once there were cohorts, until [tiny samples](tiny-samples.md) were looked into. On the way I left cohorts out for
