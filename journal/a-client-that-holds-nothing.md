@@ -49,6 +49,11 @@ At first a child noticed the fork by its process id, when it read. One that neve
 deadlock: it waited for an epoch that needed their room. A fork handler in Python mends that. What is left: from Python 3.12, a fork
 within 0.1 s of a read gets the `DeprecationWarning` about threads.
 
+**One such thread for a process, not for each slice.** `bench` has all its trainers in one process, and with 1,000 of them a period grew from
+under 12 s to 13.2. The time went between a release and the last trainer's request, with the CPU nearly idle: threads that start and end
+take turns at the process's memory map. With `--workers 1000 --samples 120000 --sample-size 8000 --rate 426.67Mbit` on a busy 32-core VM, one run of
+eight epochs each, the slowest trainer read its megabyte in 0.25 to 0.59 s with a thread for each slice, and in 0.03 to 0.19 s with one for all.
+
 **A wiped slice is fetched ahead of its reader.** A reader asks for one lost sample at a time, and each waited for the worker's next list of
 what it lacks, and for a sync. In `make faults ARGS='--only storm --seed 1 --samples 20000 --sample-size 300'`, an epoch with a wipe took
 a minute, some 60 samples a second. Now a miss also fetches what is missing of the next 4,096 samples or 64 MiB. Fetching the whole
