@@ -70,7 +70,11 @@ pub fn show_bytes(bytes: u64) -> String {
 
 /// Where disks hold the whole corpus only control crosses the link, and the gain's digits mean nothing.
 pub fn show_gain(gain: f64) -> String {
-    if gain < 1000.0 { format!("{gain:.2}") } else { ">999".into() }
+    match gain {
+        ..1000.0 => format!("{gain:.2}"),
+        _ if gain.is_finite() => ">999".into(),
+        _ => "-".into(),
+    }
 }
 
 pub fn show_rate(bits_per_second: Option<u64>) -> String {
@@ -104,7 +108,7 @@ mod tests {
 
     #[test]
     fn a_gain_fits_its_column() {
-        assert_eq!([6.296, 51_609.6].map(show_gain), ["6.30", ">999"]);
+        assert_eq!([6.296, 51_609.6, f64::INFINITY].map(show_gain), ["6.30", ">999", "-"]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use anyhow::Result;
 use reshuffle_forecast::{Figures, Job, MAX_SPARE_SEARCHED};
 
 use super::{Row, limit_period_s};
-use crate::units::{show_bytes, show_rate};
+use crate::units::{show_bytes, show_gain, show_rate};
 
 pub fn describe(job: &Job) -> String {
     let (sizes, rate) = (&job.spec.sizes, show_rate(Some(job.bits_per_second)));
@@ -98,10 +98,6 @@ fn write_line(out: &mut impl Write, name: &str, cells: &[String]) -> std::io::Re
     write!(out, "{name:<12}")?;
     cells.iter().try_for_each(|cell| write!(out, "{cell:>14}"))?;
     writeln!(out)
-}
-
-fn show_gain(gain: f64) -> String {
-    if gain.is_finite() { format!("{gain:.2}") } else { "-".into() }
 }
 
 pub fn show_seconds(seconds: f64) -> String {
