@@ -9,6 +9,7 @@ mod indexing;
 mod logging;
 mod monitor;
 mod overview;
+mod palette;
 mod report;
 mod run;
 mod security;

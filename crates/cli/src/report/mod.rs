@@ -8,9 +8,10 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use plotters::style::RGBColor;
 use reshuffle_wire::status::{EpochFigures, EventKind, JobEvent, Status};
 
-use self::plot::{Axis, BLUE, GREEN, ORANGE, RED, Scale, Series};
+use self::plot::{Axis, Scale, Series};
 use crate::{
     overview::{Steady, describe_job, time_of},
+    palette::{BLUE, GREEN, ORANGE, RED},
     units::{show_bytes, show_gain},
 };
 

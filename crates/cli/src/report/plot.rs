@@ -7,12 +7,6 @@ const SIZE: (u32, u32) = (560, 250);
 /// Beyond this many epochs, dots would hide the line.
 const MOST_DOTS: usize = 60;
 
-/// From Okabe and Ito's palette, which most colour-blind readers can tell apart.
-pub const BLUE: RGBColor = RGBColor(0, 114, 178);
-pub const ORANGE: RGBColor = RGBColor(230, 159, 0);
-pub const GREEN: RGBColor = RGBColor(0, 158, 115);
-pub const RED: RGBColor = RGBColor(213, 94, 0);
-
 pub struct Series {
     pub name: &'static str,
     pub colour: RGBColor,

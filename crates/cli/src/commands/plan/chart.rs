@@ -11,17 +11,17 @@ use super::{
     limit_period_s,
     table::{describe, show_seconds},
 };
+use crate::palette;
 
 const SIZE: (u32, u32) = (820, 520);
 const FONT: &str = "sans-serif";
 
-/// From Okabe and Ito's palette, which most colour-blind readers can tell apart.
 fn colour(scheme: SchemeKind) -> RGBColor {
     match scheme {
-        SchemeKind::Uncoded => RGBColor(204, 121, 167),
-        SchemeKind::Structured => RGBColor(230, 159, 0),
-        SchemeKind::Lookahead => RGBColor(0, 158, 115),
-        SchemeKind::Ring => RGBColor(0, 114, 178),
+        SchemeKind::Uncoded => palette::PURPLE,
+        SchemeKind::Structured => palette::ORANGE,
+        SchemeKind::Lookahead => palette::GREEN,
+        SchemeKind::Ring => palette::BLUE,
     }
 }
 
@@ -80,7 +80,7 @@ pub fn draw(job: &Job, target: Option<Duration>, period_s: impl Fn(&Job) -> Resu
             .label("limit for many workers")
             .legend(swatch(style));
         if let Some(seconds) = target.map(|target| target.as_secs_f64()) {
-            let style = RGBColor(213, 94, 0).stroke_width(1);
+            let style = palette::RED.stroke_width(1);
             let line = DashedLineSeries::new([(0.0, seconds), (most_spare, seconds)], 6, 4, style);
             chart
                 .draw_series(line)?
