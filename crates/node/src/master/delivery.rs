@@ -3,10 +3,7 @@
 use std::time::Duration;
 
 use reshuffle_plan::{Epoch, Needs, SEGMENTS};
-use reshuffle_wire::{
-    control::{Charge, GoalId, Order, RelayAddress},
-    status::Presence,
-};
+use reshuffle_wire::control::{Charge, GoalId, Order, RelayAddress};
 
 use super::{
     Master, Record,
@@ -104,8 +101,7 @@ impl Master {
             .filter(|(_, slot)| !slot.cannot_open_its_store())
             .map(|(_, slot)| (slot, slot.horizon(goal)))
             .filter(|(_, horizon)| *horizon < SEGMENTS);
-        let (live, quiet): (Vec<_>, Vec<_>) =
-            holding_back.partition(|(slot, _)| slot.presence(now) == Presence::Live);
+        let (live, quiet): (Vec<_>, Vec<_>) = holding_back.partition(|(slot, _)| slot.is_live(now));
 
         // A long stream has long steps too: a worker with 200,000 samples is silent while it plans.
         let last_wait_s = self.record.epochs.last().map_or(0.0, |last| last.wait_s);

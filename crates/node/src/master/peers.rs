@@ -111,6 +111,10 @@ impl WorkerSlot {
         }
     }
 
+    pub fn is_live(&self, now: Time) -> bool {
+        self.presence(now) == Presence::Live
+    }
+
     pub fn progress(&self, goal: GoalId) -> Option<GoalProgress> {
         self.report.as_ref()?.progress.filter(|progress| progress.goal == goal)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use reshuffle_wire::{
     control::{GoalId, Order},
-    status::{EventKind, Presence},
+    status::EventKind,
 };
 
 use super::{Master, peers::WorkerSlot};
@@ -30,8 +30,7 @@ impl Master {
         let is_set_back =
             |slot: &WorkerSlot| slot.progress(goal.id).is_some_and(|progress| progress.set_back);
         let set_back = self.members().filter(|(_, slot)| is_set_back(slot)).count();
-        let has_moved_on =
-            |slot: &WorkerSlot| slot.presence(now) != Presence::Live || self.ask_of(slot) == Some(goal.epoch);
+        let has_moved_on = |slot: &WorkerSlot| !slot.is_live(now) || self.ask_of(slot) == Some(goal.epoch);
         let repeats = pursuit.repeats;
         if set_back >= self.many()
             && repeats < MAX_REPEATS

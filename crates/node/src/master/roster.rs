@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_plan::Membership;
-use reshuffle_wire::{status::EventKind, status::Presence};
+use reshuffle_wire::status::EventKind;
 
 use super::{Master, peers::WorkerSlot};
 use crate::{Outbox, Time};
@@ -65,7 +65,7 @@ impl Master {
         if self.unconfirmed.is_empty() {
             return;
         }
-        let live = self.workers.values().filter(|slot| slot.presence(now) == Presence::Live);
+        let live = self.workers.values().filter(|slot| slot.is_live(now));
         let newest = live.filter_map(|slot| Some(slot.report.as_ref()?.roster_version)).max();
         let is_known = newest.is_none_or(|version| version >= self.record.state.roster.version);
         for (link, made_at) in std::mem::take(&mut self.unconfirmed) {
@@ -106,9 +106,8 @@ impl Master {
 
     /// Sorted. A master that hears nobody is more likely cut off itself, and blames nobody.
     fn overdue(&self, now: Time) -> Vec<String> {
-        let is_live = |slot: &WorkerSlot| slot.presence(now) == Presence::Live;
-        let hears_some = self.members().any(|(_, slot)| is_live(slot));
-        let lost = self.members().filter(|(_, slot)| hears_some && !is_live(slot));
+        let hears_some = self.members().any(|(_, slot)| slot.is_live(now));
+        let lost = self.members().filter(|(_, slot)| hears_some && !slot.is_live(now));
         let lost = lost.filter(|(_, slot)| now.saturating_sub(slot.heard_at) >= self.evict_after);
         lost.map(|(name, _)| name.clone()).collect()
     }

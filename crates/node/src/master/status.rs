@@ -74,9 +74,7 @@ impl Master {
                 .or(pursuit.lagging_since.filter(|_| slot.horizon(pursuit.goal.id) < SEGMENTS));
             since.is_some_and(|since| now >= since + STRAGGLING_AFTER) && !slot.is_ready(pursuit.goal.id)
         });
-        is_behind
-            || slot.presence(now) != Presence::Live
-            || slot.report.as_ref().is_some_and(|report| report.problem.is_some())
+        is_behind || !slot.is_live(now) || slot.report.as_ref().is_some_and(|report| report.problem.is_some())
     }
 
     fn senders(&self) -> impl Iterator<Item = (&String, &SenderReport)> {
@@ -118,14 +116,15 @@ impl Master {
             let names = self.members().filter(|(_, slot)| test(slot)).map(|(name, _)| name);
             reasons.extend(names.clone().next().map(|_| format!("{} {what}", some_of(names))));
         };
-        let is_live = |slot: &WorkerSlot| slot.presence(now) == Presence::Live;
-        name("to be heard from", &|slot| !is_live(slot));
+        name("to be heard from", &|slot| !slot.is_live(now));
         if let Some(goal) = goal {
             let has_asked = |slot: &WorkerSlot| self.ask_of(slot) == Some(goal.epoch);
-            name(&format!("to ask for epoch {}", goal.epoch), &|slot| is_live(slot) && !has_asked(slot));
-            name("to get their slices", &|slot| is_live(slot) && has_asked(slot) && !slot.is_ready(goal.id));
+            name(&format!("to ask for epoch {}", goal.epoch), &|slot| slot.is_live(now) && !has_asked(slot));
+            name("to get their slices", &|slot| {
+                slot.is_live(now) && has_asked(slot) && !slot.is_ready(goal.id)
+            });
         } else {
-            name("to ask for an epoch", &|slot| is_live(slot) && self.ask_of(slot).is_none());
+            name("to ask for an epoch", &|slot| slot.is_live(now) && self.ask_of(slot).is_none());
         }
         reasons.join("; ")
     }
