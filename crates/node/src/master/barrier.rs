@@ -14,11 +14,13 @@ use crate::{Outbox, Time};
 impl Master {
     /// The goal, unless the roster or the release has changed since it was set.
     pub(super) fn goal(&self) -> Option<Goal> {
-        let state = &self.record.state;
-        let is_current = |pursuit: &&Pursuit| {
-            (pursuit.roster_version, pursuit.release_serial) == (state.roster.version, state.serial())
-        };
-        Some(self.pursuit.as_ref().filter(is_current)?.goal)
+        let pursuit = self.under_way()?;
+        (pursuit.roster_version == self.record.state.roster.version).then_some(pursuit.goal)
+    }
+
+    /// The work begun since the last release, for whichever roster.
+    fn under_way(&self) -> Option<&Pursuit> {
+        self.pursuit.as_ref().filter(|pursuit| pursuit.release_serial == self.record.state.serial())
     }
 
     /// The barrier: every member has asked for the goal's epoch, and holds its slice.
@@ -85,8 +87,7 @@ impl Master {
         }
         self.goals_set += 1;
         let state = &self.record.state;
-        let under_way = self.pursuit.as_ref().filter(|pursuit| pursuit.release_serial == state.serial());
-        if under_way.zip(wanted).is_some_and(|(pursuit, (epoch, _))| pursuit.goal.epoch != epoch) {
+        if self.under_way().zip(wanted).is_some_and(|(pursuit, (epoch, _))| pursuit.goal.epoch != epoch) {
             self.accounts.abandon(state.serial() + 1);
         }
         self.pursuit = wanted.map(|(epoch, stream)| Pursuit {
@@ -112,12 +113,11 @@ impl Master {
         let favourite = votes.into_iter().max_by_key(|&(_, votes)| votes);
         let state = &self.record.state;
         let majority = favourite.filter(|&(_, votes)| votes * 2 > state.roster.members.count());
-        let under_way = self.pursuit.as_ref().filter(|pursuit| pursuit.release_serial == state.serial());
         let next = state.release.as_ref().and_then(|release| release.epoch.checked_add(1));
         let epoch_of = |(epoch, _)| epoch;
         majority
             .map(epoch_of)
-            .or(under_way.map(|pursuit| pursuit.goal.epoch))
+            .or(self.under_way().map(|pursuit| pursuit.goal.epoch))
             .or(next)
             .or(favourite.map(epoch_of))
     }
