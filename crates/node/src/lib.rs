@@ -5,6 +5,7 @@ mod machine;
 pub mod master;
 mod master_link;
 mod memory;
+mod names;
 pub mod relay;
 mod relay_links;
 pub mod sender;

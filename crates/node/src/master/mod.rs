@@ -25,7 +25,6 @@ use reshuffle_wire::{
 };
 
 pub use self::record::{Ledger, Record};
-pub(crate) use self::status::some_of;
 use self::{
     accounts::Accounts,
     peers::{Node, Peer, WorkerSlot},

@@ -6,7 +6,7 @@ use reshuffle_plan::Membership;
 use reshuffle_wire::status::EventKind;
 
 use super::{Master, peers::WorkerSlot};
-use crate::{Outbox, Time};
+use crate::{Outbox, Time, names::some_of};
 
 const REMEMBERED_REMOVALS: usize = 1024;
 const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
@@ -51,7 +51,7 @@ impl Master {
                 self.record.note_as(
                     EventKind::Membership,
                     now,
-                    format!("{by} {verb} {}", super::status::some_of(names.iter())),
+                    format!("{by} {verb} {}", some_of(names.iter())),
                 );
             }
         }
@@ -122,7 +122,7 @@ impl Master {
         Some(format!(
             "cannot evict {}: slices would need {needed} bytes, and the --disk of {name} is {disk}; \
              bring back what is lost, add workers, or raise --disk",
-            super::status::some_of(lost.iter())
+            some_of(lost.iter())
         ))
     }
 }

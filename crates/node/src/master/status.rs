@@ -12,7 +12,7 @@ use super::{
     Master,
     peers::{NodeKind, Peer, SILENT_AFTER, WorkerSlot},
 };
-use crate::{LinkId, Outbox, Time, machine::ms};
+use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
 
 /// A worker that still lacks its slice this long after the stream ended is a straggler.
 const STRAGGLING_AFTER: Duration = ms(500);
@@ -153,14 +153,5 @@ impl Master {
         for (&link, _) in self.peers.iter().filter(|(_, peer)| !matches!(peer, Peer::Worker(_))) {
             self.order(link, Order::Alive, out);
         }
-    }
-}
-
-/// "w0, w1, w2, w3, w4, w5 and 234 more"
-pub(crate) fn some_of<'a>(mut names: impl Iterator<Item = &'a String>) -> String {
-    let first = names.by_ref().take(6).map(String::as_str).collect::<Vec<_>>().join(", ");
-    match names.count() {
-        0 => first,
-        more => format!("{first} and {more} more"),
     }
 }

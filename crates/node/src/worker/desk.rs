@@ -11,7 +11,7 @@ use super::{
     course::{Course, Readable},
     shelf::Shelf,
 };
-use crate::{LinkId, Outbox, Time, machine::ms};
+use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
 
 const REASSURE_EVERY: Duration = ms(250);
 const ENTRIES_A_MESSAGE: usize = 2048;
@@ -309,7 +309,7 @@ impl Desk {
         } else if !silent_ranks.is_empty() {
             Some(format!("local rank {} of {name} to ask for epoch {}", silent_ranks.join(", "), first.epoch))
         } else {
-            let members = crate::master::some_of(roster.names().iter());
+            let members = some_of(roster.names().iter());
             self.asking(roster)
                 .is_none()
                 .then(|| format!("the membership to become the one asked for (it is {members})"))
