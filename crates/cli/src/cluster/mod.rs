@@ -21,6 +21,7 @@ use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{Location, Manifest};
 use reshuffle_forecast::caveat;
 use reshuffle_shell::{operator, security::Security};
+use reshuffle_store::FolderDisk;
 use reshuffle_wire::{
     control::ToMaster,
     status::{Presence, Status},
@@ -30,7 +31,6 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use self::process::Process;
 pub use self::{folder::RunFolder, process::Description};
 use crate::{
-    commands::worker,
     flags::{JobFlags, NodeFlags},
     host, logging, settings,
 };
@@ -144,7 +144,7 @@ impl Cluster {
         let (address, metrics) = (value_of("--listen"), value_of("--metrics"));
         argv.extend(args.into_iter().chain(logging::to_args()).chain([settings::FLAGS_ONLY.into()]));
         argv.extend_from_slice(&self.security_args);
-        let socket = dir.as_ref().filter(|_| role == "worker").map(|dir| dir.join(worker::SOCKET));
+        let socket = dir.as_ref().filter(|_| role == "worker").map(|dir| dir.join(FolderDisk::SOCKET));
         let description = Description {
             role,
             name: name.into(),

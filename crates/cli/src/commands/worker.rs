@@ -16,8 +16,6 @@ use rustix::{fs::Mode, process::umask};
 use super::{node, worker_folder::Watched};
 use crate::{flags, host, units};
 
-pub const SOCKET: &str = "worker.sock";
-const LEASE: &str = "lease";
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -46,7 +44,8 @@ pub fn run(args: Args) -> Result<()> {
         Ok(host::outlast_predecessor(|| FolderDisk::open(&args.dir), is_busy)?)
     })?;
     let data_file = disk.data_path();
-    let (socket, lease_file) = (data_file.with_file_name(SOCKET), data_file.with_file_name(LEASE));
+    let (socket, lease_file) =
+        (data_file.with_file_name(FolderDisk::SOCKET), data_file.with_file_name(FolderDisk::LEASE));
     await_room(|| {
         network.listen_locally(&socket).with_context(|| format!("cannot listen on {}", socket.display()))
     })?;
@@ -110,5 +109,5 @@ fn set_access(dir: &Path, allow_group: bool) -> io::Result<()> {
             set(&entry.path(), 0o640)?;
         }
     }
-    set(&dir.join(SOCKET), 0o660)
+    set(&dir.join(FolderDisk::SOCKET), 0o660)
 }

@@ -19,9 +19,6 @@ const HEADER: &str = "reshuffle.header";
 const NEXT_HEADER: &str = "reshuffle.header.next";
 const OWN_FILES: [&str; 4] = [DATA, INDEX, HEADER, NEXT_HEADER];
 
-/// What the worker itself keeps beside the store.
-const NEIGHBOURS: [&str; 2] = ["worker.sock", "lease"];
-
 #[derive(Debug)]
 pub struct FolderDisk {
     dir: PathBuf,
@@ -33,6 +30,10 @@ pub struct FolderDisk {
 }
 
 impl FolderDisk {
+    /// The names of the two files that the worker itself keeps beside the store.
+    pub const SOCKET: &str = "worker.sock";
+    pub const LEASE: &str = "lease";
+
     /// Creates the folder if need be. Refuses, touching nothing, one that is in use or is not a worker's.
     /// Writes and syncs nothing, so that a disk which fails those can still be opened and waited for.
     pub fn open(dir: &Path) -> Result<Self, OpenError> {
@@ -121,5 +122,6 @@ impl Disk for FolderDisk {
 fn is_a_workers(entry: &DirEntry) -> bool {
     let among = |names: &[&str]| names.iter().any(|known| entry.file_name() == *known);
     // A link under one of our names would lead our writes into somebody's file.
-    among(&NEIGHBOURS) || (among(&OWN_FILES) && entry.file_type().is_ok_and(|kind| kind.is_file()))
+    among(&[FolderDisk::SOCKET, FolderDisk::LEASE])
+        || (among(&OWN_FILES) && entry.file_type().is_ok_and(|kind| kind.is_file()))
 }
