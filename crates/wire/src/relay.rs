@@ -16,7 +16,7 @@ use crate::{
 pub type Address = u32;
 
 pub fn address_of(worker: &str) -> Address {
-    xxhash_rust::xxh3::xxh3_64(worker.as_bytes()) as Address
+    twox_hash::XxHash3_64::oneshot(worker.as_bytes()) as Address
 }
 
 pub const MAX_FETCH_SAMPLES: usize = 1024;

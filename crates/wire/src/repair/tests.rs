@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::*;
 use crate::{
@@ -31,8 +31,8 @@ fn deliver(block_bytes: usize, loss_percent: u64, mode: RepairMode, seed: u64) -
                 for (index, (assembler, got)) in receivers.iter_mut().enumerate() {
                     draws += 1;
                     // A receiver that hears nothing at all cannot ask, so the first frame is spared.
-                    let lost =
-                        frame.shard > 0 && xxh3_64_with_seed(&draws.to_le_bytes(), seed) % 100 < loss_percent;
+                    let lost = frame.shard > 0
+                        && XxHash3_64::oneshot_with_seed(seed, &draws.to_le_bytes()) % 100 < loss_percent;
                     if !lost && only.is_none_or(|only| only == index) {
                         *got = assembler.accept(Duration::ZERO, frame).or(got.take());
                     }
