@@ -50,9 +50,7 @@ impl Rules {
     }
 
     fn deal(&self, seating: Permutation) -> Vec<u16> {
-        // Two passes, so that the second's scattered reads overlap.
-        let seats: Vec<_> = (0..self.sizes.samples()).map(|sample| seating.forward(sample)).collect();
-        seats.into_iter().map(|seat| self.worker_in_seat[seat as usize]).collect()
+        seating.all().into_iter().map(|seat| self.worker_in_seat[seat as usize]).collect()
     }
 
     /// A fraction of a helper is spread evenly over the ids, and so over the sizes.
