@@ -103,29 +103,28 @@ impl Cover {
 
     pub fn group(&self, entry: Entry, before: &Layout, after: &Layout) -> Group {
         let transfers = self.transfers(entry);
-        if let Shape::Plain = entry.shape {
-            return Group::plain(transfers[0].sample, after.newcomers(before, transfers[0].sample));
-        }
+        let packets = match entry.shape {
+            Shape::Plain => {
+                return Group::plain(transfers[0].sample, after.newcomers(before, transfers[0].sample));
+            }
+            Shape::Clique => [entry.all()].into_iter().collect(),
+            // Any one sample unlocks a chain in any order. Size order pads the least.
+            Shape::Cycle => {
+                let mut by_size: Vec<usize> = (0..transfers.len()).collect();
+                by_size.sort_unstable_by_key(|&index| transfers[index].sample);
+                by_size.windows(2).map(|pair| (1 << pair[0]) | (1 << pair[1])).collect()
+            }
+        };
         let receiver = |(index, transfer): (usize, &Transfer)| Receiver {
             worker: transfer.to,
             holds: entry.holds(index),
             wants: 1 << index,
         };
-        let mut group = Group {
+        Group {
             samples: transfers.iter().map(|transfer| transfer.sample).collect(),
             receivers: transfers.iter().enumerate().map(receiver).collect(),
-            ..Group::default()
-        };
-        match entry.shape {
-            Shape::Clique | Shape::Plain => group.packets.push(entry.all()),
-            // Any one sample unlocks a chain in any order. Size order pads the least.
-            Shape::Cycle => {
-                let mut by_size: Vec<usize> = (0..transfers.len()).collect();
-                by_size.sort_unstable_by_key(|&index| transfers[index].sample);
-                group.packets.extend(by_size.windows(2).map(|pair| (1 << pair[0]) | (1 << pair[1])));
-            }
+            packets,
         }
-        group
     }
 }
 
