@@ -15,7 +15,7 @@ static CHOSEN: OnceLock<LogFlags> = OnceLock::new();
 #[command(next_help_heading = "Settings and logs")]
 pub struct LogFlags {
     /// error, warn, info, debug or trace
-    #[arg(long, alias = "log", global = true, value_name = "LEVEL", default_value = "info")]
+    #[arg(long, global = true, value_name = "LEVEL", default_value = "info")]
     log_level: Level,
     /// Lines for people, or one JSON object a line
     #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
