@@ -11,6 +11,12 @@ VENV := $(TARGET)/venv
 COMPARE_VENV := $(TARGET)/compare-venv
 SITE_PACKAGES := -c 'import sysconfig; print(sysconfig.get_path("purelib"))'
 
+define light-venv
+	$(TOOLS)/bin/python -m venv --without-pip $(1)
+	{ echo $(CURDIR)/python; echo "import site; site.addsitedir('$$($(TOOLS)/bin/python $(SITE_PACKAGES))')"; } \
+		> "$$($(1)/bin/python $(SITE_PACKAGES))/checkout.pth"
+endef
+
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
 
 .PHONY: test tools build lint test-rust test-python faults sweep planted-bugs fuzz compare test-schedulers develop format wheel
@@ -75,9 +81,7 @@ fuzz-%:
 compare: $(TOOLS_READY)
 	cargo build --release -p reshuffle -p reshuffle-python
 	install $(TARGET)/release/libreshuffle_native.so python/reshuffle/_native.abi3.so
-	$(TOOLS)/bin/python -m venv --without-pip $(COMPARE_VENV)
-	{ echo $(CURDIR)/python; echo "import site; site.addsitedir('$$($(TOOLS)/bin/python $(SITE_PACKAGES))')"; } \
-		> "$$($(COMPARE_VENV)/bin/python $(SITE_PACKAGES))/checkout.pth"
+	$(call light-venv,$(COMPARE_VENV))
 	$(COMPARE_VENV)/bin/python -m pip install --quiet --no-cache-dir -r benchmarks/compare/requirements.txt \
 		"$$($(TOOLS)/bin/python -m pip freeze | grep ^torch==)"
 	PATH="$(TARGET)/release:$$PATH" $(COMPARE_VENV)/bin/python -m benchmarks.compare $(ARGS)
@@ -85,9 +89,7 @@ compare: $(TOOLS_READY)
 # Afterwards target/venv/bin holds `reshuffle`, and a `python` that imports this checkout's package.
 develop: $(TOOLS_READY)
 	cargo build --workspace
-	$(TOOLS)/bin/python -m venv --without-pip $(VENV)
-	{ echo $(CURDIR)/python; echo "import site; site.addsitedir('$$($(TOOLS)/bin/python $(SITE_PACKAGES))')"; } \
-		> "$$($(VENV)/bin/python $(SITE_PACKAGES))/checkout.pth"
+	$(call light-venv,$(VENV))
 	install $(TARGET)/debug/libreshuffle_native.so python/reshuffle/_native.abi3.so
 	install $(TARGET)/debug/reshuffle $(TARGET)/debug/libreshuffle_test_disk.so $(VENV)/bin
 
