@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path, thread, time::Duration};
 
+use anyhow::Context;
 use reshuffle_node::Memory;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -64,4 +65,14 @@ pub fn keep_freed_memory() {
 
 pub fn random() -> u64 {
     getrandom::u64().expect("the kernel supplies random numbers")
+}
+
+/// The length of each file in `dir`, as far as it can be read.
+pub fn file_lengths(dir: &Path) -> impl Iterator<Item = u64> {
+    fs::read_dir(dir).into_iter().flatten().flatten().filter_map(|file| Some(file.metadata().ok()?.len()))
+}
+
+/// For a node's command line, which `cluster.json` must be able to hold.
+pub fn path_text(path: &Path) -> anyhow::Result<String> {
+    path.to_str().map(str::to_owned).with_context(|| format!("{path:?} is not UTF-8; use a plainer path"))
 }

@@ -2,8 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use reshuffle_shell::security::{Credentials, Security};
+
+use crate::host::path_text;
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct SecurityFlags {
@@ -29,8 +31,6 @@ impl SecurityFlags {
         let Some(dir) = &self.credentials else {
             return Ok(self.insecure.then(|| "--insecure".to_owned()).into_iter().collect());
         };
-        let dir = std::path::absolute(dir)?;
-        let dir = dir.to_str().with_context(|| format!("{dir:?} is not UTF-8; use a plainer path"))?;
-        Ok(vec!["--credentials".into(), dir.into()])
+        Ok(vec!["--credentials".into(), path_text(&std::path::absolute(dir)?)?])
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use serde::Serialize;
 
-use crate::cluster::Description;
+use crate::{cluster::Description, host::file_lengths};
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Usage {
@@ -45,9 +45,7 @@ pub struct Footprint {
 
 impl Footprint {
     pub fn cover(&mut self, dir: &Path) {
-        let files =
-            fs::read_dir(dir).into_iter().flatten().flatten().filter_map(|entry| entry.metadata().ok());
-        let (files, bytes) = files.fold((0, 0), |(count, bytes), file| (count + 1, bytes + file.len()));
+        let (files, bytes) = file_lengths(dir).fold((0, 0), |(count, bytes), len| (count + 1, bytes + len));
         (self.files, self.bytes) = (self.files.max(files), self.bytes.max(bytes));
     }
 }

@@ -32,7 +32,8 @@ use self::process::Process;
 pub use self::{folder::RunFolder, process::Description};
 use crate::{
     flags::{JobFlags, NodeFlags},
-    host, logging, settings,
+    host::{self, path_text},
+    logging, settings,
 };
 
 const CHECK_EVERY: Duration = Duration::from_millis(20);
@@ -83,8 +84,12 @@ impl Cluster {
         let description_before = fs::read(cluster.folder.description());
         _ = fs::remove_file(cluster.folder.description());
 
-        let corpus_args =
-            ["--corpus".into(), corpus.to_string(), "--manifest".into(), text(&cluster.folder.manifest())?];
+        let corpus_args = [
+            "--corpus".into(),
+            corpus.to_string(),
+            "--manifest".into(),
+            path_text(&cluster.folder.manifest())?,
+        ];
         let first_members = ["--workers".to_owned(), nodes.workers.count().to_string()];
         let election = masters::election_args(nodes, &cluster.folder)?;
         let launch_master = |cluster: &mut Self, number: usize| {
@@ -136,9 +141,9 @@ impl Cluster {
 
     fn launch(&mut self, role: &'static str, name: &str, args: Vec<String>) -> Result<()> {
         let dir = matches!(role, "master" | "worker").then(|| self.folder.node_dir(role, name));
-        let mut argv = vec![text(&std::env::current_exe()?)?, role.into(), "--name".into(), name.into()];
+        let mut argv = vec![path_text(&std::env::current_exe()?)?, role.into(), "--name".into(), name.into()];
         if let Some(dir) = &dir {
-            argv.extend(["--dir".into(), text(dir)?]);
+            argv.extend(["--dir".into(), path_text(dir)?]);
         }
         let value_of = |flag| args.iter().skip_while(|arg| *arg != flag).nth(1).cloned();
         let (address, metrics) = (value_of("--listen"), value_of("--metrics"));
@@ -243,8 +248,4 @@ fn check_disk(manifest: &Manifest, nodes: &NodeFlags) -> Result<()> {
         ),
         _ => Ok(()),
     }
-}
-
-fn text(path: &Path) -> Result<String> {
-    path.to_str().map(str::to_owned).with_context(|| format!("{path:?} is not UTF-8; use a plainer path"))
 }

@@ -1,11 +1,9 @@
 //! A cluster's workers share one file system, and one that has room cannot know that another lacks it.
 
-use std::{fs, path::Path};
-
 use super::Cluster;
 use crate::{
     flags::{JobFlags, NodeFlags},
-    host::free_bytes,
+    host::{file_lengths, free_bytes},
     units::show_bytes,
 };
 
@@ -18,7 +16,7 @@ impl Cluster {
     pub fn warn_of_small_disk(&self, job: &JobFlags, nodes: &NodeFlags) {
         let Some(free) = free_bytes(&self.folder.path) else { return };
         let workers = self.nodes().filter(|node| node.role == "worker");
-        let taken: u64 = workers.filter_map(|worker| worker.dir.as_deref()).map(folder_bytes).sum();
+        let taken: u64 = workers.filter_map(|worker| worker.dir.as_deref()).flat_map(file_lengths).sum();
         let (sizes, count) = (self.manifest.sizes(), u64::from(nodes.workers.count()));
         let by_default = (1.0 + job.spec(&self.manifest).spare) * sizes.bytes() as f64 / count as f64;
         let budget = nodes.disk.unwrap_or(by_default as u64).min(sizes.bytes());
@@ -27,11 +25,6 @@ impl Cluster {
             eprintln!("warning: {warning}");
         }
     }
-}
-
-fn folder_bytes(dir: &Path) -> u64 {
-    let files = fs::read_dir(dir).into_iter().flatten().flatten();
-    files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
 }
 
 fn shortage(workers: u64, budget: u64, mean_sample_bytes: f64, room: u64) -> Option<String> {
