@@ -11,6 +11,11 @@ pub enum Caveat {
     )]
     TinySamples { mean_bytes: u64 },
     #[error(
+        "slices of {samples} samples and {bytes} bytes are so small that chance and the master's own orders may \
+         take an epoch over half of uncoded delivery; use fewer workers or a larger corpus"
+    )]
+    TinySlices { samples: u32, bytes: u64 },
+    #[error(
         "{percent:.0}% of the bytes are in samples above a quarter of a slice, too big for the spare, so an \
          epoch may cost more than half of uncoded delivery; split them, use fewer workers or raise --disk"
     )]
@@ -51,9 +56,14 @@ pub fn caveat(spec: &JobSpec, key_bytes: usize, workers: u32, disk: Option<u64>)
     let mean_bytes = bytes / f64::from(sizes.samples());
     let moved_bytes = mean_bytes * (1.0 - 1.0 / workers);
     let overhead_bytes = (OVERHEAD_BYTES + key_bytes as f64) * SENT_SHARE;
-    if moved_bytes * PAYLOAD_SHARE + overhead_bytes > moved_bytes / 2.0 || bytes / workers < LEAST_SLICE_BYTES
-    {
+    if moved_bytes * PAYLOAD_SHARE + overhead_bytes > moved_bytes / 2.0 {
         return Some(Caveat::TinySamples { mean_bytes: mean_bytes as u64 });
+    }
+    if bytes / workers < LEAST_SLICE_BYTES {
+        return Some(Caveat::TinySlices {
+            samples: sizes.samples() / workers as u32,
+            bytes: (bytes / workers) as u64,
+        });
     }
     // Less than one slice is an error, which gets a line of its own.
     if let Some(slices) = disk
@@ -95,6 +105,6 @@ mod tests {
                 None,
             )
         };
-        assert_eq!([96, 9600].map(of), [Some(Caveat::TinySamples { mean_bytes: 120 }), None]);
+        assert_eq!([96, 9600].map(of), [Some(Caveat::TinySlices { samples: 6, bytes: 720 }), None]);
     }
 }
