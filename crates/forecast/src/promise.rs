@@ -31,8 +31,14 @@ pub enum Caveat {
 /// share of a frame's header and addresses.
 const OVERHEAD_BYTES: f64 = 85.0;
 
-/// The master's orders cost up to 200 bytes a worker in a short epoch, and would outweigh a smaller slice.
-const LEAST_SLICE_BYTES: f64 = 1024.0;
+/// The master's orders to one worker in a short epoch, at most.
+const ORDER_BYTES: f64 = 200.0;
+
+/// A relay counts the next stream towards this epoch until it hears of the release.
+const EARLY_BYTES: f64 = 2048.0;
+
+/// In an unlucky epoch the samples that change owner are fewer than usual by so many standard deviations.
+const BAD_LUCK: f64 = 3.5;
 
 /// With two slices of spare, each sample is sent every fourth epoch, and packets with their padding
 /// come to at most this share of the bytes that change owner.
@@ -47,23 +53,28 @@ const LEAST_DISK_SLICES: f64 = 2.5;
 
 /// Needs no planning, so a job can ask as it starts. `None` for the schemes and spares of which nothing is promised.
 pub fn caveat(spec: &JobSpec, key_bytes: usize, workers: u32, disk: Option<u64>) -> Option<Caveat> {
-    if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || Budget::holds_whole_corpus(disk, spec, workers)
-    {
+    if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || workers == 1 {
         return None;
     }
     let sizes = &spec.sizes;
-    let (bytes, workers) = (sizes.bytes() as f64, f64::from(workers));
-    let mean_bytes = bytes / f64::from(sizes.samples());
-    let moved_bytes = mean_bytes * (1.0 - 1.0 / workers);
-    let overhead_bytes = (OVERHEAD_BYTES + key_bytes as f64) * SENT_SHARE;
-    if moved_bytes * PAYLOAD_SHARE + overhead_bytes > moved_bytes / 2.0 {
+    let tiny_slices =
+        Caveat::TinySlices { samples: sizes.samples() / workers, bytes: sizes.bytes() / u64::from(workers) };
+    let holds_whole_corpus = Budget::holds_whole_corpus(disk, spec, workers);
+    let (bytes, samples, workers) = (sizes.bytes() as f64, f64::from(sizes.samples()), f64::from(workers));
+    let (mean_bytes, moved) = (bytes / samples, samples * (1.0 - 1.0 / workers));
+    let unlucky_half_bytes = (moved - BAD_LUCK * (moved / workers).sqrt()) * mean_bytes / 2.0;
+    let order_bytes = ORDER_BYTES * workers;
+    if holds_whole_corpus {
+        return (order_bytes > unlucky_half_bytes).then_some(tiny_slices);
+    }
+    let payload_bytes = moved * mean_bytes * PAYLOAD_SHARE;
+    let overhead_bytes = samples * (OVERHEAD_BYTES + key_bytes as f64) * SENT_SHARE;
+    if payload_bytes + overhead_bytes > moved * mean_bytes / 2.0 {
         return Some(Caveat::TinySamples { mean_bytes: mean_bytes as u64 });
     }
-    if bytes / workers < LEAST_SLICE_BYTES {
-        return Some(Caveat::TinySlices {
-            samples: sizes.samples() / workers as u32,
-            bytes: (bytes / workers) as u64,
-        });
+    // The payload's share has slack enough for the overhead of samples that got this far.
+    if payload_bytes + order_bytes + EARLY_BYTES > unlucky_half_bytes {
+        return Some(tiny_slices);
     }
     // Less than one slice is an error, which gets a line of its own.
     if let Some(slices) = disk
@@ -86,25 +97,34 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn disks_far_below_the_layout_are_warned_of() {
-        let sizes = SizeProfile::of(1200, |_| 10_000);
+    fn of(workers: u32, samples: u32, size: u64, disk: Option<u64>) -> Option<Caveat> {
+        let sizes = SizeProfile::of(samples, |_| size);
         let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
-        assert_eq!(caveat(&spec, 5, 12, Some(1_300_000)), Some(Caveat::SmallDisk { slices: 1.3 }));
-        assert_eq!(caveat(&spec, 5, 12, Some(3_000_000)), None);
+        caveat(&spec, 5, workers, disk)
     }
 
     #[test]
-    fn slices_that_orders_outweigh_are_warned_of() {
-        let of = |samples| {
-            let sizes = SizeProfile::of(samples, |_| 120);
-            caveat(
-                &JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] },
-                5,
-                16,
-                None,
-            )
-        };
-        assert_eq!([96, 9600].map(of), [Some(Caveat::TinySlices { samples: 6, bytes: 720 }), None]);
+    fn disks_far_below_the_layout_are_warned_of() {
+        assert_eq!(of(12, 1200, 10_000, Some(1_300_000)), Some(Caveat::SmallDisk { slices: 1.3 }));
+        assert_eq!(of(12, 1200, 10_000, Some(3_000_000)), None);
+    }
+
+    /// `reshuffle bench` has shown each of these jobs with an epoch over half.
+    #[test]
+    fn slices_that_chance_and_orders_outweigh_are_warned_of() {
+        for (workers, samples, size) in [(16, 6, 120), (4, 9, 128), (4, 9, 200), (4, 6, 200), (2, 4, 16_000)]
+        {
+            let tiny_slices = Caveat::TinySlices { samples, bytes: u64::from(samples) * size };
+            assert_eq!(of(workers, workers * samples, size, None), Some(tiny_slices));
+        }
+    }
+
+    #[test]
+    fn small_jobs_that_stay_well_under_half_are_not() {
+        for (workers, samples, size) in
+            [(16, 600, 120), (4, 64, 400), (9, 4, 16_000), (3, 16, 128), (1, 1, 1)]
+        {
+            assert_eq!(of(workers, workers * samples, size, None), None, "{workers} x {samples} x {size}");
+        }
     }
 }
