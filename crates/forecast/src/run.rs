@@ -108,7 +108,8 @@ impl Run<'_> {
         let (job, workers) = (self.job, self.job.members.count());
         let mut scales = Scales::new(job);
         let fetched = turns.iter().flat_map(|turn| &turn.fetched).map(|&sample| scales.fetch(sample)).sum();
-        if self.stream(epoch) == Stream::Everything && epoch > 0 {
+        // A default budget shrinks with a light slice, so even a disk for the whole corpus may want some again.
+        if self.stream(epoch) == Stream::Everything && turns.iter().all(|turn| turn.needs == Needs::NOTHING) {
             return Some(fetched);
         }
         let mut map = StorageMap::new(workers, job.spec.sizes.clone());

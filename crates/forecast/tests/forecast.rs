@@ -137,6 +137,13 @@ fn disks_that_hold_the_corpus_need_nothing_after_the_first_epoch() {
 }
 
 #[test]
+fn a_disk_that_holds_the_corpus_only_beside_a_heavy_slice_is_sent_a_little_again() {
+    let case = Case { workers: 3, samples_each: 1_000, sigma: 1.0, ..USUAL };
+    let Forecast { steady, first_epoch, .. } = case.plan();
+    assert!((1..first_epoch.link_bytes / 50).contains(&steady.link_bytes), "{steady:?}");
+}
+
+#[test]
 fn loss_adds_repair_and_nothing_else() {
     let large = Case { mean_bytes: 1_000_000, ..USUAL };
     let (clean, lossy) = (large.plan().steady, Case { loss: 0.01, ..large }.plan().steady);
@@ -155,7 +162,7 @@ fn a_few_disks_stand_for_the_rest_only_while_the_layout_fits() {
 #[test]
 fn every_epoch_sends_at_most_half_unless_a_caveat_says_so() {
     let mut promised = 0;
-    for workers in [2, 4, 5, 9, 40] {
+    for workers in [2, 3, 4, 5, 9, 40] {
         for (samples_each, sigma) in
             [10, 40, 300].into_iter().flat_map(|n| [0.0, 0.5, 1.0, 2.0].map(|s| (n, s)))
         {
