@@ -1,6 +1,6 @@
 //! Says up front when a job cannot count on sending at most half the bytes of uncoded delivery.
 
-use reshuffle_plan::{Budget, JobSpec, SchemeKind};
+use reshuffle_plan::{Budget, JobSpec, SchemeKind, SizeProfile};
 
 /// Why a job that has the default scheme and two slices of spare may still save less than half.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -65,7 +65,10 @@ pub fn caveat(spec: &JobSpec, key_bytes: usize, workers: u32, disk: Option<u64>)
     let unlucky_half_bytes = (moved - BAD_LUCK * (moved / workers).sqrt()) * mean_bytes / 2.0;
     let order_bytes = ORDER_BYTES * workers;
     if holds_whole_corpus {
-        return (order_bytes > unlucky_half_bytes).then_some(tiny_slices);
+        // A default budget shrinks with a light slice, and then gives up some of the corpus.
+        let may_shrink = disk.is_none() && spec.spare < workers;
+        let huge_samples = || huge_samples(sizes, workers).filter(|_| may_shrink);
+        return (order_bytes > unlucky_half_bytes).then_some(tiny_slices).or_else(huge_samples);
     }
     let payload_bytes = moved * mean_bytes * PAYLOAD_SHARE;
     let overhead_bytes = samples * (OVERHEAD_BYTES + key_bytes as f64) * SENT_SHARE;
@@ -83,6 +86,11 @@ pub fn caveat(spec: &JobSpec, key_bytes: usize, workers: u32, disk: Option<u64>)
     {
         return Some(Caveat::SmallDisk { slices });
     }
+    huge_samples(sizes, workers)
+}
+
+fn huge_samples(sizes: &SizeProfile, workers: f64) -> Option<Caveat> {
+    let bytes = sizes.bytes() as f64;
     let quarter_slice = bytes / workers / 4.0;
     let huge =
         sizes.runs(0..sizes.samples()).filter(|(run, _)| sizes.bounds(run.start).1 as f64 > quarter_slice);
@@ -93,8 +101,6 @@ pub fn caveat(spec: &JobSpec, key_bytes: usize, workers: u32, disk: Option<u64>)
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_plan::SizeProfile;
-
     use super::*;
 
     fn of(workers: u32, samples: u32, size: u64, disk: Option<u64>) -> Option<Caveat> {
