@@ -17,16 +17,20 @@ impl Intake {
     /// Trainers are taking their time. If they free nothing as they read, the link is idle, and what is
     /// fetched now shortens their wait by more than the dispensable copies in its way would.
     pub fn hurry(&mut self) {
-        self.is_hurried = self.pinned_bytes == self.outgoing_bytes;
+        self.is_hurried = !self.trainers_release();
+    }
+
+    /// They have let go of some of their slice, as those do that release samples as they read.
+    fn trainers_release(&self) -> bool {
+        self.pinned_bytes < self.outgoing_bytes
     }
 
     /// When trainers release samples as they read, the unluckiest of many workers would set everybody's
     /// pace. So each offers to give up a few copies, which come plain when they are due. The stream keeps to
     /// the least horizon, so only the unluckiest are taken at their word.
     fn leeway_bytes(&self) -> u64 {
-        let is_releasing = self.pinned_bytes < self.outgoing_bytes;
         let is_one_of_many = self.sizes.samples() / LEAST_WORKERS_FOR_LEEWAY >= self.slice_samples;
-        if !(is_releasing && is_one_of_many) {
+        if !(self.trainers_release() && is_one_of_many) {
             return 0;
         }
         let by_chance = self.incoming_bytes / u64::from(self.slice_samples.isqrt().max(10));
