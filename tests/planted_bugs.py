@@ -76,7 +76,7 @@ BUGS = {
         ),
     ],
     "resend what was acknowledged": [
-        ("node/src/worker/mod.rs", "needs: shelf.needs()", "needs: resent(shelf.needs())"),
+        ("node/src/worker/mod.rs", "needs: shelf.intake.needs()", "needs: resent(shelf.intake.needs())"),
         (
             "node/src/worker/mod.rs",
             "pub struct WorkerConfig",

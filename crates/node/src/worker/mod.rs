@@ -211,7 +211,7 @@ impl Worker {
             && self.needs_due.take_if(|due| now >= *due || self.inlet.hears_all_relays()).is_some()
         {
             shelf.sync(now);
-            self.master.send(&ToMaster::Needs { goal: goal.id, needs: shelf.needs() }, out);
+            self.master.send(&ToMaster::Needs { goal: goal.id, needs: shelf.intake.needs() }, out);
             (self.needs_sent_for, self.has_looked_ahead) = (Some(goal.id), false);
         }
         let asked = self.desk.asking(&course.state.roster.members);

@@ -6,7 +6,10 @@ use super::Departure;
 pub struct Entry {
     /// Exact once seen; until then a lower bound.
     pub size: u64,
+    /// It takes up room.
     pub held: bool,
+    /// Held only in part, so nothing can be decoded with it yet.
+    pub draft: bool,
     /// The place that the coming layout has for it.
     pub place: Place,
     /// In the slice that trainers are reading now.
@@ -37,8 +40,20 @@ pub enum Place {
 
 impl Entry {
     pub fn new(size: u64, place: Place) -> Self {
-        let (held, pinned, offered, awaited, restore) = Default::default();
-        Self { size, held, place, pinned, offered, awaited, restore, uses: 0, arrival: None, departure: None }
+        let (held, draft, pinned, offered, awaited, restore) = Default::default();
+        Self {
+            size,
+            held,
+            draft,
+            place,
+            pinned,
+            offered,
+            awaited,
+            restore,
+            uses: 0,
+            arrival: None,
+            departure: None,
+        }
     }
 
     pub fn worth(&self) -> Place {

@@ -172,7 +172,7 @@ impl Intake {
         } else {
             Wanted::AllBut(self.sorted(|entry| entry.offered && !entry.awaited))
         };
-        Needs { wanted, lacks: self.sorted(|entry| entry.uses > 0 && !entry.held) }
+        Needs { wanted, lacks: self.sorted(|entry| entry.uses > 0 && (entry.draft || !entry.held)) }
     }
 
     /// What the stream will not bring and so must be fetched plain: what trainers are waiting to read,
@@ -194,10 +194,6 @@ impl Intake {
 
     pub fn holds(&self, sample: SampleId) -> bool {
         self.is(sample, |entry| entry.held)
-    }
-
-    pub fn decodes_with(&self, sample: SampleId) -> bool {
-        self.is(sample, |entry| entry.uses > 0)
     }
 
     pub fn is_pinned(&self, sample: SampleId) -> bool {
@@ -235,9 +231,20 @@ impl Intake {
         self.update(sample, |entry| entry.held = true);
     }
 
+    /// As [`Self::stored`], for a sample of which only the first part has come.
+    pub fn began_draft(&mut self, sample: SampleId, size: u64) {
+        self.stored(sample, size);
+        self.entries[sample].draft = true;
+    }
+
+    pub fn finished_draft(&mut self, sample: SampleId) {
+        self.entries[sample].draft = false;
+        self.stop_awaiting(sample);
+    }
+
     /// The sample is off the disk, for whatever reason.
     pub fn removed(&mut self, sample: SampleId) {
-        self.update(sample, |entry| entry.held = false);
+        self.update(sample, |entry| (entry.held, entry.draft) = (false, false));
     }
 
     /// Trainers want to read this sample, so it is kept, or fetched if need be.

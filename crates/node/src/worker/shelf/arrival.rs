@@ -113,7 +113,7 @@ impl Shelf {
             }
             self.store.begin(label)?;
             self.intake.join_cohort(label.sample);
-            self.intake.stored(label.sample, label.size);
+            self.intake.began_draft(label.sample, label.size);
         }
         let to_come =
             self.drafts.entry(label.sample).or_insert_with(|| std::iter::once(0..label.size).collect());
@@ -127,7 +127,7 @@ impl Shelf {
         if is_last {
             self.drafts.remove(&label.sample);
             self.store.finish(label.sample)?;
-            self.intake.stop_awaiting(label.sample);
+            self.intake.finished_draft(label.sample);
         }
         self.wrote(now);
         Ok(true)

@@ -7,7 +7,7 @@ pub(super) mod tests;
 
 use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 
-use reshuffle_plan::{Budget, Intake, Needs, SampleId, Share, SizeProfile};
+use reshuffle_plan::{Budget, Intake, SampleId, Share, SizeProfile};
 use reshuffle_store::Store;
 
 use super::leg::{Bearing, Leg};
@@ -170,14 +170,6 @@ impl Shelf {
 
     pub fn problem(&self) -> Option<String> {
         self.trouble.as_ref().map(|trouble| trouble.what.clone())
-    }
-
-    /// The intake counts a draft as held, since it takes up room, but nothing can be decoded with one.
-    pub fn needs(&self) -> Needs {
-        let mut needs = self.intake.needs();
-        needs.lacks.extend(self.drafts().filter(|&draft| self.intake.decodes_with(draft)));
-        needs.lacks.sort_unstable();
-        needs
     }
 
     /// The coming slice is verified and durable, and nothing else is on its way.

@@ -74,7 +74,7 @@ fn side_information_that_has_come_in_part_is_still_lacking() {
     shelf.aim(Time::ZERO, Bearing { share, budget: Budget::Fixed(u64::MAX), pinned: &[], outgoing_bytes: 0 });
     shelf.intake.pin(1);
     deliver(&mut shelf, 1, SIZE, 0);
-    assert_eq!((shelf.intake.held(), shelf.needs().lacks), (vec![1], vec![1]));
+    assert_eq!((shelf.intake.held(), shelf.intake.needs().lacks), (vec![1], vec![1]));
     deliver(&mut shelf, 1, SIZE, 1);
-    assert!(shelf.needs().lacks.is_empty());
+    assert!(shelf.intake.needs().lacks.is_empty());
 }
