@@ -3,9 +3,9 @@
 //! A transfer fits any *team* made of its receiver and some of its holders. Transfers come in size order.
 //! Each either completes a team, together with the latest to have queued for its other members, or queues.
 
-use super::cover::{Transfer, remove_taken};
 use super::layout::Layout;
 use super::queues::{Address, Queues};
+use super::transfer::{Transfer, remove_taken};
 use crate::{Key, WorkerIx};
 
 /// With a large spare a transfer fits thousands of teams. It tries only this many, and fewer still

@@ -1,14 +1,7 @@
 //! Covers one step's transfers with groups: the largest cliques first, then cycles, then plain sends.
 
-use super::{cliques, cycles, layout::Layout};
+use super::{cliques, cycles, layout::Layout, transfer::Transfer};
 use crate::{Group, MAX_GROUP_SAMPLES, Mask, Receiver, SampleId, SizeProfile, WorkerIx};
-
-/// A sample on its way to one more worker.
-#[derive(Clone, Copy)]
-pub(super) struct Transfer {
-    pub sample: SampleId,
-    pub to: WorkerIx,
-}
 
 #[derive(Clone, Copy)]
 enum Shape {
@@ -126,10 +119,4 @@ impl Cover {
             packets,
         }
     }
-}
-
-/// Drops the transfers whose position is marked in `taken`.
-pub(super) fn remove_taken(transfers: &mut Vec<Transfer>, taken: &[bool]) {
-    let mut taken = taken.iter();
-    transfers.retain(|_| taken.next() == Some(&false));
 }

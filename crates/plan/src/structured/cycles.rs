@@ -2,8 +2,8 @@
 //!
 //! Transfers come in size order. Each either closes a cycle among those that wait, or waits too.
 
-use super::cover::{Transfer, remove_taken};
 use super::layout::Layout;
+use super::transfer::{Transfer, remove_taken};
 use crate::WorkerIx;
 
 /// One search looks at no more waiting transfers than this, which keeps a step linear in the corpus.

@@ -10,6 +10,7 @@ mod cycles;
 mod layout;
 mod queues;
 mod step;
+mod transfer;
 
 use std::{collections::VecDeque, sync::Arc};
 
