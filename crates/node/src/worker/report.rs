@@ -79,3 +79,40 @@ impl Worker {
         );
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::{JobSpec, SchemeKind, SizeProfile};
+    use reshuffle_store::MemoryDisk;
+    use reshuffle_wire::control::Order;
+
+    use super::*;
+    use crate::{
+        Identity, Machine, Memory,
+        machine::ms,
+        worker::{Counter, WorkerConfig},
+    };
+
+    #[test]
+    fn an_open_store_is_reported_before_any_directive() {
+        let (data_file, lease_file) = Default::default();
+        let config = WorkerConfig {
+            identity: Identity { name: "w0".into(), incarnation: 1 },
+            masters: vec!["m0".into()],
+            disk_bytes: None,
+            memory: Memory { bytes: 1 << 30 },
+            fresh_store_identity: 7,
+            counter: Counter { data_file, lease_file, post_lease: Box::new(drop), age_of: |_| Time::ZERO },
+        };
+        let (mut worker, out) =
+            (Worker::new(config, Box::new(MemoryDisk::new())).unwrap(), &mut Outbox::default());
+        worker.poll(Time::ZERO, out);
+        assert_eq!(worker.report.store_identity, 0);
+
+        let sizes = SizeProfile::of(4, |_| 1);
+        let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
+        worker.obey(Time::ZERO, Order::Welcome { spec: Box::new(spec), link: Default::default() }, out);
+        worker.poll(ms(1000), out);
+        assert_eq!(worker.report.store_identity, 7);
+    }
+}
