@@ -94,7 +94,7 @@ copies that do not fit, each of which comes plain to one worker. Gains for 24 wo
     python benchmarks/sweep.py --seeds 2
 
 The worst gain of 12 epochs, and of two seeds in the smaller jobs, for `ring` with a spare of 2 and samples of 16 KB on
-average. Two and three workers hold the whole corpus and are sent nothing. The script also covers sigma 0.5 and 1.5.
+average. Two workers hold the whole corpus and are sent nothing, and [three](#three-workers) next to nothing. The script also covers sigma 0.5 and 1.5.
 
 | sigma 0; samples each | 10 | 30 | 100 | 1000 | 10000 |
 |---|---|---|---|---|---|
@@ -133,3 +133,24 @@ Before sorted lanes and keepsakes, seven cells run on real processes (`--bench`)
 At first any sample above a quarter of a slice drew the warning. That cried wolf at 240 workers of 10,000 samples and sigma 2,
 which gain 5.75. Now such samples must hold over 5% of the bytes. The other warning is for samples so small that their labels
 outweigh them; a test checks that it comes before the gain falls under 2.
+
+## Corpora of a few kilobytes
+
+The forecast leaves out the master's orders, so the smallest jobs were run for real: `reshuffle bench --epochs 25` with 2 to 16 workers,
+1 to 64 samples each of 100 to 16,000 bytes, and four seeds. Of those 308 jobs, 33 had an epoch over half and no warning, which then
+came only for slices under 1 KiB. Orders were the least of three causes:
+
+- Among a few samples, an unlucky epoch moves hardly any, or none, and costs as much as the others.
+- A relay counts the next stream towards this epoch until it hears of the release. One epoch showed 2,068 bytes and the next 88.
+- Orders came to 15 to 123 bytes a worker.
+
+The warning now holds a quarter of the usual moved bytes, plus 200 a worker and 2 KiB, against half of what moves in an epoch that is 3.5
+standard deviations short. None of the 115 jobs without a warning went over half; the worst showed 0.49, from a stream counted early.
+With nine samples a worker or more, no corpus over 40 kB drew it.
+
+## Three workers
+
+With a spare of 2, a default budget holds the corpus only if the slice weighs a third of it. A worker with a lighter one gives up a few samples,
+and is sent them again. The forecast said 0, since it never weighed that stream. With `--workers 3 --samples 3000 --sample-size 16KB --sigma 1` it
+now says 91,593 bytes an epoch, and `bench` counts 91,970. With 30 samples and sigma 2 an epoch cost 0.70 of uncoded, so the warning for huge samples
+applies to such jobs too.
