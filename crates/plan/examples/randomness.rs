@@ -12,8 +12,32 @@ use reshuffle_plan::{JobSpec, Key, Membership, SampleId, SchemeKind, scheme, sli
 
 const LAGS: usize = 16;
 const BATCH: usize = 32;
-const SHARD: u32 = 48;
-const STATISTICS: [&str; 5] = ["worker", "company", "neighbours", "batch-mates", "moves"];
+const SHARD: usize = 48;
+const CLASSES: u32 = 10;
+const STATISTICS: [&str; 7] =
+    ["worker", "company", "batch-mates", "moves", "neighbours", "by class", "by size"];
+
+/// Ids are in order of size. These are the ids in the path order of three corpora.
+struct PathOrders {
+    /// Sizes have nothing to do with paths.
+    unrelated: Vec<SampleId>,
+    /// One folder for each class. Half of the spread in rank by size lies between the classes.
+    by_class: Vec<SampleId>,
+    /// The worst case, since lanes are size classes.
+    by_size: Vec<SampleId>,
+}
+
+impl PathOrders {
+    fn new(samples: u32) -> Self {
+        let (key, by_size) = (Key::new(0, "paths"), Vec::from_iter(0..samples));
+        let mut unrelated = by_size.clone();
+        key.shuffle(&mut unrelated);
+        let blurred_rank = |sample: SampleId| sample + key.named("class").draw_below(sample.into(), samples);
+        let mut by_class = unrelated.clone();
+        by_class.sort_by_key(|&sample| blurred_rank(sample) / (2 * samples).div_ceil(CLASSES));
+        Self { unrelated, by_class, by_size }
+    }
+}
 
 /// One epoch's division of the corpus into slices, or into batches.
 struct Partition {
@@ -65,9 +89,9 @@ impl Partition {
         pairs as f64 / (self.pairs() * later.chance_together())
     }
 
-    /// Takes ids for path order. A manifest scrambles paths among equal sizes, so this is the hard case.
-    fn neighbours(&self, distance: usize) -> f64 {
-        let together = self.part_of.iter().zip(&self.part_of[distance..]).filter(|(a, b)| a == b).count();
+    fn neighbours(&self, order: &[SampleId], distance: usize) -> f64 {
+        let parts = || order.iter().map(|&sample| self.part_of[sample as usize]);
+        let together = parts().zip(parts().skip(distance)).filter(|(a, b)| a == b).count();
         together as f64 / ((self.samples() - distance as f64) * self.chance_together())
     }
 
@@ -88,7 +112,8 @@ fn same_moves(first: &[u32], second: &[u32]) -> f64 {
 }
 
 /// For each lag, the mean over the epochs of each of the `STATISTICS`.
-fn statistics(slices: &[Partition]) -> Vec<[f64; 5]> {
+fn statistics(slices: &[Partition]) -> Vec<[f64; STATISTICS.len()]> {
+    let orders = PathOrders::new(slices[0].part_of.len() as u32);
     let batches: Vec<_> = slices.iter().map(Partition::batches).collect();
     let moves: Vec<_> = slices.windows(2).map(|pair| pair[0].moves(&pair[1])).collect();
     let at_lag = |lag: usize| {
@@ -98,9 +123,11 @@ fn statistics(slices: &[Partition]) -> Vec<[f64; 5]> {
         [
             mean(&|epoch| slices[epoch].same_part(&slices[epoch + lag])),
             mean(&|epoch| slices[epoch].together_again(&slices[epoch + lag])),
-            mean(&|epoch| slices[epoch].neighbours(lag)),
             mean(&|epoch| batches[epoch].together_again(&batches[epoch + lag])),
             mean(&|epoch| same_moves(&moves[epoch], &moves[epoch + lag])),
+            mean(&|epoch| slices[epoch].neighbours(&orders.unrelated, lag)),
+            mean(&|epoch| slices[epoch].neighbours(&orders.by_class, lag)),
+            mean(&|epoch| slices[epoch].neighbours(&orders.by_size, lag)),
         ]
     };
     (1..=LAGS).map(at_lag).collect()
@@ -114,15 +141,15 @@ fn planned(spec: &JobSpec, workers: u32, epochs: u64) -> Vec<Partition> {
     (0..epochs).map(|epoch| Partition::new(slices(epoch))).collect()
 }
 
-/// Deals shards of consecutive samples to the workers, afresh or not, and always reorders each slice.
-fn dealt(samples: u32, shard: u32, afresh: bool, workers: u32, epochs: u64) -> Vec<Partition> {
-    let key = Key::new(0, "poor shuffles");
+/// Deals shards of consecutive paths to the workers, afresh or not, and always reorders each slice.
+fn dealt(samples: u32, shard: usize, afresh: bool, workers: u32, epochs: u64) -> Vec<Partition> {
+    let (key, paths) = (Key::new(0, "poor shuffles"), PathOrders::new(samples).unrelated);
     let deal = |epoch: u64| {
-        let mut starts: Vec<u32> = (0..samples).step_by(shard as usize).collect();
-        key.with(if afresh { epoch } else { 0 }).shuffle(&mut starts);
+        let mut shards: Vec<_> = paths.chunks(shard).collect();
+        key.with(if afresh { epoch } else { 0 }).shuffle(&mut shards);
         let slice = |worker: u32| {
-            let own = starts.iter().skip(worker as usize).step_by(workers as usize);
-            let mut slice: Vec<_> = own.flat_map(|&start| start..samples.min(start + shard)).collect();
+            let own = shards.iter().skip(worker as usize).step_by(workers as usize);
+            let mut slice: Vec<_> = own.flat_map(|shard| shard.iter().copied()).collect();
             key.with(epoch).with(worker.into()).shuffle(&mut slice);
             slice
         };
@@ -138,10 +165,17 @@ fn main() {
     let ring = statistics(&planned(&spec(SchemeKind::Ring), workers, epochs));
     let independent = statistics(&planned(&spec(SchemeKind::Uncoded), workers, epochs));
 
-    println!("| ring / independent | {} |\n|{}", STATISTICS.join(" | "), "---|".repeat(6));
+    println!("| ring / independent | {} |\n|{}", STATISTICS.join(" | "), "---|".repeat(1 + STATISTICS.len()));
     for (lag, (ring, independent)) in (1..).zip(ring.iter().zip(&independent)) {
         let cells: Vec<_> = ring.iter().zip(independent).map(|(a, b)| format!("{a:.3} / {b:.3}")).collect();
         println!("| lag {lag} | {} |", cells.join(" | "));
+    }
+    for (name, lags) in [("ring", &ring), ("independent", &independent)] {
+        let range = |index: usize| {
+            let ratios = || lags.iter().map(|ratios| ratios[index]);
+            format!("{:.3}-{:.3}", ratios().fold(f64::MAX, f64::min), ratios().fold(0.0, f64::max))
+        };
+        println!("| {name}, all lags | {} |", Vec::from_iter((0..STATISTICS.len()).map(range)).join(" | "));
     }
     for (name, shard, afresh) in [("never moves", 1, false), ("whole shards", SHARD, true)] {
         let cells =
