@@ -191,17 +191,25 @@ mod tests {
     const WORKERS: u32 = 48;
     const SAMPLES: u32 = 240 * WORKERS;
     const EPOCHS: u64 = 120;
+    /// Of any of these jobs.
+    const MOST_LANES: f64 = 18.0;
 
     /// The statistics that are more than 5% off at some lag. Sampling error is under 1%.
-    fn failures(slices: &[Partition]) -> Vec<&'static str> {
-        let lags = statistics(slices);
+    fn failures(lags: &[[f64; STATISTICS.len()]]) -> Vec<&'static str> {
         let fails = |index: &usize| lags.iter().any(|ratios| !(0.95..1.05).contains(&ratios[*index]));
         (0..STATISTICS.len()).filter(fails).map(|index| STATISTICS[index]).collect()
     }
 
+    /// Only the ring shuffle of uneven sizes may miss, and only "by size": by the lanes over the samples a worker.
     fn both_shuffles_pass(workers: u32, samples: u32, sigma: f64, epochs: u64) {
         for scheme in [SchemeKind::Ring, SchemeKind::Uncoded] {
-            let failures = failures(&planned(&common::spec(scheme, samples, sigma), workers, epochs));
+            let lags = statistics(&planned(&common::spec(scheme, samples, sigma), workers, epochs));
+            let mut failures = failures(&lags);
+            if scheme == SchemeKind::Ring && sigma > 0.0 {
+                let least = 1.0 - MOST_LANES * f64::from(workers) / f64::from(samples);
+                assert!(lags.iter().all(|&[.., by_size]| (least..1.05).contains(&by_size)), "{lags:?}");
+                failures.retain(|&name| name != "by size");
+            }
             assert!(failures.is_empty(), "{scheme}: {failures:?}");
         }
     }
@@ -217,19 +225,30 @@ mod tests {
     }
 
     #[test]
+    fn it_passes_with_slightly_uneven_sizes() {
+        both_shuffles_pass(WORKERS, SAMPLES, 0.3, 2 * EPOCHS);
+    }
+
+    #[test]
+    fn it_passes_with_uneven_sizes_and_short_slices() {
+        both_shuffles_pass(16, 100 * 16, 1.0, 12 * EPOCHS);
+        both_shuffles_pass(96, 120 * 96, 1.0, 2 * EPOCHS);
+    }
+
+    #[test]
     fn it_passes_with_forty_samples_a_worker() {
         both_shuffles_pass(96, 40 * 96, 0.0, 4 * EPOCHS);
     }
 
     #[test]
     fn a_shuffle_that_never_moves_samples_fails() {
-        let failures = failures(&dealt(SAMPLES, 1, false, WORKERS, EPOCHS));
+        let failures = failures(&statistics(&dealt(SAMPLES, 1, false, WORKERS, EPOCHS)));
         assert!(["worker", "company", "batch-mates", "moves"].iter().all(|name| failures.contains(name)));
     }
 
     #[test]
     fn a_shuffle_of_whole_shards_fails() {
-        let failures = failures(&dealt(SAMPLES, SHARD, true, WORKERS, EPOCHS));
+        let failures = failures(&statistics(&dealt(SAMPLES, SHARD, true, WORKERS, EPOCHS)));
         assert!(["company", "neighbours", "batch-mates"].iter().all(|name| failures.contains(name)));
     }
 }

@@ -14,7 +14,7 @@ pub(crate) struct Independent {
 impl Independent {
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
         let samples = spec.sizes.samples();
-        let seats = Seats::new(spec.seed, members, [Stratum { seats: 0..samples, cell_len: 1 }]);
+        let seats = Seats::new(spec.seed, members, [Stratum::uncut(0..samples, 1)]);
         Self { key: Key::new(spec.seed, "independent"), samples, seats }
     }
 

@@ -30,7 +30,7 @@ fn uneven(samples: u32) -> SizeProfile {
 /// Whoever pins other slices below must change this too.
 #[test]
 fn the_job_id() {
-    assert_eq!(spec(SchemeKind::Ring, 2.0, equal(12)).id().0[..4], [159, 10, 99, 219]);
+    assert_eq!(spec(SchemeKind::Ring, 2.0, equal(12)).id().0[..4], [139, 118, 185, 34]);
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn slices_of_the_ring_shuffle() {
     );
     assert_eq!(
         digests(uneven(5_000)),
-        ["f69faf314c99e12e", "c2e00bab47fdb756", "b96e0322afd6ea5d", "378ccbc4f9e834cd"]
+        ["4d4ac7695f631b2f", "ac5f999a1ffdd202", "f71b8f2766ca267e", "643fb7ba9d9a90d4"]
     );
 }
 
@@ -92,6 +92,6 @@ fn slices_of_a_ring_job_with_many_blocks() {
         (spec(SchemeKind::Ring, 2.0, uneven(2_000_000)), Membership::numbered(1_000).unwrap());
     assert_eq!(
         slice(&mut *scheme(&spec, &members), &spec, &members, 100, 7)[..6],
-        [1935712, 632260, 203209, 1665114, 1065068, 1118467]
+        [1930152, 626780, 200224, 1658640, 1051188, 1106532]
     );
 }

@@ -72,7 +72,7 @@ impl Lanes {
                 }
             }
         }
-        Self { key, parts, lanes, strata: strata(sizes, &bands), sizes: sizes.clone() }
+        Self { key, parts, lanes, strata: strata(&bands), sizes: sizes.clone() }
     }
 
     pub fn strata(&self) -> Vec<Stratum> {

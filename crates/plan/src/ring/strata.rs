@@ -1,35 +1,41 @@
 //! Chooses the ranges of seats of which every worker gets an equal share.
 //!
-//! Balance keeps disks from overflowing, but moves more seats when the membership changes, and makes
-//! slices more alike than chance. So it is spent on the large samples, which decide how full a disk is.
+//! An even share of every lane keeps disks from overflowing, and keeps a sample from returning to the
+//! workers that have most seats in its lane. Exact shares move many seats when the membership changes,
+//! so they are spent on the largest samples, which decide how full a disk is.
 
 use super::bands::Band;
-use crate::{SizeProfile, seats::Stratum};
+use crate::seats::Stratum;
 
-/// So many of the last bands each have a stratum of their own. The others share one for each shape.
-const BANDS_APART: usize = 4;
+/// The last band is shared exactly, and the one before too if both hold at most one seat in so many.
+const FEW_SEATS_DIVISOR: u32 = 16;
 
-/// So many of the last bands, if sorted, have one for each phase.
-const PHASES_APART: usize = 2;
-
-pub(super) fn strata(sizes: &SizeProfile, bands: &[Band]) -> Vec<Stratum> {
-    let mean_bytes = sizes.bytes() / u64::from(sizes.samples());
-    let mut strata: Vec<Stratum> = Vec::new();
-    for (index, band) in bands.iter().enumerate() {
-        let (seats, from_last) = (band.samples.clone(), bands.len() - 1 - index);
-        let is_light = sizes.estimate_range(seats.clone()) / (seats.len() as u64) < mean_bytes;
-        if band.is_sorted && !is_light && from_last < PHASES_APART {
-            strata.extend(band.shares.iter().map(|share| Stratum { seats: share.clone(), cell_len: 1 }));
-        } else if let Some(last) = strata.last_mut()
-            && from_last >= BANDS_APART
-            && bands[index - 1].period == band.period
-        {
-            last.seats.end = seats.end;
+pub(super) fn strata(bands: &[Band]) -> Vec<Stratum> {
+    let seats = bands[bands.len() - 1].samples.end;
+    let has_few_seats = |band: &&Band| seats - band.samples.start <= seats / FEW_SEATS_DIVISOR;
+    let exact = bands.iter().rev().take(2).filter(has_few_seats).count().max(1);
+    let (others, largest) = bands.split_at(bands.len() - exact);
+    let mut strata = match others {
+        [] => Vec::new(),
+        [band] if !band.is_sorted => vec![one_seat_of_each_phase(band)],
+        _ => vec![rationed_by_phase(others)],
+    };
+    for band in largest {
+        if band.is_sorted {
+            strata.extend(band.shares.iter().map(|share| Stratum::uncut(share.clone(), 1)));
         } else {
-            // A cell spans its stratum, so one as long as the period has about one seat of each phase.
-            let cell_len = if band.is_sorted && is_light { 1 } else { band.period };
-            strata.push(Stratum { seats, cell_len });
+            strata.push(one_seat_of_each_phase(band));
         }
     }
     strata
+}
+
+/// A cell spans its stratum, and the shares of a band that is not sorted are equally long.
+fn one_seat_of_each_phase(band: &Band) -> Stratum {
+    Stratum::uncut(band.samples.clone(), band.period)
+}
+
+fn rationed_by_phase(bands: &[Band]) -> Stratum {
+    let cuts = bands.iter().flat_map(|band| &band.shares).map(|share| share.end).collect();
+    Stratum { seats: 0..bands[bands.len() - 1].samples.end, cell_len: 1, cuts }
 }

@@ -8,8 +8,11 @@
 //! hash of its name and the round, and takes what is left of it. A change of membership leaves
 //! everyone's picks as they were, so most cells go to the same worker as before.
 
+mod rations;
+
 use std::ops::Range;
 
+use self::rations::Rations;
 use crate::{Key, Membership, WorkerIx};
 
 /// There are as many seats as samples.
@@ -25,6 +28,14 @@ pub(crate) struct Stratum {
     /// Seats go to workers so many at a time, evenly spaced over the stratum. Longer cells even out what
     /// lies within the stratum too, and move more seats when the membership changes.
     pub cell_len: u32,
+    /// The ends of ranges within the stratum, of which every worker gets a nearly equal share.
+    pub cuts: Vec<Seat>,
+}
+
+impl Stratum {
+    pub fn uncut(seats: Range<Seat>, cell_len: u32) -> Self {
+        Self { seats, cell_len, cuts: Vec::new() }
+    }
 }
 
 pub(crate) struct Seats {
@@ -49,7 +60,7 @@ impl Seats {
                 lacks,
                 ..*claimant
             };
-            Shares::new(Cells::new(stratum), claimants.iter().zip(quotas).map(claim).collect())
+            Shares::new(stratum, claimants.iter().zip(quotas).map(claim).collect())
         };
         // A change of membership shifts a stratum's remainder by its seats a worker, and with it the
         // remainders of all that follow. So the shortest go first.
@@ -101,8 +112,8 @@ struct Cells {
 }
 
 impl Cells {
-    fn new(Stratum { seats, cell_len }: Stratum) -> Self {
-        Self { count: (seats.len() as u32).div_ceil(cell_len).min(MAX_CELLS), seats }
+    fn new(Stratum { seats, cell_len, .. }: &Stratum) -> Self {
+        Self { seats: seats.clone(), count: (seats.len() as u32).div_ceil(*cell_len).min(MAX_CELLS) }
     }
 
     fn len(&self, cell: u32) -> u32 {
@@ -140,8 +151,10 @@ struct Shares {
 }
 
 impl Shares {
-    fn new(cells: Cells, claimants: Vec<Claimant>) -> Self {
-        let mut claims = claim_in_rounds(&cells, claimants);
+    fn new(stratum: Stratum, claimants: Vec<Claimant>) -> Self {
+        let cells = Cells::new(&stratum);
+        let rations = Rations::new(&cells, &stratum.cuts, claimants.len() as u32);
+        let mut claims = claim_in_rounds(&cells, claimants, rations);
         claims.sort_unstable_by_key(|claim| (claim.cell, claim.places.start));
         let indices = 0..claims.len() as u32;
         let opens_cell = |&index: &u32| claims[index as usize].places.start == 0;
@@ -168,7 +181,7 @@ impl Shares {
 }
 
 /// Takes about `cells * ln(cells)` picks: the last free cells are found by chance, like any other.
-fn claim_in_rounds(cells: &Cells, mut claimants: Vec<Claimant>) -> Vec<Claim> {
+fn claim_in_rounds(cells: &Cells, mut claimants: Vec<Claimant>, mut rations: Rations) -> Vec<Claim> {
     let mut free: Vec<Range<u32>> = (0..cells.count).map(|cell| 0..cells.len(cell)).collect();
     let (mut claims, mut round) = (Vec::new(), 0);
     while !claimants.is_empty() {
@@ -176,7 +189,7 @@ fn claim_in_rounds(cells: &Cells, mut claimants: Vec<Claimant>) -> Vec<Claim> {
             let cell = claimant.key.draw_below(round, cells.count);
             let free = &mut free[cell as usize];
             let taken = claimant.lacks.min(free.end - free.start);
-            if taken > 0 {
+            if taken > 0 && rations.allow(claimant, cell, round) {
                 let places = free.start..free.start + taken;
                 claims.push(Claim { cell: cell as u16, worker: claimant.worker as u16, places });
                 free.start += taken;
@@ -195,8 +208,9 @@ mod tests {
 
     #[test]
     fn both_directions_agree_and_every_stratum_is_balanced() {
-        let strata = [(0..5, 4), (5..1_000, 6), (1_000..1_001, 1), (1_001..300_000, 4)]
-            .map(|(seats, cell_len)| Stratum { seats, cell_len });
+        let mut strata = [(0..5, 4), (5..1_000, 6), (1_000..1_001, 1), (1_001..300_000, 4)]
+            .map(|(seats, cell_len)| Stratum::uncut(seats, cell_len));
+        strata[3].cuts = vec![1_002, 50_000, 200_000];
         for workers in [1, 2, 7, 240, 2_000] {
             let seats = Seats::new(1, &Membership::numbered(workers).unwrap(), strata.clone());
             let mut total = 0;
@@ -212,6 +226,24 @@ mod tests {
                 total += own.len();
             }
             assert_eq!(total, 300_000);
+        }
+    }
+
+    #[test]
+    fn ranges_between_cuts_are_shared_far_more_evenly_than_by_chance() {
+        // The second job has more seats than there are cells.
+        for workers in [240, 1_000] {
+            let ends = (1..=12).map(|range| workers * range * (range + 8) / 2 + range);
+            let cuts: Vec<Seat> = ends.collect();
+            let stratum = Stratum { seats: 0..cuts[11], cell_len: 1, cuts: cuts.clone() };
+            let seats = Seats::new(1, &Membership::numbered(workers as usize).unwrap(), [stratum]);
+            for range in cuts.windows(2).map(|pair| pair[0]..pair[1]) {
+                let mean = range.len() as f64 / f64::from(workers);
+                let share = |worker| seats.of(worker).filter(|seat| range.contains(seat)).count() as f64;
+                let squares: f64 = (0..workers).map(|worker| (share(worker) - mean).powi(2)).sum();
+                // By chance the two would be about equal.
+                assert!(squares * 4.0 < range.len() as f64, "{workers} workers, {range:?}: {squares}");
+            }
         }
     }
 }
