@@ -108,25 +108,25 @@ average. Two workers hold the whole corpus and are sent nothing, and [three](#th
 
 | sigma 1; samples each | 10 | 30 | 100 | 1000 | 10000 |
 |---|---|---|---|---|---|
-| 4 workers | (2.27) | (2.54) | 5.62 | 7.89 | 8.36 |
-| 5 workers | (1.79) | (2.81) | 4.78 | 6.98 | 8.00 |
-| 8 workers | (2.35) | 3.81 | 5.27 | 6.35 | 6.48 |
-| 16 workers | (2.81) | (4.82) | 5.58 | 5.90 | 6.10 |
-| 64 workers | (2.92) | (3.70) | 5.63 | 5.88 | 6.06 |
-| 240 workers | (3.29) | (3.55) | 5.60 | 6.10 | 6.20 |
-| 1000 workers | (2.88) | (3.69) | 5.13 | 6.18 | 6.26 |
+| 4 workers | (2.27) | (2.54) | 5.62 | 7.83 | 8.38 |
+| 5 workers | (1.79) | (2.81) | 4.77 | 6.79 | 7.89 |
+| 8 workers | (2.35) | 3.82 | 5.29 | 6.31 | 6.47 |
+| 16 workers | (2.81) | (4.84) | 5.60 | 5.89 | 6.12 |
+| 64 workers | (2.90) | (3.78) | 5.69 | 5.87 | 6.06 |
+| 240 workers | (3.28) | (3.54) | 5.72 | 6.10 | 6.20 |
+| 1000 workers | (3.15) | (3.55) | 5.18 | 6.18 | 6.26 |
 
 | sigma 2; samples each | 10 | 30 | 100 | 1000 | 10000 |
 |---|---|---|---|---|---|
-| 4 workers | (0.99) | (1.14) | (2.31) | 4.85 | 7.08 |
-| 5 workers | (1.08) | (1.34) | (2.03) | 4.32 | 6.37 |
-| 8 workers | (1.37) | (1.85) | (2.86) | 5.00 | 5.86 |
-| 16 workers | (1.36) | (1.97) | (2.63) | 4.45 | 5.93 |
-| 64 workers | (1.71) | (2.25) | (2.64) | 4.17 | 5.79 |
-| 240 workers | (1.66) | (2.11) | (2.82) | 4.65 | 5.74 |
-| 1000 workers | (1.54) | (2.04) | (2.80) | 4.62 | 5.84 |
+| 4 workers | (0.99) | (1.14) | (2.31) | 4.74 | 7.04 |
+| 5 workers | (1.08) | (1.34) | (2.06) | 4.17 | 6.34 |
+| 8 workers | (1.37) | (1.85) | (2.86) | 5.05 | 5.84 |
+| 16 workers | (1.36) | (1.97) | (2.62) | 4.28 | 5.94 |
+| 64 workers | (1.72) | (2.27) | (2.64) | 4.12 | 5.71 |
+| 240 workers | (1.64) | (2.04) | (2.84) | 4.63 | 5.70 |
+| 1000 workers | (1.53) | (2.03) | (2.79) | 4.61 | 5.78 |
 
-Cells in brackets get a warning before the job starts. None of the other 163 is under 2; the lowest is 3.81. A finer
+Cells in brackets get a warning before the job starts. None of the other 163 is under 2; the lowest is 3.82. Before rations, a finer
 grid of small jobs (4 to 64 workers, 10 to 200 samples each, four seeds, 24 epochs) had 812 without a warning; the lowest was 2.71.
 Before sorted lanes and keepsakes, seven cells run on real processes (`--bench`) matched to 0.01, but for one bracketed cell that did better than planned (2.95 against 2.81).
 

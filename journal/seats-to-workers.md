@@ -65,3 +65,10 @@ membership shifts each remainder by its stratum's seats a worker, and all later 
 
 Equal sizes are as before. Single seats would bring 120 x 240 under 2%, for 2% more bytes in every epoch, so it stays over.
 Under 50 workers one slice alone is more than 2%.
+
+**Since [rations](lanes-and-statistics.md#rations).** Small samples no longer go by chance: a worker takes little more than its share
+of each lane. Equal sizes are as before. At sigma 1, mean and worst of two to four seeds:
+
+| 240 x 1,000 | 240 x 240 | 240 x 100 | 120 x 240 |
+|---|---|---|---|
+| 1.25%, 1.39% | 1.69%, 1.90% | 1.86%, 2.06% | 2.77%, 3.03% |

@@ -92,7 +92,7 @@ epochs differ more. Variants on the way, each against its own starting point:
 | 16, and **single seats in the bands of small samples** | 6.00 | 5.10 | 5.75 |
 
 Single seats lose a little, but mend the statistics and move fewer samples when a worker leaves. One cut fewer, for the
-statistics again, then took 6.00 to 5.95.
+statistics again, then took 6.00 to 5.95. [Rations](lanes-and-statistics.md#rations) have since replaced the single seats.
 
 **What is left at sigma 2 is disk, not padding.** With roomy disks 240 x 1,000 gains 6.02 and 240 x 240 gains 5.84. Their
 largest samples are as big as a slice. A leaner shape for those would need to know the number of workers, which lanes may not.
