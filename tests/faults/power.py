@@ -76,6 +76,12 @@ class Disks:
         finally:
             marker.unlink()
 
+    def set_capacity(self, folder, capacity_bytes):
+        """From now on the folder is a file system of that size, which all processes share."""
+        draft = Path(f"{folder}.capacity.next")
+        draft.write_text(str(capacity_bytes))
+        draft.rename(f"{folder}.capacity")
+
     @contextlib.contextmanager
     def power_cut(self, folders, rng=None):
         """No sync there ends from now on. Kill the folders' processes inside; the files change on leaving.

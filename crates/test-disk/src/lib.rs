@@ -4,15 +4,21 @@
 //! Writes go to the real files, which stand for the page cache, so it does not matter how or from which
 //! thread they are made. A sync goes to the test instead of the kernel.
 
+mod capacity;
 mod syncs;
 mod unmodelled;
 mod writes;
 
-use std::ffi::c_int;
+use std::{ffi::c_int, fs, path::PathBuf};
 
 #[used]
 #[unsafe(link_section = ".init_array")]
 static AT_LOAD: extern "C" fn() = unmodelled::forbid;
+
+/// Sockets and pipes have none.
+fn path_of(descriptor: c_int) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/self/fd/{descriptor}")).ok().filter(|path| path.is_absolute())
+}
 
 /// Fails as the C library does.
 fn fail(errno: c_int) -> c_int {
