@@ -59,6 +59,24 @@ what it lacks, and for a sync. In `make faults ARGS='--only storm --seed 1 --sam
 a minute, some 60 samples a second. Now a miss also fetches what is missing of the next 4,096 samples or 64 MiB. Fetching the whole
 slice would be simpler, but would cost all of it for a trainer that had nearly finished.
 
+**So is a damaged one.** Storms with tiny samples still had epochs of 10 to 40 s among others of a second or two. In each, all waited for one
+trainer, and its worker's log showed one damaged sample every 22 ms: the same round of fetching, for each sample in turn. It was neither a
+tight disk nor a timer. One bad stretch holds hundreds of tiny samples, and there were three ways into that loop:
+
+- Bad bytes were found only as the trainer got to them. Now finding one has the worker hash the same window ahead.
+- Handing a slice over stopped at the first bad record, because a lazy iterator was collected into an `Option`.
+- With `--release`, each of the storm's two local ranks releases what the other has yet to read. That is a misuse, and released samples
+  were left out of the window. Now a read of one brings those in the next 256 KiB, which is cheaper than a round.
+
+The longest epochs, one run each on a busy 32-core VM, with `make faults ARGS='--only storm --samples 20000 ...'`:
+
+| | before | the first mended | all three |
+|---|---|---|---|
+| `--seed 1 --sample-size 100` | 25.7, 15.3, 12.7 s | 15.0, 10.0, 8.9 s | 3.1, 2.8, 2.4 s |
+| `--seed 2 --sample-size 300 --disk 2000000 --release` | 43.3, 43.2, 40.2 s | | 5.3, 5.0, 3.7 s |
+
+What is left is mostly the faults' own length. Released samples of over 128 KiB still take a round each.
+
 **A timeout must name somebody.** With a floor of 0.2 s and then 0.5 s on timeouts, `epoch(t, timeout=0)` named nobody: the
 worker's next heartbeat tells the master that a trainer is waiting, and only then does the answer come back. Now a timeout
 ends as soon as it has both run out and been explained, or after 1.5 s if that is later.

@@ -215,6 +215,29 @@ def test_damage_under_a_reader_is_repaired(up, corpus):
     assert list(part) == [corpus[key] for key in part.keys]
 
 
+def test_damage_is_looked_for_ahead_of_its_reader(up, corpus):
+    cluster = up(2, "--scheme", "uncoded", "--disk", 1 << 30)
+    part = cluster.epoch(0)["w0"]
+    with Path(cluster.nodes["w0"]["dir"], "reshuffle.data").open("r+b") as file:
+        file.write(bytes(os.fstat(file.fileno()).st_size))
+    assert part[0] == corpus[part.keys[0]]
+    wait_until(lambda: cluster.worker_status("w0")["damaged_samples"] >= len(part), "the rest is found too")
+    assert list(part) == [corpus[key] for key in part.keys]
+
+
+def test_bad_records_are_all_found_at_one_asking(up, corpus):
+    cluster = up(2, "--scheme", "uncoded", "--disk", 1 << 30)
+    part = cluster.epoch(0)["w0"]
+    cluster.kill("s0")  # so nothing is found by repairing one and looking again
+    with Path(cluster.nodes["w0"]["dir"], "reshuffle.index").open("r+b") as file:
+        file.write(bytes(os.fstat(file.fileno()).st_size))
+    with ThreadPoolExecutor() as threads:
+        again = threads.submit(cluster.epoch, 0, ["w0"])
+        wait_until(lambda: cluster.worker_status("w0")["damaged_samples"] >= len(part), "all are found")
+        cluster.restart("s0")
+        assert contents(again.result()["w0"]) == {key: corpus[key] for key in part.keys}
+
+
 def test_releasing_samples_does_not_spoil_later_epochs(up, corpus):
     cluster = up(3)
     for epoch in range(4):
@@ -235,6 +258,22 @@ def test_a_released_sample_is_fetched_again_if_read(up, corpus):
     reopened = pickle.loads(pickle.dumps(parts["w1"]))
     restarted = cluster.connect("w2").epoch(0, PATIENCE_S)
     assert contents(parts["w0"]) | contents(reopened) | contents(restarted) | contents(parts["w3"]) == corpus
+
+
+def test_small_released_samples_are_fetched_ahead_of_a_trainer_that_reads_them(up, corpus):
+    cluster = up(4, "--scheme", "uncoded", "--disk", 150_000)
+    part = cluster.epoch(0)["w0"]
+    coming = set(map(json.loads, cluster.command("slice", "--epoch", 1, "--worker", "w0").splitlines()))
+
+    def holds_just(keys):
+        return cluster.worker_status("w0")["disk_used_bytes"] == sum(len(corpus[key]) for key in keys)
+
+    part.release(range(len(part)))
+    wait_until(lambda: holds_just(coming), "the released samples are gone")
+    first = next(position for position, key in enumerate(part.keys) if key not in coming)
+    reopened = pickle.loads(pickle.dumps(part))  # the old handle would find the bytes where they were
+    assert reopened[first] == corpus[part.keys[first]]
+    wait_until(lambda: holds_just({*coming, *part.keys}), "the rest has come, though nobody has read it")
 
 
 def test_a_restarted_trainer_gets_back_the_slice_that_it_gave_up(up):

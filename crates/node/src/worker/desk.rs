@@ -15,9 +15,11 @@ use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
 
 const REASSURE_EVERY: Duration = ms(250);
 const ENTRIES_A_MESSAGE: usize = 2048;
-/// How far ahead of a reader a lost slice is fetched. What it never gets to is fetched in vain.
+/// How far ahead of a reader a lost or damaged slice is fetched. What it never gets to is fetched in vain.
 const AHEAD_SAMPLES: usize = 4096;
 const AHEAD_BYTES: u64 = 64 << 20;
+/// A trainer that reads what was released may want just that one, so only as much comes as is cheaper than asking.
+const AHEAD_RELEASED_BYTES: u64 = 256 << 10;
 
 /// Where trainers find samples, and the lease that says whether they still may.
 pub struct Counter {
@@ -224,7 +226,7 @@ impl Desk {
                     return None;
                 }
                 shelf.sync(now);
-                let entries: Option<Vec<_>> = shelf.entries(&readable.samples).collect();
+                let entries: Option<Vec<_>> = shelf.entries(&readable.samples).into_iter().collect();
                 waiter.found = 0;
                 Some(self.hand_over(readable, entries?, course))
             }
@@ -241,8 +243,12 @@ impl Desk {
                 }
                 let or_released =
                     |(entry, sample): (Option<_>, _)| entry.or_else(|| self.released.get(sample).cloned());
-                let entries: Option<Vec<_>> =
-                    shelf.entries(&readable.samples).zip(&readable.samples).map(or_released).collect();
+                let entries: Option<Vec<_>> = shelf
+                    .entries(&readable.samples)
+                    .into_iter()
+                    .zip(&readable.samples)
+                    .map(or_released)
+                    .collect();
                 Some(self.hand_over(readable, entries?, course))
             }
             Request::Locate { lease, position } => {
@@ -250,8 +256,9 @@ impl Desk {
                 let Some(&sample) = readable.samples.get(*position as usize) else {
                     return refuse(Refusal::Invalid(format!("the slice has no position {position}")));
                 };
+                let was_held = shelf.size_of(sample).is_some();
                 if first_time && !shelf.verify(sample) {
-                    self.demand_ahead(&readable.samples[*position as usize..], shelf);
+                    self.demand_ahead(&readable.samples[*position as usize..], was_held, shelf);
                 }
                 demand(shelf, sample);
                 shelf.size_of(sample)?;
@@ -263,12 +270,18 @@ impl Desk {
     }
 
     /// Trainers read in order, and on a wiped disk each sample would wait for a round of fetching of its own.
-    fn demand_ahead(&self, samples: &[SampleId], shelf: &mut Shelf) {
-        let mut bytes = 0u64;
+    /// So would each of the hundreds of tiny samples that one bad stretch holds, unless they are looked for.
+    fn demand_ahead(&self, samples: &[SampleId], suspects_damage: bool, shelf: &mut Shelf) {
+        let reads_released = samples.first().is_some_and(|sample| self.released.contains_key(sample));
+        let (mut bytes, released_bytes) = (0u64, if reads_released { AHEAD_RELEASED_BYTES } else { 0 });
         for &sample in samples.iter().take(AHEAD_SAMPLES) {
             bytes = bytes.saturating_add(shelf.most_bytes(sample));
-            if bytes <= AHEAD_BYTES && shelf.size_of(sample).is_none() && !self.released.contains_key(&sample)
-            {
+            if bytes > AHEAD_BYTES {
+                break;
+            }
+            let is_held =
+                if suspects_damage { shelf.verify(sample) } else { shelf.size_of(sample).is_some() };
+            if !is_held && (bytes <= released_bytes || !self.released.contains_key(&sample)) {
                 demand(shelf, sample);
             }
         }

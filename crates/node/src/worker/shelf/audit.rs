@@ -22,10 +22,10 @@ impl Shelf {
         Some(entry_at(location))
     }
 
-    /// The [`entry`](Self::entry) of each.
-    pub fn entries(&mut self, samples: &[SampleId]) -> impl Iterator<Item = Option<Entry>> {
+    /// The [`entry`](Self::entry) of each. Not lazy, so that all bad records are fetched in one round.
+    pub fn entries(&mut self, samples: &[SampleId]) -> Vec<Option<Entry>> {
         let located = self.store.locate_all(samples).into_iter().zip(samples);
-        located.map(|(location, &sample)| location.map(entry_at).or_else(|| self.entry(sample)))
+        located.map(|(location, &sample)| location.map(entry_at).or_else(|| self.entry(sample))).collect()
     }
 
     fn condemn(&mut self, sample: SampleId) {
