@@ -48,7 +48,7 @@ impl Store {
         self.growth_limit = self.growth_limit.min(bytes);
         self.runs.close(&mut self.space);
         if self.space.used_end() > bytes {
-            self.vacate_data_from(bytes)?;
+            self.vacate_data_from(bytes).inspect_err(|_| self.cut_unused_tail())?;
         }
         if self.disk.len(File::Data)? > bytes {
             self.disk.set_len(File::Data, bytes)?;
@@ -62,7 +62,7 @@ impl Store {
         self.shrink_index()
     }
 
-    /// If the last put found no room for its record while the data file has holes, cuts the file's end off.
+    /// If the last put or move found no room for its record while the data file has holes, cuts the file's end off.
     /// Returns the samples and drafts that lay there, which are removed. They are not moved, since a move
     /// needs a second record. Put again, they fill the holes.
     pub fn yield_to_index(&mut self) -> Vec<SampleId> {
@@ -130,11 +130,11 @@ impl Store {
         Ok(())
     }
 
-    fn move_held(&mut self, samples: &[SampleId], limit: u64, vacated: &mut Extents) -> io::Result<()> {
-        let mut samples = samples.iter().copied().peekable();
-        while samples.peek().is_some() {
+    fn move_held(&mut self, mut samples: &[SampleId], limit: u64, vacated: &mut Extents) -> io::Result<()> {
+        while !samples.is_empty() {
             let mut moves = Vec::new();
-            let outcome = self.start_batch(&mut samples, limit, &mut moves).and_then(|()| self.sync_moves());
+            let outcome = self.start_batch(samples, limit, &mut moves).and_then(|()| self.sync_moves());
+            samples = &samples[moves.len()..];
             vacated.extend(split_at(&self.settle(moves, outcome.is_ok()), limit).1);
             outcome?;
         }
@@ -159,22 +159,22 @@ impl Store {
         old_extents
     }
 
-    fn start_batch(
-        &mut self,
-        samples: &mut impl Iterator<Item = SampleId>,
-        limit: u64,
-        moves: &mut Vec<Move>,
-    ) -> io::Result<()> {
+    /// On a full disk a batch is as large as the holes in the index, which it leaves free again for the next.
+    fn start_batch(&mut self, samples: &[SampleId], limit: u64, moves: &mut Vec<Move>) -> io::Result<()> {
         let mut batch_bytes = 0;
         while batch_bytes < BATCH_BYTES
-            && let Some(sample) = samples.next()
+            && let Some(&sample) = samples.get(moves.len())
         {
             let (old_slot, old) = self.held.get(sample).expect("only held samples are moved");
             let record = self.record_of(sample, old_slot, &old)?;
             let (extents, taken) = self.copy_below(&old, limit)?;
             let written = record
                 .map(|record| self.write_record(sample, record.hash, record.key, &extents, Cohort::OF_ONE));
-            let slot = written.transpose().inspect_err(|_| self.space.release_all(&taken))?;
+            self.index_is_starved = matches!(written, Some(Err(_))) && moves.is_empty();
+            let slot = match written.transpose().inspect_err(|_| self.space.release_all(&taken)) {
+                Err(_) if !moves.is_empty() => break,
+                slot => slot?,
+            };
             batch_bytes += slot.map_or(0, Slot::len);
             moves.push(Move { sample, slot, extents, taken });
         }
