@@ -17,7 +17,7 @@ them every epoch. Arithmetic ruled out the usual designs, so none of them was bu
 
 One data file with a byte-granular best-fit allocator; a sample that fits no hole is split over the largest ones. One index
 file with the same allocator in cells of 8 bytes, holding a self-checksummed record a sample: 104 bytes with a 40-byte key.
-One small header, replaced by rename.
+One small header, replaced by [exchanging two files](sharing-a-full-disk.md#the-copy-of-the-job-record).
 
 There is no write ordering. `open` has to hash everything anyway, because disks lie, and that makes a half-written put the same
 case as damage. So a sync is two `fdatasync` calls in either order. A record's sequence number settles the one conflict that a hash

@@ -152,3 +152,5 @@ With the first mended, 1 run of 6 still stalled. With all three, none of 7 did, 
 
 A trainer's slice also kept the data file open. If that was deleted, its blocks stayed taken, and a file system without room for both
 waited. It is now [closed soon after a read](a-client-that-holds-nothing.md).
+
+Workers that share one file system could still starve each other, until they [learnt to leave room](sharing-a-full-disk.md).

@@ -98,6 +98,15 @@ impl Store {
         self.space.used() - self.runs.unused_bytes()
     }
 
+    pub fn data_file_bytes(&self) -> u64 {
+        self.disk.len(File::Data).unwrap_or(self.space.end())
+    }
+
+    /// See [`Disk::free_bytes`].
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.disk.free_bytes()
+    }
+
     /// Lets the data file grow to this length rather than split a sample. Samples of uneven size split ever
     /// further in a file that is always full, and stay whole if `used_bytes` keeps 1 or 2% below this.
     /// A shrink lowers the limit, and a failed write withdraws it, since the disk may be full.

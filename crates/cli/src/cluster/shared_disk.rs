@@ -1,4 +1,4 @@
-//! A cluster's workers share one file system, and one that has room cannot know that another lacks it.
+//! A cluster's workers share one file system, which may be too small for the saving that is forecast.
 
 use super::Cluster;
 use crate::{
@@ -30,11 +30,10 @@ impl Cluster {
 fn shortage(workers: u64, budget: u64, mean_sample_bytes: f64, room: u64) -> Option<String> {
     let with_records = 1.0 + BYTES_A_SAMPLE as f64 / mean_sample_bytes.max(1.0);
     let most = ((budget as f64 * with_records) as u64 + BYTES_A_WORKER).saturating_mul(workers);
-    let fitting_budget = ((room / workers).saturating_sub(BYTES_A_WORKER) as f64 / with_records) as u64;
     (room < most).then(|| {
         format!(
-            "the workers may take {} of disk and have {}, so one may be left without room for its slice; \
-             make room, or keep --disk within {fitting_budget}",
+            "the workers may take {} of disk and have {}, so they may give up side information, and \
+             epochs would cost more bytes; make room to avoid that",
             show_bytes(most),
             show_bytes(room)
         )
@@ -46,9 +45,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn budgets_must_fit_with_their_bookkeeping_and_the_remedy_does() {
-        let warning = shortage(4, 3 << 20, 128.0, 17 << 20).unwrap();
-        assert!(warning.ends_with(&format!("--disk within {}", 2 << 20)), "{warning}");
+    fn budgets_must_fit_with_their_bookkeeping() {
+        assert!(shortage(4, (2 << 20) + 1, 128.0, 17 << 20).is_some());
         assert_eq!(shortage(4, 2 << 20, 128.0, 17 << 20), None);
     }
 }

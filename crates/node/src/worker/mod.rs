@@ -202,6 +202,7 @@ impl Worker {
         if let Some(line) = course.shortfall.as_ref().filter(|_| course.is_at_the_start()) {
             out.fail(format!("worker {} {line}", self.name));
         }
+        shelf.fit_to_disk(now);
         self.desk.serve(now, course, shelf, out);
         let hello = || ToRelay::HelloWorker { job: course.state.spec.id(), name: self.name.clone() };
         let wake = self.inlet.poll(now, hello, shelf, out);

@@ -45,6 +45,8 @@ pub struct Intake {
     budget: Budget,
     /// A limit below the budget, while the file system is full.
     squeezed_to: Option<u64>,
+    /// Another, which only side information keeps to.
+    ceiling: Option<u64>,
     used_bytes: u64,
     /// A lower bound too, if samples of the readable slice were lost before their size was known.
     outgoing_bytes: u64,
@@ -112,6 +114,7 @@ impl Intake {
             lingering: entries.values().filter(|entry| entry.lingers()).count() as u32,
             budget,
             squeezed_to: None,
+            ceiling: None,
             used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
             outgoing_bytes: outgoing_bytes.max(pinned_bytes),
             pinned_bytes,
@@ -336,7 +339,7 @@ impl Intake {
         self.pinned_bytes = self.pinned_bytes - pinned(before) + pinned(after);
         self.slice_missing = self.slice_missing - missing(before) + missing(after);
         self.lingering = self.lingering - u32::from(before.lingers()) + u32::from(after.lingers());
-        if after.held && (!before.held || before.worth() != after.worth()) {
+        if after.held && (!before.held || (before.worth(), before.pinned) != (after.worth(), after.pinned)) {
             if after.worth() == Place::None {
                 self.spent.push(sample);
             }

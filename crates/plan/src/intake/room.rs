@@ -58,6 +58,8 @@ impl Claim {
 pub(super) struct Victim {
     is_cheap: bool,
     worth: Place,
+    /// So the search for a victim ends at the first that trainers may read, and need not pass over them all.
+    is_unpinned: bool,
     /// Among equals the smallest, so that no more is given up than must be.
     sample: Reverse<SampleId>,
 }
@@ -66,15 +68,21 @@ impl Victim {
     pub(super) fn new(sample: SampleId, entry: &Entry, claim: Claim) -> Self {
         let worth = entry.worth();
         let can_come_again = claim == Claim::Trainer && entry.offered && worth > Place::Decoding;
-        Self { is_cheap: worth == Place::None || can_come_again, worth, sample: Reverse(sample) }
+        Self {
+            is_cheap: worth == Place::None || can_come_again,
+            worth,
+            is_unpinned: !entry.pinned,
+            sample: Reverse(sample),
+        }
     }
 }
 
 impl Intake {
     /// The most that may be held now.
     pub fn limit(&self) -> u64 {
-        let budget = self.budget.bytes(self.outgoing_bytes.max(self.incoming_bytes));
-        budget.min(self.squeezed_to.unwrap_or(u64::MAX))
+        let slice_bytes = self.outgoing_bytes.max(self.incoming_bytes);
+        let ceiling = self.ceiling.unwrap_or(u64::MAX).max(slice_bytes);
+        self.budget.bytes(slice_bytes).min(ceiling).min(self.squeezed_to.unwrap_or(u64::MAX))
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -89,6 +97,11 @@ impl Intake {
     /// Lowers the limit while the file system has no more to give, or restores it.
     pub fn squeeze(&mut self, bytes: Option<u64>) {
         self.squeezed_to = bytes;
+    }
+
+    /// Lowers the limit for the sake of others on the file system, but never below the slice.
+    pub fn set_ceiling(&mut self, bytes: Option<u64>) {
+        self.ceiling = bytes;
     }
 
     pub fn has_room(&self, bytes: u64) -> bool {
@@ -151,7 +164,14 @@ impl Intake {
         self.evict(excess, Claim::Layout, |victim, _| !victim.pinned).unwrap_or_default()
     }
 
-    fn evict(
+    /// The samples to remove to come as near to the limit as can be done without touching a slice.
+    pub fn shed_side_information(&mut self) -> Vec<SampleId> {
+        let side = self.entries.values().filter(|entry| entry.held && entry.worth() > Place::Slice);
+        let excess = self.used_bytes.saturating_sub(self.limit()).min(side.map(|entry| entry.size).sum());
+        self.evict(excess, Claim::Layout, |victim, _| victim.worth() > Place::Slice).unwrap_or_default()
+    }
+
+    pub(super) fn evict(
         &mut self,
         bytes: u64,
         claim: Claim,
@@ -164,27 +184,23 @@ impl Intake {
             let held = self.entries.iter().filter(|(_, entry)| entry.held);
             held.map(|(sample, entry)| Victim::new(sample, entry, claim)).collect::<BinaryHeap<_>>()
         });
-        let (mut chosen, mut spared, mut taken) = (Vec::new(), Vec::new(), 0);
+        let (mut chosen, mut taken) = (Vec::new(), 0);
         while taken < bytes {
-            let Some(victim @ Victim { worth, sample: Reverse(sample), .. }) = victims.pop() else { break };
+            let Some(victim @ Victim { sample: Reverse(sample), .. }) = victims.pop() else { break };
             let entry = &self.entries[sample];
-            if !entry.held || entry.worth() != worth || chosen.last() == Some(&victim) {
+            if !entry.held || Victim::new(sample, entry, claim) != victim || chosen.last() == Some(&victim) {
                 continue;
             }
-            if may_take(entry, taken) {
-                taken += entry.size;
-                chosen.push(victim);
-            } else {
-                spared.push(victim);
-                if !entry.pinned {
-                    break;
-                }
+            if !may_take(entry, taken) {
+                victims.push(victim);
+                break;
             }
+            taken += entry.size;
+            chosen.push(victim);
         }
         if taken < bytes {
-            spared.append(&mut chosen);
+            victims.extend(chosen.drain(..));
         }
-        victims.extend(spared);
         self.victims[claim as usize] = Some(victims);
         let chosen: Vec<_> = chosen.into_iter().map(|victim| victim.sample.0).collect();
         chosen.iter().for_each(|&sample| self.removed(sample));

@@ -33,6 +33,16 @@ fn a_worker_on_the_layout_has_no_exceptions_and_a_wiped_one_lacks_its_side_infor
 }
 
 #[test]
+fn a_search_for_room_ends_at_the_first_sample_that_trainers_may_read() {
+    let (mut intake, looked_at) = (intake(2, &[0, 1]), std::cell::Cell::new(0));
+    let refuse = |_: &Entry, _| {
+        looked_at.set(looked_at.get() + 1);
+        false
+    };
+    assert_eq!((intake.evict(SIZE, room::Claim::Layout, refuse), looked_at.get()), (None, 1));
+}
+
+#[test]
 fn a_small_disk_asks_only_for_what_fits() {
     assert_eq!(intake(3, &[]).needs().wanted, Wanted::AllBut(vec![13]));
     assert_eq!(intake(1, &[]).oversized_slice(), Some(2 * SIZE));

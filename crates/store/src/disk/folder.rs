@@ -8,6 +8,7 @@ use std::{
 };
 
 use reshuffle_folder::{ClaimError, Folder, Parents};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::{Disk, File, synced_file::SyncedFile};
 use crate::OpenError;
@@ -99,6 +100,10 @@ impl Disk for FolderDisk {
         self.files[file as usize].drop_cache();
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        self.files[File::Data as usize].free_bytes()
+    }
+
     fn read_header(&self, limit: usize) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         match fs::File::open(self.dir.join(HEADER)) {
@@ -108,12 +113,18 @@ impl Disk for FolderDisk {
         }
     }
 
+    /// Two files take turns, so that a full disk does not leave a stale header.
     fn replace_header(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let next = self.dir.join(NEXT_HEADER);
-        let mut file = fs::File::create(&next)?;
+        // Until the last exchange is durable, a crash would make the other file the header again.
+        self.sync_names()?;
+        let (next, header) = (self.dir.join(NEXT_HEADER), self.dir.join(HEADER));
+        let mut file = fs::File::options().write(true).create(true).truncate(false).open(&next)?;
         file.write_all(bytes)?;
+        file.set_len(bytes.len() as u64)?;
         file.sync_data()?;
-        fs::rename(next, self.dir.join(HEADER))?;
+        // There may be no header yet, and not every file system can exchange names.
+        renameat_with(CWD, &next, CWD, &header, RenameFlags::EXCHANGE)
+            .or_else(|_| fs::rename(&next, &header))?;
         self.has_unsynced_names = true;
         self.sync_names()
     }

@@ -265,6 +265,10 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        Some(self.state().room_bytes() as u64)
+    }
+
     fn read_header(&self, limit: usize) -> io::Result<Vec<u8>> {
         Ok(self.state().header.iter().copied().take(limit).collect())
     }

@@ -46,6 +46,9 @@ pub trait Disk: Send {
     /// Makes the next reads come from the device, so that no cache vouches for bytes it failed to write.
     fn drop_cache(&mut self, _file: File) {}
 
+    /// The room that is left on the file system, if that keeps count. Others may take it at any moment.
+    fn free_bytes(&self) -> Option<u64>;
+
     /// At most `limit` bytes of the header; none if there is no header.
     fn read_header(&self, limit: usize) -> io::Result<Vec<u8>>;
 

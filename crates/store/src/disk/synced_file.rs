@@ -1,7 +1,13 @@
 //! A real file that keeps its writes and syncs cheap. Nothing here changes what the file holds, only when and
 //! in what shape it is written out.
 
-use std::{collections::BTreeMap, fs, io, mem, ops::Range, os::unix::fs::FileExt, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs, io, mem,
+    ops::Range,
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    path::Path,
+};
 
 use super::gathered::Gathered;
 
@@ -98,6 +104,16 @@ impl SyncedFile {
 
     pub fn drop_cache(&self) {
         hints::drop_cache(&self.handle);
+    }
+
+    #[allow(clippy::useless_conversion, reason = "the counts are narrower on some systems")]
+    pub fn free_bytes(&self) -> Option<u64> {
+        // SAFETY: zeroes are valid counts, the descriptor is open, and the call only fills the counts in.
+        let counts = unsafe {
+            let mut counts: libc::statvfs = mem::zeroed();
+            (libc::fstatvfs(self.handle.as_raw_fd(), &mut counts) == 0).then_some(counts)?
+        };
+        (counts.f_blocks > 0).then(|| u64::from(counts.f_bavail).saturating_mul(counts.f_frsize.into()))
     }
 
     /// Tiny samples can leave dirty pages scattered among clean ones, each a request of its own to the disk.

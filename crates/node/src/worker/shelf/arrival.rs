@@ -135,6 +135,7 @@ impl Shelf {
 
     fn make_room(&mut self, now: Time, label: &Label) -> bool {
         self.next = None;
+        self.regrow_for(label.size);
         if !self.intake.has_room(label.size) && self.intake.has_spent() {
             self.sync(now);
             self.intake.make_headroom(label.size).into_iter().for_each(|victim| self.discard(victim));

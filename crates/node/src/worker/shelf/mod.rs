@@ -2,6 +2,7 @@
 
 mod arrival;
 mod audit;
+mod reserve;
 #[cfg(test)]
 pub(super) mod tests;
 
@@ -10,6 +11,7 @@ use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 use reshuffle_plan::{Budget, Intake, SampleId, Share, SizeProfile};
 use reshuffle_store::Store;
 
+use self::reserve::Reserve;
 use super::leg::{Bearing, Leg};
 use crate::{Time, machine::ms};
 
@@ -34,6 +36,7 @@ pub struct Shelf {
     pub damaged_samples: u64,
     trouble: Option<Trouble>,
     shrink_again_at: Option<Time>,
+    reserve: Reserve,
     scratch: Vec<u8>,
 }
 
@@ -68,6 +71,7 @@ impl Shelf {
             has_changed: false,
             trouble: None,
             shrink_again_at: None,
+            reserve: Reserve::default(),
             scratch: Vec::new(),
         }
     }
@@ -82,13 +86,17 @@ impl Shelf {
 
     /// Works out the leg after this one, and disturbs nothing. Only for a shelf that [is ready](Self::is_ready).
     pub fn prepare(&mut self, bearing: Bearing) -> &Intake {
-        &self.next.insert(Leg::new(bearing, &self.store, &self.sizes)).intake
+        let intake = &mut self.next.insert(Leg::new(bearing, &self.store, &self.sizes)).intake;
+        intake.set_ceiling(self.reserve.ceiling);
+        intake
     }
 
     /// Returns whether there was one to begin.
     pub fn begin_next(&mut self, now: Time) -> bool {
         let Some(Leg { intake, to_remove, early, .. }) = self.next.take() else { return false };
         self.intake = intake;
+        self.intake.set_ceiling(self.reserve.ceiling);
+        self.reserve.has_given_back = false;
         self.store.remove_all(&to_remove);
         self.fit_to_budget(now);
         (self.lacks_more, self.has_changed) = (true, true);
@@ -140,12 +148,17 @@ impl Shelf {
         }
     }
 
+    /// Samples may move, so call it before telling trainers where they lie.
+    pub fn fit_to_disk(&mut self, now: Time) {
+        if self.shrink_again_at.is_some_and(|at| now >= at) {
+            self.fit_to_budget(now);
+        }
+        self.watch_reserve(now);
+    }
+
     pub fn poll(&mut self, now: Time) {
         if self.trouble.as_ref().is_none_or(|trouble| now >= trouble.retry_at) {
             self.intake.squeeze(None);
-        }
-        if self.shrink_again_at.is_some_and(|at| now >= at) {
-            self.fit_to_budget(now);
         }
         // Only a good sync ends trouble.
         let patience = if self.trouble.is_some() { RETRY_DISK_AFTER } else { SYNC_EVERY };
@@ -165,6 +178,10 @@ impl Shelf {
         }
         // The data file cannot grow, but side information inside it can still make way for the slice.
         self.intake.squeeze(is_full.then(|| self.store.used_bytes()));
+        if is_full {
+            // Or it would take whatever its neighbours give back, and they would never stop giving.
+            self.set_ceiling(self.store.data_file_bytes().min(self.reserve.ceiling.unwrap_or(u64::MAX)));
+        }
         self.trouble = Some(Trouble { what, retry_at: now + RETRY_DISK_AFTER, easing: false });
     }
 

@@ -1,4 +1,4 @@
-use reshuffle_plan::{Arrival, Holding, JobId, Label};
+use reshuffle_plan::{Arrival, Holding, JobId, Label, Stream};
 use reshuffle_store::{File, MemoryDisk};
 use reshuffle_wire::block::{Header, encode};
 
@@ -77,4 +77,119 @@ fn side_information_that_has_come_in_part_is_still_lacking() {
     assert_eq!((shelf.intake.held(), shelf.intake.needs().lacks), (vec![1], vec![1]));
     deliver(&mut shelf, 1, SIZE, 1);
     assert!(shelf.intake.needs().lacks.is_empty());
+}
+
+/// Workers on one file system, each with a layout of three slices that it takes whole at every epoch.
+struct Neighbours {
+    workers: Vec<(MemoryDisk, Shelf)>,
+    capacity_bytes: u64,
+    now: Time,
+}
+
+impl Neighbours {
+    const SIZE: usize = 100_000;
+    const SLICE: SampleId = 40;
+    const BUDGET_BYTES: u64 = 3 * Self::SLICE as u64 * Self::SIZE as u64;
+
+    fn new(count: usize, capacity_bytes: u64) -> Self {
+        let worker = |_| {
+            let disk = MemoryDisk::new();
+            let store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
+            (disk, Shelf::new(store, SizeProfile::of(8 * Self::SLICE, |_| Self::SIZE as u64)))
+        };
+        Self { workers: (0..count).map(worker).collect(), capacity_bytes, now: Time::ZERO }
+    }
+
+    fn act(&mut self, worker: usize, action: impl FnOnce(&mut Shelf)) {
+        let taken = |(disk, _): &(MemoryDisk, Shelf)| disk.file_len(File::Data) + disk.bookkeeping_bytes();
+        let by_others = self.workers.iter().map(taken).sum::<u64>() - taken(&self.workers[worker]);
+        let (disk, shelf) = &mut self.workers[worker];
+        disk.set_capacity(Some(self.capacity_bytes.saturating_sub(by_others)));
+        action(shelf);
+    }
+
+    /// Returns the least and the most that each data file measured. The first worker always gets there first.
+    fn epoch(&mut self) -> Vec<(u64, u64)> {
+        let mut lengths = vec![(u64::MAX, 0); self.workers.len()];
+        for round in 0..30 {
+            self.now += RETRY_DISK_AFTER;
+            for (worker, (least, most)) in lengths.iter_mut().enumerate() {
+                let now = self.now;
+                self.act(worker, |shelf| {
+                    if round == 0 {
+                        let holding = |sample| Holding { sample, due: Some(sample / Self::SLICE) };
+                        let holdings = (0..3 * Self::SLICE).map(holding).collect();
+                        let share = Share { holdings, stream: Stream::Fill, ..Share::NONE };
+                        let budget = Budget::Fixed(Self::BUDGET_BYTES);
+                        shelf.aim(now, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
+                    }
+                    shelf.fit_to_disk(now);
+                    shelf.poll(now);
+                    *least = shelf.store.data_file_bytes().min(*least);
+                    for sample in 0..3 * Self::SLICE {
+                        if shelf.intake.wants(sample) {
+                            deliver(shelf, sample, Self::SIZE, 0);
+                        }
+                    }
+                    *most = shelf.store.data_file_bytes().max(*most);
+                });
+            }
+        }
+        assert!(self.workers.iter().all(|(_, shelf)| shelf.is_ready()));
+        lengths
+    }
+
+    fn hold_their_layouts(&self) -> bool {
+        self.workers.iter().all(|(_, shelf)| shelf.intake.used_bytes() == Self::BUDGET_BYTES)
+    }
+}
+
+#[test]
+fn workers_that_share_too_little_room_get_their_slices_settle_and_grow_again_with_more() {
+    for tenths_of_budgets in [4, 6, 9] {
+        let mut neighbours = Neighbours::new(4, 4 * Neighbours::BUDGET_BYTES * tenths_of_budgets / 10);
+        neighbours.epoch();
+        neighbours.epoch();
+        let settled = neighbours.epoch();
+        assert!(settled.iter().all(|(least, most)| least == most), "{settled:?}");
+        assert_eq!(neighbours.epoch(), settled);
+
+        neighbours.capacity_bytes = 4 * Neighbours::BUDGET_BYTES + (4 << 20);
+        neighbours.epoch();
+        assert!(neighbours.hold_their_layouts());
+    }
+}
+
+#[test]
+fn a_worker_alone_keeps_its_layout_on_a_disk_that_only_just_holds_it() {
+    let mut alone = Neighbours::new(1, Neighbours::BUDGET_BYTES + 1_200_000);
+    for _ in 0..3 {
+        alone.epoch();
+        assert!(alone.hold_their_layouts());
+    }
+}
+
+#[test]
+fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow() {
+    const SIZE: usize = 500;
+    for index_holes in [0, 10] {
+        let disk = MemoryDisk::new();
+        let mut store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
+        let put = |store: &mut Store, (label, bytes): (Label, Vec<u8>)| store.put(&label, &bytes).is_ok();
+        put(&mut store, sample(5000, 1 << 20));
+        assert!((0..1000).all(|id| put(&mut store, sample(id, SIZE))));
+        store.remove(5000);
+        disk.set_capacity(Some(0));
+        let end = (1000..).find(|&id| !put(&mut store, sample(id, SIZE))).unwrap() - index_holes;
+        store.remove_all(&Vec::from_iter(end..end + index_holes));
+
+        let mut shelf = Shelf::new(store, SizeProfile::of(end, |_| SIZE as u64));
+        let holdings = (0..end).map(|sample| Holding { sample, due: Some(0) }).collect();
+        let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(2 << 20));
+        shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
+        shelf.fit_to_disk(Time::ZERO);
+        assert!(disk.file_len(File::Data) <= u64::from(end) * SIZE as u64, "with {index_holes} holes");
+        let lost = (0..end).filter(|&id| !shelf.store.verify(id)).count();
+        assert!(lost <= if index_holes == 0 { 100 } else { 0 }, "{lost} lost with {index_holes} holes");
+    }
 }

@@ -1,0 +1,60 @@
+# Sharing a full disk
+
+## The problem
+
+A worker gave up side information only when its own write failed. Under `up` all workers and the master share one file system, so those who
+came first kept their copies, and whoever came last waited for ever. Six workers with 600 samples of 50 kB, on a tmpfs of 1.3 corpora,
+never got epoch 0. Every worker held its slice there: it was the **master** that had no room to save the release.
+
+## Options
+
+| option | verdict |
+|---|---|
+| `up` picks a `--disk` that fits | Room comes and goes later, and workers can be started by hand. |
+| the master tells a starved worker's neighbours | Exact, and a lone worker loses nothing. But it needs names for file systems that hold across containers, and a master that cannot save says nothing more. |
+| **each worker keeps side information out of the last room** | Chosen. No message is needed, and it also serves the master, a worker that cannot make its folder, and another job. |
+
+The reserve is 1 MiB, which holds the longest record, plus the largest sample: a write that fails whole must leave less than that free,
+or nobody would notice. A worker looks four times a second, and gives back a sixteenth of its file, or one reserve if that is more.
+Only side information goes. A lone worker whose disk holds its budget and the reserve never gives any.
+
+## Taking room again
+
+Lifting the limit when there is room would oscillate, since all see the same room. Dividing it by the number of members is safe, but a lone
+worker in a job of 240 would need hundreds of epochs. So a worker may count on that share, and beyond it grows by one sample at a
+time, looking afresh before each. It stops a second reserve short, plus what the indexes may swell by (up to 17 bytes a sample were seen with
+samples of 64 bytes, and 70 kB a worker with large ones). And it waits for the next epoch, or it would take the room back before the starved one had tried again.
+
+## What failed on the way
+
+- A worker that never saw the reserve taken, because a neighbour always looked first, took all that was given back, epoch after epoch.
+  Now a failed write of its own makes it careful too.
+- Cutting the file moves samples, a move needs a second record, and a full disk has no room for a batch of those. 40,000 samples of 500 bytes
+  stalled so. A batch is now as large as the holes in the index. With no hole at all, the samples at the file's very end are dropped and fetched again.
+- With 120,000 samples of 64 bytes a worker fell silent for over 15 s. For each sample that found no room, the search for a victim passed
+  over the whole readable slice. Those samples now sort last, and the search ends at the first.
+- The simulation caught samples being moved between listing their places and sending the list. A trainer would have asked again, but moves now come first.
+
+## Figures
+
+`up` on a tmpfs, made with `unshare -rm` and `mount -t tmpfs -o size=...`, which is then remounted five times as large. Room is in corpora, with
+the allowance for bookkeeping on top; the budgets come to 3. Bytes are against uncoded delivery. One run each.
+
+| workers, samples | room | epoch 0 | times given back, by all | bytes while short | 3 epochs after room came |
+|---|---|---|---|---|---|
+| 6, 600 x 50 kB | 1.05 | 1.3 s | 4 | 1.02 to 1.06 | 0.43 |
+| 32, 6,400 x 40 kB | 1.2 | 1.8 s | 32 | 0.84 to 0.92 | 0.25 |
+| 4, 60 x 4 MB | 1.4 | 0.3 s | 4 | 0.75 to 0.95 | 0.26 |
+| 6, 6,000 x 20 kB | 2.6 | 0.2 s | 3, in 30 epochs | 0.19 to 0.33 | 0.20 |
+
+A worker that is short still asks for its whole layout, and drops what does not fit. So with next to no spare the link carries a little more than
+uncoded, and a `--disk` that fits is the better way to run for long. The simulation fills single disks, and has no shared one.
+
+## The copy of the job record
+
+A worker replaced its header by writing a new file, which takes a free block. Could a stale copy do harm? A running worker greets a master
+with what it has in memory, and the newest copy wins. So the master's record must be lost, and every worker must restart on a stale copy.
+That is less remote than it sounds, as equal disks fill up together. The job would then go back to an old epoch, and undo a confirmed change of membership.
+
+Now the header and a spare file exchange names, and the spare is overwritten in place. That is as atomic as before, and takes no new block.
+Overwriting the header itself would be less code, but a torn write would cost the copy and the store's identity.

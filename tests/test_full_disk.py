@@ -1,0 +1,82 @@
+"""File systems with less room than the workers would like."""
+
+import itertools
+import shutil
+from pathlib import Path
+
+import pytest
+
+from cluster import assert_whole, wait_until, write_corpus
+from faults.power import Disks
+
+
+@pytest.fixture
+def disks():
+    with Disks() as disks:
+        yield disks
+
+
+@pytest.fixture
+def large_corpus(tmp_path):
+    """Its slices are larger than the room that workers leave free."""
+    return write_corpus(tmp_path / "large", 601, 30_000)
+
+
+def folder_of(cluster, node):
+    return Path(cluster.nodes[node]["dir"]).resolve()
+
+
+def bytes_in(folder):
+    return sum(path.stat().st_size for path in folder.rglob("reshuffle.data"))
+
+
+def test_workers_with_room_for_little_more_than_their_slices_go_on_and_save_again_with_more(
+    up, disks, large_corpus, tmp_path
+):
+    corpus_bytes, epochs = sum(map(len, large_corpus.values())), itertools.count()
+    with up(6, corpus=tmp_path / "large", environment=disks.environment) as cluster:
+
+        def next_epoch_is_halved():
+            assert_whole(cluster.epoch(next(epochs)), large_corpus)
+            figures = cluster.status()["epochs"][-1]
+            return 0 < figures["link_bytes"] <= figures["uncoded_bytes"] / 2
+
+        disks.set_capacity(cluster.run.resolve(), corpus_bytes * 11 // 10)
+        for _ in range(5):
+            next_epoch_is_halved()
+        assert bytes_in(cluster.run) < corpus_bytes * 12 // 10
+        disks.set_capacity(cluster.run.resolve(), corpus_bytes * 4)
+        wait_until(lambda: all(next_epoch_is_halved() for _ in range(4)), "the saving is back")
+
+
+def test_side_information_makes_way_for_the_slice_of_another_worker(up, disks, large_corpus, tmp_path):
+    with up(6, corpus=tmp_path / "large", environment=disks.environment) as cluster:
+        cluster.epoch(0)
+        cluster.kill("w1")
+        shutil.rmtree(folder_of(cluster, "w1"))
+        disks.set_capacity(cluster.run.resolve(), bytes_in(cluster.run))
+        cluster.restart("w1")
+        wait_until(Path(cluster.socket("w1")).exists, "w1 has room for its folder")
+        for epoch in range(3):
+            assert_whole(cluster.epoch(epoch), large_corpus)
+
+
+def test_copies_of_the_job_record_stay_fresh_on_disks_with_no_block_free(up, disks, corpus):
+    with up(3, environment=disks.environment) as cluster:
+        header = folder_of(cluster, "w0") / "reshuffle.header"
+        cluster.epoch(0)
+        wait_until(lambda: b"w2" in header.read_bytes(), "w0 has a copy")
+        for worker in cluster.workers:
+            disks.set_capacity(folder_of(cluster, worker), 0)
+        cluster.command("members", "add", "latecomer")
+        wait_until(lambda: b"latecomer" in header.read_bytes(), "w0 has saved the change")
+
+        for node in ["m0", *cluster.workers]:
+            cluster.kill(node)
+        shutil.rmtree(folder_of(cluster, "m0"))
+        for worker in cluster.workers:
+            disks.set_capacity(folder_of(cluster, worker), 10**9)
+        for node in ["m0", *cluster.workers]:
+            cluster.restart(node)
+        wait_until((folder_of(cluster, "m0") / "master.address").exists, "the master is up")
+        wait_until(lambda: "latecomer" in cluster.status()["members"], "the record is restored")
