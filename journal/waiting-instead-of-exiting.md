@@ -49,7 +49,8 @@ another job's or not usable at all ends a worker.
 - The worker greets its master with the term and record from its note, reports the problem, and tries again a second after each
   failure. It does not try at each order: an attempt may hash for minutes, the link would time out, and the next order start another.
 - It keeps the master's last directive for when the store opens. Hanging up to be told afresh is less code, but shows in `status` as
-  a disconnection.
+  a disconnection. A hello counts that directive as known: one seed in 20,000 obeyed it after greeting a master that had lost
+  its record, and so was a release ahead of the job for ever.
 - The master does not hold the stream for it, so the others get their slices.
 
 A disk with no room for the folder, an empty file or the socket is waited for too, but that shows only in the worker's log.

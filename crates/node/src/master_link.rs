@@ -68,9 +68,13 @@ impl MasterLink {
         self.addresses.join(", ")
     }
 
+    pub fn will_dial(&self, now: Time) -> bool {
+        now >= self.deadline
+    }
+
     /// Keeps the link up, and returns when to be polled again.
     pub fn poll(&mut self, now: Time, out: &mut Outbox, role: impl FnOnce() -> Role) -> Time {
-        if now >= self.deadline {
+        if self.will_dial(now) {
             let next = self.next_address(now);
             self.drop_link(now, out);
             let link = out.dial(&self.addresses[next]);

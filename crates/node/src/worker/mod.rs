@@ -270,10 +270,8 @@ impl Machine for Worker {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        let remembered = || self.course.as_ref().map(|course| course.state.clone());
-        let wake = self
-            .master
-            .poll(now, out, || Role::Worker { disk_bytes: self.disk_bytes, remembered: remembered() });
+        let remembered = self.master.will_dial(now).then(|| self.remembered()).flatten();
+        let wake = self.master.poll(now, out, || Role::Worker { disk_bytes: self.disk_bytes, remembered });
         self.try_the_store_again(now, out);
         let work_at = self.work(now, out);
         self.report(now, out);

@@ -82,19 +82,21 @@ impl Worker {
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_plan::{JobSpec, SchemeKind, SizeProfile};
+    use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
     use reshuffle_store::MemoryDisk;
-    use reshuffle_wire::control::Order;
+    use reshuffle_wire::{
+        control::{Directive, Order, Role, Roster},
+        message::{self, LENGTH_BYTES},
+    };
 
     use super::*;
     use crate::{
-        Identity, Machine, Memory,
+        Action, Identity, Machine, Memory,
         machine::ms,
         worker::{Counter, WorkerConfig},
     };
 
-    #[test]
-    fn an_open_store_is_reported_before_any_directive() {
+    fn worker_on(disk: &MemoryDisk) -> Worker {
         let (data_file, lease_file) = Default::default();
         let config = WorkerConfig {
             identity: Identity { name: "w0".into(), incarnation: 1 },
@@ -104,15 +106,45 @@ mod tests {
             fresh_store_identity: 7,
             counter: Counter { data_file, lease_file, post_lease: Box::new(drop), age_of: |_| Time::ZERO },
         };
-        let (mut worker, out) =
-            (Worker::new(config, Box::new(MemoryDisk::new())).unwrap(), &mut Outbox::default());
+        Worker::new(config, Box::new(disk.clone())).unwrap()
+    }
+
+    fn welcome() -> Order {
+        let sizes = SizeProfile::of(4, |_| 1);
+        let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
+        Order::Welcome { spec: Box::new(spec), link: Default::default() }
+    }
+
+    #[test]
+    fn an_open_store_is_reported_before_any_directive() {
+        let (mut worker, out) = (worker_on(&MemoryDisk::new()), &mut Outbox::default());
         worker.poll(Time::ZERO, out);
         assert_eq!(worker.report.store_identity, 0);
 
-        let sizes = SizeProfile::of(4, |_| 1);
-        let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
-        worker.obey(Time::ZERO, Order::Welcome { spec: Box::new(spec), link: Default::default() }, out);
+        worker.obey(Time::ZERO, welcome(), out);
         worker.poll(ms(1000), out);
         assert_eq!(worker.report.store_identity, 7);
+    }
+
+    #[test]
+    fn a_hello_tells_of_a_release_that_waits_for_the_store_to_open() {
+        let disk = MemoryDisk::new();
+        let (mut worker, out) = (worker_on(&disk), &mut Outbox::default());
+        disk.fail_writes(true);
+        let roster = Roster { version: 1, members: Membership::numbered(1).unwrap(), removed: Vec::new() };
+        let directive = Directive { roster: Some(roster), release: Some((1, 7, None)), goal: None };
+        worker.obey(Time::ZERO, welcome(), out);
+        worker.obey(Time::ZERO, Order::Direct(Box::new(directive)), out);
+
+        // That master is gone, and the worker greets the next.
+        worker.poll(Time::ZERO, out);
+        let Some(Action::Send { head, .. }) = out.actions.iter().find(|it| matches!(it, Action::Send { .. }))
+        else {
+            panic!("it says nothing");
+        };
+        let Ok(ToMaster::Hello { role, .. }) = message::decode(&head[LENGTH_BYTES..]) else {
+            panic!("no hello")
+        };
+        assert!(matches!(*role, Role::Worker { remembered: Some(state), .. } if state.serial() == 1));
     }
 }

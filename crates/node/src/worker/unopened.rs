@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshuffle_store::{Disk, OpenError, Store};
-use reshuffle_wire::control::{Directive, GoalId, Order};
+use reshuffle_wire::control::{Directive, GoalId, JobState, Order, Release};
 
 use super::{Worker, shelf::Shelf};
 use crate::{Outbox, Time, machine::ms};
@@ -69,6 +69,21 @@ impl Worker {
                 Err(error) => out.fail(error),
             }
         }
+    }
+
+    /// What a hello says of the job. It counts held orders, or obeying them could put us ahead of the master.
+    pub(super) fn remembered(&self) -> Option<JobState> {
+        let known = self.course.as_ref().map(|course| course.state.clone());
+        let held = self.unopened.as_ref().and_then(|unopened| unopened.held.directive.clone());
+        let (Some(spec), Some(Directive { roster: Some(roster), release, .. })) = (&self.spec, held) else {
+            return known;
+        };
+        let release = release.map(|(serial, epoch, members)| Release {
+            serial,
+            epoch,
+            members: members.unwrap_or_else(|| roster.members.clone()),
+        });
+        Some(JobState { spec: spec.clone(), roster, release: release.or_else(|| known?.release) })
     }
 
     pub(super) fn store_problem(&self) -> Option<String> {
