@@ -6,6 +6,7 @@ pub mod master;
 mod master_link;
 mod memory;
 mod names;
+mod pipe;
 pub mod relay;
 mod relay_links;
 pub mod sender;

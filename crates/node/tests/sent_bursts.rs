@@ -1,4 +1,5 @@
-//! What a sender does about bursts that have left it: it repairs them long after, or withdraws them.
+//! What a sender does about bursts that have left it: it counts them against its window, repairs them long
+//! after, or withdraws them.
 
 use std::{
     cell::RefCell,
@@ -8,6 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -89,6 +91,7 @@ impl Encoders for AtOnce {
 struct Rig {
     sender: Sender,
     out: Outbox,
+    now: Time,
     corpus: Arc<CountingCorpus>,
     finished: Rc<RefCell<VecDeque<Batch>>>,
 }
@@ -110,6 +113,7 @@ impl Rig {
         let mut rig = Self {
             sender: Sender::new(config, Box::new(encoders)),
             out: Outbox::default(),
+            now: Time::ZERO,
             corpus,
             finished,
         };
@@ -127,10 +131,10 @@ impl Rig {
     }
 
     fn tell(&mut self, link: LinkId, value: &impl Serialize) {
-        self.sender.receive(Time::ZERO, link, message::encode(value).slice(LENGTH_BYTES..), &mut self.out);
-        self.sender.poll(Time::ZERO, &mut self.out);
+        self.sender.receive(self.now, link, message::encode(value).slice(LENGTH_BYTES..), &mut self.out);
+        self.sender.poll(self.now, &mut self.out);
         while !self.finished.borrow().is_empty() {
-            self.sender.poll(Time::ZERO, &mut self.out);
+            self.sender.poll(self.now, &mut self.out);
         }
     }
 
@@ -217,4 +221,20 @@ fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch(
     assert!(matches!(rig.order(Order::Send { segments: 0..SEGMENTS / 8 })[..], [ToRelay::Burst(_), ..]));
     assert!(rig.order(pursue(2, 1001)).is_empty());
     assert!(matches!(rig.order(pursue(3, 5))[..], [ToRelay::Withdraw]));
+}
+
+#[test]
+fn a_sender_far_from_its_relay_opens_its_window_as_far_as_the_relay_allows() {
+    let mut rig = Rig::on_a_lossy_link();
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
+    let wanted = Wanted { samples: (0..SAMPLES).cycle().take(50).collect(), span: None };
+    let mut bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
+    let (mut bytes, mut each_round_trip) = (0, Vec::new());
+    while !bursts.is_empty() {
+        each_round_trip.push(bursts.len());
+        bytes += bursts.iter().map(|frames| (LENGTH_BYTES + 1 + frames.len()) as u64).sum::<u64>();
+        rig.now += Duration::from_millis(150);
+        bursts = rig.say(RELAY, &FromRelay::Forwarded { bytes, window_bytes: 1 });
+    }
+    assert_eq!(each_round_trip, [1, 2, 4, 8, 16, 27, 27, 15]);
 }

@@ -21,6 +21,9 @@ pub fn address_of(worker: &str) -> Address {
 
 pub const MAX_FETCH_SAMPLES: usize = 1024;
 
+/// A sender with more than this still to cross, repairs aside, may begin no further burst.
+pub const MAX_UNCONFIRMED_BYTES: u64 = 64 << 20;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToRelay {
     /// From a sender. Its tail is one whole [`FromRelay::Frames`] message, to be passed on as it is.
@@ -108,7 +111,7 @@ pub enum FromRelay {
     },
 
     /// To a sender: the bytes of its bursts' tails that have crossed the link or were withdrawn, repairs
-    /// aside, and how many more it may have waiting.
+    /// aside, and how many more it should have waiting. A sender that is far away needs more than that.
     Forwarded {
         bytes: u64,
         window_bytes: u64,

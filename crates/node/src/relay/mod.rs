@@ -15,7 +15,7 @@ use reshuffle_wire::{
     control::{Charge, Order, Role, ToMaster},
     frame::{BlockId, Incarnation},
     message::{self, Malformed},
-    relay::{Address, Envelope, FromRelay, Purpose, ToRelay, Wanted},
+    relay::{Address, Envelope, FromRelay, MAX_UNCONFIRMED_BYTES, Purpose, ToRelay, Wanted},
 };
 
 use self::{
@@ -167,7 +167,7 @@ impl Relay {
             ToRelay::Repaired { asker, block } => Cargo::Repaired { asker, block },
             ToRelay::Burst(envelope) => {
                 if envelope.purpose != Purpose::Repair {
-                    if feeder.received_bytes - feeder.forwarded_bytes > wire::MAX_WINDOW_BYTES {
+                    if feeder.received_bytes - feeder.forwarded_bytes > MAX_UNCONFIRMED_BYTES {
                         return Err(Malformed("burst beyond the window"));
                     }
                     feeder.received_bytes += tail.len() as u64;

@@ -46,7 +46,7 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
     let mut relay = relay();
     let (link, now) = (LinkId(1), Time::ZERO);
     // A sender's last burst may reach past the window's end.
-    let received_bytes = wire::MAX_WINDOW_BYTES + 1;
+    let received_bytes = MAX_UNCONFIRMED_BYTES + 1;
     relay.senders.insert(link, Feeder { received_bytes, ..Feeder::new(2, now) });
     let mut send = |purpose| {
         let burst = ToRelay::Burst(Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 });

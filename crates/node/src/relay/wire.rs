@@ -13,8 +13,7 @@ use reshuffle_wire::{
 
 use crate::{LinkId, Time};
 
-/// The most that one sender may have waiting here.
-pub const MAX_WINDOW_BYTES: u64 = 16 << 20;
+const MAX_WINDOW_BYTES: u64 = 16 << 20;
 const MIN_WINDOW_BYTES: u64 = 64 << 10;
 /// Enough waiting work to keep the link busy while a sender is off its core.
 const WINDOW_SECONDS: f64 = 0.1;

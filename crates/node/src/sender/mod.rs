@@ -175,7 +175,7 @@ impl Machine for Sender {
         while let Some(batch) = self.encoders.finished() {
             self.collect(now, batch, out);
         }
-        self.feed_relays(out);
+        self.feed_relays(now, out);
         self.snag.iter_mut().for_each(|snag| snag.poll(now, &mut *self.encoders));
         self.recent.feed(&mut *self.encoders);
         if now >= self.read_again_at {

@@ -21,6 +21,14 @@ pub fn shelf_wanting_sample_0(disk: &MemoryDisk, size: usize) -> Shelf {
     shelf
 }
 
+pub fn shelf_wanting_a_slice(store: Store, samples: SampleId, size: usize, budget_bytes: u64) -> Shelf {
+    let mut shelf = Shelf::new(store, SizeProfile::of(samples, |_| size as u64));
+    let holdings = (0..samples).map(|sample| Holding { sample, due: Some(0) }).collect();
+    let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(budget_bytes));
+    shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
+    shelf
+}
+
 pub fn deliver(shelf: &mut Shelf, id: SampleId, size: usize, stripe: u32) {
     let ((label, bytes), mut buffer) = (sample(id, size), Vec::new());
     let header = Header { labels: vec![label], packets: [1].into_iter().collect(), stripe };
@@ -50,10 +58,7 @@ fn a_sample_at_the_end_of_a_hollow_data_file_does_not_starve_the_index() {
         store.put(&label, &bytes).unwrap();
     }
     store.remove(SAMPLES);
-    let mut shelf = Shelf::new(store, SizeProfile::of(SAMPLES, |_| SIZE as u64));
-    let holdings = (0..SAMPLES).map(|sample| Holding { sample, due: Some(0) }).collect();
-    let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(2 << 20));
-    shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
+    let mut shelf = shelf_wanting_a_slice(store, SAMPLES, SIZE, 2 << 20);
     disk.set_capacity(Some(disk.file_len(File::Data) + disk.bookkeeping_bytes()));
 
     for round in 1..10 {

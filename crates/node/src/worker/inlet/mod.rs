@@ -4,6 +4,9 @@
 //! Nothing here guesses by a timer that data is lost. A relay answers probes, fetches and requests for repair
 //! behind whatever it has queued for us, so once the answer is in, what is missing will not come.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
@@ -19,10 +22,12 @@ use reshuffle_wire::{
 };
 
 use super::shelf::Shelf;
-use crate::{LinkId, Outbox, Time, machine::ms, relay_links::RelayLinks};
+use crate::{LinkId, Outbox, Time, machine::ms, pipe::Pipe, relay_links::RelayLinks};
 
 const ACK_BYTES: u64 = 256 << 10;
-const FETCH_BYTES: u64 = 1 << 20;
+/// Fetches grow beyond the least only where the senders, or their corpus, are far away.
+const LEAST_FETCH_BYTES: u64 = 1 << 20;
+const MOST_FETCH_BYTES: u64 = 8 << 20;
 /// Far less than a relay will queue for us, so that mending converges however slow the disk is.
 const MEND_BYTES: u64 = 8 << 20;
 const FETCHES_AT_ONCE: usize = 4;
@@ -41,6 +46,7 @@ pub struct Inlet {
     /// Fetches in a row that brought nothing. A deaf worker or a broken disk must not fill the link.
     fruitless: u32,
     fetch_at: Time,
+    pipe: Pipe,
 }
 
 #[derive(Default)]
@@ -55,6 +61,7 @@ struct Feed {
 #[derive(Clone, Copy)]
 struct Question {
     number: u64,
+    asked_at: Time,
     answered_at: Option<Time>,
 }
 
@@ -70,6 +77,10 @@ enum EndOfStream {
 }
 
 impl Question {
+    fn new(number: u64, now: Time) -> Self {
+        Self { number, asked_at: now, answered_at: None }
+    }
+
     fn is_settled(self, assembler: &Assembler) -> bool {
         self.answered_at.is_some_and(|at| !assembler.is_repairing_since(at))
     }
@@ -87,6 +98,7 @@ impl Inlet {
             to_mend: BTreeMap::new(),
             fruitless: 0,
             fetch_at: Time::ZERO,
+            pipe: Pipe::default(),
         }
     }
 
@@ -159,19 +171,19 @@ impl Inlet {
             ended.extend(fetches.extract_if(.., |(question, _)| question.is_settled(assembler)));
             probe.take_if(|question| question.is_settled(assembler));
         }
-        ended.into_iter().for_each(|(_, samples)| self.end_fetch(now, &samples, shelf));
-        self.watch_end_of_stream(shelf, out);
+        ended.into_iter().for_each(|(question, samples)| self.end_fetch(now, question, &samples, shelf));
+        self.watch_end_of_stream(now, shelf, out);
         self.fetch(now, shelf, out);
         let list_at = shelf.lacks_more.then_some(self.list_lacks_at);
         list_at.into_iter().chain(Some(self.fetch_at).filter(|&at| at > now)).min()
     }
 
-    fn watch_end_of_stream(&mut self, shelf: &mut Shelf, out: &mut Outbox) {
+    fn watch_end_of_stream(&mut self, now: Time, shelf: &mut Shelf, out: &mut Outbox) {
         if self.end_of_stream == EndOfStream::Announced {
             self.end_of_stream = EndOfStream::Probing;
             self.questions += 1;
             for link in self.relays.confirmed().filter(|_| shelf.intake.awaits_stream()) {
-                link.state.probe = Some(Question { number: self.questions, answered_at: None });
+                link.state.probe = Some(Question::new(self.questions, now));
                 out.send(link.id, &ToRelay::Probe { number: self.questions });
             }
         }
@@ -194,7 +206,7 @@ impl Inlet {
         }
     }
 
-    fn end_fetch(&mut self, now: Time, samples: &[SampleId], shelf: &mut Shelf) {
+    fn end_fetch(&mut self, now: Time, question: Question, samples: &[SampleId], shelf: &mut Shelf) {
         samples.iter().for_each(|sample| _ = self.fetching.remove(sample));
         let mut missing = 0;
         for &sample in samples {
@@ -203,6 +215,11 @@ impl Inlet {
                 .is_some_and(|gap| self.to_mend.insert(sample, Some(gap.start)) == Some(Some(gap.start)));
             missing += usize::from(is_stuck || shelf.intake.wants(sample));
         }
+        // A fetch that was turned away says nothing of how far the senders are.
+        if missing == 0 {
+            self.pipe.time(now - question.asked_at);
+        }
+        self.pipe.confirm(now, samples.iter().filter_map(|&sample| shelf.size_of(sample)).sum());
         shelf.lacks_more |= missing > 0;
         self.fruitless = if missing == samples.len() { self.fruitless.saturating_add(1) } else { 0 };
         self.fetch_at =
@@ -226,7 +243,7 @@ impl Inlet {
             let (number, turn) = (self.questions, self.questions as usize % under_way.len());
             let Some(link) = self.relays.confirmed().nth(turn) else { return };
             self.fetching.extend(&wanted.samples);
-            link.state.fetches.push((Question { number, answered_at: None }, wanted.samples.clone()));
+            link.state.fetches.push((Question::new(number, now), wanted.samples.clone()));
             out.send(link.id, &ToRelay::Fetch { number, wanted });
         }
     }
@@ -239,10 +256,12 @@ impl Inlet {
 
     fn next_batch(&mut self, shelf: &Shelf) -> Option<Wanted> {
         let most_samples = if self.fruitless > 1 { 1 } else { MAX_FETCH_SAMPLES };
+        let most_bytes =
+            (self.pipe.window_bytes() / FETCHES_AT_ONCE as u64).clamp(LEAST_FETCH_BYTES, MOST_FETCH_BYTES);
         let in_flight: u64 = self.fetching.iter().map(|&sample| shelf.most_bytes(sample)).sum();
         let (mut samples, mut bytes) = (Vec::new(), 0);
         while let Some(&sample) =
-            self.to_fetch.front().filter(|_| bytes < FETCH_BYTES && samples.len() < most_samples)
+            self.to_fetch.front().filter(|_| bytes < most_bytes && samples.len() < most_samples)
         {
             if shelf.intake.wants(sample) && !self.fetching.contains(&sample) {
                 if !shelf.intake.may_fetch(sample, in_flight + bytes) {
@@ -292,95 +311,5 @@ impl Feed {
             question.answered_at = Some(now);
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use reshuffle_store::MemoryDisk;
-    use reshuffle_wire::{message::LENGTH_BYTES, pool::Pool, relay::frames_head, repair::SentBlock};
-
-    use super::{super::shelf::tests::*, *};
-    use crate::Action;
-
-    #[test]
-    fn a_stripe_that_comes_after_the_streams_end_is_mended() {
-        let (mut inlet, mut shelf) = (Inlet::new(), shelf_wanting_sample_0(&MemoryDisk::new(), 5 << 20));
-        inlet.stream_is_over();
-        inlet.watch_end_of_stream(&mut shelf, &mut Outbox::default());
-        deliver(&mut shelf, 0, 5 << 20, 1);
-        inlet.watch_end_of_stream(&mut shelf, &mut Outbox::default());
-        assert!(!shelf.is_ready() && shelf.intake.to_fetch().is_empty());
-        assert_eq!(inlet.next_gap(&shelf).map(|wanted| wanted.samples), Some(vec![0]));
-    }
-
-    /// A worker that has heard all but the first frame of a block.
-    struct Asker {
-        inlet: Inlet,
-        shelf: Shelf,
-        now: Time,
-    }
-
-    const RELAY: LinkId = LinkId(1);
-    const BLOCK: BlockId = BlockId { sender: 1, number: 2 };
-
-    impl Asker {
-        fn new() -> Self {
-            let shelf = shelf_wanting_sample_0(&MemoryDisk::new(), 5 << 20);
-            let (mut asker, out) =
-                (Self { inlet: Inlet::new(), shelf, now: Time::ZERO }, &mut Outbox::default());
-            asker.inlet.list(vec![RelayAddress { address: "r0".into(), incarnation: 3 }], out);
-            asker.requests_after(Duration::ZERO);
-            let sent = SentBlock::new(BLOCK, &[5; 10_000], &Pool::default());
-            let (_, tail) = message::decode_head::<FromRelay>(&sent.message()[LENGTH_BYTES..]).unwrap();
-            let last = frames(tail).last().unwrap().unwrap().bytes;
-            asker.hear(&[&frames_head(last.len()), last].concat());
-            assert_eq!(asker.requests_after(Duration::ZERO), 1);
-            asker
-        }
-
-        fn hear(&mut self, message: &[u8]) {
-            let (body, out) = (&message[LENGTH_BYTES..], &mut Outbox::default());
-            assert!(self.inlet.receive(self.now, RELAY, body, &mut self.shelf, out));
-        }
-
-        fn requests_after(&mut self, time: Duration) -> usize {
-            self.now += time;
-            let mut out = Outbox::default();
-            self.inlet.poll(self.now, || ToRelay::Ping, &mut self.shelf, &mut out);
-            let is_request = |action: &&Action| {
-                matches!(action, Action::Send { head, .. }
-                    if matches!(message::decode(&head[LENGTH_BYTES..]), Ok(ToRelay::Repair(_))))
-            };
-            out.actions.iter().filter(is_request).count()
-        }
-
-        fn requests_on(&mut self, message: &FromRelay) -> usize {
-            self.hear(&message::encode(message));
-            self.requests_after(Duration::ZERO)
-        }
-    }
-
-    #[test]
-    fn a_request_for_repair_is_repeated_once_it_is_answered_and_not_before() {
-        let mut asker = Asker::new();
-        for _ in 0..20 {
-            assert_eq!(asker.requests_after(ms(1500)), 0);
-            assert_eq!(asker.requests_on(&FromRelay::Probed { number: 0 }), 0);
-        }
-        assert_eq!(asker.requests_on(&FromRelay::Repaired { block: BlockId { number: 3, ..BLOCK } }), 0);
-        assert_eq!(asker.requests_on(&FromRelay::Repaired { block: BLOCK }), 1);
-        assert_eq!(asker.requests_on(&FromRelay::SenderGone { sender: 2 }), 0);
-        assert_eq!(asker.requests_on(&FromRelay::SenderGone { sender: BLOCK.sender }), 1);
-    }
-
-    #[test]
-    fn a_block_is_given_up_when_answers_bring_nothing() {
-        let mut asker = Asker::new();
-        let repeats: usize = (0..20).map(|_| asker.requests_on(&FromRelay::Repaired { block: BLOCK })).sum();
-        assert_eq!(repeats, 5);
-        assert!(
-            asker.inlet.relays.confirmed().all(|link| !link.state.assembler.is_repairing_since(Time::MAX))
-        );
     }
 }
