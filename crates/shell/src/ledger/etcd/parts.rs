@@ -1,26 +1,41 @@
 //! The job record as several keys. etcd keeps every version of a key until somebody compacts it, so a
-//! save writes only the parts that changed: for a release, the release and one epoch's figures.
+//! save writes only the parts that changed: for a release, its numbers and that epoch's figures and events.
 
 use std::collections::BTreeMap;
 
 use reshuffle_node::master::Record;
-use serde::Serialize;
+use reshuffle_plan::Epoch;
+use reshuffle_wire::{control::Release, status::JobEvent};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const JOB: &str = "job";
 const RELEASE: &str = "release";
-const EVENTS: &str = "events";
+const RELEASED_MEMBERS: &str = "released-members";
+const EVENTS: &str = "events/";
 const EPOCHS: &str = "epochs/";
 
 /// JSON by name.
 pub type Parts = BTreeMap<String, Vec<u8>>;
+
+/// A release without its members, who are the bulk of it and seldom change.
+#[derive(Serialize, Deserialize)]
+struct Numbers {
+    serial: u64,
+    epoch: Epoch,
+}
 
 pub fn split(record: &Record) -> Parts {
     let mut job = record.clone();
     let epochs = std::mem::take(&mut job.epochs).into_iter();
     let mut parts: Parts =
         epochs.map(|figures| (format!("{EPOCHS}{:020}", figures.serial), json(&figures))).collect();
-    parts.insert(EVENTS.into(), json(&std::mem::take(&mut job.events)));
-    parts.insert(RELEASE.into(), json(&job.state.release.take()));
+    for events in std::mem::take(&mut job.events).chunk_by(|one, next| one.serial == next.serial) {
+        parts.insert(format!("{EVENTS}{:020}", events[0].serial), json(&events));
+    }
+    let apart = |Release { serial, epoch, members }| (Numbers { serial, epoch }, members);
+    let (numbers, members) = job.state.release.take().map(apart).unzip();
+    parts.insert(RELEASE.into(), json(&numbers));
+    parts.insert(RELEASED_MEMBERS.into(), json(&members));
     parts.insert(JOB.into(), json(&job));
     parts
 }
@@ -32,13 +47,20 @@ fn json(value: &impl Serialize) -> Vec<u8> {
 /// A damaged record counts as lost, since the masters' copies and the workers can restore it.
 pub fn join(parts: &Parts) -> Option<Record> {
     let mut record: Record = serde_json::from_slice(parts.get(JOB)?).ok()?;
-    record.state.release = serde_json::from_slice(parts.get(RELEASE)?).ok()?;
-    record.events = serde_json::from_slice(parts.get(EVENTS)?).ok()?;
-    let epochs = parts.iter().filter(|(name, _)| name.starts_with(EPOCHS));
-    record.epochs = epochs.filter_map(|(_, figures)| serde_json::from_slice(figures).ok()).collect();
+    if let Some(Numbers { serial, epoch }) = serde_json::from_slice(parts.get(RELEASE)?).ok()? {
+        let members = serde_json::from_slice(parts.get(RELEASED_MEMBERS)?).ok()?;
+        record.state.release = Some(Release { serial, epoch, members });
+    }
+    record.events = series::<Vec<JobEvent>>(parts, EVENTS).flatten().collect();
+    record.epochs = series(parts, EPOCHS).collect();
     // A long save that was cut short may have left the figures of a release that never was.
     record.epochs.retain(|figures| figures.serial <= record.state.serial());
     record.state.spec.is_valid().then_some(record)
+}
+
+fn series<T: DeserializeOwned>(parts: &Parts, prefix: &str) -> impl Iterator<Item = T> {
+    let named = parts.iter().filter(move |(name, _)| name.starts_with(prefix));
+    named.filter_map(|(_, value)| serde_json::from_slice(value).ok())
 }
 
 /// The parts to put or, where there is no value, to delete. Those that hold decisions come last, so that
@@ -48,6 +70,46 @@ pub fn changes<'a>(old: &'a Parts, new: &'a Parts) -> Vec<(&'a str, Option<&'a [
     let changed = new.iter().filter(|(name, value)| old.get(*name) != Some(value));
     let mut changes: Vec<_> =
         gone.chain(changed.map(|(name, value)| (name.as_str(), Some(&value[..])))).collect();
-    changes.sort_by_key(|(name, _)| [JOB, RELEASE, EVENTS].contains(name));
+    changes.sort_by_key(|(name, _)| [JOB, RELEASE, RELEASED_MEMBERS].contains(name));
     changes
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
+    use reshuffle_wire::{
+        control::{JobState, Roster},
+        status::{EpochFigures, EventKind},
+    };
+
+    use super::*;
+
+    /// Of 1,000 workers, with two faults in every epoch. It has forgotten all but the last 199.
+    fn record_at(serial: u64) -> Record {
+        let (members, sizes) = (Membership::numbered(1000).unwrap(), SizeProfile::of(4, |_| 10));
+        let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
+        let release = (serial > 0).then(|| Release { serial, epoch: serial + 7, members: members.clone() });
+        let state = JobState { spec, roster: Roster { version: 1, members, removed: Vec::new() }, release };
+        let event = |number: u64| {
+            let text = format!("worker w{number} disconnected");
+            JobEvent { unix_s: 0.0, serial: number.div_ceil(2), kind: EventKind::Fault, text }
+        };
+        let events = ((2 * serial).saturating_sub(199)..2 * serial).map(|it| event(it + 1)).collect();
+        let epochs = (1..=serial).map(|serial| EpochFigures { serial, ..Default::default() }).collect();
+        Record { term: 1, state, link: Default::default(), corpus: Default::default(), epochs, events }
+    }
+
+    #[test]
+    fn the_parts_make_the_record_again() {
+        for record in [0, 1, 550].map(record_at) {
+            assert_eq!(join(&split(&record)), Some(record));
+        }
+    }
+
+    #[test]
+    fn a_release_writes_neither_old_events_nor_unchanged_members() {
+        let [old, new] = [500, 501].map(|serial| split(&record_at(serial)));
+        let bytes: usize = changes(&old, &new).iter().filter_map(|(_, value)| value.map(<[u8]>::len)).sum();
+        assert!(bytes < 1000, "{bytes}");
+    }
 }
