@@ -91,6 +91,23 @@ def test_prometheus_scrapes_a_running_job_and_alerts_on_a_lost_worker(up, promet
     assert query("reshuffle_faults_total")["job"] == faults + 1
 
 
+def test_a_restarted_master_counts_from_zero(up):
+    """Prometheus takes all that a counter shows after a fall for new, and the record holds days of it."""
+    cluster = up(3)
+    cluster.epoch(0)
+    cluster.kill("w1")
+    cluster.restart("w1")
+    cluster.epoch(1)
+    cluster.kill("m0")
+    cluster.restart("m0")
+    cluster.epoch(2)
+    status, page = cluster.status(), get(cluster.nodes["m0"]["metrics"], "/metrics")[1]
+    totals = {name: float(value) for name, value in re.findall(r"^reshuffle_(\w+)_total (.+)", page, re.M)}
+    faults = [event["text"] for event in status["events"] if event["kind"] == "fault"]
+    assert totals["uncoded_bytes"] == status["epochs"][2]["uncoded_bytes"]
+    assert totals["faults"] == len(faults[faults.index("a master took over in term 2") :]) < len(faults)
+
+
 def test_a_node_is_unhealthy_while_it_has_no_master(up):
     cluster = up(2)
     master, worker = cluster.nodes["m0"]["metrics"], restart_with_metrics(cluster, "w0")

@@ -104,10 +104,9 @@ impl Page {
         }
     }
 
-    fn costs(&mut self, status: &Status, totals: &mut JobTotals) {
-        let (faults, totals) = (totals.of_faults(&status.events), totals.of_epochs(&status.epochs));
-        let link_bytes =
-            totals.link_bytes.saturating_add(status.next.as_ref().map_or(0, |next| next.link_bytes));
+    fn costs(&mut self, status: &Status, job: &mut JobTotals) {
+        let (faults, totals) = (job.of_faults(&status.events), job.of_epochs(&status.epochs));
+        let link_bytes = job.of_link(totals, status.next.as_ref().map_or(0, |next| next.link_bytes));
         self.counter("link_bytes", "All that crossed the shared link towards the workers", link_bytes as f64);
         self.counter(
             "repair_bytes",

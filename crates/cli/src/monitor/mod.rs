@@ -64,7 +64,8 @@ impl MetricsFlag {
         let security =
             if address.ip().is_loopback() { Security::Loopback } else { network.security().clone() };
         tracing::info!(%address, "serving /metrics and /health");
-        let monitor = Monitor { role, name: name.into(), probe: network.probe(), totals: Mutex::default() };
+        let totals = Mutex::new(JobTotals::since(network.now().as_secs_f64()));
+        let monitor = Monitor { role, name: name.into(), probe: network.probe(), totals };
         let serve = move || http::serve(&listener, &security, move |path| monitor.respond(path));
         thread::Builder::new().name("metrics".into()).spawn(serve)?;
         Ok(())

@@ -1,4 +1,7 @@
 //! Counters for the whole job. The record forgets old epochs and events, and a counter must never fall.
+//!
+//! When a master is restarted they do, and Prometheus takes all that they then show for new. So a process
+//! counts only what has happened since it started.
 
 use reshuffle_wire::status::{EpochFigures, EventKind, JobEvent};
 
@@ -23,15 +26,23 @@ impl Totals {
 
 #[derive(Default)]
 pub struct JobTotals {
+    since_unix_s: f64,
     /// Of the releases up to `settled_serial`.
     settled: Totals,
     settled_serial: u64,
+    link_bytes: u64,
     faults: u64,
     last_event: Option<JobEvent>,
 }
 
 impl JobTotals {
+    pub fn since(unix_s: f64) -> Self {
+        Self { since_unix_s: unix_s, ..Self::default() }
+    }
+
     pub fn of_epochs(&mut self, epochs: &[EpochFigures]) -> Totals {
+        let inherited = epochs.iter().take_while(|figures| figures.released_unix_s < self.since_unix_s);
+        let epochs = &epochs[inherited.count()..];
         // Relays may still add to the last epoch's figures.
         let Some((last, earlier)) = epochs.split_last() else { return self.settled };
         for figures in earlier {
@@ -42,9 +53,16 @@ impl JobTotals {
         self.settled.plus(last)
     }
 
+    /// With the bytes of the next epoch, some of which a master forgets when it steps down and leads again.
+    pub fn of_link(&mut self, released: Totals, next_bytes: u64) -> u64 {
+        self.link_bytes = self.link_bytes.max(released.link_bytes.saturating_add(next_bytes));
+        self.link_bytes
+    }
+
     pub fn of_faults(&mut self, events: &[JobEvent]) -> u64 {
         let new = events.iter().rev().take_while(|event| Some(*event) != self.last_event.as_ref());
-        self.faults += new.filter(|event| event.kind == EventKind::Fault).count() as u64;
+        let new = new.filter(|event| event.kind == EventKind::Fault && event.unix_s >= self.since_unix_s);
+        self.faults += new.count() as u64;
         self.last_event = events.last().cloned();
         self.faults
     }
@@ -61,6 +79,12 @@ mod tests {
         assert_eq!(totals.of_epochs(&[figures(1, 1), figures(2, 10)]).link_bytes, 11);
         assert_eq!(totals.of_epochs(&[figures(1, 1), figures(2, 20)]).link_bytes, 21);
         assert_eq!(totals.of_epochs(&[figures(2, 20), figures(3, 300)]).link_bytes, 321);
+    }
+
+    #[test]
+    fn link_bytes_never_fall() {
+        let (mut totals, released) = (JobTotals::default(), Totals { link_bytes: 100, ..Totals::default() });
+        assert_eq!([7, 5, 9].map(|next_bytes| totals.of_link(released, next_bytes)), [107, 107, 109]);
     }
 
     #[test]
