@@ -9,6 +9,8 @@ use super::{Master, peers::WorkerSlot};
 use crate::{Outbox, Time, names::some_of};
 
 const REMEMBERED_REMOVALS: usize = 1024;
+/// Each worker saves these names, and has them twice as it does, within its 256 KiB for bookkeeping.
+const REMEMBERED_NAMES_BYTES: usize = 64 << 10;
 const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
 
 impl Master {
@@ -44,7 +46,7 @@ impl Master {
         let (joined, left) = (only_in(&members, &roster.members), only_in(&roster.members, &members));
         roster.removed.retain(|name| !members.contains(name));
         roster.removed.extend(left.iter().cloned());
-        roster.removed.drain(..roster.removed.len().saturating_sub(REMEMBERED_REMOVALS));
+        forget_the_oldest(&mut roster.removed);
         (roster.members, roster.version) = (members, roster.version + 1);
         for (verb, names) in [("added", joined), ("removed", left)] {
             if !names.is_empty() {
@@ -125,4 +127,13 @@ impl Master {
             some_of(lost.iter())
         ))
     }
+}
+
+fn forget_the_oldest(removed: &mut Vec<String>) {
+    let mut bytes = 0;
+    let fitting = removed.iter().rev().take(REMEMBERED_REMOVALS).take_while(|name| {
+        bytes += name.len();
+        bytes <= REMEMBERED_NAMES_BYTES
+    });
+    removed.drain(..removed.len() - fitting.count());
 }
