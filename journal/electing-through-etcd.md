@@ -15,7 +15,7 @@ Renewals are asked for by the master's own loop, so one that hangs on a disk is 
 **The record in pieces.** etcd keeps every version. An epoch's figures take about 260 bytes and the record keeps 2,000, so saving it
 whole every four minutes would by arithmetic write about 5 GB a month, against a default quota of 2 GB. Compacting would cure that,
 but it erases the history of everyone else who uses that etcd. So each epoch is a key, and a save writes what changed. With 240
-workers a release wrote 1,604 bytes and one or two epochs' figures.
+workers a release wrote 1,604 bytes and one or two epochs' figures. Events and members have [since](a-month-in-minutes.md) been split off too.
 
 **After a wipe** the winner takes the further advanced of etcd's record and its own copy, with the higher term of the two, and
 workers correct it if they know more. Standbys let the last leader go first for 3 s, since its copy is the best.

@@ -25,7 +25,7 @@ every time; the newest goes instead, and a share that does not fit replays only 
 times and none before epoch 1,024, so a jump replays little more than 500 periods at the usual shape. By arithmetic a
 restart costs its lane half as much again for one period, or 0.2% on average. The first plan was 1,024 periods; 256 makes
 far jumps four times cheaper, and every change of membership is such a jump for the planner. On a job with only ten lanes,
-the rare epoch with a restart sends about 11% more.
+the rare epoch with a restart sends [up to 44% more](a-month-in-minutes.md).
 
 **Figures.** One thread of a 32-core AMD EPYC VM, with other work running.
 

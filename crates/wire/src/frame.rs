@@ -29,6 +29,7 @@ pub type Incarnation = u32;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlockId {
     pub sender: Incarnation,
+    /// Wraps within days at 100 Gbit/s, so it tells recent blocks apart and never says which came first.
     pub number: u32,
 }
 
