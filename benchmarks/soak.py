@@ -18,6 +18,7 @@ import pickle
 import random
 import shlex
 import shutil
+import signal
 import socket
 import statistics
 import sys
@@ -65,6 +66,7 @@ def proc_number(pid, file, field):
 
 def train(path, samples, tell, leaving, loaders):
     """Follows the job, checks each sample's bytes, and tells which it got."""
+    os.setpgrp()
     corpus, worker, done = make_corpus(samples), reshuffle.connect(path, timeout=PATIENCE_S), None
     if loaders:
         from torch.utils.data import DataLoader
@@ -140,8 +142,12 @@ class Soak:
         self.trainers[name].start()
 
     def kill_trainer(self, name):
-        self.trainers[name].kill()
-        self.trainers.pop(name).join()
+        trainer = self.trainers.pop(name)
+        trainer.kill()
+        # Its loaders can be stuck writing a batch to it.
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(trainer.pid, signal.SIGKILL)
+        trainer.join()
 
     def masters(self):
         """The leader first."""
