@@ -106,6 +106,7 @@ impl SyncedFile {
         hints::drop_cache(&self.handle);
     }
 
+    /// Through the C library, where the tests' disk can answer in its place.
     #[allow(clippy::useless_conversion, reason = "the counts are narrower on some systems")]
     pub fn free_bytes(&self) -> Option<u64> {
         // SAFETY: zeroes are valid counts, the descriptor is open, and the call only fills the counts in.
