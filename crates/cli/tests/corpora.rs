@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Output},
     thread,
@@ -10,8 +11,8 @@ use std::{
 };
 
 use reshuffle_client::{Worker, keep_waiting};
-use reshuffle_test_s3::{ACCESS_KEY, Fault, S3Server, SECRET_KEY};
-use rustix::process::{Pid, Signal, kill_process};
+use reshuffle_test_s3::{ACCESS_KEY, CROWD, Fault, S3Server, SECRET_KEY};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
 use tempfile::TempDir;
 
 const CORPUS: &str = "s3://bucket/train";
@@ -71,8 +72,13 @@ impl Site {
     }
 
     fn up(&self) -> Job {
+        self.up_with(|_| {})
+    }
+
+    fn up_with(&self, adjust: impl FnOnce(&mut Command)) -> Job {
         let mut up =
             self.command(&["up", "--corpus", CORPUS, "--dir", "run", "--workers", "4", "--spare", "1"]);
+        adjust(&mut up);
         let job = Job(up.stderr(File::create(self.path("up.log")).unwrap()).spawn().unwrap());
         self.wait_until("the job is up", || self.path("run/cluster.json").exists());
         job
@@ -148,6 +154,41 @@ fn trainers_get_every_sample_of_shards_in_a_flaky_store() {
     assert!(site.server.failures() >= failures_before + 30, "the store was meant to fail often");
     let written = text(&site.path("run")) + &text(&site.path("up.log")) + &text(&site.path("cache"));
     assert!(written.contains(CORPUS) && !written.contains(SECRET_KEY) && !written.contains(ACCESS_KEY));
+}
+
+/// Twice a crowd of samples, in a store that waits for one.
+fn site_awaiting_a_crowd() -> (Site, Samples) {
+    let site = Site::new();
+    let samples = (0..10).flat_map(|number| site.put_shard(&format!("{number}.tar"), 0)).collect();
+    assert!(site.run(&["index", CORPUS]).status.success());
+    site.fault(Fault::AwaitsCrowd);
+    (site, samples)
+}
+
+#[test]
+fn a_sender_keeps_hundreds_of_requests_in_flight() {
+    let (site, samples) = site_awaiting_a_crowd();
+    let _job = site.up();
+    assert!(site.epoch(0) == samples);
+    assert!(site.server.most_in_flight() >= CROWD);
+}
+
+#[test]
+fn a_sender_with_few_descriptors_leaves_half_of_them_free() {
+    const DESCRIPTORS: u64 = 256;
+    let (site, samples) = site_awaiting_a_crowd();
+    let limit = Rlimit { current: Some(DESCRIPTORS), maximum: Some(DESCRIPTORS) };
+    // SAFETY: the child makes one system call, and allocates nothing.
+    let _job = site.up_with(|up| _ = unsafe { up.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) });
+    thread::scope(|scope| {
+        let trainers = scope.spawn(|| site.epoch(0));
+        site.wait_until("requests pile up", || site.server.in_flight() >= DESCRIPTORS / 4);
+        // A sender with no bound would go on asking meanwhile.
+        site.run(&["status", "run"]);
+        site.fault(Fault::None);
+        assert!(trainers.join().unwrap() == samples);
+    });
+    assert!(site.server.most_in_flight() < DESCRIPTORS / 2);
 }
 
 #[test]

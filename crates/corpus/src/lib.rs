@@ -1,7 +1,7 @@
 //! The samples of a job: where they are, what they hash to, and how to read them.
 //!
 //! [`index()`] reads a [`Location`] once and leaves a [`Manifest`] of keys, sizes and hashes. [`open`] joins
-//! the two into a [`Corpus`] for a sender. Every call blocks, and nothing here writes into a corpus.
+//! the two into a [`Corpus`] for a sender. Calls block, and nothing here writes into a corpus.
 //!
 //! # Samples in tar shards
 //!
@@ -42,6 +42,19 @@ pub trait Corpus: Send + Sync {
     /// The error for a sample that failed its hash, naming the file or object.
     fn changed(&self, label: &Label) -> CorpusError;
 
-    /// How many reads are worth keeping in flight.
+    /// How many threads are worth keeping in [`read_at`](Self::read_at).
     fn useful_concurrency(&self) -> usize;
+
+    /// `Some` if a read is mostly waiting, so that it pays to have hundreds under way.
+    fn distant(&self) -> Option<&dyn ReadAhead> {
+        None
+    }
 }
+
+pub trait ReadAhead {
+    /// Starts to read these samples whole, side by side. `done` is called on any thread, and must not block.
+    fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>);
+}
+
+/// Unverified bytes, in the order in which they were asked for. They end at the first error.
+pub type Reads = Vec<Result<Vec<u8>, CorpusError>>;

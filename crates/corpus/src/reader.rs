@@ -5,9 +5,9 @@ use std::sync::Arc;
 use reshuffle_plan::{Label, SampleId};
 
 use crate::{
-    Change, Corpus, CorpusError, Location, Manifest, Synthetic,
+    Change, Corpus, CorpusError, Location, Manifest, ReadAhead, Reads, Synthetic,
     manifest::{Entry, Origin},
-    source::{self, File, Source, Stamp, Storage},
+    source::{self, File, Part, Source, Stamp, Storage},
 };
 
 /// Does not list the corpus: a file that has changed is found out when it is read.
@@ -26,6 +26,26 @@ struct Stored {
     manifest: Manifest,
 }
 
+impl Stored {
+    /// Where a sample lies. The path comes from the manifest, which has checked it.
+    fn find(&self, sample: SampleId) -> Result<Part, CorpusError> {
+        let Entry { size, key: mut path, place, .. } = self.manifest.entry(sample)?;
+        let place = place.ok_or_else(|| self.manifest.damaged_at(sample))?;
+        path.truncate(place.path_bytes);
+        Ok((
+            File { path, stamp: Stamp::of_any_version(place.stamp.bytes) },
+            place.offset..place.offset + size,
+        ))
+    }
+}
+
+impl ReadAhead for Stored {
+    fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
+        let source = self.source.distant().expect("only a distant corpus offers this");
+        source.read_ahead(samples.iter().map(|&sample| self.find(sample)).collect(), done);
+    }
+}
+
 impl Corpus for Stored {
     fn digest(&self) -> [u8; 32] {
         self.manifest.digest()
@@ -35,14 +55,11 @@ impl Corpus for Stored {
         self.manifest.label(sample)
     }
 
-    /// Only the label's id is trusted; the path comes from the manifest, which has checked it.
+    /// Only the label's id is trusted.
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
-        let Entry { size, key: mut path, place, .. } = self.manifest.entry(label.sample)?;
-        let place = place.ok_or_else(|| self.manifest.damaged_at(label.sample))?;
-        check_range(label.sample, size, offset, into.len())?;
-        path.truncate(place.path_bytes);
-        let stamp = Stamp::of_any_version(place.stamp.bytes);
-        self.source.read_at(&File { path, stamp }, place.offset + offset, into)
+        let (file, range) = self.find(label.sample)?;
+        check_range(label.sample, range.end - range.start, offset, into.len())?;
+        self.source.read_at(&file, range.start + offset, into)
     }
 
     /// Names the file, since that is what has to be put back, and not the sample inside a shard.
@@ -54,6 +71,10 @@ impl Corpus for Stored {
 
     fn useful_concurrency(&self) -> usize {
         self.source.useful_concurrency()
+    }
+
+    fn distant(&self) -> Option<&dyn ReadAhead> {
+        self.source.distant().map(|_| self as _)
     }
 }
 

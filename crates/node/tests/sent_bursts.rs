@@ -69,6 +69,7 @@ impl Corpus for CountingCorpus {
 }
 
 struct AtOnce {
+    lead_bytes: u64,
     encoder: Encoder,
     finished: Rc<RefCell<VecDeque<Batch>>>,
 }
@@ -76,6 +77,10 @@ struct AtOnce {
 impl Encoders for AtOnce {
     fn width(&self) -> usize {
         1
+    }
+
+    fn lead_bytes(&self) -> u64 {
+        self.lead_bytes
     }
 
     fn submit(&mut self, mut batch: Batch) {
@@ -98,10 +103,15 @@ struct Rig {
 
 impl Rig {
     fn on_a_lossy_link() -> Self {
+        Self::with_lead(0)
+    }
+
+    fn with_lead(lead_bytes: u64) -> Self {
         let bytes: Vec<u8> = (0..SAMPLE_BYTES).map(|at| (at % 251) as u8).collect();
         let corpus = Arc::new(CountingCorpus { label: Label::of(0, "", &bytes), bytes, reads: 0.into() });
         let (identity, finished) = (Identity { name: "s0".into(), incarnation: 1 }, Rc::default());
-        let encoders = AtOnce { encoder: Encoder::new(corpus.clone(), 1), finished: Rc::clone(&finished) };
+        let encoders =
+            AtOnce { lead_bytes, encoder: Encoder::new(corpus.clone(), 1), finished: Rc::clone(&finished) };
         let (sizes, memory) = (SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES), Memory { bytes: u64::MAX });
         let config = SenderConfig {
             identity,
@@ -237,4 +247,19 @@ fn a_sender_far_from_its_relay_opens_its_window_as_far_as_the_relay_allows() {
         bursts = rig.say(RELAY, &FromRelay::Forwarded { bytes, window_bytes: 1 });
     }
     assert_eq!(each_round_trip, [1, 2, 4, 8, 16, 27, 27, 15]);
+}
+
+#[test]
+fn a_sender_reads_as_far_ahead_of_a_full_link_as_its_encoders_ask_and_no_further() {
+    const LEAD_BYTES: u64 = 64 << 20;
+    let mut rig = Rig::with_lead(LEAD_BYTES);
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 0 });
+    for ticket in 0..100 {
+        let fetch = FromRelay::Fetch { from: 1, ticket, wanted: Wanted { samples: vec![0], span: None } };
+        // All at once, so that what the encoders hold has to be counted too.
+        rig.sender.receive(Time::ZERO, RELAY, message::encode(&fetch).slice(LENGTH_BYTES..), &mut rig.out);
+    }
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 0 });
+    let read_bytes = rig.corpus.reads.load(Ordering::Relaxed) as u64 * SAMPLE_BYTES / 2;
+    assert!(read_bytes.abs_diff(LEAD_BYTES) < SAMPLE_BYTES, "{read_bytes}");
 }

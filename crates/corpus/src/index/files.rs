@@ -15,6 +15,9 @@ use crate::{
     source::{File, Scan, Source, Stamp},
 };
 
+/// Hundreds of threads can each hold a file of this size.
+const SMALL_FILE_BYTES: u64 = 256 << 10;
+
 /// One sample's part of a file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Extent {
@@ -78,16 +81,24 @@ pub fn index(
     let checkpoint = Checkpoint::open(path, |Hashed { file, samples }| {
         known.insert(file.path, (file.stamp, samples));
     })?;
-    let (mut hashed, unknown) = reuse(files, known, &rules);
+    let (mut hashed, mut unknown) = reuse(files, known, &rules);
 
     let hash_and_log = |file| {
         let hashed = hash(source, &rules, file, meter)?;
         checkpoint.record(&hashed).map(|()| hashed)
     };
     meter.begin(IndexStage::Hashing, unknown.len() as u64, unknown.iter().map(|file| file.stamp.bytes).sum());
-    // Bridging hands out one file at a time in path order, which suits disks and keeps all threads busy.
-    let hash_all = || unknown.into_iter().par_bridge().map(hash_and_log).collect::<Result<Vec<_>, _>>();
-    hashed.extend(with_threads(source.useful_concurrency(), hash_all)?);
+    let mut passes = Vec::new();
+    if let Some(source) = source.distant() {
+        let small: Vec<_> = unknown.extract_if(.., |file| file.stamp.bytes <= SMALL_FILE_BYTES).collect();
+        passes.push((source.most_reads().min(small.len()), small));
+    }
+    passes.push((source.useful_concurrency(), unknown));
+    for (threads, files) in passes {
+        // Bridging hands out one file at a time in path order, which suits disks and keeps all threads busy.
+        let hash_all = || files.into_iter().par_bridge().map(hash_and_log).collect::<Result<Vec<_>, _>>();
+        hashed.extend(with_threads(threads, hash_all)?);
+    }
     meter.report();
 
     if let Some(expected) = expected

@@ -3,10 +3,12 @@
 mod folder;
 mod s3;
 
+use std::ops::Range;
+
 pub use folder::open_without_blocking;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, CorpusError, Location, index::Filter};
+use crate::{Change, CorpusError, Location, Reads, index::Filter};
 
 /// A file or an object, as it was when listed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +57,10 @@ pub trait Source: Send + Sync {
 
     fn useful_concurrency(&self) -> usize;
 
+    fn distant(&self) -> Option<&dyn DistantSource> {
+        None
+    }
+
     /// How much to ask for at once when reading a file from end to end.
     fn scan_bytes(&self) -> usize;
 
@@ -62,6 +68,17 @@ pub trait Source: Send + Sync {
         CorpusError::Changed { name: self.name(path), change, corpus: self.location().to_string() }
     }
 }
+
+/// A source whose reads are mostly waiting.
+pub trait DistantSource {
+    /// How many small reads it will have in flight.
+    fn most_reads(&self) -> usize;
+
+    /// As [`ReadAhead`](crate::ReadAhead). A part that could not be found fails in its turn.
+    fn read_ahead(&self, parts: Vec<Result<Part, CorpusError>>, done: Box<dyn FnOnce(Reads) + Send>);
+}
+
+pub type Part = (File, Range<u64>);
 
 /// Either a source of files or a generator of samples.
 pub enum Storage<'a> {

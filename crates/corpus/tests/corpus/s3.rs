@@ -1,7 +1,9 @@
 //! What only an object store can throw at us.
 
-use reshuffle_corpus::{IndexProgress, IndexStage, index};
-use reshuffle_test_s3::{ACCESS_KEY, Fault};
+use std::{fs, sync::mpsc, thread, time::Duration};
+
+use reshuffle_corpus::{Corpus, IndexProgress, IndexStage, Reads, index};
+use reshuffle_test_s3::{ACCESS_KEY, CROWD, Fault};
 
 use crate::support::*;
 
@@ -93,6 +95,66 @@ fn a_request_that_hangs_is_made_again() {
         let (opened, label) = corpus.open("a");
         corpus.fault(Fault::HangOnce);
         assert_eq!(read(&*opened, &label).unwrap(), b"x");
+    });
+}
+
+fn read_ahead(corpus: &dyn Corpus, samples: &[u32]) -> Reads {
+    let (done, reads) = mpsc::channel();
+    corpus.distant().unwrap().read_ahead(samples, Box::new(move |reads| done.send(reads).unwrap()));
+    reads.recv_timeout(Duration::from_secs(120)).expect("the reads never ended")
+}
+
+#[test]
+fn reads_ahead_come_in_order_and_end_at_the_object_that_is_missing() {
+    in_s3(|corpus| {
+        // Samples are numbered by size.
+        (0..40).for_each(|n| corpus.put(n.to_string(), noise(n, n as usize)));
+        let (opened, _) = corpus.open("0");
+        fs::remove_file(corpus.root.join("30")).unwrap();
+        corpus.fault(Fault::Flaky);
+        let mut reads = read_ahead(&*opened, &Vec::from_iter(0..40));
+        assert_refused(reads.pop().unwrap(), &[&corpus.name("30"), "went missing"]);
+        assert!(reads.into_iter().map(Result::unwrap).eq((0..30).map(|n| noise(n, n as usize))));
+    });
+}
+
+#[test]
+fn a_late_request_is_overtaken_once_it_is_known_what_is_usual() {
+    in_s3_with(&[("AWS_READ_TIMEOUT", "1h")], |corpus| {
+        corpus.put("a", "x");
+        let (opened, _) = corpus.open("a");
+        read_ahead(&*opened, &[0; 100]);
+        corpus.fault(Fault::HangTwice);
+        assert_eq!(read_ahead(&*opened, &[0]).pop().unwrap().unwrap(), b"x");
+    });
+}
+
+#[test]
+fn being_throttled_is_no_error_while_other_requests_are_served() {
+    in_s3(|corpus| {
+        corpus.put("cold", "x");
+        corpus.put("hot", "y");
+        let (opened, hot) = corpus.open("hot");
+        corpus.fault(Fault::HotObject);
+        thread::scope(|scope| {
+            let throttled = scope.spawn(|| read(&*opened, &hot));
+            while !throttled.is_finished() {
+                read_ahead(&*opened, &[1 - hot.sample]);
+                // Too few to tell what is usual, since a second try would share the refusals.
+                thread::sleep(Duration::from_millis(500));
+            }
+            assert_eq!(throttled.join().unwrap().unwrap(), b"y");
+        });
+    });
+}
+
+#[test]
+fn small_objects_are_indexed_hundreds_at_a_time() {
+    in_s3(|corpus| {
+        (0..CROWD).for_each(|n| corpus.put(n.to_string(), "x"));
+        corpus.put("large", noise(0, 1 << 20));
+        corpus.fault(Fault::AwaitsCrowd);
+        assert_eq!(corpus.index().unwrap().sizes().bytes(), CROWD + (1 << 20));
     });
 }
 

@@ -10,8 +10,8 @@ use std::{
     },
 };
 
-use reshuffle_corpus::{Corpus, CorpusError};
-use reshuffle_plan::{Mask, SampleId};
+use reshuffle_corpus::{Corpus, CorpusError, Reads};
+use reshuffle_plan::{Mask, SampleId, SizeProfile};
 use reshuffle_wire::{
     block::{self, Header, MAX_PAYLOAD_BYTES},
     frame::{BlockId, Incarnation},
@@ -23,10 +23,19 @@ use smallvec::SmallVec;
 
 use super::Errand;
 
+/// The most that is read ahead for one batch at a time.
+const AHEAD_BYTES: u64 = MAX_PAYLOAD_BYTES;
+/// What a read under way counts for at least, however small its sample.
+const LEAST_READ_BYTES: u64 = 32 << 10;
+
 /// Runs [`Encoder::advance`] on batches, somewhere and in any order.
 pub trait Encoders {
     /// How many batches are worth having under way.
     fn width(&self) -> usize;
+    /// If reads are slow to come: how far to run ahead of the link, even beyond that width.
+    fn lead_bytes(&self) -> u64 {
+        0
+    }
     fn submit(&mut self, batch: Batch);
     fn finished(&mut self) -> Option<Batch>;
 }
@@ -45,8 +54,11 @@ pub struct Batch {
     pub(super) items: VecDeque<Item>,
     pub(super) encoded: Vec<Encoded>,
     pub(super) error: Option<CorpusError>,
+    pub(super) weight_bytes: u64,
     /// The first item, if only some of its stripes are done.
     partway: Option<Partway>,
+    /// The samples of the first few items, one after another.
+    ahead: VecDeque<Result<Vec<u8>, CorpusError>>,
 }
 
 pub(super) struct Encoded {
@@ -64,7 +76,32 @@ struct Partway {
 
 impl Batch {
     pub(super) fn new(errand: Errand, items: VecDeque<Item>) -> Self {
-        Self { errand, items, encoded: Vec::new(), error: None, partway: None }
+        Self {
+            errand,
+            items,
+            encoded: Vec::new(),
+            error: None,
+            partway: None,
+            ahead: VecDeque::new(),
+            weight_bytes: 0,
+        }
+    }
+
+    /// Roughly what the batch will hold in its next turn with an encoder.
+    pub(super) fn weigh(&mut self, sizes: &SizeProfile) {
+        let mut samples = self.items.iter().flat_map(|item| &item.samples);
+        self.weight_bytes = 0;
+        while self.weight_bytes < AHEAD_BYTES
+            && let Some(&sample) = samples.next()
+        {
+            self.weight_bytes += sizes.bounds(sample).1.max(LEAST_READ_BYTES);
+        }
+        self.weight_bytes = self.weight_bytes.clamp(LEAST_READ_BYTES, AHEAD_BYTES);
+    }
+
+    /// Whether to [`Encoder::advance`] it next, and not read ahead again.
+    pub fn has_read_ahead(&self) -> bool {
+        !self.ahead.is_empty()
     }
 }
 
@@ -85,11 +122,42 @@ impl Encoder {
         Self { corpus, sender, blocks_made, pool, block, scratch }
     }
 
+    pub fn reads_ahead(&self) -> bool {
+        self.corpus.distant().is_some()
+    }
+
+    /// Starts all the reads of the batch's next advance at once, and hands it to `then` when they are over.
+    /// Gives it back if there is nothing to gain: the corpus is near, or the next block is a stripe of many.
+    pub fn read_ahead(&self, mut batch: Batch, then: impl FnOnce(Batch) + Send + 'static) -> Option<Batch> {
+        let Some(corpus) = self.corpus.distant() else { return Some(batch) };
+        let (mut samples, mut bytes) = (Vec::new(), 0);
+        for item in &batch.items {
+            // An error here is met again, and reported, in its item's turn.
+            let Ok(header) = header_of(&*self.corpus, item) else { break };
+            bytes += header.labels.iter().map(|label| label.size).sum::<u64>();
+            if header.stripes() > 1 || bytes > AHEAD_BYTES {
+                break;
+            }
+            samples.extend(&item.samples);
+        }
+        if samples.is_empty() {
+            return Some(batch);
+        }
+        let done = move |reads: Reads| {
+            batch.ahead = reads.into();
+            then(batch);
+        };
+        corpus.read_ahead(&samples, Box::new(done));
+        None
+    }
+
     /// Encodes a few megabytes at most, so that a huge sample never sits in memory whole. After an
     /// error the batch can be tried again from where it stopped.
     pub fn advance(&mut self, batch: &mut Batch) {
-        let mut bytes = 0;
-        while bytes < MAX_PAYLOAD_BYTES / 2 && !batch.items.is_empty() {
+        let (mut bytes, is_ahead) = (0, batch.has_read_ahead());
+        while !batch.items.is_empty()
+            && if is_ahead { batch.has_read_ahead() } else { bytes < MAX_PAYLOAD_BYTES / 2 }
+        {
             match self.next_block(batch) {
                 Ok(encoded) => {
                     bytes += encoded.block.message().len() as u64;
@@ -98,6 +166,7 @@ impl Encoder {
                 Err(error) => {
                     // The stripes that were hashed so far may be the ones that changed.
                     batch.partway.take_if(|_| !error.is_transient());
+                    batch.ahead.clear();
                     batch.error = Some(error);
                     return;
                 }
@@ -110,9 +179,7 @@ impl Encoder {
         let partway = match &mut batch.partway {
             Some(partway) => partway,
             empty => {
-                let labels =
-                    item.samples.iter().map(|&sample| corpus.label(sample)).collect::<Result<_, _>>()?;
-                let mut header = Header { labels, packets: item.packets.clone(), stripe: 0 };
+                let mut header = header_of(corpus, item)?;
                 if let Errand::Remake { stripe, .. } = batch.errand {
                     header.stripe = stripe;
                 }
@@ -126,9 +193,14 @@ impl Encoder {
         };
 
         let Partway { header, hashers } = partway;
+        let ahead = batch.ahead.drain(..item.samples.len().min(batch.ahead.len()));
+        let ahead = ahead.collect::<Result<Vec<_>, _>>()?;
         let block = block::encode(header, &mut self.block, &mut self.scratch, |sample, offset, into| {
             let label = &header.labels[sample];
-            corpus.read_at(label, offset, into)?;
+            match ahead.get(sample) {
+                Some(bytes) => into.copy_from_slice(bytes),
+                None => corpus.read_at(label, offset, into)?,
+            }
             let intact = match hashers.get_mut(sample) {
                 None => label.matches(into),
                 Some(hasher) => {
@@ -157,4 +229,9 @@ impl Encoder {
         }
         Ok(encoded)
     }
+}
+
+fn header_of(corpus: &dyn Corpus, item: &Item) -> Result<Header, CorpusError> {
+    let labels = item.samples.iter().map(|&sample| corpus.label(sample)).collect::<Result<_, _>>()?;
+    Ok(Header { labels, packets: item.packets.clone(), stripe: 0 })
 }

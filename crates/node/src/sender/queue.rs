@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{Outbox, Time, machine::ms};
 
-/// Encoding pauses while this much is waiting for the link, in each queue.
+/// Encoding pauses while this much is waiting for the link, in each queue, unless the encoders ask for a longer lead.
 const READY_BYTES: usize = 16 << 20;
 const RETRY_CORPUS_AFTER: Duration = ms(1000);
 
@@ -25,6 +25,7 @@ const RETRY_CORPUS_AFTER: Duration = ms(1000);
 pub struct Queue {
     waiting: VecDeque<Batch>,
     pub encoding: usize,
+    encoding_bytes: u64,
     pub ready: VecDeque<Outgoing>,
     ready_bytes: usize,
 }
@@ -54,11 +55,12 @@ impl Queue {
 
     /// What the encoders have is still counted, since it will come back.
     pub fn clear(&mut self) {
-        *self = Self { encoding: self.encoding, ..Self::default() };
+        *self = Self { encoding: self.encoding, encoding_bytes: self.encoding_bytes, ..Self::default() };
     }
 
     fn has_room(&self, encoders: &dyn Encoders) -> bool {
         self.ready_bytes < READY_BYTES && self.encoding < encoders.width()
+            || self.ready_bytes as u64 + self.encoding_bytes < encoders.lead_bytes()
     }
 }
 
@@ -72,6 +74,7 @@ impl Sender {
             Errand::Remake { number, .. } => return self.recent.remade(number, batch.encoded.pop(), out),
         };
         queue.encoding -= 1;
+        queue.encoding_bytes -= batch.weight_bytes;
         match batch.error.take() {
             Some(error) if error.can_be_undone() => {
                 let item = Item { span: None, ..batch.items[0].clone() };
@@ -143,8 +146,10 @@ impl Sender {
         let stream = self.snag.is_none().then_some(&mut self.stream);
         for queue in [&mut self.fetches].into_iter().chain(stream) {
             while queue.has_room(&*self.encoders) {
-                let Some(batch) = queue.waiting.pop_front() else { break };
+                let Some(mut batch) = queue.waiting.pop_front() else { break };
+                batch.weigh(&self.sizes);
                 queue.encoding += 1;
+                queue.encoding_bytes += batch.weight_bytes;
                 self.encoders.submit(batch);
             }
         }

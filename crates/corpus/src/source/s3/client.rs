@@ -1,7 +1,8 @@
 //! An S3 client set up from the environment, and a way to call it from blocking code.
 
-use std::{env, sync::LazyLock, time::Duration};
+use std::{env, panic::AssertUnwindSafe, process, sync::LazyLock, time::Duration};
 
+use futures_util::FutureExt;
 use object_store::{
     BackoffConfig, ClientOptions, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Setting},
@@ -21,10 +22,16 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     futures_executor::block_on(tokio::task::unconstrained(future))
 }
 
+pub fn spawn(work: impl Future<Output = ()> + Send + 'static) {
+    // Whoever waits for the work would look healthy and never finish; a dead process is replaced.
+    RUNTIME.spawn(AssertUnwindSafe(work).catch_unwind().map(|end| end.unwrap_or_else(|_| process::abort())));
+}
+
 /// The error never holds a setting's value, which might be a secret.
-pub fn connect(bucket: &str) -> Result<AmazonS3, String> {
+pub fn connect(bucket: &str, idle_connections: usize) -> Result<AmazonS3, String> {
     // Silence is limited instead of total time, which would fail large reads on slow links.
     let options = ClientOptions::new().with_timeout_disabled().with_read_timeout(Duration::from_secs(20));
+    let options = options.with_pool_max_idle_per_host(idle_connections);
     let backoff = BackoffConfig {
         init_backoff: Duration::from_millis(50),
         max_backoff: Duration::from_secs(2),

@@ -2,29 +2,38 @@
 
 mod client;
 mod failure;
+mod traffic;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use client::block_on;
 use failure::Failure;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{
-    GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt,
+    GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
     aws::AmazonS3,
     list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore},
     path::Path,
 };
 
-use super::{File, Source, Stamp};
-use crate::{Change, CorpusError, Location, S3Prefix, index::Filter, key::printable, shard};
+use self::traffic::Traffic;
+use super::{DistantSource, File, Part, Source, Stamp};
+use crate::{Change, CorpusError, Location, Reads, S3Prefix, index::Filter, key::printable, shard};
 
-const REQUESTS_IN_FLIGHT: usize = 32;
+/// Threads for reads of megabytes, each of which holds that much memory.
+const LARGE_READS: usize = 32;
+/// Of one call to read ahead. A request that only waits for its turn takes kilobytes too.
+const BEGUN_READS: usize = 128;
+/// For a listing that lacks ETags.
+const LISTING_HEADS: usize = 32;
 /// object_store retries a listing that is refused, but not one whose body breaks off.
 const PAGE_ATTEMPTS: u32 = 3;
 
+#[derive(Clone)]
 pub struct Bucket {
     location: Location,
     store: AmazonS3,
+    traffic: Arc<Traffic>,
     /// `s3://bucket/`
     url: String,
     /// Keys are relative to this. Empty, or ends in a slash.
@@ -36,7 +45,8 @@ pub struct Bucket {
 impl Bucket {
     pub fn new(at: &S3Prefix) -> Result<Self, CorpusError> {
         let location = Location::S3(at.clone());
-        let store = client::connect(&at.bucket).map_err(|cause| {
+        let traffic = Arc::new(Traffic::new());
+        let store = client::connect(&at.bucket, traffic.most_reads).map_err(|cause| {
             CorpusError::unusable(
                 location.to_string(),
                 format!("cannot be opened: {cause}"),
@@ -49,7 +59,7 @@ impl Bucket {
         } else {
             (if at.prefix.is_empty() { String::new() } else { format!("{}/", at.prefix) }, None)
         };
-        Ok(Self { location, store, url: format!("s3://{}/", at.bucket), root, only })
+        Ok(Self { location, store, traffic, url: format!("s3://{}/", at.bucket), root, only })
     }
 
     fn object(&self, path: &[u8]) -> Result<Path, CorpusError> {
@@ -103,7 +113,7 @@ impl Bucket {
         loop {
             let page = self.page(token).await?;
             let files = stream::iter(page.result.objects).map(|listed| self.describe(listed, filter));
-            let files: Vec<_> = files.buffer_unordered(REQUESTS_IN_FLIGHT).try_collect().await?;
+            let files: Vec<_> = files.buffer_unordered(LISTING_HEADS).try_collect().await?;
             files.into_iter().flatten().for_each(found);
             token = page.page_token;
             if token.is_none() {
@@ -112,8 +122,28 @@ impl Bucket {
         }
     }
 
+    /// A store that turns this request away while it serves others is not down, only busy.
+    async fn get(&self, object: &Path, options: &GetOptions) -> Result<GetResult, Failure> {
+        loop {
+            let served = self.traffic.served();
+            match self
+                .traffic
+                .hedged(|| self.store.get_opts(object, options.clone()))
+                .await
+                .map_err(Failure::from)
+            {
+                Err(Failure { status: Some(429 | 503), .. }) if self.traffic.served() > served => {}
+                reply => return reply,
+            }
+        }
+    }
+
     async fn read(&self, file: &File, offset: u64, mut into: &mut [u8]) -> Result<(), CorpusError> {
-        let failed = |error| match Failure::from(error) {
+        // HTTP has no empty range.
+        if into.is_empty() {
+            return Ok(());
+        }
+        let failed = |failure| match failure {
             Failure { status: Some(404), .. } => self.changed(&file.path, Change::Removed),
             Failure { status: Some(412), .. } => self.changed(&file.path, Change::Modified),
             Failure { status: Some(416), .. } => self.changed(&file.path, Change::Truncated),
@@ -127,7 +157,8 @@ impl Bucket {
             range: Some((offset..offset + into.len() as u64).into()),
             ..Default::default()
         };
-        let reply = self.store.get_opts(&self.object(&file.path)?, options).await.map_err(failed)?;
+        let _turn = self.traffic.turn().await;
+        let reply = self.get(&self.object(&file.path)?, &options).await.map_err(failed)?;
         // Not every store honours If-Match.
         if !file.stamp.admits(&stamp(&reply.meta)) {
             return Err(self.changed(&file.path, Change::Modified));
@@ -137,10 +168,36 @@ impl Bucket {
             cause: "the reply had the wrong length".into(),
         };
         let mut body = reply.into_stream();
-        while let Some(piece) = body.try_next().await.map_err(failed)? {
+        while let Some(piece) = body.try_next().await.map_err(Failure::from).map_err(failed)? {
             into.split_off_mut(..piece.len()).ok_or_else(wrong_length)?.copy_from_slice(&piece);
         }
         if into.is_empty() { Ok(()) } else { Err(wrong_length()) }
+    }
+
+    async fn read_part(&self, part: Result<Part, CorpusError>) -> Result<Vec<u8>, CorpusError> {
+        let (file, range) = part?;
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.read(&file, range.start, &mut bytes).await.map(|()| bytes)
+    }
+}
+
+impl DistantSource for Bucket {
+    fn most_reads(&self) -> usize {
+        self.traffic.most_reads
+    }
+
+    fn read_ahead(&self, parts: Vec<Result<Part, CorpusError>>, done: Box<dyn FnOnce(Reads) + Send>) {
+        let bucket = self.clone();
+        client::spawn(async move {
+            let mut reads = Reads::with_capacity(parts.len());
+            let mut replies = stream::iter(parts).map(|part| bucket.read_part(part)).buffered(BEGUN_READS);
+            while !reads.last().is_some_and(Result::is_err)
+                && let Some(read) = replies.next().await
+            {
+                reads.push(read);
+            }
+            done(reads);
+        });
     }
 }
 
@@ -161,8 +218,7 @@ impl Source for Bucket {
     }
 
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
-        // HTTP has no empty range.
-        if into.is_empty() { Ok(()) } else { block_on(self.read(file, offset, into)) }
+        block_on(self.read(file, offset, into))
     }
 
     fn name(&self, path: &[u8]) -> String {
@@ -170,7 +226,11 @@ impl Source for Bucket {
     }
 
     fn useful_concurrency(&self) -> usize {
-        REQUESTS_IN_FLIGHT
+        LARGE_READS
+    }
+
+    fn distant(&self) -> Option<&dyn DistantSource> {
+        Some(self)
     }
 
     fn scan_bytes(&self) -> usize {
