@@ -35,5 +35,5 @@ tried `moto` over TLS by hand, because it behaves more like Amazon. Between them
 | errors quote the reply, and Amazon's replies can echo the access key and session token | report only the status and the code |
 | the default TLS provider needs cmake | use `ring`; the default has since been found to build without it, and is [back](a-cheap-data-path.md) |
 
-Not measured: Amazon itself. The 32 requests in flight and the 4 MiB reads while indexing are customary values, not tuned
-ones. A listing is one chain of pages of 1,000 objects, so millions of loose objects will be slow to check; shards will not.
+Not measured: Amazon itself. The 4 MiB reads while indexing are a customary value, not a tuned one; the requests in flight
+have [since been measured](a-store-that-answers-late.md). A listing is one chain of pages of 1,000 objects, so millions of loose objects will be slow to check; shards will not.
