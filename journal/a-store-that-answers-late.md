@@ -76,6 +76,7 @@ before, and 5.54 and 5.55 after.
 ## What is left
 
 With 110 KB samples only about 200 requests were in flight, because the master hands a sender 24 chunks of about 1 MB at a time.
-That is the 1.27 s at 100 ms. A chunk is at least a 1,024th of the stream, so large jobs do not meet this.
+That is the 1.27 s at 100 ms: in another pair of runs, 24 chunks gave 1.22 s and 64 gave 0.94 s, with all 512 in flight.
+A chunk is at least a 1,024th of the stream, so large jobs do not meet this.
 
 Not measured: Amazon itself, and TLS to the store, where each abandoned request costs a new handshake.
