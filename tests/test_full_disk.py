@@ -1,5 +1,6 @@
 """File systems with less room than the workers would like."""
 
+import errno
 import itertools
 import shutil
 from pathlib import Path
@@ -80,3 +81,13 @@ def test_copies_of_the_job_record_stay_fresh_on_disks_with_no_block_free(up, dis
             cluster.restart(node)
         wait_until((folder_of(cluster, "m0") / "master.address").exists, "the master is up")
         wait_until(lambda: "latecomer" in cluster.status()["members"], "the record is restored")
+
+
+def test_a_master_that_starts_on_a_full_disk_waits_for_room(up, disks, corpus):
+    with up(2, environment=disks.environment) as cluster:
+        cluster.epoch(0)
+        cluster.kill("m0")
+        with disks.failing_writes(folder_of(cluster, "m0"), errno.ENOSPC):
+            cluster.restart("m0")
+            wait_until(lambda: "make room" in cluster.log.read_text(), "the master says why")
+        assert_whole(cluster.epoch(1), corpus)

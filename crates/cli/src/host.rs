@@ -1,10 +1,29 @@
 //! What a process asks of the machine that it runs on.
 
-use std::{fs, path::Path, thread, time::Duration};
+use std::{fs, io, path::Path, thread, time::Duration};
 
 use anyhow::Context;
 use reshuffle_node::Memory;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
+
+/// A disk can be too full even for a folder or an empty file. Until it has those, a node has only its log.
+pub fn await_room<T>(mut create: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let is_full = |error: &anyhow::Error| {
+        let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+        causes.any(|cause| matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+    };
+    let mut outcome = create();
+    if outcome.as_ref().is_err_and(is_full) {
+        tracing::warn!("the disk is too full to set up this node's folder; make room, and it will go on");
+    }
+    while outcome.as_ref().is_err_and(is_full) {
+        thread::sleep(LOOK_FOR_ROOM_EVERY);
+        outcome = create();
+    }
+    outcome
+}
 
 /// A node that was killed a moment ago may not yet have let go of its port and its folder.
 pub fn outlast_predecessor<T, E>(

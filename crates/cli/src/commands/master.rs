@@ -21,6 +21,7 @@ use super::node;
 use crate::{
     flags,
     flags::{EtcdFlag, JobFlags},
+    host::await_room,
     indexing,
     monitor::MetricsFlag,
     security::SecurityFlags,
@@ -91,7 +92,7 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(caveat) = caveat(&config.spec, key_bytes, config.members.count(), None) {
         tracing::warn!("{caveat}");
     }
-    ledger.post_address(address).with_context(unreadable)?;
+    await_room(|| ledger.post_address(address).with_context(unreadable))?;
 
     if etcd_urls.is_empty() {
         return lead_alone(network, &config, &ledger, unreadable);

@@ -3,8 +3,7 @@ use std::{
     io,
     os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
-    thread,
-    time::{Duration, UNIX_EPOCH},
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result};
@@ -14,9 +13,11 @@ use reshuffle_wire::local::{Lease, NO_LEASE};
 use rustix::{fs::Mode, process::umask};
 
 use super::{node, worker_folder::Watched};
-use crate::{flags, host, units};
-
-const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
+use crate::{
+    flags,
+    host::{self, await_room},
+    units,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -72,23 +73,6 @@ pub fn run(args: Args) -> Result<()> {
         counter: Counter { data_file, lease_file, post_lease: Box::new(post_lease), age_of },
     };
     node::serve(network, &mut Watched::new(Worker::new(config, Box::new(disk))?, watched))
-}
-
-/// A disk can be too full even for a folder or an empty file. Until it has those, a worker has only its log.
-fn await_room<T>(mut create: impl FnMut() -> Result<T>) -> Result<T> {
-    let is_full = |error: &anyhow::Error| {
-        let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
-        causes.any(|cause| matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
-    };
-    let mut outcome = create();
-    if outcome.as_ref().is_err_and(is_full) {
-        tracing::warn!("the disk is too full to set up this worker's folder; make room, and it will go on");
-    }
-    while outcome.as_ref().is_err_and(is_full) {
-        thread::sleep(LOOK_FOR_ROOM_EVERY);
-        outcome = create();
-    }
-    outcome
 }
 
 /// The umask covers new files; this covers the folder, and what an earlier run left in it.
