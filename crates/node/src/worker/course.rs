@@ -73,6 +73,11 @@ impl Course {
         self.aim.is_some()
     }
 
+    /// The epoch that the shelf is being filled for. It outlasts a master that comes and sets no goal.
+    pub fn coming_epoch(&self) -> Option<Epoch> {
+        Some(self.aim.as_ref()?.goal?.0)
+    }
+
     pub fn is_member(&self) -> bool {
         self.state.roster.members.contains(&self.name)
     }

@@ -180,7 +180,7 @@ impl Desk {
         }
         // Until the link turns to the epoch asked for, room made here would be filled with the wrong one.
         let asked = self.asking(&course.state.roster.members);
-        let may_let_go = asked.is_some() && asked == course.goal.map(|goal| goal.epoch);
+        let may_let_go = asked.is_some() && asked == course.coming_epoch();
         if may_let_go && !self.let_go {
             shelf.intake.pinned().into_iter().for_each(|sample| shelf.intake.unpin(sample));
             (shelf.has_changed, shelf.lacks_more) = (true, true);

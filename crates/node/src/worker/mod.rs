@@ -7,6 +7,8 @@ mod inlet;
 mod leg;
 mod report;
 mod shelf;
+#[cfg(test)]
+mod tests;
 mod unopened;
 
 use std::time::Duration;
