@@ -2,7 +2,7 @@
 //!
 //! A sample moves by getting a second record, and loses its first only once the second is durable.
 
-use std::{io, mem};
+use std::{cmp::Reverse, io, mem};
 
 use reshuffle_plan::{Cohort, SampleId};
 
@@ -62,7 +62,7 @@ impl Store {
         self.shrink_index()
     }
 
-    /// If the last put or move found no room for its record while the data file has holes, cuts the file's end off.
+    /// If the last put found no room for its record while the data file has holes, cuts the file's end off.
     /// Returns the samples and drafts that lay there, which are removed. They are not moved, since a move
     /// needs a second record. Put again, they fill the holes.
     pub fn yield_to_index(&mut self) -> Vec<SampleId> {
@@ -83,7 +83,9 @@ impl Store {
     fn vacate_data_from(&mut self, limit: u64) -> io::Result<()> {
         // The tail's holes, and what each move leaves behind there, stay claimed until the end.
         let mut vacated = self.space.claim_from(limit);
-        let in_the_way = self.held.select(|_, extents| reaches_beyond(extents, limit));
+        let mut in_the_way = self.held.select(|_, extents| reaches_beyond(extents, limit));
+        // The last first, so that the file gets shorter even if the index has no room for every move.
+        in_the_way.sort_by_cached_key(|&sample| Reverse(self.held.get(sample).map(|(_, it)| end_of(&it))));
         let outcome = self
             .move_drafts(limit, &mut vacated)
             .and_then(|()| self.move_held(&in_the_way, limit, &mut vacated));
@@ -170,7 +172,6 @@ impl Store {
             let (extents, taken) = self.copy_below(&old, limit)?;
             let written = record
                 .map(|record| self.write_record(sample, record.hash, record.key, &extents, Cohort::OF_ONE));
-            self.index_is_starved = matches!(written, Some(Err(_))) && moves.is_empty();
             let slot = match written.transpose().inspect_err(|_| self.space.release_all(&taken)) {
                 Err(_) if !moves.is_empty() => break,
                 slot => slot?,
@@ -218,7 +219,11 @@ impl Store {
 }
 
 fn reaches_beyond(extents: &[(u64, u64)], limit: u64) -> bool {
-    extents.iter().any(|&(offset, len)| offset + len > limit)
+    end_of(extents) > limit
+}
+
+fn end_of(extents: &[(u64, u64)]) -> u64 {
+    extents.iter().map(|&(offset, len)| offset + len).max().unwrap_or(0)
 }
 
 /// The parts of the extents below the limit, and the parts beyond it.

@@ -80,9 +80,10 @@ impl Victim {
 impl Intake {
     /// The most that may be held now.
     pub fn limit(&self) -> u64 {
-        let slice_bytes = self.outgoing_bytes.max(self.incoming_bytes);
-        let ceiling = self.ceiling.unwrap_or(u64::MAX).max(slice_bytes);
-        self.budget.bytes(slice_bytes).min(ceiling).min(self.squeezed_to.unwrap_or(u64::MAX))
+        let budget = self.budget.bytes(self.outgoing_bytes.max(self.incoming_bytes));
+        // The room of a slice that trainers have given up may be what a neighbour's next one needs.
+        let ceiling = self.ceiling.unwrap_or(u64::MAX).max(self.pinned_bytes).max(self.incoming_bytes);
+        budget.min(ceiling).min(self.squeezed_to.unwrap_or(u64::MAX))
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -99,7 +100,7 @@ impl Intake {
         self.squeezed_to = bytes;
     }
 
-    /// Lowers the limit for the sake of others on the file system, but never below the slice.
+    /// Lowers the limit for the sake of others on the file system, but never below a slice that is still needed.
     pub fn set_ceiling(&mut self, bytes: Option<u64>) {
         self.ceiling = bytes;
     }

@@ -70,7 +70,9 @@ impl Shelf {
     fn give_back(&mut self, now: Time) {
         let before = self.store.data_file_bytes();
         let step = self.reserve_bytes().max(before / STEP_DIVISOR);
-        self.set_ceiling(before.saturating_sub(step));
+        // If the last cut fell short, more must go: samples that move into small holes need long records.
+        let last_aim = self.reserve.ceiling.filter(|_| self.shrink_again_at.is_some());
+        self.set_ceiling(before.min(last_aim.unwrap_or(u64::MAX)).saturating_sub(step));
         self.reserve.has_given_back = true;
         if before <= self.intake.limit() {
             self.store.allow_growth_to(0);
@@ -88,11 +90,6 @@ impl Shelf {
         }
         shed.into_iter().for_each(|sample| self.discard(sample));
         self.fit_to_budget(now);
-        // With no room for even one record nothing can move, and the samples at the very end must come again.
-        if self.shrink_again_at.is_some() {
-            self.store.yield_to_index().into_iter().for_each(|lost| self.discard(lost));
-            self.fit_to_budget(now);
-        }
     }
 
     pub(super) fn set_ceiling(&mut self, bytes: u64) {

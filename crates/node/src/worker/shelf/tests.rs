@@ -175,7 +175,7 @@ fn a_worker_alone_keeps_its_layout_on_a_disk_that_only_just_holds_it() {
 }
 
 #[test]
-fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow() {
+fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow_but_never_at_the_slices_expense() {
     const SIZE: usize = 500;
     for index_holes in [0, 10] {
         let disk = MemoryDisk::new();
@@ -193,8 +193,52 @@ fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow() {
         let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(2 << 20));
         shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
         shelf.fit_to_disk(Time::ZERO);
-        assert!(disk.file_len(File::Data) <= u64::from(end) * SIZE as u64, "with {index_holes} holes");
-        let lost = (0..end).filter(|&id| !shelf.store.verify(id)).count();
-        assert!(lost <= if index_holes == 0 { 100 } else { 0 }, "{lost} lost with {index_holes} holes");
+        assert!(index_holes == 0 || disk.file_len(File::Data) <= u64::from(end) * SIZE as u64);
+        assert!((0..end).all(|id| shelf.store.verify(id)), "with {index_holes} holes");
     }
+}
+
+#[test]
+fn small_uneven_side_information_is_given_back_though_all_that_is_freed_is_taken_at_once() {
+    const SAMPLES: SampleId = 18_000;
+    let size = |id: SampleId| 100 + u64::from(id).pow(4) / u64::from(SAMPLES).pow(3) / 5;
+    let (disk, is_slice) = (MemoryDisk::new(), |id: &SampleId| id.is_multiple_of(3));
+    let mut store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
+    for id in (0..SAMPLES).map(|number| number * 7919 % SAMPLES) {
+        let (label, bytes) = sample(id, size(id) as usize);
+        store.put(&label, &bytes).unwrap();
+    }
+    let mut shelf = Shelf::new(store, SizeProfile::of(SAMPLES, size));
+    let holdings = (0..SAMPLES).map(|sample| Holding { sample, due: Some(sample % 3) }).collect();
+    let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(u64::MAX));
+    shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
+
+    disk.set_capacity(Some(0));
+    (0..40).for_each(|look| shelf.fit_to_disk(RETRY_DISK_AFTER * look));
+    let slice_bytes: u64 = (0..SAMPLES).filter(is_slice).map(size).sum();
+    assert!(
+        disk.file_len(File::Data) < slice_bytes * 5 / 4,
+        "{} of {slice_bytes}",
+        disk.file_len(File::Data)
+    );
+    assert!((0..SAMPLES).filter(is_slice).all(|id| shelf.store.verify(id)));
+}
+
+#[test]
+fn the_room_of_a_slice_is_given_back_once_trainers_have_let_it_go() {
+    const SIZE: usize = 1 << 20;
+    let disk = MemoryDisk::new();
+    let store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
+    let mut shelf = shelf_wanting_a_slice(store, 4, SIZE, u64::MAX);
+    (0..4).for_each(|id| deliver(&mut shelf, id, SIZE, 0));
+    let share = Share { holdings: vec![Holding { sample: 0, due: Some(0) }], ..Share::NONE };
+    let (budget, pinned) = (Budget::Fixed(u64::MAX), &[0, 1, 2, 3]);
+    shelf.aim(Time::ZERO, Bearing { share, budget, pinned, outgoing_bytes: 4 * SIZE as u64 });
+    disk.set_capacity(Some(0));
+    shelf.fit_to_disk(Time::ZERO);
+    assert!(pinned.iter().all(|&id| shelf.store.verify(id)));
+
+    pinned.iter().for_each(|&id| shelf.intake.unpin(id));
+    (1..4).for_each(|look| shelf.fit_to_disk(RETRY_DISK_AFTER * look));
+    assert_eq!(disk.file_len(File::Data), SIZE as u64);
 }
