@@ -24,4 +24,4 @@ groups:
       - alert: ReshuffleDiskIsDamagingSamples
         expr: delta(reshuffle_worker_damaged_samples[15m]) > 0
         annotations:
-          summary: Samples on {{ $labels.worker }} failed their hash and were sent again; check its disk.
+          summary: Samples on {{ $labels.worker }} failed their hash and were sent again; unless it has just crashed, check its disk.

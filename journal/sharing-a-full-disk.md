@@ -30,10 +30,25 @@ samples of 64 bytes, and 70 kB a worker with large ones). And it waits for the n
 - A worker that never saw the reserve taken, because a neighbour always looked first, took all that was given back, epoch after epoch.
   Now a failed write of its own makes it careful too.
 - Cutting the file moves samples, a move needs a second record, and a full disk has no room for a batch of those. 40,000 samples of 500 bytes
-  stalled so. A batch is now as large as the holes in the index. With no hole at all, the samples at the file's very end are dropped and fetched again.
+  stalled so. A batch is now as large as the holes in the index.
 - With 120,000 samples of 64 bytes a worker fell silent for over 15 s. For each sample that found no room, the search for a victim passed
   over the whole readable slice. Those samples now sort last, and the search ends at the first.
 - The simulation caught samples being moved between listing their places and sending the list. A trainer would have asked again, but moves now come first.
+
+## What a check from outside found
+
+It let another process take every block as soon as it was freed.
+
+- With no hole in the index, the samples at the file's very end were dropped to make room, whatever they were. Five workers of six could then
+  not read their released slice until a sender came back. That way out is gone.
+- Without it, 40,000 samples of 700 bytes stalled with files of 11 MB for slices of 4.6. Small holes split a large sample into many pieces, whose record fits no hole in
+  the index; and since the file got no shorter, no more was given up. Now the last samples move first, so that every move counts, and
+  a cut that fell short is followed by giving up more. Those files then came down to their slices.
+- A worker kept room for its outgoing slice after its trainers had let that go, and a neighbour whose slice grew waited for ever.
+- A master that greeted the workers and then failed to save left them with no goal, so they held on to both slices.
+
+The index of tiny samples still keeps about the length that the whole layout gave it. With samples of 200 or 700 bytes, and 128 bytes for each on top,
+room for 1.3 corpora was enough in four runs of four, and room for 1.05 in none.
 
 ## Figures
 
