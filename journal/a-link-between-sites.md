@@ -36,6 +36,10 @@ Periods in seconds, with the two builds in turn and runs parted by semicolons. B
 
 The second row made me fear a loss at middling distances. The first, run for that reason, shows none.
 
+**I had claimed too much for one site.** At first only bursts were timed. A relay holds the first ones while its workers connect, and behind them stands a queue
+that never empties, so the shortest trip seen was that queue, and the window doubled for the first epoch. Seed 707905 of the simulation showed it, as too much sent
+again after a master's crash. Now the hello is timed too. The runs above were before that.
+
 ## What is left
 
 - **The kernel.** Those runs had `tcp_wmem` and `tcp_rmem` raised. With Linux's default of 4 MB to send, the same job took 11.9 s at 150 ms.

@@ -88,6 +88,12 @@ impl<S: Default> RelayLinks<S> {
         }
     }
 
+    /// When the link was dialled, if it has yet to be answered.
+    pub fn awaiting_since(&self, id: LinkId) -> Option<Time> {
+        let mut links = self.relays.iter().filter_map(|relay| relay.link.as_ref());
+        links.find(|link| link.id == id && !link.confirmed)?.pinged_at
+    }
+
     /// The link's state, if it is one of ours.
     pub fn heard(&mut self, now: Time, id: LinkId) -> Option<&mut S> {
         let link =

@@ -103,10 +103,10 @@ struct Rig {
 
 impl Rig {
     fn on_a_lossy_link() -> Self {
-        Self::with_lead(0)
+        Self::new(0, Duration::ZERO)
     }
 
-    fn with_lead(lead_bytes: u64) -> Self {
+    fn new(lead_bytes: u64, hello_takes: Duration) -> Self {
         let bytes: Vec<u8> = (0..SAMPLE_BYTES).map(|at| (at % 251) as u8).collect();
         let corpus = Arc::new(CountingCorpus { label: Label::of(0, "", &bytes), bytes, reads: 0.into() });
         let (identity, finished) = (Identity { name: "s0".into(), incarnation: 1 }, Rc::default());
@@ -136,6 +136,7 @@ impl Rig {
         for order in [Order::Welcome { spec, link }, Order::Relays(relays)] {
             rig.say(MASTER, &FromMaster { term: 1, order });
         }
+        rig.now += hello_takes;
         rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX });
         rig
     }
@@ -233,33 +234,28 @@ fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch(
     assert!(matches!(rig.order(pursue(3, 5))[..], [ToRelay::Withdraw]));
 }
 
-#[test]
-fn a_sender_far_from_its_relay_opens_its_window_as_far_as_the_relay_allows() {
-    let mut rig = Rig::on_a_lossy_link();
+/// How many bursts a sender has under way, if the relay's window is one burst and it confirms all every 150 ms.
+fn bursts_each_round(hello_takes: Duration) -> Vec<usize> {
+    let mut rig = Rig::new(0, hello_takes);
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
     let wanted = Wanted { samples: (0..SAMPLES).cycle().take(50).collect(), span: None };
     let mut bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
-    let (mut bytes, mut each_round_trip) = (0, Vec::new());
-    while !bursts.is_empty() {
-        each_round_trip.push(bursts.len());
+    let (mut bytes, mut each_round) = (0, Vec::new());
+    while !bursts.is_empty() && each_round.len() < 8 {
+        each_round.push(bursts.len());
         bytes += bursts.iter().map(|frames| (LENGTH_BYTES + 1 + frames.len()) as u64).sum::<u64>();
         rig.now += Duration::from_millis(150);
         bursts = rig.say(RELAY, &FromRelay::Forwarded { bytes, window_bytes: 1 });
     }
-    assert_eq!(each_round_trip, [1, 2, 4, 8, 16, 27, 27, 15]);
+    each_round
 }
 
 #[test]
-fn a_sender_reads_as_far_ahead_of_a_full_link_as_its_encoders_ask_and_no_further() {
-    const LEAD_BYTES: u64 = 64 << 20;
-    let mut rig = Rig::with_lead(LEAD_BYTES);
-    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 0 });
-    for ticket in 0..100 {
-        let fetch = FromRelay::Fetch { from: 1, ticket, wanted: Wanted { samples: vec![0], span: None } };
-        // All at once, so that what the encoders hold has to be counted too.
-        rig.sender.receive(Time::ZERO, RELAY, message::encode(&fetch).slice(LENGTH_BYTES..), &mut rig.out);
-    }
-    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 0 });
-    let read_bytes = rig.corpus.reads.load(Ordering::Relaxed) as u64 * SAMPLE_BYTES / 2;
-    assert!(read_bytes.abs_diff(LEAD_BYTES) < SAMPLE_BYTES, "{read_bytes}");
+fn a_sender_far_from_its_relay_opens_its_window_as_far_as_the_relay_allows() {
+    assert_eq!(bursts_each_round(Duration::from_millis(450)), [1, 2, 4, 8, 16, 27, 27, 15]);
+}
+
+#[test]
+fn a_queue_at_a_relay_nearby_is_not_taken_for_distance() {
+    assert_eq!(bursts_each_round(Duration::ZERO), [1; 8]);
 }

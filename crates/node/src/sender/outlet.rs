@@ -58,7 +58,10 @@ impl Sender {
     }
 
     pub(super) fn hear_relay(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
+        let dialled_at = self.relays.awaiting_since(link);
         let Some(outlet) = self.relays.heard(now, link) else { return };
+        // Every burst of a stream may wait in a queue, and be taken for distance. A hello never does.
+        dialled_at.into_iter().for_each(|dialled_at| outlet.pipe.time(now - dialled_at));
         match message::decode(body) {
             Ok(FromRelay::Forwarded { bytes, window_bytes }) => {
                 outlet.forwarded(now, bytes);
