@@ -199,29 +199,31 @@ fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow_but_never_a
 }
 
 #[test]
-fn small_uneven_side_information_is_given_back_though_all_that_is_freed_is_taken_at_once() {
-    const SAMPLES: SampleId = 18_000;
-    let size = |id: SampleId| 100 + u64::from(id).pow(4) / u64::from(SAMPLES).pow(3) / 5;
-    let (disk, is_slice) = (MemoryDisk::new(), |id: &SampleId| id.is_multiple_of(3));
+fn a_sample_whose_record_fits_no_hole_holds_a_cut_up_only_until_more_is_given_back() {
+    const SAMPLES: SampleId = 1000;
+    const SIZE: usize = 10_000;
+    let disk = MemoryDisk::new();
     let mut store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
-    for id in (0..SAMPLES).map(|number| number * 7919 % SAMPLES) {
-        let (label, bytes) = sample(id, size(id) as usize);
+    // Side information goes by rising id, which leaves scattered holes in the index.
+    for (label, bytes) in (2..SAMPLES).map(|number| sample(2 + number * 379 % (SAMPLES - 2), SIZE)) {
         store.put(&label, &bytes).unwrap();
     }
-    let mut shelf = Shelf::new(store, SizeProfile::of(SAMPLES, size));
-    let holdings = (0..SAMPLES).map(|sample| Holding { sample, due: Some(sample % 3) }).collect();
+    for (id, key) in [(0, "k".repeat(1000)), (1, "k".into())] {
+        store.put(&Label::of(id, key, &[7; SIZE]), &[7; SIZE]).unwrap();
+    }
+    disk.set_capacity(Some(0));
+    let end = (SAMPLES..).find(|&id| store.put(&sample(id, 0).0, &[]).is_err()).unwrap();
+    let mut shelf = Shelf::new(store, SizeProfile::of(end, |_| SIZE as u64));
+    let due = |sample| Some(u32::from((2..SAMPLES).contains(&sample)));
+    let holdings = (0..end).map(|sample| Holding { sample, due: due(sample) }).collect();
     let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(u64::MAX));
     shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
 
-    disk.set_capacity(Some(0));
-    (0..40).for_each(|look| shelf.fit_to_disk(RETRY_DISK_AFTER * look));
-    let slice_bytes: u64 = (0..SAMPLES).filter(is_slice).map(size).sum();
-    assert!(
-        disk.file_len(File::Data) < slice_bytes * 5 / 4,
-        "{} of {slice_bytes}",
-        disk.file_len(File::Data)
-    );
-    assert!((0..SAMPLES).filter(is_slice).all(|id| shelf.store.verify(id)));
+    shelf.fit_to_disk(Time::ZERO);
+    assert_eq!(disk.file_len(File::Data), u64::from(SAMPLES - 1) * SIZE as u64);
+    (1..20).for_each(|look| shelf.fit_to_disk(RETRY_DISK_AFTER * look));
+    assert_eq!(disk.file_len(File::Data), 2 * SIZE as u64);
+    assert!(shelf.store.verify(0) && shelf.store.verify(1));
 }
 
 #[test]
