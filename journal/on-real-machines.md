@@ -1,6 +1,6 @@
 # On real machines: throughput, and faults under load
 
-In the order in which they were run. The latest figures are [at the end](#once-more-at-8b1d90b).
+In the order in which they were run. The latest figures are [at the end](#the-latest-at-96e4849).
 
 ## The set-up
 
@@ -152,37 +152,47 @@ program. **One run, 27 epochs, 1,614,720 samples read: no breach**, with no refe
 | a worker machine cut off, destroyed, and evicted after 30 s | 39.1 s, 2,021 MB, then 8.7 and 7.2 s |
 | the leading master's machine destroyed | 15.5 s, 1,157 MB |
 
-## Once more, at `8b1d90b`
+At `8b1d90b`, on another set whose single pairs carried 0.52 to 1.48 Gbit/s, four carried 4.0 to 4.2 times their average but 2.7 to 2.9 times the
+fastest, under the aim of 3. That set sustained 4.5 Gbit/s and not 5. The same faults found no breach in 27 epochs; the median period was 6.5 s and the worst 43.3 s.
 
-A new set of machines of the same sizes, with the same command and settings. **From one to four**, with 14,400 samples and no cap:
+## The latest, at `96e4849`
+
+A new set of machines of the same sizes, with the same command and settings, and `RESHUFFLE_SEED` from 0 to 2 where a row has three runs. This set was
+faster and more even than the last two. No older commit ran on it, so the figures do not tell faster machines from faster code.
+
+**From one to four**, with 14,400 samples and no cap:
 
 | senders and relays | periods, s | link, Gbit/s | first epoch, s |
 |---|---|---|---|
-| 1 and 1, each of the four pairs | 14.0, 14.5; 39.1, 32.6; 12.3, 12.3; 23.3, 22.6 | 1.28; 0.52; 1.48; 0.79 | 56 to 141 |
-| 4 and 4 | 4.13, 4.12, 4.44; 4.48, 4.41, 4.61; 5.20, 4.15, 4.23 | 4.31; 4.05; 4.02 | 15 to 16 |
+| 1 and 1, each of the four pairs | 11.5, 13.0; 12.8, 11.8; 12.7, 12.3; 11.4, 10.8 | 1.48; 1.48; 1.46; 1.64 | 50 to 72 |
+| 4 and 4 | 3.50, 3.09, 3.03; 3.26, 2.98, 2.84; 3.30, 2.98, 2.91 | 5.68; 6.02; 5.95 | 11 to 15 |
 
-Four carried **4.2, 4.0 and 4.0 times** what the four pairs averaged alone. Against the fastest pair that is 2.9, 2.7 and 2.7 times, under the aim of 3,
-where the four pairs' own rates add up to 2.7 times. An epoch was 2,277 MB on the link, but for 2,319 and 2,307 MB on the slowest pair.
+Four carried **3.8, 4.0 and 3.9 times** what the four pairs averaged alone, and 3.5, 3.7 and 3.6 times what the fastest did. An epoch was 2,276 or 2,277 MB
+on the link in every run.
 
-**The highest cap** was 4.5 Gbit/s, a step below the last set's. The two commits were not run on the same machines, so this does not tell
-slower machines from slower code. With 28,800 samples the gain was 6.30 in every epoch after the first.
+**The highest cap** was 6.5 Gbit/s. With 28,800 samples the gain was 6.30 in every epoch after the first.
 
 | cap | time of the bytes | periods, s | worst over it | first epoch, over a pass |
 |---|---|---|---|---|
-| **4.5 Gbit/s** | 8.10 s | 8.89, 8.82, 8.81; 8.79, 8.69, 8.61; 8.68, 8.93, 8.54 | **10%** | 3 to 4% |
-| 5 Gbit/s | 7.29 s | 8.44, 8.48, 8.14 | 16%: not sustained | 27% |
+| 4.5 Gbit/s | 8.10 s | 8.50, 8.30, 8.22 | 5% | 20%, in the one run that had to index the corpus |
+| 5.5 Gbit/s | 6.62 s | 7.00, 6.85, 6.77 | 6% | 2% |
+| **6.5 Gbit/s** | 5.60 s | 6.27, 6.00, 5.89; 6.05, 6.00, 5.92; 6.12, 6.02, 6.09 | **12%** | 3 to 4% |
+| 7 Gbit/s | 5.20 s | 6.20, 6.39, 6.33 | 23%: not sustained | 4% |
 
-**Faults**, on the same machines, set up as in the run before. **One run, 27 epochs, 1,614,720 samples read: no breach**, with no reference
-and no looks at disks. After the first epoch, the median period was 6.5 s and the worst 43.3 s.
+**Faults**, on the same machines, set up as in the run before. This time the record also had the master's status every second, and a look at every
+worker's folder every two, so the checker judged terms, membership and the disk budget too. It still had no reference.
+**One run, 47 epochs, 2,765,280 samples read, 53,320 looks at disks: no breach.** After the first epoch, the median period was 6.3 s and the worst 42.3 s.
 
 | fault | the epoch that it struck |
 |---|---|
-| power cut on one worker machine | 6.6 s, 1,187 MB |
-| two worker machines cut off both ways, 10 s | 16.9 s, 1,191 MB |
-| one cut off one way, 10 s | 18.7 s, 1,165 MB |
-| a machine's disk capped at 15 MiB/s | 11.7 s, 1,153 MB |
-| a relay cut off from the workers one way, 10 s | 12.7 s, 1,429 MB |
-| power cut on all three masters and etcd | 13.7 s, 1,199 MB |
-| power cut on all 30, with trainers that go back | 43.3 s, 7,158 MB, and a normal epoch next |
-| a worker machine cut off, destroyed, and evicted after 30 s | 40.6 s, 2,002 MB, then 8.8 and 7.1 s |
-| the leading master's machine destroyed | 9.8 s, 1,172 MB |
+| power cut on one worker machine, 2 s | 7.3 s, 1,178 MB |
+| two worker machines cut off both ways, 10 s | 15.5 s, 1,158 MB |
+| one cut off one way, 10 s | 20.2 s, 1,152 MB |
+| a machine's disk capped at 15 MiB/s, 12 s | 9.5 s, 1,152 MB, then 6.8 s |
+| a relay cut off from the workers one way, 10 s | 11.8 s, 1,289 MB, then 7.4 s |
+| power cut on all three masters and etcd, 2 s | 13.0 s, 1,155 MB |
+| power cut on all 30, 2 s, with trainers that go back | 42.3 s, 6,330 MB, and a normal epoch next |
+| a worker machine cut off, destroyed, and evicted after 30 s | 38.4 s, 2,030 MB, then 8.5 and 7.2 s |
+| the leading master's machine destroyed | 15.1 s, 1,152 MB |
+
+After the power cut on all 30, every worker dropped 10 to 46 samples that were not yet durable.

@@ -71,23 +71,27 @@ Only `ring` was run at this size on the baseline commit itself.
 
 ## Other jobs
 
-At `8b1d90b` on machines of 8 cores, a seed each, unless it says otherwise.
+At `96e4849`, three runs each on three machines of 8 cores, with seeds 1 to 3, unless it says otherwise.
 
 | flags for `reshuffle bench` | gain | period |
 |---|---|---|
-| `--workers 1000 --samples 120000 --sample-size 32000 --rate 426.67Mbit --epochs 9`, two runs, and two at `40755d5` | 6.30 | median 11.89 to 12.01 s, worst 12.18; up in 1.9 s; worker 11 MB, master 21 MB |
-| `--workers 240 --samples 240000 --sample-size 16000 --sigma 1 --rate 427Mbit --epochs 7`, three runs at `40755d5` | 6.13 | median 12.05 to 12.14 s, worst 12.22, where the bytes need 11.7; it was 14.3 to 14.5 s at `717252a` |
-| `SCALED --scheme lookahead`, three runs of 7 epochs at `40755d5` | 4.80 | median 15.2 to 15.3 s, worst 15.4 |
-| `SCALED --train-s 15 --release`, three runs | 6.14 to 6.17 | worst waits of 0.50, 0.90 and 0.04 s; 31 of 36 under 0.1 s |
-| `SCALED --train-s 15 --disk 120MB`, one run of 7 epochs on 32 cores | 6.29 | worst wait 0.01 s |
+| `SCALED` | 6.29 | median 11.61, 11.71, 11.72 s; worst 11.998, 11.95, **14.83**; 2 of 36 over 12.0 |
+| `--workers 1000 --samples 120000 --sample-size 32000 --rate 426.67Mbit --epochs 9` | 6.30 | median 11.88 to 11.98 s, worst 12.07; up in 1.5 to 1.8 s; worker 11 MB, master 21 MB |
+| `--workers 240 --samples 240000 --sample-size 16000 --sigma 1 --rate 427Mbit --epochs 7` | 6.13 | median 12.17 to 12.25 s, worst 12.34, where the bytes need 11.7; it was 14.3 to 14.5 s at `717252a` |
+| `SCALED --scheme lookahead`, 5 epochs | 4.81 to 4.82 | median 15.3 to 15.4 s, worst 15.5 |
+| `SCALED --train-s 15 --release`, 7 epochs | 6.23 to 6.25; 6.14 to 6.17 over 13 epochs at `8b1d90b` | worst waits of 0.22, **1.05** and under 0.01 s; 15 of 18 under 0.1 s |
+| `SCALED --train-s 15 --disk 120MB`, 7 epochs, a quarter of the stores on a second file system for want of room | 6.30 | worst wait 0.01 s |
 | `--workers 240 --samples 57600 --sample-size 32000 --rate 205Mbit --epochs 6 --first-epoch 1000`, one run at `717252a` | 6.28 | 11.62 s, worst 11.63 |
-| `--workers 240 --samples 18000000 --sample-size 64 --epochs 4`, two runs, and two at `40755d5` | 2.65 | median 25 to 32 s, worst 32.4; the first epoch 58 to 75 s; master 11 MB, 6 files a worker |
+| `--workers 240 --samples 18000000 --sample-size 64 --epochs 3` | 2.65 | 24.3 to 32.4 s; the first epoch 77 to 89 s (58 to 75 s on other machines at `8b1d90b` and `40755d5`); master 11 MB, 6 files a worker |
+
+**The figures in bold miss their aims** of 12.0 s and 1 s. The slow epochs had the same bytes as the others. In the two of `SCALED` (12.51 and 14.83 s, one after
+the other) workers fell silent and were heard again within a second, as they would on [a disk that stalls](a-disk-that-stalls.md). The disk was not traced, so that is a guess.
 
 **On one machine of 32 cores the job of 1,000 workers misses its 13 s:** 12.07 to 13.77 s at `613bc34`, where `76ec60f` took 11.64 to 11.91 s straight
 afterwards (one run each). The wait was at most 11.55 s, so the time goes between a release and the last trainer's request. The cause is not known. The
 client's thread for closing files is a suspect, since `bench` has all its trainers in one process.
 
-With those 18 million samples, a replacement master has the stream moving again after 2.5 to 3.8 s (`benchmarks/resume.py`, six replacements).
+With those 18 million samples, a replacement master has the stream moving again after 3.1 to 4.7 s (`benchmarks/resume.py`, six replacements on three machines).
 
 That job took 43 to 48 s at `717252a`, and 57 to 63 s once there were cohorts, until [tiny samples](tiny-samples.md) were looked into. On the way I left cohorts out for
 them, on the strength of a profile with stores in memory; on a disk that took 84 to 117 s.
@@ -97,20 +101,22 @@ With 18 million samples the first period was 70 s on 8 cores. The largest single
 
 ## What faults cost
 
-`benchmarks/faults.py` at `8b1d90b` on three machines of 8 cores; each figure is one run, against that run's own fault-free epochs.
+`benchmarks/faults.py` at `96e4849`, each row on three machines of 8 cores with `RESHUFFLE_SEED` 1 to 3. Each figure is one run, against that run's own fault-free epochs.
 
-| fault | link bytes | time | six epochs later, the worse of bytes and time |
+| fault | link bytes, at worst | time | six epochs later, the worse of bytes and time |
 |---|---|---|---|
-| 1% loss | 1.038x | 1.02x, 1.02x, 1.01x | 1.000x in all |
-| 1% loss, 1 MB samples, 24 workers | 1.019x; `plan` off by 0.1% | 1.01x, 1.02x, 1.02x | 0.999x |
-| a worker wiped | 1.029x | 1.01x, 1.01x, 1.00x | 1.000x |
-| a worker paused for a period | 1.000x | the others 0.98x to 0.99x | 1.000x |
-| the master killed | 1.008x | up to 0.18 s more | 1.000x |
-| the master killed, with a standby | 1.000x | 2.6 to 3.3 s more | 1.000x |
-| a worker leaves (1.30% of samples move) | 1.102x | 1.10x, 1.09x, 1.09x | **1.034x**, 1.000x, 1.000x |
-| a worker joins (1.30%) | 1.104x | 1.09x, 1.08x, 1.09x | 1.000x |
-| 1,000 workers: loss, a wipe and a master crash at once, two runs | 1.071x | 1.09x, 1.12x | 1.020x at worst |
+| 1% loss | 1.038x | 1.04x, **1.33x**, 1.09x | 1.004x at worst |
+| 1% loss, 1 MB samples, 24 workers | 1.026x; `plan` off by under 0.1% | 1.02x in all | 1.002x |
+| a worker wiped | 1.029x | 1.03x, 1.03x, 1.02x | 1.004x |
+| a worker paused for a period | 1.001x | the others 0.995x, 1.045x, 1.050x | 1.004x |
+| the master killed | 1.008x | up to 0.31 s more | 1.000x |
+| the master killed, with a standby | 1.000x | 2.8 to 2.9 s more | 1.000x |
+| a worker leaves (1.24 to 1.28% of samples move) | 1.101x | 1.12x, 1.09x, 1.10x | 1.000x |
+| a worker joins (the same) | 1.104x | 1.10x in all | 1.003x |
+| 1,000 workers: loss, a wipe and a master crash at once | 1.070x | 1.08x, 1.10x, 1.09x | 1.000x |
 
-The aim of 1.03 is on the bytes, which were back to 1.000x in every run. The figure in bold is time, on a machine whose epochs then took 11.6 to 13.2 s for the same bytes. Three runs at `40755d5`, half an hour before, stayed under 1.004x in both.
+**The figure in bold misses the aim of 1.10.** It is one epoch of 15.7 s; the other eleven with loss took 12.0 to 12.9 s for the same bytes. The cause is not known.
+The pause row is at its aim of 1.05 with nothing to spare. At `8b1d90b` these two rows were at most 1.02x and 0.99x, on other machines.
+There, one run was still at 1.034x in time six epochs after a worker left, on a machine whose epochs then took 11.6 to 13.2 s for the same bytes.
 
 At `08428c4` a machine with a slow disk paid 1.061x the bytes and 1.26x the time for 1% loss, because [repairs had a timer](parity-against-resending.md).
