@@ -132,6 +132,15 @@ def test_a_data_file_deleted_under_a_running_worker_is_replaced(up, corpus):
     assert_whole(cluster.epoch(1), corpus)
 
 
+def test_an_index_deleted_under_a_running_worker_is_replaced(up, corpus):
+    cluster = up(3)
+    cluster.epoch(0)
+    index = Path(cluster.nodes["w1"]["dir"], "reshuffle.index")
+    index.unlink()
+    wait_until(index.exists, "w1 has noticed that it would hold nothing after a restart")
+    assert_whole(cluster.epoch(1), corpus)
+
+
 @pytest.mark.parametrize("lose_record", [False, True])
 def test_a_new_master_resumes_the_epoch_and_resends_nothing(up, tmp_path, lose_record):
     corpus = write_corpus(tmp_path / "larger", 499, 16_000)

@@ -63,7 +63,7 @@ pub fn run(args: Args) -> Result<()> {
     })?;
 
     let age_of = |unix_time| UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(unix_time);
-    let watched = [data_file.clone(), socket];
+    let watched = [data_file.clone(), disk.index_path(), socket];
     let config = WorkerConfig {
         identity,
         masters,

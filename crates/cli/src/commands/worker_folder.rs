@@ -25,7 +25,7 @@ pub struct Watched<M> {
 }
 
 impl<M> Watched<M> {
-    pub fn new(worker: M, paths: [PathBuf; 2]) -> Self {
+    pub fn new(worker: M, paths: [PathBuf; 3]) -> Self {
         let inode = |path: &PathBuf| fs::metadata(path).map_or(0, |file| file.ino());
         let files = paths.into_iter().map(|path| (path.clone(), inode(&path))).collect();
         Self { worker, files, look_at: Time::ZERO }

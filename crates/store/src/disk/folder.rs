@@ -61,6 +61,10 @@ impl FolderDisk {
     }
 
     /// The absolute path of the file that trainers read.
+    pub fn index_path(&self) -> PathBuf {
+        self.dir.join(INDEX)
+    }
+
     pub fn data_path(&self) -> PathBuf {
         self.dir.join(DATA)
     }
