@@ -234,28 +234,42 @@ fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch(
     assert!(matches!(rig.order(pursue(3, 5))[..], [ToRelay::Withdraw]));
 }
 
-/// How many bursts a sender has under way, if the relay's window is one burst and it confirms all every 150 ms.
-fn bursts_each_round(hello_takes: Duration) -> Vec<usize> {
+fn window_bytes_of(bursts: &[Bytes]) -> impl Iterator<Item = u64> {
+    bursts.iter().map(|frames| (LENGTH_BYTES + 1 + frames.len()) as u64)
+}
+
+/// A sender with 100 bursts to send, and those that fit the relay's window.
+fn busy_sender(hello_takes: Duration, window_bytes: u64) -> (Rig, Vec<Bytes>) {
     let mut rig = Rig::new(0, hello_takes);
-    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes });
     let wanted = Wanted { samples: (0..SAMPLES).cycle().take(50).collect(), span: None };
-    let mut bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
-    let (mut bytes, mut each_round) = (0, Vec::new());
-    while !bursts.is_empty() && each_round.len() < 8 {
-        each_round.push(bursts.len());
-        bytes += bursts.iter().map(|frames| (LENGTH_BYTES + 1 + frames.len()) as u64).sum::<u64>();
-        rig.now += Duration::from_millis(150);
-        bursts = rig.say(RELAY, &FromRelay::Forwarded { bytes, window_bytes: 1 });
-    }
-    each_round
+    let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
+    (rig, bursts)
 }
 
 #[test]
 fn a_sender_far_from_its_relay_opens_its_window_as_far_as_the_relay_allows() {
-    assert_eq!(bursts_each_round(Duration::from_millis(450)), [1, 2, 4, 8, 16, 27, 27, 15]);
+    let (mut rig, mut bursts) = busy_sender(Duration::from_millis(450), 1);
+    let (mut bytes, mut each_round_trip) = (0, Vec::new());
+    while !bursts.is_empty() {
+        each_round_trip.push(bursts.len());
+        bytes += window_bytes_of(&bursts).sum::<u64>();
+        rig.now += Duration::from_millis(150);
+        bursts = rig.say(RELAY, &FromRelay::Forwarded { bytes, window_bytes: 1 });
+    }
+    assert_eq!(each_round_trip, [1, 2, 4, 8, 16, 27, 27, 15]);
 }
 
 #[test]
 fn a_queue_at_a_relay_nearby_is_not_taken_for_distance() {
-    assert_eq!(bursts_each_round(Duration::ZERO), [1; 8]);
+    let (window_bytes, mut bytes) = (2 * SAMPLE_BYTES, 0);
+    let (mut rig, mut waiting) = busy_sender(Duration::from_millis(1), window_bytes);
+    // The relay holds the first bursts while its workers connect, and then passes them on one by one.
+    rig.now += Duration::from_millis(500);
+    for _ in 0..50 {
+        assert_eq!(waiting.len(), 4);
+        bytes += window_bytes_of(&[waiting.remove(0)]).sum::<u64>();
+        rig.now += Duration::from_millis(20);
+        waiting.extend(rig.say(RELAY, &FromRelay::Forwarded { bytes, window_bytes }));
+    }
 }
