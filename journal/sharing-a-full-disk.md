@@ -40,7 +40,8 @@ samples of 64 bytes, and 70 kB a worker with large ones). And it waits for the n
 It let another process take every block as soon as it was freed.
 
 - With no hole in the index, the samples at the file's very end were dropped to make room, whatever they were. Five workers of six could then
-  not read their released slice until a sender came back. That way out is gone.
+  not read their released slice until a sender came back. Giving room back now drops no sample of a slice.
+  That left a file whose index was exactly full never cut, which I had waved through by weakening its test. So the index keeps 512 bytes for moves alone.
 - Without it, 40,000 samples of 700 bytes stalled with files of 11 MB for slices of 4.6. Small holes split a large sample into many pieces, whose record fits no hole in
   the index; and since the file got no shorter, no more was given up. Now the last samples move first, so that every move counts, and
   a cut that fell short is followed by giving up more. Those files then came down to their slices.

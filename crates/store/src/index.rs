@@ -21,6 +21,8 @@ const GROWTH_BYTES: u64 = 4 * PAGE_BYTES;
 const RUN_BYTES: u64 = 64 << 10;
 /// Room that is set aside counts against the allowance for bookkeeping, so each cohort gets little.
 const MIN_COHORT_RUNS_A_FILE: u64 = 1024;
+/// A few second records, with which a data file can be cut back until there is room for more.
+const FOR_MOVES_BYTES: u64 = 512;
 const MAX_WAITING_RECORDS: usize = 4096;
 const MAX_FILE_BYTES: u64 = u32::MAX as u64 * CELL_BYTES;
 
@@ -29,6 +31,8 @@ pub(crate) struct Index {
     pub space: Space,
     /// What is left of the room set aside for each cohort. In `space` it counts as taken.
     cohort_runs: BTreeMap<Departure, Range<u64>>,
+    /// Likewise, so that new samples never take the last room in a file that cannot grow.
+    for_moves: Option<u64>,
     to_write: BTreeMap<Slot, Vec<u8>>,
     /// Applied before `to_write`, which may have reused the cells.
     to_erase: Vec<Slot>,
@@ -64,7 +68,8 @@ impl Index {
     pub fn new(disk: &dyn Disk) -> io::Result<Self> {
         let len = disk.len(File::Index)?.min(MAX_FILE_BYTES);
         let space = Space::new(len - len % CELL_BYTES);
-        Ok(Self { space, cohort_runs: BTreeMap::new(), to_write: BTreeMap::new(), to_erase: Vec::new() })
+        let (cohort_runs, for_moves, to_write, to_erase) = Default::default();
+        Ok(Self { space, cohort_runs, for_moves, to_write, to_erase })
     }
 
     pub fn insert(&mut self, disk: &mut dyn Disk, record: &Record, cohort: Departure) -> io::Result<Slot> {
@@ -111,8 +116,18 @@ impl Index {
         Some(run.start - len)
     }
 
+    pub fn keep_room_for_moves(&mut self) {
+        if self.for_moves.is_none() {
+            // Best at the end, where it parts no records.
+            let last = self.space.end().saturating_sub(FOR_MOVES_BYTES);
+            let is_free = self.space.claim(last, FOR_MOVES_BYTES);
+            self.for_moves = if is_free { Some(last) } else { self.space.take_whole(FOR_MOVES_BYTES) };
+        }
+    }
+
     /// Makes holes of the room that is set aside.
     pub fn close_runs(&mut self) {
+        self.for_moves.take().into_iter().for_each(|offset| self.space.release(offset, FOR_MOVES_BYTES));
         for run in mem::take(&mut self.cohort_runs).into_values() {
             self.space.release(run.start, run.end - run.start);
         }

@@ -81,6 +81,7 @@ impl Store {
     }
 
     fn vacate_data_from(&mut self, limit: u64) -> io::Result<()> {
+        self.index.close_runs();
         // The tail's holes, and what each move leaves behind there, stay claimed until the end.
         let mut vacated = self.space.claim_from(limit);
         let mut in_the_way = self.held.select(|_, extents| reaches_beyond(extents, limit));

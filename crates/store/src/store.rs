@@ -289,6 +289,7 @@ impl Store {
     /// Makes checked and written bytes a held sample.
     pub(crate) fn commit(&mut self, label: &Label, extents: &[(u64, u64)], cohort: Cohort) -> io::Result<()> {
         let slot = self.write_record(label.sample, label.hash, label.key.clone(), extents, cohort);
+        self.index.keep_room_for_moves();
         self.index_is_starved = slot.is_err();
         let slot = slot.inspect_err(|_| self.cut_unused_tail())?;
         self.held.insert(label.sample, slot, extents);

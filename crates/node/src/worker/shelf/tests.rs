@@ -175,7 +175,7 @@ fn a_worker_alone_keeps_its_layout_on_a_disk_that_only_just_holds_it() {
 }
 
 #[test]
-fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow_but_never_at_the_slices_expense() {
+fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow() {
     const SIZE: usize = 500;
     for index_holes in [0, 10] {
         let disk = MemoryDisk::new();
@@ -193,7 +193,7 @@ fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow_but_never_a
         let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(2 << 20));
         shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
         shelf.fit_to_disk(Time::ZERO);
-        assert!(index_holes == 0 || disk.file_len(File::Data) <= u64::from(end) * SIZE as u64);
+        assert!(disk.file_len(File::Data) <= u64::from(end) * SIZE as u64, "with {index_holes} holes");
         assert!((0..end).all(|id| shelf.store.verify(id)), "with {index_holes} holes");
     }
 }
