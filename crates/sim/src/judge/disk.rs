@@ -101,11 +101,16 @@ impl DiskWatch {
 
     pub fn damage(&mut self, harm: impl FnOnce()) {
         let before = self.visible();
+        // A sample whose bytes were flipped earlier has a record to lose too.
+        let unflipped = self.damage.undone(&before).next().expect("one undoes every flip");
         harm();
         let after = self.visible();
         self.damage.note(&before, &after);
-        let with_damaged_index = Snapshot { index: after.index, ..before.clone() };
-        self.damage.note_lost_records(&self.recover(&before) - &self.recover(&with_damaged_index));
+        for data in [unflipped.data, before.data.clone()] {
+            let intact = Snapshot { data, ..before.clone() };
+            let with_damaged_index = Snapshot { index: after.index.clone(), ..intact.clone() };
+            self.damage.note_lost_records(&self.recover(&intact) - &self.recover(&with_damaged_index));
+        }
     }
 
     /// What would come through a power cut that loses every unsynced write.
