@@ -48,6 +48,9 @@ It let another process take every block as soon as it was freed.
 - A worker kept room for its outgoing slice after its trainers had let that go, and a neighbour whose slice grew waited for ever.
 - A master that greeted the workers and then failed to save left them with no goal, so they held on to both slices.
 
+Room for one epoch's slices is not always enough. As a third worker joined two, one of those was wiped. It needed its old half of the corpus again while the
+others held their new thirds, and with room for 1.05 corpora the job waited. The promise now names the larger of each worker's two slices.
+
 The index of tiny samples still keeps about the length that the whole layout gave it. With samples of 200 or 700 bytes, and 128 bytes for each on top,
 room for 1.3 corpora was enough in four runs of four, and room for 1.05 in none.
 
