@@ -154,3 +154,16 @@ A trainer's slice also kept the data file open. If that was deleted, its blocks 
 waited. It is now [closed soon after a read](a-client-that-holds-nothing.md).
 
 Workers that share one file system could still starve each other, until they [learnt to leave room](sharing-a-full-disk.md).
+
+## The latest check by other hands
+
+It had a rig and a checker of its own, and kept a proxy on every link. At `96e4849` it made 33 runs of up to 16 workers, with 5,876 epochs and 64 million samples
+hashed, under some 3,000 faults: kills, pauses, cut links, power cuts, wiped, old, damaged and full disks, round trips of 100 to 300 ms, and a failing S3.
+No byte or slice was wrong, no release early, and no disk over its budget.
+
+On the commits just before, it found [three faults in giving room back](sharing-a-full-disk.md#what-a-check-from-outside-found), and a master that exited on a full disk.
+At that commit it found that a deleted index went unnoticed. These are mended. Three cases that cost time or bytes are stated in
+[promises.md](../docs/promises.md) instead: a master that restarts on a full disk, a restart during a jump, and a crash in the instant after a release.
+Of 162 tiny jobs that drew no warning, one showed an epoch at 0.51 of uncoded, because its relay counted the next stream early.
+
+Eleven more runs at `2136071` found no wrong byte or slice. One stalled, with [room for only one epoch's slices](sharing-a-full-disk.md).

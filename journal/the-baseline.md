@@ -12,18 +12,19 @@ are AMD EPYC VMs with one virtual disk (ext4) under all 240 workers. Every sampl
 
 | commit | gain | median period, s | worst period, s | over 12.0 s | workers' CPU, s | sender's memory |
 |---|---|---|---|---|---|---|
-| `6aadb5f` | 6.29 | 15.63, 13.57, 13.53 | 17.91, 17.34, 16.68 | 31 of 36 | 570, 436, 422 | 166 MB |
-| `8b1d90b` | 6.29 | 11.48, 11.49, 11.50 | 12.33, 12.50, 12.21 | 10 of 36 | 305, 285, 311 | 59 to 63 MB |
+| `6aadb5f` | 6.29 | 15.87, 13.64, 13.08 | 17.81, 15.87, 15.32 | 29 of 36 | 556, 411, 399 | 164 to 174 MB |
+| `2136071` | 6.29 | 11.51, 11.49, 11.50 | 12.31, 12.13, 12.52 | 10 of 36 | 283, 276, 276 | 61 to 63 MB |
 
-That kind of machine has [a disk that stalls](a-disk-that-stalls.md), where a bare loop of the same writes takes up to 15.1 s an epoch. On another of
-them the baseline's worst periods were 13.6 to 17.0 s, and those of `08428c4` 12.9 to 13.2 s. Elsewhere, `8b1d90b` with a seed a run:
+That kind of machine has [a disk that stalls](a-disk-that-stalls.md), where a bare loop of the same writes takes up to 15.1 s an epoch. On others of
+them the worst periods were 12.9 to 13.2 s at `08428c4`, and 12.2 to 12.5 s at `8b1d90b`. Elsewhere, with a seed a run:
 
-| machine | median period, s | worst period, s |
+| machine, commit | median period, s | worst period, s |
 |---|---|---|
-| one of 32 cores, three runs | 11.42, 11.41, 11.43 | 11.58, 11.64, 11.52 |
-| three of 8 cores | 11.57, 11.60, 11.59 | 11.72, 11.73, 11.68 |
+| one of 32 cores, three runs, `2136071` | 11.42, 11.42, 11.42 | 11.50, 11.50, 11.44 |
+| three of 8 cores, `96e4849` | 11.61, 11.71, 11.72 | 11.998, 11.95, **14.83** |
+| three others of 8 cores, `8b1d90b` | 11.57, 11.60, 11.59 | 11.72, 11.73, 11.68 |
 
-**So the aim of every period under 12.0 s is met in all six runs on these machines, and in none of the three on the first.**
+**So the aim of every period under 12.0 s is met in eight of these nine runs, and in none of the three on the first machine.**
 
 Before the disk was understood, `717252a` could not be told from the baseline: medians of 12.75 to 13.57 s, and 16.53 s at worst.
 
@@ -87,9 +88,9 @@ At `96e4849`, three runs each on three machines of 8 cores, with seeds 1 to 3, u
 **The figures in bold miss their aims** of 12.0 s and 1 s. The slow epochs had the same bytes as the others. In the two of `SCALED` (12.51 and 14.83 s, one after
 the other) workers fell silent and were heard again within a second, as they would on [a disk that stalls](a-disk-that-stalls.md). The disk was not traced, so that is a guess.
 
-**On one machine of 32 cores the job of 1,000 workers misses its 13 s:** 12.07 to 13.77 s at `613bc34`, where `76ec60f` took 11.64 to 11.91 s straight
-afterwards (one run each). The wait was at most 11.55 s, so the time goes between a release and the last trainer's request. The cause is not known. The
-client's thread for closing files is a suspect, since `bench` has all its trainers in one process.
+On one machine of 32 cores the job of 1,000 workers once missed its 13 s, with 12.07 to 13.77 s at `613bc34`. Part of that, at least, was
+[a thread for each slice](a-client-that-holds-nothing.md) in `bench`'s trainers. At `2136071` three runs there had medians of 11.55 to 11.62 s, and 11.64 at worst. On another such machine,
+three runs of 7 epochs in turn, the medians went from 11.79, 11.87 and 11.85 s (`c2f45f7`) to 11.67, 11.72 and 11.79 s (`96e4849`), so there the slowdown had been small.
 
 With those 18 million samples, a replacement master has the stream moving again after 3.1 to 4.7 s (`benchmarks/resume.py`, six replacements on three machines).
 
