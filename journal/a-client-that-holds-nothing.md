@@ -27,7 +27,7 @@ At 16,000 bytes the share is 66%: 21 microseconds a sample against 14. That is t
 Python layer, and small beside decoding any sample.
 
 Against a real worker, three runs of `python benchmarks/read_rate.py` on a release build of d32f14d gave 93% each, on an idle
-32-core AMD EPYC VM (2.8 to 2.9 GB/s against 3.0 to 3.1; the worst single round was 88%). Earlier versions gave 91% to 95%, and
+32-core AMD EPYC VM (2.8 to 2.9 GB/s against 3.0 to 3.1; the worst single round was 88%). At `2136071` three gave 94% to 95%. Earlier versions gave 91% to 95%, and
 on a busy machine a round once fell to 63%.
 
 **Keeping the files open, for a moment.** For tiny samples a slice came to keep both files, and to open them afresh if they were
