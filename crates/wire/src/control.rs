@@ -30,6 +30,14 @@ impl JobState {
     pub fn serial(&self) -> u64 {
         self.release.as_ref().map_or(0, |release| release.serial)
     }
+
+    /// Takes the release that a [`Directive`] tells of, if any. Its roster must have been taken first.
+    pub fn hear_release(&mut self, told: Option<(u64, Epoch, Option<Membership>)>) {
+        if let Some((serial, epoch, members)) = told {
+            let members = members.unwrap_or_else(|| self.roster.members.clone());
+            self.release = Some(Release { serial, epoch, members });
+        }
+    }
 }
 
 /// The membership of epochs not yet released.

@@ -92,10 +92,7 @@ impl Course {
         if let Some(roster) = roster {
             self.state.roster = roster;
         }
-        if let Some((serial, epoch, members)) = release {
-            let members = members.unwrap_or_else(|| self.state.roster.members.clone());
-            self.state.release = Some(Release { serial, epoch, members });
-        }
+        self.state.hear_release(release);
         self.goal = goal.filter(Goal::is_reachable);
 
         let aim = Aim {

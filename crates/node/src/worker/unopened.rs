@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshuffle_store::{Disk, OpenError, Store};
-use reshuffle_wire::control::{Directive, GoalId, JobState, Order, Release};
+use reshuffle_wire::control::{Directive, GoalId, JobState, Order};
 
 use super::{Worker, shelf::Shelf};
 use crate::{Outbox, Time, machine::ms};
@@ -78,12 +78,10 @@ impl Worker {
         let (Some(spec), Some(Directive { roster: Some(roster), release, .. })) = (&self.spec, held) else {
             return known;
         };
-        let release = release.map(|(serial, epoch, members)| Release {
-            serial,
-            epoch,
-            members: members.unwrap_or_else(|| roster.members.clone()),
-        });
-        Some(JobState { spec: spec.clone(), roster, release: release.or_else(|| known?.release) })
+        let mut state =
+            JobState { spec: spec.clone(), roster, release: known.and_then(|known| known.release) };
+        state.hear_release(release);
+        Some(state)
     }
 
     pub(super) fn store_problem(&self) -> Option<String> {
