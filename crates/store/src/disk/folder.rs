@@ -60,11 +60,11 @@ impl FolderDisk {
         Ok(())
     }
 
-    /// The absolute path of the file that trainers read.
     pub fn index_path(&self) -> PathBuf {
         self.dir.join(INDEX)
     }
 
+    /// The absolute path of the file that trainers read.
     pub fn data_path(&self) -> PathBuf {
         self.dir.join(DATA)
     }
