@@ -5,6 +5,7 @@ import os
 import pytest
 
 from cluster import Cluster, write_corpus
+from faults.power import Disks
 
 
 @pytest.hookimpl(optionalhook=True)
@@ -17,6 +18,13 @@ def pytest_xdist_auto_num_workers():
 def corpus(tmp_path):
     """{key: bytes} of the folder that `up` serves by default. The count is prime, so there is a tail."""
     return write_corpus(tmp_path / "corpus", samples=101)
+
+
+@pytest.fixture
+def disks():
+    """Disks that fail on demand, for processes that are given its `environment`."""
+    with Disks() as disks:
+        yield disks
 
 
 @pytest.fixture

@@ -8,13 +8,6 @@ from pathlib import Path
 import pytest
 
 from cluster import assert_whole, wait_until, write_corpus
-from faults.power import Disks
-
-
-@pytest.fixture
-def disks():
-    with Disks() as disks:
-        yield disks
 
 
 @pytest.fixture

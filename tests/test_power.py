@@ -11,7 +11,6 @@ import threading
 import pytest
 
 from cluster import PATIENCE_S
-from faults.power import Disks
 
 PRELUDE = """
 import ctypes, mmap, os, threading
@@ -21,12 +20,6 @@ file = os.open("file", os.O_RDWR | os.O_CREAT)
 os.write(file, b"old!")
 sync("file"), sync("."), sync("..")
 """
-
-
-@pytest.fixture
-def disks():
-    with Disks() as disks:
-        yield disks
 
 
 @pytest.fixture

@@ -1,5 +1,4 @@
-use reshuffle_plan::JobId;
-use reshuffle_store::{MemoryDisk, Store};
+use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{message::LENGTH_BYTES, pool::Pool, relay::frames_head, repair::SentBlock};
 
 use super::{super::shelf::tests::*, *};
@@ -19,7 +18,7 @@ fn a_stripe_that_comes_after_the_streams_end_is_mended() {
 #[test]
 fn fetches_grow_while_the_round_trip_is_the_limit() {
     const MIB: usize = 1 << 20;
-    let store = Store::open(Box::new(MemoryDisk::new()), JobId([0; 16]), "w0", 1).unwrap();
+    let store = store_on(&MemoryDisk::new());
     let (mut inlet, mut shelf) = (Inlet::new(), shelf_wanting_a_slice(store, 100, MIB, u64::MAX));
     inlet.list(vec![RelayAddress { address: "r0".into(), incarnation: 3 }], &mut Outbox::default());
     inlet.poll(Time::ZERO, || ToRelay::Ping, &mut shelf, &mut Outbox::default());

@@ -9,9 +9,13 @@ fn sample(id: SampleId, size: usize) -> (Label, Vec<u8>) {
     (Label::of(id, "key", &bytes), bytes)
 }
 
+pub fn store_on(disk: &MemoryDisk) -> Store {
+    Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap()
+}
+
 /// It holds sample 1 as side information, and its budget has room for both.
 pub fn shelf_wanting_sample_0(disk: &MemoryDisk, size: usize) -> Shelf {
-    let mut store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
+    let mut store = store_on(disk);
     let (label, bytes) = sample(1, size);
     store.put(&label, &bytes).unwrap();
     let mut shelf = Shelf::new(store, SizeProfile::of(2, |_| size as u64));
@@ -53,7 +57,7 @@ fn a_sample_at_the_end_of_a_hollow_data_file_does_not_starve_the_index() {
     const SAMPLES: SampleId = 1000;
     const SIZE: usize = 500;
     let disk = MemoryDisk::new();
-    let mut store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
+    let mut store = store_on(&disk);
     for (label, bytes) in [sample(SAMPLES, 1 << 20), sample(0, SIZE)] {
         store.put(&label, &bytes).unwrap();
     }
@@ -72,7 +76,7 @@ fn a_sample_at_the_end_of_a_hollow_data_file_does_not_starve_the_index() {
 #[test]
 fn side_information_that_has_come_in_part_is_still_lacking() {
     const SIZE: usize = 5 << 20;
-    let store = Store::open(Box::new(MemoryDisk::new()), JobId([0; 16]), "w0", 1).unwrap();
+    let store = store_on(&MemoryDisk::new());
     let mut shelf = Shelf::new(store, SizeProfile::of(2, |_| SIZE as u64));
     let arrivals = vec![Arrival { uses: [1].into_iter().collect(), ..Arrival::plain(0, 0) }];
     let share = Share { holdings: vec![Holding { sample: 0, due: Some(0) }], arrivals, ..Share::NONE };
@@ -99,7 +103,7 @@ impl Neighbours {
     fn new(count: usize, capacity_bytes: u64) -> Self {
         let worker = |_| {
             let disk = MemoryDisk::new();
-            let store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
+            let store = store_on(&disk);
             (disk, Shelf::new(store, SizeProfile::of(8 * Self::SLICE, |_| Self::SIZE as u64)))
         };
         Self { workers: (0..count).map(worker).collect(), capacity_bytes, now: Time::ZERO }
@@ -179,7 +183,7 @@ fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow() {
     const SIZE: usize = 500;
     for index_holes in [0, 10] {
         let disk = MemoryDisk::new();
-        let mut store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
+        let mut store = store_on(&disk);
         let put = |store: &mut Store, (label, bytes): (Label, Vec<u8>)| store.put(&label, &bytes).is_ok();
         put(&mut store, sample(5000, 1 << 20));
         assert!((0..1000).all(|id| put(&mut store, sample(id, SIZE))));
@@ -203,7 +207,7 @@ fn a_sample_whose_record_fits_no_hole_holds_a_cut_up_only_until_more_is_given_ba
     const SAMPLES: SampleId = 1000;
     const SIZE: usize = 10_000;
     let disk = MemoryDisk::new();
-    let mut store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
+    let mut store = store_on(&disk);
     // Side information goes by rising id, which leaves scattered holes in the index.
     for (label, bytes) in (2..SAMPLES).map(|number| sample(2 + number * 379 % (SAMPLES - 2), SIZE)) {
         store.put(&label, &bytes).unwrap();
@@ -230,7 +234,7 @@ fn a_sample_whose_record_fits_no_hole_holds_a_cut_up_only_until_more_is_given_ba
 fn the_room_of_a_slice_is_given_back_once_trainers_have_let_it_go() {
     const SIZE: usize = 1 << 20;
     let disk = MemoryDisk::new();
-    let store = Store::open(Box::new(disk.clone()), JobId([0; 16]), "w0", 1).unwrap();
+    let store = store_on(&disk);
     let mut shelf = shelf_wanting_a_slice(store, 4, SIZE, u64::MAX);
     (0..4).for_each(|id| deliver(&mut shelf, id, SIZE, 0));
     let share = Share { holdings: vec![Holding { sample: 0, due: Some(0) }], ..Share::NONE };
