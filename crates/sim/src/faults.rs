@@ -230,7 +230,7 @@ impl World {
         verdict
     }
 
-    fn pause(&mut self, node: Host, until: Time) {
+    pub fn pause(&mut self, node: Host, until: Time) {
         self.processes.entry(node).and_modify(|process| process.paused_until = until);
     }
 

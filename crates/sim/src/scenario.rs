@@ -36,6 +36,8 @@ pub struct Scenario {
     pub first_epoch: Epoch,
     pub longest_delay: Duration,
     pub longest_training: Duration,
+    /// Whether a sync holds its worker up.
+    pub disks_lag: bool,
     /// Each storm has only a few kinds of fault, so that those meet each other often.
     pub faults: Vec<Fault>,
     pub fault_gap: Duration,
@@ -81,6 +83,7 @@ impl Scenario {
             first_epoch: dice.pick(&[0, 0, 0, 1, 7, 30]),
             longest_delay: dice.millis(1..20),
             longest_training: dice.millis(20..2000),
+            disks_lag: false,
             faults: Vec::new(),
             fault_gap: Duration::from_secs(3),
             storm_lasts: (Duration::from_secs(60), 4),
@@ -147,6 +150,7 @@ impl Scenario {
         scenario.faults = (0..dice.scale(1..17)).map(|_| dice.pick(&Fault::ALL)).collect();
         scenario.fault_gap = dice.millis(200..3000);
         scenario.storm_lasts = (dice.millis(3000..24_000), 8);
+        scenario.disks_lag = dice.one_in(4);
         scenario
     }
 
@@ -184,7 +188,7 @@ impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { weather, masters, senders, relays, members, faults, evict_after, .. } = self;
         let JobSpec { scheme, spare, sizes, .. } = &self.spec;
-        writeln!(f, "{weather:?}: {faults:?}")?;
+        writeln!(f, "{weather:?}: {faults:?}{}", if self.disks_lag { ", and slow syncs" } else { "" })?;
         writeln!(f, "{scheme}, spare {spare}, {} samples, {} bytes", sizes.samples(), sizes.bytes())?;
         writeln!(f, "{masters} masters, {senders} senders, {relays} relays, evicting after {evict_after:?}")?;
         write!(f, "{members} members of {:?}\n{:?}", self.workers, self.link)

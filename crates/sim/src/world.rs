@@ -30,6 +30,7 @@ use crate::{
 
 /// The least time between two turns of a process, so that one that spins still lets the clock move.
 const TURN: Duration = Duration::from_micros(20);
+const SLOW_SYNC: Duration = Duration::from_millis(250);
 
 pub enum Event {
     Arrive(End),
@@ -208,6 +209,11 @@ impl World {
         let mut wake = now;
         self.trace.record(now, host, Step::Poll, &[]);
         self.call(host, |machine, out| wake = machine.poll(now, out))?;
+        if let (Host::Worker(worker), true) = (host, self.scenario.disks_lag)
+            && self.folders[worker].disk.take_has_synced()
+        {
+            self.pause(host, now + SLOW_SYNC);
+        }
         let has_more = self.processes.get(&host).is_some_and(|process| !process.inbox.is_empty());
         self.wake(host, if has_more { now } else { wake });
         Ok(())

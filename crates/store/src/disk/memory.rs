@@ -32,6 +32,7 @@ struct State {
     syncs_fail: bool,
     /// Writes and syncs left before all of them fail.
     fuse: Option<u64>,
+    has_synced_data: bool,
     dice: Dice,
 }
 
@@ -208,6 +209,11 @@ impl MemoryDisk {
         std::mem::replace(&mut contents.peak_len, contents.visible.len()) as u64
     }
 
+    /// Whether a sync of the data file has had work to do since the last call.
+    pub fn take_has_synced(&self) -> bool {
+        std::mem::take(&mut self.state().has_synced_data)
+    }
+
     /// All but the data file.
     pub fn bookkeeping_bytes(&self) -> u64 {
         let state = self.state();
@@ -257,6 +263,7 @@ impl Disk for MemoryDisk {
         let state = &mut *self.state();
         state.burn_fuse()?;
         let contents = &mut state.files[file as usize];
+        state.has_synced_data |= file == File::Data && !contents.unsynced.is_empty();
         if state.syncs_fail && !contents.unsynced.is_empty() {
             contents.lose_some_unsynced(&mut state.dice);
             return Err(io::Error::other("simulated sync failure"));
