@@ -59,9 +59,32 @@ more requests. Dropped. The spells had only been invisible while we wrote less.
 | the job | 11.59, 12.05, 12.19 |
 | the bare loop again | 14.01, 14.06, 14.46 |
 
-On such a disk, no store that has an epoch's writes durable by its release can be sure of 12.0 s. [The figures](the-baseline.md) give machines of both kinds.
+On such a disk, no store that has all of an epoch's writes durable by its release can be sure of 12.0 s.
 
-**Thought through and not built:** releasing once the *slice* is durable, with `msync` on its ranges, and leaving the rest of the last part
-for the next epoch. Side information may go only when what it yielded is durable, so the margin of spare limits this to 6 or 7% of an epoch's writes, about
-0.7 s. But that margin is also what lets the next stream start before trainers have asked, so it would need a second thread for syncs, and
-would end the plain rule that all of a released layout is durable. That is too much to pay for 240 workers on one disk.
+## So not all of them
+
+I twice judged that too costly, because I thought only of one way to do it. The release needs the slice, and the next stream needs
+side information that was trained on long ago. Half of what a stream brings is needed by neither.
+
+| way | verdict |
+|---|---|
+| `msync` on the slice's ranges | Not built. It scales to any slice, but the rest must be synced before its side information is freed, which takes a second thread. And durability would hang on a call that few file systems are tested with. |
+| start the next stream before the last sync ends | Not built. It shortens the epoch after a late one, and leaves the late one as it is. |
+| **keep those copies in memory, as if still on their way** | Chosen. They count as missing, so nothing that is reported changes its meaning, and all that is written is still synced by the release. |
+
+They are written one for each sample of the next stream, whose horizon leaves their room free. A worker does this only after a sync that took
+over 200 ms, and only while its trainers wait. So a healthy disk sees no change.
+
+To have the stall on demand, I put `bench` in a block I/O control group and switched `blkio.throttle.write_bps_device` between a fast rate for 17 s and
+a slow one for 10. The job was half the scaled one (`--workers 120 --samples 28800 --rate 400Mbit`), and rates are given for the whole: 1,200 MB/s when fast.
+One run of 12 epochs each, on 16 cores of a busy machine; the gain was 6.267 in all.
+
+| the three worst epochs, s | slow at 550 MB/s | at 500 | at 450 |
+|---|---|---|---|
+| as it was (a30ca40) | 12.69, 12.16, 12.14 | | 14.15, 14.04, 13.19 |
+| up to 4 MiB, in the last 28% of the stream | 11.58, 11.57, 11.56 | 12.08, 12.05, 11.75 | 12.49, 12.28, 12.25 |
+| **up to 8 MiB, in the last 55%** | | | **11.95, 11.68, 11.60** |
+
+**The price.** A worker's peak memory went from 15 to 22 MB in those runs. The side information behind a postponed copy is freed as usual, so a crash in those
+seconds costs the copy's plain send: at most 27% of a slice for each worker that crashes. And 8 MiB is a second of the scaled job but nothing to
+the reference job, whose workers need disks that keep up.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Entry, Intake, SampleMap};
+use super::{Entry, Intake, Place, SampleMap};
 use crate::{Holding, LastUse, SEGMENTS, SampleId, SizeProfile};
 
 /// Side information goes bit by bit during a stream, and a cohort's room is whole only once its last
@@ -85,5 +85,11 @@ impl Intake {
         let before = self.cohorts.ends_passed;
         self.cohorts.ends_passed = before.max(ends_before(segment));
         self.cohorts.ends_passed > before
+    }
+
+    /// Trainers wait for the release, the stream is well on, and neither it nor the next needs this copy.
+    pub fn can_wait(&self, sample: SampleId) -> bool {
+        let is_pressed = self.lingering == 0 && self.cohorts.ends_passed > 0;
+        is_pressed && self.is(sample, |entry| matches!(entry.worth(), Place::DueIn(2..)))
     }
 }

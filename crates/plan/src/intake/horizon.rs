@@ -20,6 +20,11 @@ impl Intake {
         self.is_hurried = !self.trainers_release();
     }
 
+    /// Keeps the stream out of the room of copies that came with the last one, and are yet to be written.
+    pub fn keep_room_for(&mut self, postponed_bytes: u64) {
+        self.postponed_bytes = postponed_bytes;
+    }
+
     /// They have let go of some of their slice, as those do that release samples as they read.
     fn trainers_release(&self) -> bool {
         self.pinned_bytes < self.outgoing_bytes
@@ -43,7 +48,7 @@ impl Intake {
             return SEGMENTS;
         }
         let most = |sample| self.sizes.bounds(sample).1 as i128;
-        let mut room = i128::from(self.limit()) - i128::from(self.used_bytes);
+        let mut room = i128::from(self.limit()) - i128::from(self.used_bytes + self.postponed_bytes);
         let makes_way =
             |worth| worth == Place::None || (self.is_hurried && worth == Place::DueIn(Holding::DISPENSABLE));
         for (sample, entry) in self.entries.iter() {

@@ -64,6 +64,8 @@ pub struct Intake {
     syncs_for_room: u32,
     /// Whether the stream may run ahead into the room of dispensable copies.
     is_hurried: bool,
+    /// See [`Self::keep_room_for`].
+    postponed_bytes: u64,
 }
 
 impl Intake {
@@ -124,6 +126,7 @@ impl Intake {
             given_up_bytes: 0,
             syncs_for_room: 0,
             is_hurried: false,
+            postponed_bytes: 0,
             entries,
         };
         intake.choose_wants(share.arrivals);
@@ -197,6 +200,11 @@ impl Intake {
 
     pub fn holds(&self, sample: SampleId) -> bool {
         self.is(sample, |entry| entry.held)
+    }
+
+    /// The coming layout has it, and the disk does not.
+    pub fn has_place_for(&self, sample: SampleId) -> bool {
+        self.is(sample, |entry| !entry.held && entry.place != Place::None)
     }
 
     pub fn is_pinned(&self, sample: SampleId) -> bool {

@@ -68,6 +68,7 @@ impl Shelf {
         if suspect {
             used.into_iter().for_each(|sample| _ = self.verify(sample));
         }
+        self.write_overdue(now, bits(wants).map(|index| labels[index].size).sum());
         self.has_changed = true;
         Ok(())
     }
@@ -78,7 +79,7 @@ impl Shelf {
         match block.decoded(index) {
             _ if self.store.size_of(label.sample).is_some() => Ok(true),
             Some(bytes) if is_whole && !self.drafts.contains_key(&label.sample) => {
-                self.put(now, label, bytes)
+                Ok(self.postpone(now, label, bytes)? || self.put(now, label, bytes)?)
             }
             Some(bytes) => self.put_stripe(now, label, block.header.span(index), bytes),
             None => Ok(false),
@@ -90,7 +91,7 @@ impl Shelf {
     }
 
     /// Whether there was room.
-    fn put(&mut self, now: Time, label: &Label, bytes: &[u8]) -> Result<bool, PutError> {
+    pub(super) fn put(&mut self, now: Time, label: &Label, bytes: &[u8]) -> Result<bool, PutError> {
         if !self.make_room(now, label) {
             return Ok(false);
         }

@@ -2,6 +2,7 @@
 
 mod arrival;
 mod audit;
+mod postponed;
 mod reserve;
 #[cfg(test)]
 pub(super) mod tests;
@@ -11,7 +12,7 @@ use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 use reshuffle_plan::{Budget, Intake, SampleId, Share, SizeProfile};
 use reshuffle_store::Store;
 
-use self::reserve::Reserve;
+use self::{postponed::Postponed, reserve::Reserve};
 use super::leg::{Bearing, Leg};
 use crate::{Time, machine::ms};
 
@@ -37,6 +38,7 @@ pub struct Shelf {
     trouble: Option<Trouble>,
     shrink_again_at: Option<Time>,
     reserve: Reserve,
+    postponed: Postponed,
     scratch: Vec<u8>,
 }
 
@@ -72,6 +74,7 @@ impl Shelf {
             trouble: None,
             shrink_again_at: None,
             reserve: Reserve::default(),
+            postponed: Postponed::default(),
             scratch: Vec::new(),
         }
     }
@@ -79,6 +82,7 @@ impl Shelf {
     /// Turns to a new share of the layout.
     pub fn aim(&mut self, now: Time, bearing: Bearing) {
         self.drafts().collect::<Vec<_>>().into_iter().for_each(|sample| self.discard(sample));
+        self.write_postponed(now);
         self.sync(now);
         self.next = Some(Leg::new(bearing, &self.store, &self.sizes));
         self.begin_next(now);
@@ -88,6 +92,7 @@ impl Shelf {
     pub fn prepare(&mut self, bearing: Bearing) -> &Intake {
         let intake = &mut self.next.insert(Leg::new(bearing, &self.store, &self.sizes)).intake;
         intake.set_ceiling(self.reserve.ceiling);
+        intake.keep_room_for(self.postponed.bytes);
         intake
     }
 
@@ -97,6 +102,7 @@ impl Shelf {
         self.intake = intake;
         self.intake.set_ceiling(self.reserve.ceiling);
         self.reserve.has_given_back = false;
+        self.postponed.begin_leg();
         self.store.remove_all(&to_remove);
         self.fit_to_budget(now);
         (self.lacks_more, self.has_changed) = (true, true);
@@ -128,6 +134,7 @@ impl Shelf {
     /// Makes what was written durable, or forgets it, and then frees what it was decoded from.
     pub fn sync(&mut self, now: Time) {
         if self.unsynced_since.take().is_some() {
+            self.postponed.sync_began = Some(now);
             match self.store.sync() {
                 Ok(()) => self.trouble = self.trouble.take().filter(|trouble| !trouble.easing),
                 Err(error) => {
@@ -160,6 +167,7 @@ impl Shelf {
         if self.trouble.as_ref().is_none_or(|trouble| now >= trouble.retry_at) {
             self.intake.squeeze(None);
         }
+        self.watch_postponed(now);
         // Only a good sync ends trouble.
         let patience = if self.trouble.is_some() { RETRY_DISK_AFTER } else { SYNC_EVERY };
         if self.unsynced_since.is_none_or(|since| now >= since + patience || self.intake.is_settled()) {
