@@ -62,3 +62,20 @@ that ignores withdrawals, the first jump at 100 Mbit/s fails, at 1.077 passes. A
 test fails only for never seeing one dropped. Each jump is counted twice: by `abandoned_bytes`, and from outside, in case that is overstated.
 
 Samples of 500 B cannot meet 1.05 passes: the hash alone is 6.4% of each.
+
+## A new master during a jump
+
+A master knew of a jump only from the trainers' requests, and workers keep those in memory. After a blackout the trainers are the last to
+come back, so the new master turned to the epoch after the release, and the workers threw away up to a pass. A check from outside found it.
+
+| option | verdict |
+|---|---|
+| set no goal until trainers ask | Every restart would then rest the link, for the sake of the rare one in a jump. |
+| take the goal from the workers' reports | Workers hash their disks before they call, which can take minutes. The master would have to wait for them, or guess. |
+| **save the jump's epoch in the job record** | Chosen. One more save for each jump, none in an ordinary epoch, and etcd needs nothing of its own. |
+
+The first epoch counts as a jump, so a start at epoch 1,000 goes on too before its trainers are back. The workers' copies of the record hold the
+jump, and a lost record gets it from the worker that restores the release. That worker may have been down when the link turned, and then the
+work is lost as before; picking the newest of the copies would need one more counter, for three faults at once.
+
+The saved epoch only stands in for the requests. A majority that asks for another turns the link, as it would have under the old master.

@@ -178,6 +178,24 @@ def blackout_at_an_acknowledgement(drill):
     drill.train(2, 3, 4)
 
 
+@drill()
+def blackout_during_a_jump(drill):
+    """What came for a jump is kept while no trainer is back to ask, and trainers may still think again."""
+    job = drill.job
+    for jump, loses_record, then in [(7, False, 7), (40, False, 40), (90, True, 41)]:
+        # Without the last worker's ask there is no release.
+        drill.ask(jump, drill.workers[:-1])
+        job.await_status(lambda status, jump=jump: status["next"]["epoch"] == jump, "the link turns")
+        with drill.recovery(f"a blackout on the way to epoch {jump}"):
+            job.cut_power(list(drill.cluster.nodes))
+            if loses_record:
+                job.record.write("record lost")
+                for master in drill.masters:
+                    (job.folder(master) / "job.json").unlink(missing_ok=True)
+            job.restart(*drill.cluster.nodes)
+        drill.train(then)
+
+
 @drill(rate="30Mbit")
 def new_masters(drill):
     """One comes in the middle of a stream, and one when it is over. Neither resends what was acknowledged."""

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{frame::Incarnation, repair::RepairMode, status::Status};
 
 /// Raised whenever any message changes shape, or may be sent where it could not before.
-pub const PROTOCOL_VERSION: u32 = 7;
+pub const PROTOCOL_VERSION: u32 = 8;
 
 /// Each master that takes over has a higher one. Orders of an older term are refused.
 pub type Term = u64;
@@ -23,9 +23,16 @@ pub struct JobState {
     pub spec: JobSpec,
     pub roster: Roster,
     pub release: Option<Release>,
+    /// The goal's epoch, if it is not the one after the release. Trainers may be down when a new master
+    /// comes, and turning away from what they had asked for would throw away all that has come for it.
+    pub jump: Option<Epoch>,
 }
 
 impl JobState {
+    pub fn new(spec: JobSpec, roster: Roster, release: Option<Release>) -> Self {
+        Self { spec, roster, release, jump: None }
+    }
+
     /// How many releases there have been.
     pub fn serial(&self) -> u64 {
         self.release.as_ref().map_or(0, |release| release.serial)
@@ -35,8 +42,26 @@ impl JobState {
     pub fn hear_release(&mut self, told: Option<(u64, Epoch, Option<Membership>)>) {
         if let Some((serial, epoch, members)) = told {
             let members = members.unwrap_or_else(|| self.roster.members.clone());
-            self.release = Some(Release { serial, epoch, members });
+            self.begin(Release { serial, epoch, members });
         }
+    }
+
+    /// A release ends any jump.
+    pub fn begin(&mut self, release: Release) {
+        (self.release, self.jump) = (Some(release), None);
+    }
+
+    /// The epoch to work towards, until trainers ask for another.
+    pub fn coming_epoch(&self) -> Option<Epoch> {
+        self.jump.or(self.epoch_after_the_release())
+    }
+
+    pub fn turn_to(&mut self, epoch: Epoch) {
+        self.jump = (Some(epoch) != self.epoch_after_the_release()).then_some(epoch);
+    }
+
+    fn epoch_after_the_release(&self) -> Option<Epoch> {
+        self.release.as_ref()?.epoch.checked_add(1)
     }
 }
 

@@ -54,7 +54,7 @@ impl Master {
             "releasing"
         );
         self.record.add_epoch(figures);
-        self.record.state.release = Some(Release { serial, epoch: goal.epoch, members });
+        self.record.state.begin(Release { serial, epoch: goal.epoch, members });
         self.save(out);
     }
 
@@ -69,6 +69,13 @@ impl Master {
 
     pub(super) fn choose_goal(&mut self, out: &mut Outbox) {
         let wanted = self.epoch_to_pursue().map(|epoch| (epoch, self.stream_to(epoch)));
+        if let Some((epoch, _)) = wanted.filter(|&(epoch, _)| Some(epoch) != self.record.state.coming_epoch())
+        {
+            self.record.state.turn_to(epoch);
+            if !self.save(out) {
+                return;
+            }
+        }
         if wanted != self.goal().map(|goal| (goal.epoch, goal.stream)) {
             self.pursue(wanted, 0, out);
         }
@@ -113,13 +120,8 @@ impl Master {
         let favourite = votes.into_iter().max_by_key(|&(_, votes)| votes);
         let state = &self.record.state;
         let majority = favourite.filter(|&(_, votes)| votes * 2 > state.roster.members.count());
-        let next = state.release.as_ref().and_then(|release| release.epoch.checked_add(1));
         let epoch_of = |(epoch, _)| epoch;
-        majority
-            .map(epoch_of)
-            .or(self.under_way().map(|pursuit| pursuit.goal.epoch))
-            .or(next)
-            .or(favourite.map(epoch_of))
+        majority.map(epoch_of).or(state.coming_epoch()).or(favourite.map(epoch_of))
     }
 
     fn stream_to(&self, epoch: Epoch) -> Stream {

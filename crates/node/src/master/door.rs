@@ -114,12 +114,12 @@ impl Master {
     fn catch_up(&mut self, now: Time, term_seen: Term, remembered: Option<JobState>, out: &mut Outbox) {
         let state = &mut self.record.state;
         let mut restored = false;
-        if let Some(JobState { roster, release, .. }) = remembered {
+        if let Some(JobState { roster, release, jump, .. }) = remembered {
             if release
                 .as_ref()
                 .is_some_and(|release| (state.serial() + 1..MAX_COUNT).contains(&release.serial))
             {
-                (state.release, restored) = (release, true);
+                (state.release, state.jump, restored) = (release, jump, true);
             }
             // Two first rosters can differ, and the one under which an epoch was released is the job's.
             let supersedes =

@@ -109,7 +109,7 @@ impl Master {
             }
             None => {
                 let roster = Roster { version: 1, members, removed: Vec::new() };
-                (0, JobState { spec, roster, release: None }, Vec::new(), Vec::new())
+                (0, JobState::new(spec, roster, None), Vec::new(), Vec::new())
             }
         };
         let mut record = Record { term: term.saturating_add(1), state, link, corpus, epochs, events };

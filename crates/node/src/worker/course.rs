@@ -94,6 +94,7 @@ impl Course {
         }
         self.state.hear_release(release);
         self.goal = goal.filter(Goal::is_reachable);
+        self.goal.iter().for_each(|goal| self.state.turn_to(goal.epoch));
 
         let aim = Aim {
             release: self.state.release.clone(),

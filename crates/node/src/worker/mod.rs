@@ -145,11 +145,13 @@ impl Worker {
             Order::Direct(directive) => {
                 let (Some(spec), Some(shelf)) = (&self.spec, &mut self.shelf) else { return };
                 if let (None, Some(roster)) = (&self.course, &directive.roster) {
-                    let state = JobState { spec: spec.clone(), roster: roster.clone(), release: None };
+                    let state = JobState::new(spec.clone(), roster.clone(), None);
                     self.course = Some(Course::new(self.name.clone(), self.disk_bytes, self.memory, state));
                 }
                 let Some(course) = &mut self.course else { return };
-                if directive.roster.is_some() || directive.release.is_some() {
+                let turns =
+                    directive.goal.is_some_and(|goal| Some(goal.epoch) != course.state.coming_epoch());
+                if directive.roster.is_some() || directive.release.is_some() || turns {
                     self.note_due = self.note_due.or(Some(now + NOTE_AFTER));
                 }
                 course.follow(now, *directive, shelf);

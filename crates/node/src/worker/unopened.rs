@@ -75,12 +75,12 @@ impl Worker {
     pub(super) fn remembered(&self) -> Option<JobState> {
         let known = self.course.as_ref().map(|course| course.state.clone());
         let held = self.unopened.as_ref().and_then(|unopened| unopened.held.directive.clone());
-        let (Some(spec), Some(Directive { roster: Some(roster), release, .. })) = (&self.spec, held) else {
+        let (Some(spec), Some(Directive { roster: Some(roster), release, goal })) = (&self.spec, held) else {
             return known;
         };
-        let mut state =
-            JobState { spec: spec.clone(), roster, release: known.and_then(|known| known.release) };
+        let mut state = JobState::new(spec.clone(), roster, known.and_then(|known| known.release));
         state.hear_release(release);
+        goal.iter().for_each(|goal| state.turn_to(goal.epoch));
         Some(state)
     }
 

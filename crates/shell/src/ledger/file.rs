@@ -120,7 +120,7 @@ mod tests {
         let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
         let roster = Roster { version: 1, members: Membership::numbered(2).unwrap(), removed: Vec::new() };
         let (link, corpus, epochs, events) = Default::default();
-        Record { term, state: JobState { spec, roster, release: None }, link, corpus, epochs, events }
+        Record { term, state: JobState::new(spec, roster, None), link, corpus, epochs, events }
     }
 
     #[test]

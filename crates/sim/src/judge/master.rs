@@ -1,9 +1,9 @@
 //! What a master may decide, given what it has been told. A worker's word counts only while the
 //! connection that it came on is open: whatever calls next may have another disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use reshuffle_plan::{Membership, Needs, Stream};
+use reshuffle_plan::{Epoch, Membership, Needs, Stream};
 use reshuffle_wire::control::{
     Directive, Goal, GoalId, JobState, Order, Outlook, Release, Role, ToMaster, WorkerReport,
 };
@@ -19,11 +19,14 @@ pub struct MasterWatch {
     recorded: Option<Release>,
     /// All that it has ever held. Serials repeat only if it was lost along with every worker's copy.
     releases: Vec<Release>,
+    /// Each serial that it has held, with each epoch that was to follow.
+    courses: BTreeSet<(u64, Option<Epoch>)>,
 }
 
 #[derive(Default)]
 struct Conversation {
     remembered: Option<Release>,
+    serial: u64,
     members: Option<Membership>,
     goal: Option<Goal>,
     report: WorkerReport,
@@ -111,6 +114,11 @@ impl MasterWatch {
         let (conversation, worker) = (self.conversations.entry(from).or_default(), from.peer);
         let is_first = conversation.members.is_none();
         conversation.goal = *goal;
+        conversation.serial = release.as_ref().map_or(conversation.serial, |(serial, ..)| *serial);
+        ensure!(
+            goal.is_none_or(|goal| self.courses.contains(&(conversation.serial, Some(goal.epoch)))),
+            "promise 4: {worker} is turned to {goal:?}, which a new master would not know of"
+        );
         if let (Some(outlook), Some(goal)) = (&mut conversation.outlook, goal)
             && goal.id != outlook.after.id
         {
@@ -136,6 +144,7 @@ impl MasterWatch {
 
     /// Returns the release if it is a new one.
     pub fn saved(&mut self, master: Host, state: &JobState) -> Result<Option<Release>, String> {
+        self.courses.insert((state.serial(), state.coming_epoch()));
         let before = std::mem::replace(&mut self.recorded, state.release.clone());
         if before == state.release {
             return Ok(None);

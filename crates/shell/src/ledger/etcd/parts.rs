@@ -89,7 +89,7 @@ mod tests {
         let (members, sizes) = (Membership::numbered(1000).unwrap(), SizeProfile::of(4, |_| 10));
         let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
         let release = (serial > 0).then(|| Release { serial, epoch: serial + 7, members: members.clone() });
-        let state = JobState { spec, roster: Roster { version: 1, members, removed: Vec::new() }, release };
+        let state = JobState::new(spec, Roster { version: 1, members, removed: Vec::new() }, release);
         let event = |number: u64| {
             let text = format!("worker w{number} disconnected");
             JobEvent { unix_s: 0.0, serial: number.div_ceil(2), kind: EventKind::Fault, text }
@@ -101,7 +101,9 @@ mod tests {
 
     #[test]
     fn the_parts_make_the_record_again() {
-        for record in [0, 1, 550].map(record_at) {
+        let mut jumping = record_at(3);
+        jumping.state.turn_to(90);
+        for record in [record_at(0), record_at(1), record_at(550), jumping] {
             assert_eq!(join(&split(&record)), Some(record));
         }
     }
