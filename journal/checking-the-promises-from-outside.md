@@ -162,8 +162,9 @@ hashed, under some 3,000 faults: kills, pauses, cut links, power cuts, wiped, ol
 No byte or slice was wrong, no release early, and no disk over its budget.
 
 On the commits just before, it found [three faults in giving room back](sharing-a-full-disk.md#what-a-check-from-outside-found), and a master that exited on a full disk.
-At that commit it found that a deleted index went unnoticed. These are mended. Three cases that cost time or bytes are stated in
-[promises.md](../docs/promises.md) instead: a master that restarts on a full disk, a restart during a jump, and a crash in the instant after a release.
+At that commit it found that a deleted index went unnoticed. These are mended. So, later, were two cases that cost time or bytes: a master that restarts
+[on a full disk](sharing-a-full-disk.md#the-masters-own-record), or [during a jump](going-back-and-jumping.md#a-new-master-during-a-jump).
+A third, a crash in the instant after a release, is stated in [promises.md](../docs/promises.md).
 Of 162 tiny jobs that drew no warning, one showed an epoch at 0.51 of uncoded, because its relay counted the next stream early.
 
 Eleven more runs at `2136071` found no wrong byte or slice. One stalled, with [room for only one epoch's slices](sharing-a-full-disk.md).

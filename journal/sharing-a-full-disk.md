@@ -77,3 +77,21 @@ That is less remote than it sounds, as equal disks fill up together. The job wou
 
 Now the header and a spare file exchange names, and the spare is overwritten in place. That is as atomic as before, and takes no new block.
 Overwriting the header itself would be less code, but a torn write would cost the copy and the store's identity.
+
+## The master's own record
+
+Workers give room back only once a master has spoken, and a master speaks only once it has saved its term. It saved by writing a new file.
+So after a blackout on a disk that somebody had filled, each waited for the other, and no slice could be read.
+
+| option | verdict |
+|---|---|
+| workers give room back unasked | Before a master speaks they cannot tell side information from a slice. |
+| a file of ballast, deleted when a save fails | A neighbour that is waiting for room takes it first. |
+| **two files that exchange names, as the header does** | Chosen. |
+
+Unlike the header the record grows, by an event at every takeover. So both files are padded with blanks, which JSON allows, to between 16 and 32 KiB
+beyond the text. When a save makes one longer, the other is lengthened at once. Where the padding finds no room the save goes on without it.
+The file with the master's address is overwritten in place too.
+
+Commands read the record with no lock, which was safe while a file never changed once it had the name. Now two saves during one read could
+tear it, so a reader reads until it gets the same bytes twice. A shared lock would let a paused `status` stop the master.

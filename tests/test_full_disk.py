@@ -76,6 +76,23 @@ def test_copies_of_the_job_record_stay_fresh_on_disks_with_no_block_free(up, dis
         wait_until(lambda: "latecomer" in cluster.status()["members"], "the record is restored")
 
 
+def test_a_master_needs_no_free_block_to_restart_beside_workers_that_wait_for_it(
+    up, disks, large_corpus, tmp_path
+):
+    with up(6, corpus=tmp_path / "large", environment=disks.environment) as cluster:
+        cluster.epoch(0)
+        wait_until(lambda: bytes_in(cluster.run) > 2 * sum(map(len, large_corpus.values())), "disks fill")
+        for node in ["m0", *cluster.workers]:
+            cluster.kill(node)
+        # The master's folder has no room even for what it frees, as if a neighbour took that at once.
+        disks.set_capacity(folder_of(cluster, "m0"), 0)
+        disks.set_capacity(cluster.run.resolve(), bytes_in(cluster.run))
+        for node in ["m0", *cluster.workers]:
+            cluster.restart(node)
+        for epoch in range(3):
+            assert_whole(cluster.epoch(epoch), large_corpus)
+
+
 def test_a_master_that_starts_on_a_full_disk_waits_for_room(up, disks, corpus):
     with up(2, environment=disks.environment) as cluster:
         cluster.epoch(0)

@@ -1,8 +1,8 @@
 //! The default ledger: a file in the master's folder. Holding the folder's lock is the election.
 
 use std::{
-    fs::{self, DirEntry, File},
-    io::{self, Write},
+    fs::{self, DirEntry},
+    io,
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
@@ -10,6 +10,8 @@ use std::{
 
 use reshuffle_folder::{ClaimError, Folder};
 use reshuffle_node::master::{Ledger, Record};
+
+use super::twins::{self, Twins};
 
 const RECORD: &str = "job.json";
 const NEXT_RECORD: &str = "job.json.next";
@@ -20,7 +22,8 @@ const OWN_FILES: [&str; 4] = [RECORD, NEXT_RECORD, DAMAGED_RECORD, ADDRESS];
 #[derive(Clone)]
 pub struct FileLedger {
     dir: PathBuf,
-    locked_dir: Arc<Folder>,
+    /// In the locked folder.
+    files: Arc<Twins>,
 }
 
 impl FileLedger {
@@ -39,7 +42,7 @@ impl FileLedger {
                 format!("cannot use {shown} as the master's folder: {error}; give --dir one you can write to")
             }
         })?;
-        Ok(Self { dir: dir.into(), locked_dir: Arc::new(locked_dir) })
+        Ok(Self { dir: dir.into(), files: Arc::new(Twins::new(locked_dir, RECORD, NEXT_RECORD)) })
     }
 
     /// A damaged record is set aside and counts as lost, since the workers can restore it.
@@ -53,9 +56,9 @@ impl FileLedger {
         }
     }
 
-    /// Takes no lock: the record is only ever replaced whole.
+    /// Takes no lock.
     pub fn read(dir: &Path) -> io::Result<Option<Record>> {
-        let text = match fs::read(dir.join(RECORD)) {
+        let text = match twins::read(&dir.join(RECORD)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
@@ -72,7 +75,9 @@ impl FileLedger {
     /// Nobody can dial 0.0.0.0, so this machine's name stands in for it.
     pub fn post_address(&self, address: SocketAddr) -> io::Result<()> {
         let named = address.ip().is_unspecified().then(|| format!("{}:{}", host_name(), address.port()));
-        fs::write(self.dir.join(ADDRESS), named.unwrap_or_else(|| address.to_string()))
+        let posted = named.unwrap_or_else(|| address.to_string());
+        // Synced only so that its block outlasts a power cut.
+        twins::overwrite(&self.dir.join(ADDRESS), posted.as_bytes()).map(|file| _ = file.sync_data())
     }
 
     pub fn posted_address(dir: &Path) -> Option<String> {
@@ -84,15 +89,10 @@ impl FileLedger {
 
     fn replace(&self, record: &Record) -> io::Result<()> {
         // The lock is on the folder, not its name. If the name now leads elsewhere, another master may be there.
-        let dir = &self.locked_dir;
-        if !dir.is_at(&self.dir)? {
+        if !self.files.folder.is_at(&self.dir)? {
             return Err(io::Error::other("the folder was replaced under this master"));
         }
-        let mut next = File::create(dir.entry(NEXT_RECORD))?;
-        next.write_all(&serde_json::to_vec(record)?)?;
-        next.sync_all()?;
-        fs::rename(dir.entry(NEXT_RECORD), dir.entry(RECORD))?;
-        dir.sync()
+        self.files.replace(&serde_json::to_vec(record)?)
     }
 }
 

@@ -2,5 +2,6 @@
 
 pub mod etcd;
 mod file;
+mod twins;
 
 pub use file::FileLedger;
