@@ -79,3 +79,10 @@ jump, and a lost record gets it from the worker that restores the release. That 
 work is lost as before; picking the newest of the copies would need one more counter, for three faults at once.
 
 The saved epoch only stands in for the requests. A majority that asks for another turns the link, as it would have under the old master.
+
+With 12 workers and 997 samples of 16 kB, all killed when the jump's stream was over, reaching its epoch then took 1.7 to 2.6 passes, by scheme. It now takes 0.0003.
+
+The drill for this, `blackout_during_a_jump`, once saw eight samples cross again. They had never been stored. Packets of the abandoned step
+still reach a worker after it has turned; one that it could not decode made it give up on the samples in it, and turn them away when the jump
+brought them plain. It now gives up only on a sample that was to come coded. In 180 jumps of 8 workers on busy cores,
+197 samples were lost so before, and none after.

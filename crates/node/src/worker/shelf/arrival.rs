@@ -37,6 +37,11 @@ impl Shelf {
         });
 
         let (labels, is_whole) = (&block.header.labels, block.header.stripes() == 1);
+        // What was to come plain still will. This block is left over from a stream that was abandoned.
+        let is_leftover = |&index: &usize| {
+            block.decoded(index).is_none() && self.intake.segment_of(labels[index].sample).is_none()
+        };
+        let wants = bits(wants).filter(is_leftover).fold(wants, |wants, index| wants ^ 1 << index);
         if is_whole {
             // All of it is in memory now, so if room is short the side information can make way.
             bits(wants).for_each(|index| self.intake.stop_awaiting(labels[index].sample));

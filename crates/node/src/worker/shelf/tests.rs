@@ -53,6 +53,21 @@ fn side_information_makes_way_for_the_very_sample_that_finds_the_disk_full() {
 }
 
 #[test]
+fn a_leftover_of_an_abandoned_step_does_not_end_the_wait_for_a_jumps_samples() {
+    let mut shelf = Shelf::new(store_on(&MemoryDisk::new()), SizeProfile::of(2, |_| 100));
+    let holdings = vec![Holding { sample: 0, due: Some(1) }];
+    let share = Share { stream: Stream::Fill, holdings, ..Share::NONE };
+    shelf.aim(Time::ZERO, Bearing { share, budget: Budget::Fixed(1000), pinned: &[], outgoing_bytes: 0 });
+    let labels = [0, 1].map(|id| sample(id, 100).0).into();
+    let (x_xor_y, mut buffer) =
+        (Header { labels, packets: [0b11].into_iter().collect(), stripe: 0 }, Vec::new());
+    let block = encode::<()>(&x_xor_y, &mut buffer, &mut Vec::new(), |_, _, _| Ok(()));
+    shelf.receive(Time::ZERO, &mut block.unwrap().to_vec()).unwrap();
+    deliver(&mut shelf, 0, 100, 0);
+    assert_eq!(shelf.intake.held(), [0]);
+}
+
+#[test]
 fn a_sample_at_the_end_of_a_hollow_data_file_does_not_starve_the_index() {
     const SAMPLES: SampleId = 1000;
     const SIZE: usize = 500;
