@@ -165,6 +165,6 @@ On the commits just before, it found [three faults in giving room back](sharing-
 At that commit it found that a deleted index went unnoticed. These are mended. So, later, were two cases that cost time or bytes: a master that restarts
 [on a full disk](sharing-a-full-disk.md#the-masters-own-record), or [during a jump](going-back-and-jumping.md#a-new-master-during-a-jump).
 A third, a crash in the instant after a release, is stated in [promises.md](../docs/promises.md).
-Of 162 tiny jobs that drew no warning, one showed an epoch at 0.51 of uncoded, because its relay counted the next stream early.
+Of 162 tiny jobs that drew no warning, one showed an epoch at 0.51 of uncoded, because its relay [counted the next stream early](the-turn-of-an-epoch.md#whose-bytes-they-are), which is mended too.
 
 Eleven more runs at `2136071` found no wrong byte or slice. One stalled, with [room for only one epoch's slices](sharing-a-full-disk.md).

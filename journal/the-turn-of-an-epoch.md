@@ -23,6 +23,20 @@ I expected the whole gap to go. On 8 cores most of it stays, since the sender an
 With uneven sizes or 1,000 workers, some worker has no room at all until its trainer has asked, and the horizon is 0. Letting packets
 wait in memory would mend that, but would be the hidden cache that the disk budget forbids.
 
+## Whose bytes they are
+
+A relay counted towards a release until the master told it of the next. With outlooks the next stream begins at that very moment, and can
+get to the relay first. Totals were right, but a tiny job once showed an epoch at 0.51 of uncoded. The simulation now holds each calm epoch's
+payload in the record to what the senders sent for it, to the byte. At first 16 of 3,000 seeds failed that, about one calm job in six, by up to 16 kB.
+
+| option | verdict |
+|---|---|
+| the master waits until relays have confirmed | That puts back a round trip at every turn, and a paused relay would stop the link. |
+| every burst names its release | Bursts are made ahead, off the main thread, and fetches belong to no goal. |
+| **a sender names the release once, ahead of its first burst** | Chosen. The relay turns the page at whichever word comes first. |
+
+A sender may be speaking for a master that is long gone, so a relay believes it only for the one release after the master's.
+
 ## A wait that mixing the stream made worse
 
 With trainers that release samples as they read, the worst wait rose from 0.45 to 1.05 s once lanes were mixed along the stream. The

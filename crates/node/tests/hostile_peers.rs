@@ -203,7 +203,7 @@ fn a_sender_believes_its_own_manifest_and_refuses_tables_that_it_could_not_hold(
 
     let mut sender = Victim::sender(spec.sizes.clone(), spec);
     let goal = Goal { id: 1, epoch: 1, stream: Stream::Step };
-    sender.order(Order::Pursue { goal, members: Membership::numbered(60_000).unwrap() });
+    sender.order(Order::Pursue { goal, members: Membership::numbered(60_000).unwrap(), serial: 1 });
     assert!(sender.last_line.is_some_and(|line| line.contains("MB of memory")));
 }
 
@@ -228,7 +228,7 @@ fn a_sender_keeps_only_so_many_exceptions() {
     let spec = job(SchemeKind::Ring, 2.0, 10_000);
     let mut sender = Victim::sender(spec.sizes.clone(), spec);
     let goal = Goal { id: 1, epoch: 1, stream: Stream::Step };
-    sender.order(Order::Pursue { goal, members: Membership::numbered(100).unwrap() });
+    sender.order(Order::Pursue { goal, members: Membership::numbered(100).unwrap(), serial: 1 });
     for worker in 0..100 {
         sender.order(Order::Map { worker, needs: Needs { lacks: vec![0; 1 << 20], ..Needs::NO_EXCEPTIONS } });
     }

@@ -226,10 +226,12 @@ fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch(
     let pursue = |id, epoch| Order::Pursue {
         goal: Goal { id, epoch, stream: Stream::Fill },
         members: members.clone(),
+        serial: 4,
     };
     rig.order(pursue(1, 1001));
     rig.order(Order::Map { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    assert!(matches!(rig.order(Order::Send { segments: 0..SEGMENTS / 8 })[..], [ToRelay::Burst(_), ..]));
+    let sent = rig.order(Order::Send { segments: 0..SEGMENTS / 8 });
+    assert!(matches!(sent[..], [ToRelay::Towards { serial: 4 }, ToRelay::Burst(_), ..]));
     assert!(rig.order(pursue(2, 1001)).is_empty());
     assert!(matches!(rig.order(pursue(3, 5))[..], [ToRelay::Withdraw]));
 }

@@ -84,11 +84,29 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
     let began = world.now;
     world.weather_the_storm()?;
     world.finish()?;
-    if world.scenario.weather == Weather::MasterCrashes {
-        check_nothing_was_resent(&world, seed)?;
+    match world.scenario.weather {
+        Weather::Calm => check_the_accounts(&world)?,
+        Weather::MasterCrashes => check_nothing_was_resent(&world, seed)?,
+        Weather::Storm => {}
     }
     let (fingerprint, releases) = (world.trace.fingerprint, world.releases());
     Ok(Outcome { fingerprint, releases, simulated: world.now - began, faults: world.storm.struck })
+}
+
+/// Each packet counts once, towards the release that it was sent for. The last one's count may be on its way.
+fn check_the_accounts(world: &World) -> Verdict {
+    let record = world.registry.borrow().record.clone().ok_or("there is no record")?;
+    let mut recorded = 0;
+    for (figures, &sent) in record.epochs.iter().rev().skip(1).rev().zip(&world.judge.link.payload_by_release)
+    {
+        recorded += figures.payload_bytes;
+        ensure!(
+            recorded == sent,
+            "accounts: up to epoch {} senders sent {sent} bytes of packets, and the record has {recorded}",
+            figures.epoch
+        );
+    }
+    Ok(())
 }
 
 fn check_nothing_was_resent(stormy: &World, seed: u64) -> Verdict {

@@ -294,6 +294,8 @@ pub enum Order {
     Pursue {
         goal: Goal,
         members: Membership,
+        /// Of the release that the goal leads up to.
+        serial: u64,
     },
     Map {
         worker: WorkerIx,

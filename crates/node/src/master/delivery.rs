@@ -43,12 +43,12 @@ impl Master {
             }
             if let Some(goal) = goal.filter(|goal| is_sender && !told.pursues(goal.id)) {
                 told.directive = Some((state.roster.version, state.serial(), Some(goal.id)));
-                orders.push((link, Order::Pursue { goal, members: state.roster.members.clone() }));
+                orders.push((link, Order::Pursue { goal, members: state.roster.members.clone(), serial }));
                 let map = self.workers.values().filter_map(|slot| slot.index.zip(slot.needs.clone()));
                 orders.extend(map.map(|(worker, needs)| (link, Order::Map { worker, needs })));
             }
         }
-        // Relays first, so that none of a new goal's bytes is charged to the last release.
+        // Relays first, so that none of a jump's bytes counts as abandoned.
         orders.sort_by_key(|(link, _)| matches!(self.nodes[link].kind, NodeKind::Sender(_)));
         orders.into_iter().for_each(|(link, order)| _ = self.order(link, order, out));
     }

@@ -110,7 +110,7 @@ impl Relay {
                     self.senders.values_mut().for_each(|feeder| feeder.ack_is_due = true);
                 }
                 self.wire.charge(bits_per_second, serial);
-                epoch.into_iter().for_each(|epoch| self.wire.work_towards(epoch));
+                epoch.into_iter().for_each(|epoch| self.wire.work_towards(serial, epoch));
                 self.expected_workers = workers as usize;
                 self.audience.share_with(relays);
             }
@@ -161,6 +161,10 @@ impl Relay {
                 // This may overtake the sender's fetches, but never confirms a burst that comes after it.
                 feeder.forwarded_bytes += self.wire.withdraw_stream(link);
                 feeder.ack_is_due = true;
+                return Ok(());
+            }
+            ToRelay::Towards { serial } => {
+                self.wire.foresee(serial);
                 return Ok(());
             }
             ToRelay::Fetched { ticket } => Cargo::Fetched { ticket },

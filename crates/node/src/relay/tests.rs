@@ -42,6 +42,29 @@ fn withdrawn_bursts_free_the_window_and_only_they_do_not_cross() {
 }
 
 #[test]
+fn a_stream_that_overtakes_the_word_of_a_release_counts_towards_the_next() {
+    let (mut relay, now, out) = (relay_with_a_sender_and_a_worker(), Time::ZERO, &mut Outbox::default());
+    let charge = |serial| Order::Charge(Charge { serial, epoch: Some(serial), ..CHARGE });
+    let burst_towards = |relay: &mut Relay, serial, out: &mut Outbox| {
+        let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Stream, payload_bytes: 1 };
+        relay.hear_sender(now, SENDER, ToRelay::Towards { serial }, Bytes::new(), out).unwrap();
+        relay.hear_sender(now, SENDER, ToRelay::Burst(envelope), frames_head(0).into(), out).unwrap();
+        relay.forward(now, out);
+    };
+    relay.obey(charge(5), out);
+    // Neither an old word nor a wild one moves the count.
+    [5, 4, 900].into_iter().for_each(|serial| burst_towards(&mut relay, serial, out));
+    burst_towards(&mut relay, 6, out);
+    // This was sent before the release, as the relay's share moved.
+    relay.obey(charge(5), out);
+    burst_towards(&mut relay, 6, out);
+    relay.obey(charge(6), out);
+    let counted =
+        relay.wire.take_tallies().map(|(serial, it)| (serial, it.payload_bytes, it.abandoned_bytes));
+    assert_eq!(counted, [(6, 2, 0), (5, 3, 0)]);
+}
+
+#[test]
 fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
     let mut relay = relay();
     let (link, now) = (LinkId(1), Time::ZERO);

@@ -68,6 +68,8 @@ pub struct Wire {
     /// The current release's, then the one before, which may still be on its way to the master.
     tallies: [(u64, Tally); 2],
     reported: [(u64, Tally); 2],
+    /// The serial that the master last named. The current one is this, or the next.
+    charged: u64,
     /// What the current release's bytes have been for.
     epoch: Option<Epoch>,
 }
@@ -75,21 +77,34 @@ pub struct Wire {
 impl Wire {
     pub fn charge(&mut self, bits_per_second: Option<u64>, serial: u64) {
         self.bits_per_second = bits_per_second.map(|rate| rate.max(1));
+        if std::mem::replace(&mut self.charged, serial) != serial {
+            self.count_towards(serial);
+        }
+    }
+
+    /// A sender has heard of a release first. Its word goes no further than that, as it may be long out of date.
+    pub fn foresee(&mut self, serial: u64) {
+        if self.knows_its_cap() && serial.checked_sub(1) == Some(self.charged) {
+            self.count_towards(serial);
+        }
+    }
+
+    fn count_towards(&mut self, serial: u64) {
         if serial != self.tallies[0].0 {
             self.tallies = [(serial, Tally::default()), self.tallies[0]];
             self.epoch = None;
         }
     }
 
-    pub fn work_towards(&mut self, epoch: Epoch) {
-        if self.epoch.replace(epoch).is_some_and(|before| before != epoch) {
+    pub fn work_towards(&mut self, serial: u64, epoch: Epoch) {
+        if serial == self.tallies[0].0 && self.epoch.replace(epoch).is_some_and(|before| before != epoch) {
             self.tally().abandoned_bytes = self.tally().link_bytes;
         }
     }
 
     /// Until the master has named the cap, having none does not mean that there is none.
     pub fn knows_its_cap(&self) -> bool {
-        self.tallies[0].0 > 0
+        self.charged > 0
     }
 
     pub fn window_bytes(&self) -> u64 {

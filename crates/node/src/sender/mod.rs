@@ -43,6 +43,8 @@ pub struct Sender {
     relays: RelayLinks<Outlet>,
     encoders: Box<dyn Encoders>,
     share: Option<Share>,
+    /// Of the release that the share leads up to.
+    serial: u64,
     chunks_taken: u64,
     stream: Queue,
     backlog: Backlog,
@@ -86,6 +88,7 @@ impl Sender {
             relays: RelayLinks::new(),
             encoders,
             share: None,
+            serial: 0,
             chunks_taken: 0,
             stream: Queue::default(),
             backlog: Backlog::default(),
@@ -111,13 +114,14 @@ impl Sender {
                 self.abandon_stream();
             }
             (Order::Relays(listed), ..) => self.relays.list(listed, out),
-            (Order::Pursue { goal, members }, Some(spec), last) if goal.is_reachable() => {
+            (Order::Pursue { goal, members, serial }, Some(spec), last) if goal.is_reachable() => {
                 if let Err(line) = self.memory.admit(spec.sender_memory_bytes(members.count(), goal.stream)) {
                     return out.fail(format!("this sender {line}"));
                 }
                 // What is on its way to the same epoch is still of use, under whichever goal it was sent.
                 let has_turned = last.as_ref().is_some_and(|last| last.goal.epoch != goal.epoch);
                 self.share = Some(Share::new(goal, members, spec, last.take()));
+                self.serial = serial;
                 self.abandon_stream();
                 if has_turned {
                     self.withdraw_stream(out);

@@ -21,6 +21,8 @@ pub struct Outlet {
     sent_bytes: u64,
     forwarded_bytes: u64,
     window_bytes: u64,
+    /// The release that its bursts were last said to lead up to.
+    serial: u64,
     pipe: Pipe,
     /// One burst at a time is timed: `sent_bytes` as it stood after it, and when it left.
     timed: Option<(u64, Time)>,
@@ -125,6 +127,9 @@ impl Sender {
         let roomiest = self.relays.confirmed().max_by_key(|link| link.state.room());
         let Some(link) = roomiest.filter(|link| link.state.room() > 0) else { return false };
         let Some(outgoing) = self.stream.pop() else { return false };
+        if std::mem::replace(&mut link.state.serial, self.serial) != self.serial {
+            out.send(link.id, &ToRelay::Towards { serial: self.serial });
+        }
         link.state.sent(now, outgoing.tail.len());
         self.fetch_credit = (self.fetch_credit + outgoing.tail.len() as i64).min(0);
         out.send_parts(link.id, outgoing.head.clone(), [outgoing.tail.clone()]);

@@ -86,7 +86,7 @@ impl MasterWatch {
     pub fn ordered(&mut self, from: End, order: &Order) -> Verdict {
         match order {
             Order::Direct(directive) => return self.directed(from, directive),
-            Order::Pursue { goal, members } => {
+            Order::Pursue { goal, members, .. } => {
                 let conversation = self.conversations.entry(from).or_default();
                 (conversation.goal, conversation.members) = (Some(*goal), Some(members.clone()));
             }
