@@ -31,14 +31,24 @@ fn main() {
             format!("a worker's slice of epoch {epoch}: {samples} samples")
         });
     }
+    timed(|| {
+        let held = planner.as_mut().map_or(0, |planner| planner.holdings(first + 1, 0).len());
+        format!("all that it holds then, keepsakes included: {held} samples")
+    });
 
     // Long enough for every lane to start a period, and then to go on from there.
     let mut planner = scheme(&spec, &members);
     for epoch in first..first + 8 {
         timed(|| {
-            let mut groups = 0;
-            (0..SEGMENTS / senders).for_each(|segment| planner.groups(epoch, segment, &mut |_| groups += 1));
-            format!("1/{senders} of the step to epoch {epoch}: {groups} groups")
+            let (mut groups, mut longest_s) = (0, 0.0);
+            for segment in 0..SEGMENTS / senders {
+                let start = Instant::now();
+                planner.groups(epoch, segment, &mut |_| groups += 1);
+                longest_s = start.elapsed().as_secs_f64().max(longest_s);
+            }
+            format!(
+                "1/{senders} of the step to epoch {epoch}: {groups} groups, {longest_s:.2} s the slowest segment"
+            )
         });
     }
 }

@@ -3,7 +3,7 @@
 //! All that a period inherits from the past is who sat where in its source epochs. A worker follows
 //! that for its own seats, and a sender for a whole lane.
 
-use super::lane::{Lane, Slot, round};
+use super::lane::{Lane, Rings, Slot, round};
 
 /// Some part of a lane's seating in the source epochs of one period.
 pub(super) trait Sources: Clone {
@@ -45,6 +45,9 @@ impl<S: Sources> Cursor<S> {
     }
 }
 
+/// Listing a lane's whole order costs about as much as looking up one of its samples in this many.
+const SAMPLES_A_LOOKUP: usize = 16;
+
 /// A worker's view: which samples sat in its seats.
 #[derive(Clone)]
 pub(super) struct Occupants {
@@ -65,6 +68,23 @@ impl Occupants {
     pub fn all(&self) -> &[Slot] {
         &self.samples
     }
+
+    /// Gives each seat to the ring-mate that takes it over.
+    fn pass_on(
+        &mut self,
+        lane: &Lane,
+        rings: &Rings,
+        direction: i32,
+        position_of: impl Fn(Slot) -> u32,
+        sample_at: impl Fn(u32) -> Slot,
+    ) {
+        for (step, samples) in lane.last_steps().iter().zip(self.samples.chunks_mut(self.seats.len())) {
+            for sample in samples {
+                let position = position_of(*sample);
+                *sample = sample_at(round(&rings.around(position), position, -direction * step.mate as i32));
+            }
+        }
+    }
 }
 
 impl Sources for Occupants {
@@ -79,13 +99,18 @@ impl Sources for Occupants {
 
     fn play(&mut self, lane: &Lane, period: u64, direction: i32) {
         let rings = lane.rings(period);
-        for (step, samples) in lane.last_steps().iter().zip(self.samples.chunks_mut(self.seats.len())) {
-            for sample in samples {
-                let position = rings.position(*sample);
-                *sample =
-                    rings.sample(round(&rings.around(position), position, -direction * step.mate as i32));
-            }
+        if self.samples.len() * SAMPLES_A_LOOKUP < lane.len as usize {
+            return self.pass_on(lane, &rings, direction, |it| rings.position(it), |it| rings.sample(it));
         }
+        let (samples, mut positions) = (rings.all_samples(), vec![0; lane.len as usize]);
+        (0..).zip(&samples).for_each(|(position, &sample)| positions[sample as usize] = position);
+        self.pass_on(
+            lane,
+            &rings,
+            direction,
+            |it| positions[usize::from(it)],
+            |it| samples[it as usize] as Slot,
+        );
     }
 }
 
