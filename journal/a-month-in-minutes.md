@@ -65,7 +65,7 @@ that, but a lost record could then not be restored whole, so it stays. It is als
 **A lane's restart costs more than was written.** None comes before epoch 1,024, so short jobs never see one. In the scaled job's plan, 5
 of 1,580 epochs had 13,120 packets instead of 9,088: 44% more, where [the estimate](random-access-to-rings.md) was 11%. For the reference
 job's 275 lanes it is 0.8% by arithmetic. Promise 5 held in 2,000 epochs each of seven small jobs. The closest was 4 workers with samples of
-140 bytes, whose gain fell from 4.39 to 2.16.
+140 bytes, whose gain fell from 4.39 to 2.16. Small corpora have since been given [longer eras](random-access-to-rings.md#longer-eras-for-small-corpora).
 
 ## Counters
 

@@ -25,7 +25,7 @@ every time; the newest goes instead, and a share that does not fit replays only 
 times and none before epoch 1,024, so a jump replays little more than 500 periods at the usual shape. By arithmetic a
 restart costs its lane half as much again for one period, or 0.2% on average. The first plan was 1,024 periods; 256 makes
 far jumps four times cheaper, and every change of membership is such a jump for the planner. On a job with only ten lanes,
-the rare epoch with a restart sends [up to 44% more](a-month-in-minutes.md).
+the rare epoch with a restart sends [up to 44% more](a-month-in-minutes.md), so small corpora now have [longer eras](#longer-eras-for-small-corpora).
 
 **Figures.** One thread of a 32-core AMD EPYC VM, with other work running.
 
@@ -46,3 +46,43 @@ phase's lanes come up.
 table. Up to 16 values get an exact shuffle instead, since a grid that small mixes poorly. Replay first asked it for one
 value at a time, and the 32-sender step above took 13 s from nothing. A round only rotates rows or columns, so a whole
 permutation can be had by rotating a table, which brought that to about 4 s.
+
+## Longer eras for small corpora
+
+One epoch in 250 of the scaled job cost 44% more. A replay costs samples times periods, so the jobs with few lanes are just those that can
+afford long eras. My first thought was to give every job the reference job's worst replay. But that job has 275 lanes and epochs of
+minutes. A sender says nothing while it replays one lane, and after 3 s the master takes it for dead; and any restart of a node, or change of
+membership, pays for a replay as a jump does. Seconds from nothing, at the end of the first era, with 240 workers and 57,600 samples
+(`scale`, as above, seven runs at a time on 8 cores):
+
+| periods in an era | first restart near epoch | a worker | a sender, in all | its slowest segment |
+|---|---|---|---|---|
+| 256, as it was | 1,024 | 0.02 | 0.2 | 0.04 |
+| **2,330** | 9,300 | 0.18 | 1.8 | 0.4 |
+| 4,096 | 16,400 | 0.31 | 3.3 | 0.7 |
+| 16,384 | 65,500 | 1.1 | 13 | 3.3 |
+| 80,000, the reference job's replay | 320,000 | 5.8 | 54 | 14 |
+
+An era now has 2^27 / samples periods, at least 256 and at most 4,096. I began with 2^28, but with no spare one lane holds all of 65,536
+samples, and its replay took 3.1 s; it is 2.2 s now. The upper limit is for tiny corpora, where a period's fixed cost rules: with 100 samples
+an era of a million periods took 15 s to replay, and one of 4,096 takes under 0.1 s. No epoch, however large, needs more than one era and the stagger.
+The first restart is put off by as much as the era grew, and lanes are staggered over 256 periods as before, so restarts now come in a cluster.
+
+Nothing changes from 524,288 samples up, nor for any job before epoch 1,024; the test vectors for both were taken from the old code.
+Jobs get a new id all the same, as at earlier changes of slices.
+
+**Few workers** were the real obstacle. Each has a large part of every lane, and looked its seats up one by one: among four, the slice at epoch 16,300
+took 17 s. A worker that follows a sixteenth of a lane or more now lists the lane's whole order, as a sender does, and that took 3.3 s.
+Larger jobs gain as well: four workers with a million samples at epoch 1,000 went from 20 s to 3.8 s.
+
+**What it costs.** The dear epoch is nine times rarer in the scaled job and none comes in the first 9,400, but it is no cheaper. And a start at the worst moment is slower:
+
+    reshuffle bench --workers 4 --samples 57600 --sample-size 2000 --epochs 3 --first-epoch 9300
+
+That first epoch took 9.0 s, against 2.1 s at epoch 1,000. With 240 workers sharing 8 cores it was 15 s against 5. Workers were noted as silent, and later epochs were as usual.
+
+Restarting a lane a part at a time would remove the spike itself. But a fresh seat is somebody's old one, so the parts would have to
+keep to rings of their own for a while, in both views and in the keepsakes. It was not built.
+
+The simulation had never met a restart, since its jobs stay below epoch 1,024. Now one `ring` storm in 40, and one calm job in 24, starts just before one.
+A cursor that plays on through a restart fails 6 of the first 600 seeds.

@@ -51,6 +51,11 @@ pub fn has_keepsakes(spec: &JobSpec, members: &Membership) -> bool {
     spec.scheme == SchemeKind::Ring && ring::RingScheme::has_keepsakes(spec, members)
 }
 
+/// For each of `ring`'s lanes, the epoch that ends its first era, and whose step sends it plain.
+pub fn first_restarts(spec: &JobSpec) -> Vec<Epoch> {
+    if spec.scheme == SchemeKind::Ring { ring::RingScheme::first_restarts(spec) } else { Vec::new() }
+}
+
 /// The worker's slice in training order. The order is drawn afresh for each epoch and worker, so
 /// nothing in how a scheme moves samples can shape a batch.
 pub fn slice(

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{
     Arrival, Epoch, Group, Holding, JobSpec, MAX_GROUP_SAMPLES, Mask, Membership, SEGMENTS, SampleId, Scheme,
-    SchemeKind, SizeProfile, Stream, WorkerIx, scheme, slice,
+    SchemeKind, SizeProfile, Stream, WorkerIx, first_restarts, scheme, slice,
 };
 
 type Disk = BTreeSet<SampleId>;
@@ -194,9 +194,18 @@ fn a_worker_can_look_ahead_from_the_last_epoch() {
 
 #[test]
 fn ring_lanes_restart_without_a_gap() {
-    // Every lane starts a new era once in each of these ranges.
-    Job::new(SchemeKind::Ring, 5, equal(50), 2.0).check(1_020..2_070);
-    Job::new(SchemeKind::Ring, 3, equal(9), 0.0).check(1_020..1_290);
+    for (workers, samples, spare) in [(5, 50, 2.0), (3, 9, 0.0)] {
+        let mut job = Job::new(SchemeKind::Ring, workers, equal(samples), spare);
+        let restarts = first_restarts(&job.spec);
+        job.check(restarts.iter().min().unwrap() - 20..restarts.iter().max().unwrap() + 20);
+        // An era of so small a job has 4,096 periods, of four epochs or of one.
+        let era_epochs = if spare == 0.0 { 4_096 } else { 4 * 4_096 };
+        for restart in restarts.iter().flat_map(|first| [*first, first + era_epochs]) {
+            job.check(restart - 14..restart + 14);
+            let groups = job.groups(restart);
+            assert!(!groups.is_empty() && groups.iter().all(|(_, group)| group.samples.len() == 1));
+        }
+    }
 }
 
 #[test]
@@ -215,6 +224,15 @@ fn answers_do_not_depend_on_earlier_calls() {
             assert_eq!(used.groups(epoch), new_job().groups(epoch));
             assert_eq!(used.holdings(epoch, worker), new_job().holdings(epoch, worker));
         }
+    }
+}
+
+/// With few workers each lists whole lanes as it replays them, and with many each looks up its own seats.
+#[test]
+fn workers_and_senders_replay_alike() {
+    for workers in [3, 100] {
+        let mut job = Job::new(SchemeKind::Ring, workers, uneven(2_000), 2.0);
+        job.check([200, 201, 190, 191]);
     }
 }
 

@@ -1,6 +1,8 @@
 //! What the ring and lookahead schemes save, what disk they need, and how stable their seats are.
 
-use reshuffle_plan::{Epoch, JobSpec, Membership, SEGMENTS, Scheme, SchemeKind, SizeProfile, Stream, scheme};
+use reshuffle_plan::{
+    Epoch, JobSpec, Membership, SEGMENTS, Scheme, SchemeKind, SizeProfile, Stream, first_restarts, scheme,
+};
 
 const WORKERS: u32 = 240;
 const SAMPLES: u32 = 240 * WORKERS;
@@ -53,6 +55,17 @@ fn measure(spec: &JobSpec) -> impl Iterator<Item = (f64, f64, f64)> {
 fn every_epoch_costs_under_a_sixth_of_the_corpus_and_fits_every_disk() {
     for (gain, _, fullest) in measure(&spec(SchemeKind::Ring, 2.0, equal())) {
         assert!((6.3..6.4).contains(&gain) && fullest <= 3.0, "gain {gain}, {fullest} slices");
+    }
+}
+
+#[test]
+fn the_fewer_the_samples_the_later_the_first_restart() {
+    let first = |samples| {
+        let spec = spec(SchemeKind::Ring, 2.0, SizeProfile::of(samples, |_| 125_000));
+        first_restarts(&spec).into_iter().min().unwrap()
+    };
+    for (samples, earliest) in [(100, 16_384), (SAMPLES, 9_320), (1 << 18, 2_048), (18_000_000, 1_024)] {
+        assert!((earliest..earliest + 1_024).contains(&first(samples)), "{samples}: {}", first(samples));
     }
 }
 

@@ -12,11 +12,14 @@ fn slices(spec: &JobSpec, members: &Membership, epoch: Epoch) -> Vec<Vec<u32>> {
     (0..members.count()).map(|worker| slice(&mut *scheme, spec, members, epoch, worker)).collect()
 }
 
-/// Of all slices of a few near and far epochs.
-fn digest(spec: &JobSpec) -> String {
+/// Of all slices of these epochs.
+fn digest(spec: &JobSpec, epochs: &[Epoch]) -> String {
     let members = Membership::numbered(17).unwrap();
-    let all = [0, 1, 7, 3_000, Epoch::MAX].map(|epoch| slices(spec, &members, epoch));
-    blake3::hash(format!("{all:?}").as_bytes()).to_hex()[..16].to_owned()
+    hashed(Vec::from_iter(epochs.iter().map(|&epoch| slices(spec, &members, epoch))))
+}
+
+fn hashed(slices: impl std::fmt::Debug) -> String {
+    blake3::hash(format!("{slices:?}").as_bytes()).to_hex()[..16].to_owned()
 }
 
 fn equal(samples: u32) -> SizeProfile {
@@ -30,7 +33,7 @@ fn uneven(samples: u32) -> SizeProfile {
 /// Whoever pins other slices below must change this too.
 #[test]
 fn the_job_id() {
-    assert_eq!(spec(SchemeKind::Ring, 2.0, equal(12)).id().0[..4], [139, 118, 185, 34]);
+    assert_eq!(spec(SchemeKind::Ring, 2.0, equal(12)).id().0[..4], [38, 128, 189, 238]);
 }
 
 #[test]
@@ -67,22 +70,52 @@ fn slices_of_a_tiny_job() {
 #[test]
 fn slices_of_the_independent_shuffle() {
     // The larger job has more seats than there are cells.
-    let digests = [1_000, 70_001].map(|samples| digest(&spec(SchemeKind::Uncoded, 2.0, equal(samples))));
+    let epochs = [0, 1, 7, 3_000, Epoch::MAX];
+    let digests =
+        [1_000, 70_001].map(|samples| digest(&spec(SchemeKind::Uncoded, 2.0, equal(samples)), &epochs));
     assert_eq!(digests, ["b0af101191db2bc7", "ca141f7e97571d6d"]);
+}
+
+fn ring_digests(digest: impl Fn(&JobSpec) -> String) -> [[String; 4]; 2] {
+    [equal(5_000), uneven(5_000)]
+        .map(|sizes| [0.0, 0.7, 2.0, 5.0].map(|spare| digest(&spec(SchemeKind::Ring, spare, sizes.clone()))))
 }
 
 #[test]
 fn slices_of_the_ring_shuffle() {
-    let digests = |sizes: SizeProfile| {
-        [0.0, 0.7, 2.0, 5.0].map(|spare| digest(&spec(SchemeKind::Ring, spare, sizes.clone())))
+    assert_eq!(
+        ring_digests(|spec| digest(spec, &[0, 1, 7, 1_023])),
+        [
+            ["58b3b6be4b5f9dd5", "3fab31fd3b3c94b7", "a437e34ede098d45", "32aaabfb27daeaa0"],
+            ["6d758baadf820d3b", "8ed00a473261ab6c", "10dabb016e190e89", "7b7db4fd7111d460"]
+        ]
+    );
+}
+
+/// One worker's only, since each replays an era.
+#[test]
+fn far_slices_of_the_ring_shuffle() {
+    let members = Membership::numbered(17).unwrap();
+    let digest = |spec: &JobSpec| {
+        let mut scheme = scheme(spec, &members);
+        hashed([3_000, 30_000, Epoch::MAX].map(|epoch| slice(&mut *scheme, spec, &members, epoch, 7)))
     };
     assert_eq!(
-        digests(equal(5_000)),
-        ["036969e7223a977f", "4e2eb380dd0c5d0c", "a03391c7e21de5ec", "852937102c670519"]
+        ring_digests(digest),
+        [
+            ["729b1f05537dd3c0", "81ec423b2542cc5a", "da3f16591bf21690", "d93d55bc06632c8f"],
+            ["17569ab0cf32d569", "6fb10597e9a6c93a", "4b46b262d232e0f9", "5288e8b6d48dff18"]
+        ]
     );
+}
+
+#[test]
+fn slices_of_a_large_ring_job_after_restarts() {
+    let (spec, members) =
+        (spec(SchemeKind::Ring, 2.0, equal(2_000_000)), Membership::numbered(1_000).unwrap());
     assert_eq!(
-        digests(uneven(5_000)),
-        ["4d4ac7695f631b2f", "ac5f999a1ffdd202", "f71b8f2766ca267e", "643fb7ba9d9a90d4"]
+        slice(&mut *scheme(&spec, &members), &spec, &members, 3_000, 7)[..6],
+        [462286, 1840533, 1620811, 1477604, 688058, 1532717]
     );
 }
 

@@ -97,7 +97,16 @@ impl Scenario {
         let mut scenario = Self::plain(MemoryCorpus::new(sizes, u32::MAX), members, dice);
         scenario.spec.spare = dice.pick(&[2.0, 2.0, 2.5, 4.0]);
         scenario.link.bits_per_second = dice.pick(&[None, Some(8_000_000)]);
+        scenario.maybe_start_before_a_restart(24, dice);
         scenario
+    }
+
+    /// Seldom, because every process then replays a whole era.
+    fn maybe_start_before_a_restart(&mut self, odds: usize, dice: &mut Dice) {
+        let restarts = reshuffle_plan::first_restarts(&self.spec);
+        if !restarts.is_empty() && dice.one_in(odds) {
+            self.first_epoch = dice.pick(&restarts) - dice.within(1..4);
+        }
     }
 
     /// The corpus is far larger than what can be on its way when the master dies.
@@ -151,6 +160,7 @@ impl Scenario {
         scenario.fault_gap = dice.millis(200..3000);
         scenario.storm_lasts = (dice.millis(3000..24_000), 8);
         scenario.disks_lag = dice.one_in(4);
+        scenario.maybe_start_before_a_restart(40, dice);
         scenario
     }
 

@@ -14,11 +14,24 @@ pub(super) type Slot = u16;
 pub(super) const MAX_LANE_LEN: u32 = 1 << Slot::BITS;
 
 /// Each period builds on the last, so reaching one from nothing means replaying those before it. To
-/// bound that, a lane restarts from fresh seatings this often, at the price of one uncoded period.
-const ERA_PERIODS: u64 = 256;
+/// bound that, a lane restarts from fresh seatings after each era, at the price of one uncoded period.
+/// An era has this many periods, or more if the corpus is small.
+const LEAST_ERA_PERIODS: u64 = 256;
 
-/// No lane restarts before this, so most jobs never pay for it.
+/// A smaller corpus has fewer lanes, so a restart weighs more in its epoch, and a replay costs less.
+/// Its eras have this many samples times periods. A sender is silent while it replays a lane, and with
+/// twice as many it could be taken for dead.
+const ERA_WORK: u64 = 1 << 27;
+
+/// Even a period of a tiny lane takes some time, and any trainer may ask for any epoch.
+const MOST_ERA_PERIODS: u64 = 4096;
+
+/// No lane restarts before this, so most jobs never pay for it. Longer eras put it off further.
 const FIRST_RESTART: Epoch = 1024;
+
+pub(super) fn era_periods(corpus_samples: u32) -> u64 {
+    (ERA_WORK / u64::from(corpus_samples)).clamp(LEAST_ERA_PERIODS, MOST_ERA_PERIODS)
+}
 
 /// A job starts with this much of a past, so that its first broadcast can hand out keepsakes too.
 const FIRST_PERIOD: u64 = keepsakes::MOST_PERIODS;
@@ -32,6 +45,7 @@ pub(super) struct Lane<'a> {
     pub mix: Option<&'a Mix>,
     /// The step of its first period at which the lane stands in epoch 0.
     pub phase: u32,
+    pub era_periods: u64,
     pub shape: Shape,
     pub route: &'a [Step],
 }
@@ -87,9 +101,20 @@ impl Lane<'_> {
 
     /// The latest period, up to `period`, whose sources are fresh seatings. Lanes restart at different times.
     pub fn era_start(&self, period: u64) -> u64 {
-        let stagger = self.key.draw(Purpose::Eras as u64) % ERA_PERIODS;
-        let first = FIRST_RESTART / u64::from(self.shape.period()) + FIRST_PERIOD + 2 + stagger;
-        period.checked_sub(first).map_or(0, |since| period - since % ERA_PERIODS)
+        let since_first = period.checked_sub(self.first_restarted_period());
+        since_first.map_or(0, |since| period - since % self.era_periods)
+    }
+
+    /// The first epoch whose step sends this lane plain.
+    pub fn first_restart(&self) -> Epoch {
+        let (period, step) = self.clock(0);
+        (self.first_restarted_period() - period) * u64::from(self.shape.period()) - u64::from(step)
+    }
+
+    fn first_restarted_period(&self) -> u64 {
+        let stagger = self.key.draw(Purpose::Eras as u64) % LEAST_ERA_PERIODS;
+        let earliest = FIRST_RESTART / u64::from(self.shape.period()) + FIRST_PERIOD + 2;
+        earliest + (self.era_periods - LEAST_ERA_PERIODS) + stagger
     }
 
     /// From samples to seats, for one source of a period that starts an era.

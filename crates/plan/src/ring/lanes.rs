@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use super::{
     bands::{self, Band, equal_pieces},
-    lane::{Lane, MAX_LANE_LEN, Mix},
+    lane::{Lane, MAX_LANE_LEN, Mix, era_periods},
     shape::{Shape, Step},
     strata::strata,
 };
@@ -27,6 +27,7 @@ const LEAST_SAMPLES_A_PHASE: u32 = 64;
 pub(super) struct Lanes {
     key: Key,
     sizes: SizeProfile,
+    era_periods: u64,
     parts: Vec<Part>,
     /// In the order of their seats.
     lanes: Vec<Outline>,
@@ -72,7 +73,14 @@ impl Lanes {
                 }
             }
         }
-        Self { key, parts, lanes, strata: strata(&bands), sizes: sizes.clone() }
+        Self {
+            key,
+            era_periods: era_periods(sizes.samples()),
+            parts,
+            lanes,
+            strata: strata(&bands),
+            sizes: sizes.clone(),
+        }
     }
 
     pub fn strata(&self) -> Vec<Stratum> {
@@ -130,7 +138,16 @@ impl Lanes {
         let Part { shape, route, .. } = &self.parts[outline.part];
         let (first, len) = (outline.seats.start, outline.seats.len() as u32);
         let (key, mix) = (self.key.with(first.into()), outline.mix.as_ref());
-        Lane { key, first, len, mix, phase: outline.phase, shape: *shape, route }
+        Lane {
+            key,
+            first,
+            len,
+            mix,
+            phase: outline.phase,
+            era_periods: self.era_periods,
+            shape: *shape,
+            route,
+        }
     }
 }
 

@@ -50,6 +50,10 @@ impl RingScheme {
         Keepsakes::are_worthwhile(&spec.sizes, members.count())
     }
 
+    pub fn first_restarts(spec: &JobSpec) -> Vec<Epoch> {
+        Lanes::new(spec).within(0..spec.sizes.samples()).map(|lane| lane.first_restart()).collect()
+    }
+
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
         let lanes = Lanes::new(spec);
         Self {
