@@ -88,3 +88,7 @@ One run of 12 epochs each, on 16 cores of a busy machine; the gain was 6.267 in 
 **The price.** A worker's peak memory went from 15 to 22 MB in those runs. The side information behind a postponed copy is freed as usual, so a crash in those
 seconds costs the copy's plain send: at most 27% of a slice for each worker that crashes. And 8 MiB is a second of the scaled job but nothing to
 the reference job, whose workers need disks that keep up.
+
+**In the simulation** a quarter of the storms have syncs of 250 ms, but their streams are short: 1,000 seeds postponed 188 copies. So one seed in 32 is now
+a storm over a longer stream, which postpones about 38, and a quarter of the calm jobs have slow syncs too. Slow syncs break the bound on what a master's crash
+sends twice, in the same 8 seeds of 500 with postponing and without. That bound allows for no worker with a backlog, so those jobs keep fast disks.

@@ -58,6 +58,7 @@ impl Scenario {
         match dice.below(32) {
             0 => Self::calm(dice),
             1 => Self::master_crashes(dice),
+            2 => Self::lagging_storm(dice),
             _ => Self::storm(dice),
         }
     }
@@ -98,6 +99,7 @@ impl Scenario {
         scenario.spec.spare = dice.pick(&[2.0, 2.0, 2.5, 4.0]);
         scenario.link.bits_per_second = dice.pick(&[None, Some(8_000_000)]);
         scenario.maybe_start_before_a_restart(24, dice);
+        scenario.disks_lag = dice.one_in(4);
         scenario
     }
 
@@ -162,6 +164,23 @@ impl Scenario {
         scenario.disks_lag = dice.one_in(4);
         scenario.maybe_start_before_a_restart(40, dice);
         scenario
+    }
+
+    /// Most storms' streams are over after a sync or two, before any copy is postponed. These are not.
+    fn lagging_storm(dice: &mut Dice) -> Self {
+        let (Self { corpus, spec, workers, members, first_epoch, .. }, mut storm) =
+            (Self::calm(dice), Self::storm(dice));
+        storm.link.bits_per_second = Some(1_000_000);
+        (storm.storm_lasts.0, storm.fault_gap) = (storm.storm_lasts.0 * 3, storm.fault_gap * 2);
+        Self {
+            corpus,
+            spec,
+            workers,
+            members: members - dice.below(2),
+            first_epoch,
+            disks_lag: true,
+            ..storm
+        }
     }
 
     pub fn first_members(&self) -> Membership {
