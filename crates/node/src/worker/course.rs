@@ -142,6 +142,14 @@ impl Course {
         Some(Outlook { after: id, needs: intake.needs(), horizon: intake.horizon() })
     }
 
+    /// Any write undoes the prepared leg, as that of postponed copies does when the release is slow to come.
+    /// The master still starts the stream at the release, and without a leg its first blocks would be lost.
+    pub fn stay_prepared(&mut self, shelf: &mut Shelf) {
+        if self.foreseen.take_if(|_| !shelf.is_prepared()).is_some() {
+            self.look_ahead(shelf);
+        }
+    }
+
     /// Sizes are known only roughly until samples arrive, so a slice may prove too big late.
     pub fn watch_slice_size(&mut self, now: Time, shelf: &mut Shelf) {
         if let Some(line) = shelf.intake.oversized_slice().and_then(|bytes| self.disk_shortfall(bytes)) {

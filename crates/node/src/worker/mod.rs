@@ -229,6 +229,8 @@ impl Worker {
             if let Some(outlook) = course.look_ahead(shelf) {
                 self.master.send(&ToMaster::Outlook(outlook), out);
             }
+        } else if only_waits {
+            course.stay_prepared(shelf);
         }
         if self.hurry_due.take_if(|due| now >= *due).is_some() {
             shelf.intake.hurry();

@@ -96,6 +96,10 @@ impl Shelf {
         intake
     }
 
+    pub fn is_prepared(&self) -> bool {
+        self.next.is_some()
+    }
+
     /// Returns whether there was one to begin.
     pub fn begin_next(&mut self, now: Time) -> bool {
         let Some(Leg { intake, to_remove, early, .. }) = self.next.take() else { return false };
