@@ -136,8 +136,7 @@ impl Course {
         let aim = Aim { release: Some(release), members, goal: Some((epoch.checked_add(1)?, Stream::Step)) };
         let share = self.share_of(&aim, shelf).ok()?;
         let newcomers = newcomers(&share, Some(&readable));
-        let (budget, pinned, outgoing_bytes) = (self.budget(), &readable.samples[..], readable.bytes);
-        let intake = shelf.prepare(Bearing { share, budget, pinned, outgoing_bytes });
+        let intake = shelf.prepare(self.bearing(share, &readable.samples, readable.bytes));
         self.foreseen = Some(Foreseen { aim, readable, newcomers });
         Some(Outlook { after: id, needs: intake.needs(), horizon: intake.horizon() })
     }
@@ -173,12 +172,14 @@ impl Course {
         let readable = self.readable.as_ref();
         let pinned = readable.filter(|_| is_new_release).map_or(&demanded, |readable| &readable.samples);
         let outgoing_bytes = readable.map_or(0, |readable| readable.bytes);
-        shelf.aim(now, Bearing { share, budget: self.budget(), pinned, outgoing_bytes });
+        shelf.aim(now, self.bearing(share, pinned, outgoing_bytes));
         demanded.into_iter().for_each(|sample| shelf.intake.pin(sample));
     }
 
-    fn budget(&self) -> Budget {
-        Budget::new(self.disk_bytes, &self.state.spec, self.state.roster.members.count())
+    fn bearing<'a>(&self, share: Share, pinned: &'a [SampleId], outgoing_bytes: u64) -> Bearing<'a> {
+        let members = self.state.roster.members.count();
+        let budget = Budget::new(self.disk_bytes, &self.state.spec, members);
+        Bearing { share, budget, pinned, outgoing_bytes, members }
     }
 
     fn check_memory(&self, members: &Membership, stream: Stream) -> Result<(), String> {

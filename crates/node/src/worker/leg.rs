@@ -13,11 +13,22 @@ pub struct Bearing<'a> {
     /// What trainers may still read. Only what is held stays pinned.
     pub pinned: &'a [SampleId],
     pub outgoing_bytes: u64,
+    /// How many workers the job has. All of them may share this one's file system.
+    pub members: u32,
+}
+
+#[cfg(test)]
+impl Bearing<'_> {
+    /// For a lone worker whose trainers have no slice yet.
+    pub fn first(share: Share, budget: Budget) -> Self {
+        Self { share, budget, pinned: &[], outgoing_bytes: 0, members: 1 }
+    }
 }
 
 /// Good for as long as the store holds just what it did.
 pub struct Leg {
     pub intake: Intake,
+    pub members: u32,
     /// What the intake already counts as gone.
     pub to_remove: Vec<SampleId>,
     /// Blocks of its stream that overtook the order to begin.
@@ -27,11 +38,11 @@ pub struct Leg {
 
 impl Leg {
     pub fn new(bearing: Bearing, store: &Store, sizes: &SizeProfile) -> Self {
-        let Bearing { share, budget, pinned, outgoing_bytes } = bearing;
+        let Bearing { share, budget, pinned, outgoing_bytes, members } = bearing;
         let mut intake =
             Intake::new(share, sizes, budget, store.samples(), pinned.iter().copied(), outgoing_bytes);
         let to_remove = [intake.take_spent(), intake.shed_excess()].concat();
-        Self { intake, to_remove, early: Vec::new(), early_bytes: 0 }
+        Self { intake, members, to_remove, early: Vec::new(), early_bytes: 0 }
     }
 
     /// What does not fit is lost, and fetched in the end like any other loss.

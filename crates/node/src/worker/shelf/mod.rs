@@ -102,10 +102,10 @@ impl Shelf {
 
     /// Returns whether there was one to begin.
     pub fn begin_next(&mut self, now: Time) -> bool {
-        let Some(Leg { intake, to_remove, early, .. }) = self.next.take() else { return false };
+        let Some(Leg { intake, members, to_remove, early, .. }) = self.next.take() else { return false };
         self.intake = intake;
         self.intake.set_ceiling(self.reserve.ceiling);
-        self.reserve.has_given_back = false;
+        self.reserve.begin_leg(members);
         self.postponed.begin_leg();
         self.store.remove_all(&to_remove);
         self.fit_to_budget(now);

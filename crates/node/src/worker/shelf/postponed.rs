@@ -123,10 +123,7 @@ mod tests {
         let arrival = |sample| Arrival::plain(SEGMENTS - 1, sample);
         let share =
             Share { holdings: holdings(0), arrivals: samples.clone().map(arrival).collect(), ..Share::NONE };
-        shelf.aim(
-            Time::ZERO,
-            Bearing { share, budget: Budget::Fixed(u64::MAX), pinned: &[], outgoing_bytes: 0 },
-        );
+        shelf.aim(Time::ZERO, Bearing::first(share, Budget::Fixed(u64::MAX)));
         deliver(&mut shelf, 0, SIZE, 0);
         shelf.sync(Time::ZERO);
         shelf.poll(sync_took);
@@ -143,7 +140,7 @@ mod tests {
         let arrivals = [8, 9].map(|sample| Arrival::plain(sample, sample)).into();
         let (share, budget) =
             (Share { holdings, arrivals, ..Share::NONE }, Budget::Fixed(samples * SIZE as u64));
-        Bearing { share, budget, pinned: &[1], outgoing_bytes: SIZE as u64 }
+        Bearing { share, budget, pinned: &[1], outgoing_bytes: SIZE as u64, members: 1 }
     }
 
     fn durable(disk: &MemoryDisk) -> Vec<SampleId> {

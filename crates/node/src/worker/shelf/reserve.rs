@@ -24,10 +24,18 @@ pub struct Reserve {
     /// How long side information may make the data file. Absent until room is first found short.
     pub ceiling: Option<u64>,
     /// Until the next leg, what was given back is for whoever lacks it.
-    pub has_given_back: bool,
+    has_given_back: bool,
+    /// How many more workers may be looking at the same room.
+    others: u32,
     /// The room that it might have taken at the last look.
     surplus_bytes: u64,
     look_at: Time,
+}
+
+impl Reserve {
+    pub fn begin_leg(&mut self, members: u32) {
+        (self.has_given_back, self.others) = (false, members - 1);
+    }
 }
 
 impl Shelf {
@@ -52,12 +60,12 @@ impl Shelf {
 
     fn regrow(&mut self, size: u64) {
         let Some(old) = self.reserve.ceiling.filter(|_| !self.reserve.has_given_back) else { return };
-        let drift =
-            DRIFT_BYTES_A_WORKER * self.members() + DRIFT_BYTES_A_SAMPLE * u64::from(self.sizes.samples());
+        let members = u64::from(self.reserve.others) + 1;
+        let drift = DRIFT_BYTES_A_WORKER * members + DRIFT_BYTES_A_SAMPLE * u64::from(self.sizes.samples());
         let surplus =
             self.store.free_bytes().unwrap_or(u64::MAX).saturating_sub(2 * self.reserve_bytes() + drift);
         // Every member may be looking at the same room, and records need some of it.
-        let share = surplus / self.members() / (1 + RECORD_BYTES / self.sizes.estimate(0).max(1));
+        let share = surplus / members / (1 + RECORD_BYTES / self.sizes.estimate(0).max(1));
         let growth = if size <= surplus { share.max(size) } else { share };
         let ceiling = self.store.data_file_bytes().saturating_add(growth);
         self.reserve.surplus_bytes = surplus;
@@ -101,9 +109,5 @@ impl Shelf {
 
     fn reserve_bytes(&self) -> u64 {
         RESERVE_BYTES + self.sizes.largest()
-    }
-
-    fn members(&self) -> u64 {
-        u64::from(self.sizes.samples().div_ceil(self.intake.slice_progress().1.max(1)).max(1))
     }
 }

@@ -21,7 +21,7 @@ pub fn shelf_wanting_sample_0(disk: &MemoryDisk, size: usize) -> Shelf {
     let mut shelf = Shelf::new(store, SizeProfile::of(2, |_| size as u64));
     let holdings = [0, 1].map(|sample| Holding { sample, due: Some(sample) }).into();
     let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(3 * size as u64));
-    shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
+    shelf.aim(Time::ZERO, Bearing::first(share, budget));
     shelf
 }
 
@@ -29,7 +29,7 @@ pub fn shelf_wanting_a_slice(store: Store, samples: SampleId, size: usize, budge
     let mut shelf = Shelf::new(store, SizeProfile::of(samples, |_| size as u64));
     let holdings = (0..samples).map(|sample| Holding { sample, due: Some(0) }).collect();
     let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(budget_bytes));
-    shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
+    shelf.aim(Time::ZERO, Bearing::first(share, budget));
     shelf
 }
 
@@ -57,7 +57,7 @@ fn a_leftover_of_an_abandoned_step_does_not_end_the_wait_for_a_jumps_samples() {
     let mut shelf = Shelf::new(store_on(&MemoryDisk::new()), SizeProfile::of(2, |_| 100));
     let holdings = vec![Holding { sample: 0, due: Some(1) }];
     let share = Share { stream: Stream::Fill, holdings, ..Share::NONE };
-    shelf.aim(Time::ZERO, Bearing { share, budget: Budget::Fixed(1000), pinned: &[], outgoing_bytes: 0 });
+    shelf.aim(Time::ZERO, Bearing::first(share, Budget::Fixed(1000)));
     let labels = [0, 1].map(|id| sample(id, 100).0).into();
     let (x_xor_y, mut buffer) =
         (Header { labels, packets: [0b11].into_iter().collect(), stripe: 0 }, Vec::new());
@@ -95,7 +95,7 @@ fn side_information_that_has_come_in_part_is_still_lacking() {
     let mut shelf = Shelf::new(store, SizeProfile::of(2, |_| SIZE as u64));
     let arrivals = vec![Arrival { uses: [1].into_iter().collect(), ..Arrival::plain(0, 0) }];
     let share = Share { holdings: vec![Holding { sample: 0, due: Some(0) }], arrivals, ..Share::NONE };
-    shelf.aim(Time::ZERO, Bearing { share, budget: Budget::Fixed(u64::MAX), pinned: &[], outgoing_bytes: 0 });
+    shelf.aim(Time::ZERO, Bearing::first(share, Budget::Fixed(u64::MAX)));
     shelf.intake.pin(1);
     deliver(&mut shelf, 1, SIZE, 0);
     assert_eq!((shelf.intake.held(), shelf.intake.needs().lacks), (vec![1], vec![1]));
@@ -145,7 +145,7 @@ impl Neighbours {
                         let holdings = (0..3 * Self::SLICE).map(holding).collect();
                         let share = Share { holdings, stream: Stream::Fill, ..Share::NONE };
                         let budget = Budget::Fixed(Self::BUDGET_BYTES);
-                        shelf.aim(now, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
+                        shelf.aim(now, Bearing { members: 8, ..Bearing::first(share, budget) });
                     }
                     shelf.fit_to_disk(now);
                     shelf.poll(now);
@@ -210,7 +210,7 @@ fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow() {
         let mut shelf = Shelf::new(store, SizeProfile::of(end, |_| SIZE as u64));
         let holdings = (0..end).map(|sample| Holding { sample, due: Some(0) }).collect();
         let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(2 << 20));
-        shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
+        shelf.aim(Time::ZERO, Bearing::first(share, budget));
         shelf.fit_to_disk(Time::ZERO);
         assert!(disk.file_len(File::Data) <= u64::from(end) * SIZE as u64, "with {index_holes} holes");
         assert!((0..end).all(|id| shelf.store.verify(id)), "with {index_holes} holes");
@@ -236,7 +236,7 @@ fn a_sample_whose_record_fits_no_hole_holds_a_cut_up_only_until_more_is_given_ba
     let due = |sample| Some(u32::from((2..SAMPLES).contains(&sample)));
     let holdings = (0..end).map(|sample| Holding { sample, due: due(sample) }).collect();
     let (share, budget) = (Share { holdings, ..Share::NONE }, Budget::Fixed(u64::MAX));
-    shelf.aim(Time::ZERO, Bearing { share, budget, pinned: &[], outgoing_bytes: 0 });
+    shelf.aim(Time::ZERO, Bearing::first(share, budget));
 
     shelf.fit_to_disk(Time::ZERO);
     assert_eq!(disk.file_len(File::Data), u64::from(SAMPLES - 1) * SIZE as u64);
@@ -254,7 +254,7 @@ fn the_room_of_a_slice_is_given_back_once_trainers_have_let_it_go() {
     (0..4).for_each(|id| deliver(&mut shelf, id, SIZE, 0));
     let share = Share { holdings: vec![Holding { sample: 0, due: Some(0) }], ..Share::NONE };
     let (budget, pinned) = (Budget::Fixed(u64::MAX), &[0, 1, 2, 3]);
-    shelf.aim(Time::ZERO, Bearing { share, budget, pinned, outgoing_bytes: 4 * SIZE as u64 });
+    shelf.aim(Time::ZERO, Bearing { share, budget, pinned, outgoing_bytes: 4 * SIZE as u64, members: 1 });
     disk.set_capacity(Some(0));
     shelf.fit_to_disk(Time::ZERO);
     assert!(pinned.iter().all(|&id| shelf.store.verify(id)));
