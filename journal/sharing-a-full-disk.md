@@ -25,6 +25,16 @@ worker in a job of 240 would need hundreds of epochs. So a worker may count on t
 time, looking afresh before each. It stops a second reserve short, plus what the indexes may swell by (up to 17 bytes a sample were seen with
 samples of 64 bytes, and 70 kB a worker with large ones). And it waits for the next epoch, or it would take the room back before the starved one had tried again.
 
+## Two limits
+
+I looked for a way to have one. They differ in all that matters:
+
+| | forced | voluntary |
+|---|---|---|
+| set when | a write is refused | the reserve is taken, or a write is refused |
+| goes below a slice | yes, so a trainer's repair can take the coming slice's place | no, or a worker would drop its slice for a neighbour's side information |
+| ends | after a second, to find out by writing | as `df` shows room to spare, and after giving back, only from the next epoch on |
+
 ## What failed on the way
 
 - A worker that never saw the reserve taken, because a neighbour always looked first, took all that was given back, epoch after epoch.

@@ -43,10 +43,10 @@ pub struct Intake {
     lingering: u32,
 
     budget: Budget,
-    /// A limit below the budget, while the file system is full.
-    squeezed_to: Option<u64>,
-    /// Another, which only side information keeps to.
-    ceiling: Option<u64>,
+    /// See [`Self::set_forced_limit`].
+    forced_limit: Option<u64>,
+    /// See [`Self::set_voluntary_limit`].
+    voluntary_limit: Option<u64>,
     used_bytes: u64,
     /// A lower bound too, if samples of the readable slice were lost before their size was known.
     outgoing_bytes: u64,
@@ -115,8 +115,8 @@ impl Intake {
             spent: Vec::new(),
             lingering: entries.values().filter(|entry| entry.lingers()).count() as u32,
             budget,
-            squeezed_to: None,
-            ceiling: None,
+            forced_limit: None,
+            voluntary_limit: None,
             used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
             outgoing_bytes: outgoing_bytes.max(pinned_bytes),
             pinned_bytes,

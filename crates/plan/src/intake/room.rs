@@ -82,8 +82,9 @@ impl Intake {
     pub fn limit(&self) -> u64 {
         let budget = self.budget.bytes(self.outgoing_bytes.max(self.incoming_bytes));
         // The room of a slice that trainers have given up may be what a neighbour's next one needs.
-        let ceiling = self.ceiling.unwrap_or(u64::MAX).max(self.pinned_bytes).max(self.incoming_bytes);
-        budget.min(ceiling).min(self.squeezed_to.unwrap_or(u64::MAX))
+        let voluntary =
+            self.voluntary_limit.unwrap_or(u64::MAX).max(self.pinned_bytes).max(self.incoming_bytes);
+        budget.min(voluntary).min(self.forced_limit.unwrap_or(u64::MAX))
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -95,14 +96,14 @@ impl Intake {
         (self.incoming_bytes > self.budget.bytes(self.incoming_bytes)).then_some(self.incoming_bytes)
     }
 
-    /// Lowers the limit while the file system has no more to give, or restores it.
-    pub fn squeeze(&mut self, bytes: Option<u64>) {
-        self.squeezed_to = bytes;
+    /// The disk has refused to hold more. Even slices keep to this, so each sample takes a lesser one's place.
+    pub fn set_forced_limit(&mut self, bytes: Option<u64>) {
+        self.forced_limit = bytes;
     }
 
-    /// Lowers the limit for the sake of others on the file system, but never below a slice that is still needed.
-    pub fn set_ceiling(&mut self, bytes: Option<u64>) {
-        self.ceiling = bytes;
+    /// Leaves room to others on the file system. It never goes below a slice that is still needed.
+    pub fn set_voluntary_limit(&mut self, bytes: Option<u64>) {
+        self.voluntary_limit = bytes;
     }
 
     pub fn has_room(&self, bytes: u64) -> bool {

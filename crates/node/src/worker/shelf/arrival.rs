@@ -50,7 +50,7 @@ impl Shelf {
         for index in bits(wants) {
             let label = &labels[index];
             let mut outcome = self.take_from(now, &block, index);
-            // Side information makes way only while the limit is squeezed, and the next copy may come later.
+            // Side information makes way only under a forced limit, and the next copy may come later.
             if let Err(PutError::Io(error)) = &outcome
                 && is_full(error)
             {

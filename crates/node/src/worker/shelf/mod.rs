@@ -91,7 +91,7 @@ impl Shelf {
     /// Works out the leg after this one, and disturbs nothing. Only for a shelf that [is ready](Self::is_ready).
     pub fn prepare(&mut self, bearing: Bearing) -> &Intake {
         let intake = &mut self.next.insert(Leg::new(bearing, &self.store, &self.sizes)).intake;
-        intake.set_ceiling(self.reserve.ceiling);
+        intake.set_voluntary_limit(self.reserve.voluntary_limit);
         intake.keep_room_for(self.postponed.bytes);
         intake
     }
@@ -104,7 +104,7 @@ impl Shelf {
     pub fn begin_next(&mut self, now: Time) -> bool {
         let Some(Leg { intake, members, to_remove, early, .. }) = self.next.take() else { return false };
         self.intake = intake;
-        self.intake.set_ceiling(self.reserve.ceiling);
+        self.intake.set_voluntary_limit(self.reserve.voluntary_limit);
         self.reserve.begin_leg(members);
         self.postponed.begin_leg();
         self.store.remove_all(&to_remove);
@@ -169,7 +169,7 @@ impl Shelf {
 
     pub fn poll(&mut self, now: Time) {
         if self.trouble.as_ref().is_none_or(|trouble| now >= trouble.retry_at) {
-            self.intake.squeeze(None);
+            self.intake.set_forced_limit(None);
         }
         self.watch_postponed(now);
         // Only a good sync ends trouble.
@@ -189,10 +189,12 @@ impl Shelf {
             tracing::warn!("this worker {what}");
         }
         // The data file cannot grow, but side information inside it can still make way for the slice.
-        self.intake.squeeze(is_full.then(|| self.store.used_bytes()));
+        self.intake.set_forced_limit(is_full.then(|| self.store.used_bytes()));
         if is_full {
             // Or it would take whatever its neighbours give back, and they would never stop giving.
-            self.set_ceiling(self.store.data_file_bytes().min(self.reserve.ceiling.unwrap_or(u64::MAX)));
+            self.set_voluntary_limit(
+                self.store.data_file_bytes().min(self.reserve.voluntary_limit.unwrap_or(u64::MAX)),
+            );
         }
         self.trouble = Some(Trouble { what, retry_at: now + RETRY_DISK_AFTER, easing: false });
     }

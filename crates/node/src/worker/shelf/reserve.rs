@@ -22,7 +22,7 @@ const RECORD_BYTES: u64 = 128;
 #[derive(Default)]
 pub struct Reserve {
     /// How long side information may make the data file. Absent until room is first found short.
-    pub ceiling: Option<u64>,
+    pub voluntary_limit: Option<u64>,
     /// Until the next leg, what was given back is for whoever lacks it.
     has_given_back: bool,
     /// How many more workers may be looking at the same room.
@@ -59,7 +59,7 @@ impl Shelf {
     }
 
     fn regrow(&mut self, size: u64) {
-        let Some(old) = self.reserve.ceiling.filter(|_| !self.reserve.has_given_back) else { return };
+        let Some(old) = self.reserve.voluntary_limit.filter(|_| !self.reserve.has_given_back) else { return };
         let members = u64::from(self.reserve.others) + 1;
         let drift = DRIFT_BYTES_A_WORKER * members + DRIFT_BYTES_A_SAMPLE * u64::from(self.sizes.samples());
         let surplus =
@@ -67,10 +67,10 @@ impl Shelf {
         // Every member may be looking at the same room, and records need some of it.
         let share = surplus / members / (1 + RECORD_BYTES / self.sizes.estimate(0).max(1));
         let growth = if size <= surplus { share.max(size) } else { share };
-        let ceiling = self.store.data_file_bytes().saturating_add(growth);
+        let limit = self.store.data_file_bytes().saturating_add(growth);
         self.reserve.surplus_bytes = surplus;
-        if ceiling != old {
-            self.set_ceiling(ceiling);
+        if limit != old {
+            self.set_voluntary_limit(limit);
             self.store.allow_growth_to(self.intake.limit());
         }
     }
@@ -79,8 +79,8 @@ impl Shelf {
         let before = self.store.data_file_bytes();
         let step = self.reserve_bytes().max(before / STEP_DIVISOR);
         // If the last cut fell short, more must go: samples that move into small holes need long records.
-        let last_aim = self.reserve.ceiling.filter(|_| self.shrink_again_at.is_some());
-        self.set_ceiling(before.min(last_aim.unwrap_or(u64::MAX)).saturating_sub(step));
+        let last_aim = self.reserve.voluntary_limit.filter(|_| self.shrink_again_at.is_some());
+        self.set_voluntary_limit(before.min(last_aim.unwrap_or(u64::MAX)).saturating_sub(step));
         self.reserve.has_given_back = true;
         if before <= self.intake.limit() {
             self.store.allow_growth_to(0);
@@ -100,10 +100,10 @@ impl Shelf {
         self.fit_to_budget(now);
     }
 
-    pub(super) fn set_ceiling(&mut self, bytes: u64) {
+    pub(super) fn set_voluntary_limit(&mut self, bytes: u64) {
         let was = self.intake.limit();
-        self.reserve.ceiling = Some(bytes);
-        self.intake.set_ceiling(self.reserve.ceiling);
+        self.reserve.voluntary_limit = Some(bytes);
+        self.intake.set_voluntary_limit(self.reserve.voluntary_limit);
         self.has_changed |= self.intake.limit() != was;
     }
 

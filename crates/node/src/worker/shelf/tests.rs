@@ -53,6 +53,20 @@ fn side_information_makes_way_for_the_very_sample_that_finds_the_disk_full() {
 }
 
 #[test]
+fn on_a_disk_too_small_for_the_coming_slice_that_makes_way_for_what_trainers_read() {
+    const SIZE: usize = 1 << 20;
+    let disk = MemoryDisk::new();
+    let mut shelf = Shelf::new(store_on(&disk), SizeProfile::of(3, |_| SIZE as u64));
+    let holdings = [0, 1].map(|sample| Holding { sample, due: Some(0) }).into();
+    shelf.aim(Time::ZERO, Bearing::first(Share { holdings, ..Share::NONE }, Budget::Fixed(u64::MAX)));
+    disk.set_capacity(Some(3 << 19));
+    deliver(&mut shelf, 0, SIZE, 0);
+    shelf.intake.pin(2);
+    deliver(&mut shelf, 2, SIZE, 0);
+    assert_eq!(shelf.intake.held(), [2]);
+}
+
+#[test]
 fn a_leftover_of_an_abandoned_step_does_not_end_the_wait_for_a_jumps_samples() {
     let mut shelf = Shelf::new(store_on(&MemoryDisk::new()), SizeProfile::of(2, |_| 100));
     let holdings = vec![Holding { sample: 0, due: Some(1) }];
