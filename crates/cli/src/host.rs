@@ -4,7 +4,10 @@ use std::{fs, io, path::Path, thread, time::Duration};
 
 use anyhow::Context;
 use reshuffle_node::Memory;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::{
+    fs::{Mode, OFlags},
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
 
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
 
@@ -68,8 +71,8 @@ pub fn memory() -> Memory {
 
 /// The room on the disk where `path` is or would be made, if that file system keeps count.
 pub fn free_bytes(path: &Path) -> Option<u64> {
-    let disk = std::path::absolute(path).ok()?.ancestors().find_map(|it| rustix::fs::statvfs(it).ok())?;
-    (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize))
+    let open = |path: &Path| rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
+    reshuffle_store::free_bytes(&std::path::absolute(path).ok()?.ancestors().find_map(open)?)
 }
 
 /// TLS allocates every record and frees them by the dozen. Left alone, glibc hands that memory back to the

@@ -26,7 +26,7 @@ mod space;
 mod store;
 mod writeback;
 
-pub use disk::{Disk, File, FolderDisk, MemoryDisk, Snapshot};
+pub use disk::{Disk, File, FolderDisk, MemoryDisk, Snapshot, free_bytes};
 pub use error::{OpenError, PutError, SyncError};
 pub use recover::{Origin, Recovery};
 pub use reshuffle_plan::Label;

@@ -9,6 +9,7 @@ use std::{io, ops::Range};
 
 pub use folder::FolderDisk;
 pub use memory::{MemoryDisk, Snapshot};
+pub use synced_file::free_bytes;
 
 /// The files that are changed in place. A missing file is an empty one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

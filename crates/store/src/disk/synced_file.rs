@@ -17,6 +17,18 @@ const BLOCK_PAGES: u64 = u16::BITS as u64;
 /// Longer writes are worth a request each.
 const SMALL_WRITE_BYTES: usize = 16 << 10;
 
+/// The room on the file system of an open file or folder, if that keeps count.
+#[allow(clippy::useless_conversion, reason = "the counts are narrower on some systems")]
+pub fn free_bytes(open: &impl AsRawFd) -> Option<u64> {
+    // Through the C library, where the tests' disk can answer in its place.
+    // SAFETY: zeroes are valid counts, and the call only fills them in.
+    let counts = unsafe {
+        let mut counts: libc::statvfs = mem::zeroed();
+        (libc::fstatvfs(open.as_raw_fd(), &mut counts) == 0).then_some(counts)?
+    };
+    (counts.f_blocks > 0).then(|| u64::from(counts.f_bavail).saturating_mul(counts.f_frsize.into()))
+}
+
 #[derive(Debug)]
 pub(super) struct SyncedFile {
     handle: fs::File,
@@ -106,15 +118,8 @@ impl SyncedFile {
         hints::drop_cache(&self.handle);
     }
 
-    /// Through the C library, where the tests' disk can answer in its place.
-    #[allow(clippy::useless_conversion, reason = "the counts are narrower on some systems")]
     pub fn free_bytes(&self) -> Option<u64> {
-        // SAFETY: zeroes are valid counts, the descriptor is open, and the call only fills the counts in.
-        let counts = unsafe {
-            let mut counts: libc::statvfs = mem::zeroed();
-            (libc::fstatvfs(self.handle.as_raw_fd(), &mut counts) == 0).then_some(counts)?
-        };
-        (counts.f_blocks > 0).then(|| u64::from(counts.f_bavail).saturating_mul(counts.f_frsize.into()))
+        free_bytes(&self.handle)
     }
 
     /// Tiny samples can leave dirty pages scattered among clean ones, each a request of its own to the disk.
