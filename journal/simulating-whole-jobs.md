@@ -78,8 +78,8 @@ remain: run fresh seeds with `ARGS='--from 100000'`. The 600 seeds of `make test
 Fresh seeds from 300,000, at 8b1d90b, found bugs 12 and 13. With those mended, none of the same 100,000 fails, nor of the next 50,000.
 
 Two more came from later seeds. Seed 707905 showed [a window that grew with a queue](a-link-between-sites.md). Seed 1038916 was the judge's: a sample
-had a byte flipped, then its record, and then moved, and the judge noted lost records only for samples that were still whole. The shrink had seen that record's damage, and by design
-left it for the next read to report. Dropping the sample there would save a failed decode.
+had a byte flipped, then its record, and then moved, and the judge noted lost records only for samples that were still whole. The shrink had seen that record's damage, and
+left it for the next read to find. Now the worker drops such a sample at once, which saves a failed decode.
 
 ## Planted bugs
 

@@ -121,6 +121,7 @@ impl Store {
             unsynced: Default::default(),
             sync_failure: None,
             index_is_starved: false,
+            damaged: Default::default(),
             cut_unsynced: false,
         };
         for (_, slot) in candidates.into_iter().rev() {

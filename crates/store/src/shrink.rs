@@ -2,7 +2,7 @@
 //!
 //! A sample moves by getting a second record, and loses its first only once the second is durable.
 
-use std::{cmp::Reverse, io, mem};
+use std::{cmp::Reverse, collections::BTreeSet, io, mem};
 
 use reshuffle_plan::{Cohort, SampleId};
 
@@ -10,7 +10,7 @@ use crate::{
     Extents, File, Store,
     data::{self, CHUNK_BYTES},
     disk::read_padded,
-    record::Slot,
+    record::{Record, Slot},
     space::total_len,
 };
 
@@ -28,7 +28,7 @@ const LEAST_YIELD_BYTES: u64 = 32 << 10;
 /// A held sample's new place, which is not yet known to be durable.
 struct Move {
     sample: SampleId,
-    /// Absent if the sample keeps its old record. A damaged one is kept for `verify` or `locate` to report.
+    /// Absent if the sample keeps its old record, as it does a damaged one.
     slot: Option<Slot>,
     extents: Extents,
     /// The part of `extents` that the sample did not have before.
@@ -60,6 +60,11 @@ impl Store {
         }
         self.space.trim(bytes);
         self.shrink_index()
+    }
+
+    /// The samples whose records shrinks have found damaged since the last call. They are left held.
+    pub fn take_damaged(&mut self) -> BTreeSet<SampleId> {
+        mem::take(&mut self.damaged)
     }
 
     /// If the last put found no room for its record while the data file has holes, cuts the file's end off.
@@ -114,12 +119,18 @@ impl Store {
     fn copy_records_below(&mut self, limit: u64, moves: &mut Vec<Move>) -> io::Result<()> {
         for sample in self.held.select(|slot, _| slot.end() > limit) {
             let (old_slot, extents) = self.held.get(sample).expect("only held samples are moved");
-            if let Some(record) = self.record_of(sample, old_slot, &extents)? {
+            if let Some(record) = self.record_to_move(sample, old_slot, &extents)? {
                 let slot = self.index.insert_in_hole(&mut *self.disk, &record)?;
                 moves.push(Move { sample, slot, extents, taken: Extents::new() });
             }
         }
         Ok(())
+    }
+
+    fn record_to_move(&mut self, sample: SampleId, slot: Slot, at: &Extents) -> io::Result<Option<Record>> {
+        let record = self.record_of(sample, slot, at)?;
+        self.damaged.extend(record.is_none().then_some(sample));
+        Ok(record)
     }
 
     fn move_drafts(&mut self, limit: u64, vacated: &mut Extents) -> io::Result<()> {
@@ -169,7 +180,7 @@ impl Store {
             && let Some(&sample) = samples.get(moves.len())
         {
             let (old_slot, old) = self.held.get(sample).expect("only held samples are moved");
-            let record = self.record_of(sample, old_slot, &old)?;
+            let record = self.record_to_move(sample, old_slot, &old)?;
             let (extents, taken) = self.copy_below(&old, limit)?;
             let written = record
                 .map(|record| self.write_record(sample, record.hash, record.key, &extents, Cohort::OF_ONE));

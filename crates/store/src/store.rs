@@ -1,6 +1,9 @@
 //! The samples that a worker holds.
 
-use std::{collections::BTreeMap, io, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io, mem,
+};
 
 use reshuffle_plan::{Cohort, JobId, Label, SampleId};
 
@@ -45,6 +48,8 @@ pub struct Store {
     pub(crate) cut_unsynced: bool,
     /// The last put wrote its bytes, but not its record.
     pub(crate) index_is_starved: bool,
+    /// See [`Store::take_damaged`].
+    pub(crate) damaged: BTreeSet<SampleId>,
 }
 
 /// All that a trainer needs to read and check a sample.

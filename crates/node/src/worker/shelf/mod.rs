@@ -119,12 +119,20 @@ impl Shelf {
 
     fn fit_to_budget(&mut self, now: Time) {
         self.shrink_again_at = None;
-        if let Err(error) = self.store.shrink_to(self.intake.limit().max(self.store.used_bytes())) {
-            self.complain(now, &error);
-            // Moving samples syncs, and a failure there is held over for the next sync to report.
-            (self.unsynced_since, self.shrink_again_at) = (Some(now), Some(now + RETRY_DISK_AFTER));
+        if self.shrink_to(now, self.intake.limit().max(self.store.used_bytes())).is_err() {
+            self.shrink_again_at = Some(now + RETRY_DISK_AFTER);
         }
         self.store.allow_growth_to(self.intake.limit());
+    }
+
+    fn shrink_to(&mut self, now: Time, bytes: u64) -> io::Result<()> {
+        let outcome = self.store.shrink_to(bytes);
+        self.store.take_damaged().into_iter().for_each(|sample| _ = self.verify(sample));
+        outcome.inspect_err(|error| {
+            self.complain(now, error);
+            // Moving samples syncs, and a failure there is held over for the next sync to report.
+            self.unsynced_since = Some(now);
+        })
     }
 
     fn discard(&mut self, sample: SampleId) {

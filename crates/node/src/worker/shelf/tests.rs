@@ -277,3 +277,16 @@ fn the_room_of_a_slice_is_given_back_once_trainers_have_let_it_go() {
     (1..4).for_each(|look| shelf.fit_to_disk(RETRY_DISK_AFTER * look));
     assert_eq!(disk.file_len(File::Data), SIZE as u64);
 }
+
+#[test]
+fn a_sample_whose_record_a_shrink_finds_damaged_is_counted_and_fetched_again() {
+    let disk = MemoryDisk::new();
+    let mut shelf = shelf_wanting_a_slice(store_on(&disk), 2, 100, 200);
+    [1, 0].into_iter().for_each(|id| deliver(&mut shelf, id, 100, 0));
+    shelf.sync(Time::ZERO);
+    let last_key = disk.snapshot().index.windows(3).rposition(|bytes| bytes == b"key").unwrap();
+    disk.flip_byte(File::Index, last_key as u64);
+    let share = Share { holdings: vec![Holding { sample: 0, due: Some(0) }], ..Share::NONE };
+    shelf.aim(Time::ZERO, Bearing::first(share, Budget::Fixed(100)));
+    assert_eq!((shelf.damaged_samples, shelf.intake.to_fetch()), (1, vec![0]));
+}
