@@ -56,7 +56,10 @@ On ext4 of 1.4 slices, a worker stopped for good at 2,707 of 3,000 samples: 2.10
 another record. Giving back the file's unused tail was not enough, since one cohort's run near the end keeps all of it. Moving
 samples down needs second records, which is the very room that is lacking; and room kept in reserve would cost every healthy disk.
 So when a sample that trainers wait for finds no room for its record, the worker cuts off the file's end, an eighth of the index's
-length or 32 KiB, and fetches what lay there again, into the holes. That costs about a record's length on the link for each record won.
+length or 32 KiB. At first it fetched what lay there again, even samples of a released slice. Now that the index [keeps 512 bytes for moves](sharing-a-full-disk.md), it moves them.
+
+Dropping could not go altogether. A long key, or a sample that splits over many holes, needs more than that room, and new records can take it after a shrink; the job
+would then wait for ever. So what cannot move still goes, but a sample that trainers may read goes only for another that they wait to read.
 
 Workers that share a file system can still starve each other, [as the promises say](../docs/promises.md). Leaving the last slice's
 worth of it free would not cure that: several may be wiped at once, and a worker alone on a small disk would lose side information for nothing.

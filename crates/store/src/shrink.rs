@@ -67,29 +67,24 @@ impl Store {
         mem::take(&mut self.damaged)
     }
 
-    /// If the last put found no room for its record while the data file has holes, cuts the file's end off.
-    /// Returns the samples and drafts that lay there, which are removed. They are not moved, since a move
-    /// needs a second record. Put again, they fill the holes.
-    pub fn yield_to_index(&mut self) -> Vec<SampleId> {
+    /// If the last put found no room for its record while the data file has holes: a length to shrink that to.
+    pub fn length_that_feeds_index(&self) -> Option<u64> {
         let end = self.space.used_end();
         let holes_bytes = end.saturating_sub(self.used_bytes());
-        if !mem::take(&mut self.index_is_starved) || holes_bytes < LEAST_YIELD_BYTES {
-            return Vec::new();
-        }
-        let limit = end - (self.index.space.end() / YIELD_DIVISOR).clamp(LEAST_YIELD_BYTES, holes_bytes);
-        let mut lost = self.held.select(|_, extents| reaches_beyond(extents, limit));
-        let drafts = self.drafts.iter().filter(|(_, draft)| reaches_beyond(&draft.extents, limit));
-        lost.extend(drafts.map(|(&sample, _)| sample));
-        self.remove_all(&lost);
-        self.cut_unused_tail();
-        lost
+        (self.index_is_starved && holes_bytes >= LEAST_YIELD_BYTES)
+            .then(|| end - (self.index.space.end() / YIELD_DIVISOR).clamp(LEAST_YIELD_BYTES, holes_bytes))
+    }
+
+    /// The held samples that a shrink to this length would move.
+    pub fn samples_beyond(&self, bytes: u64) -> Vec<SampleId> {
+        self.held.select(|_, extents| end_of(extents) > bytes)
     }
 
     fn vacate_data_from(&mut self, limit: u64) -> io::Result<()> {
         self.index.close_runs();
         // The tail's holes, and what each move leaves behind there, stay claimed until the end.
         let mut vacated = self.space.claim_from(limit);
-        let mut in_the_way = self.held.select(|_, extents| reaches_beyond(extents, limit));
+        let mut in_the_way = self.samples_beyond(limit);
         // The last first, so that the file gets shorter even if the index has no room for every move.
         in_the_way.sort_by_cached_key(|&sample| Reverse(self.held.get(sample).map(|(_, it)| end_of(&it))));
         let outcome = self
@@ -228,10 +223,6 @@ impl Store {
             self.sync_failure = Some(io::Error::new(error.kind(), error.to_string()));
         })
     }
-}
-
-fn reaches_beyond(extents: &[(u64, u64)], limit: u64) -> bool {
-    end_of(extents) > limit
 }
 
 fn end_of(extents: &[(u64, u64)]) -> u64 {

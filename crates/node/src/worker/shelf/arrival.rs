@@ -56,9 +56,7 @@ impl Shelf {
             {
                 self.discard(label.sample);
                 self.complain(now, error);
-                if self.intake.is_urgent(label.sample) {
-                    self.store.yield_to_index().into_iter().for_each(|lost| self.discard(lost));
-                }
+                self.yield_to_index(now, label.sample);
                 outcome = self.take_from(now, &block, index);
             }
             match &outcome {
@@ -76,6 +74,23 @@ impl Shelf {
         self.write_overdue(now, bits(wants).map(|index| labels[index].size).sum());
         self.has_changed = true;
         Ok(())
+    }
+
+    /// The data file's holes may be the very room that the index lacks for a sample that trainers wait for.
+    fn yield_to_index(&mut self, now: Time, sample: SampleId) {
+        let length = self.store.length_that_feeds_index().filter(|_| self.intake.is_urgent(sample));
+        let Some(length) = length else { return };
+        let mut outcome = self.shrink_to(now, length);
+        if outcome.as_ref().is_err_and(is_full) {
+            // No room even for a move's second record. Fetched again, these samples fill the holes.
+            let mut in_the_way = self.store.samples_beyond(length);
+            in_the_way.retain(|&other| self.intake.is_pinned(sample) || !self.intake.is_pinned(other));
+            in_the_way.into_iter().for_each(|other| self.discard(other));
+            outcome = self.shrink_to(now, length);
+        }
+        if outcome.is_ok() {
+            self.intake.set_forced_limit(None);
+        }
     }
 
     /// Whether the sample was decoded, and there was room.

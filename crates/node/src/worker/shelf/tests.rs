@@ -102,6 +102,44 @@ fn a_sample_at_the_end_of_a_hollow_data_file_does_not_starve_the_index() {
     assert!((0..SAMPLES).all(|id| shelf.store.verify(id)));
 }
 
+const HOLLOW_SLICE: SampleId = 1000;
+
+/// Its slice has been offered to a full disk. Trainers read sample 0, which ends a hollow data file.
+fn shelf_whose_index_has_starved(key_bytes: usize) -> Shelf {
+    let disk = MemoryDisk::new();
+    let mut store = store_on(&disk);
+    store.put(&sample(HOLLOW_SLICE, 1 << 20).0, &sample(HOLLOW_SLICE, 1 << 20).1).unwrap();
+    store.put(&Label::of(0, "k".repeat(key_bytes), &[1; 500]), &[1; 500]).unwrap();
+    store.remove(HOLLOW_SLICE);
+    let mut shelf = shelf_wanting_a_slice(store, HOLLOW_SLICE, 500, 2 << 20);
+    shelf.intake.pin(0);
+    disk.set_capacity(Some(disk.file_len(File::Data) + disk.bookkeeping_bytes()));
+    offer_all_but_sample_0(&mut shelf);
+    shelf
+}
+
+fn offer_all_but_sample_0(shelf: &mut Shelf) {
+    for round in 1..4 {
+        shelf.poll(RETRY_DISK_AFTER * round);
+        (1..HOLLOW_SLICE).for_each(|id| deliver(shelf, id, 500, 0));
+    }
+}
+
+#[test]
+fn a_sample_in_the_way_of_a_starved_index_is_moved_and_not_dropped() {
+    let mut shelf = shelf_whose_index_has_starved(3);
+    assert!((0..HOLLOW_SLICE).all(|id| shelf.store.verify(id)));
+}
+
+#[test]
+fn one_that_cannot_move_is_dropped_only_once_trainers_have_let_it_go() {
+    let mut shelf = shelf_whose_index_has_starved(Label::MAX_KEY_BYTES);
+    assert!(shelf.store.verify(0) && !shelf.intake.holds(HOLLOW_SLICE - 1));
+    shelf.intake.unpin(0);
+    offer_all_but_sample_0(&mut shelf);
+    assert_eq!(shelf.intake.to_fetch(), [0]);
+}
+
 #[test]
 fn side_information_that_has_come_in_part_is_still_lacking() {
     const SIZE: usize = 5 << 20;
