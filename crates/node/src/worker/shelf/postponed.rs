@@ -83,6 +83,7 @@ impl Shelf {
         self.postponed.bytes -= label.size;
         self.postponed.overdue = self.postponed.overdue.saturating_sub(1);
         self.intake.keep_room_for(self.postponed.bytes);
+        self.has_changed = true;
         if self.intake.has_place_for(label.sample) {
             match self.put(now, &label, &bytes) {
                 Ok(true) => self.intake.stop_awaiting(label.sample),
@@ -173,6 +174,16 @@ mod tests {
         shelf.poll(3 * SLOW_SYNC);
         assert!(shelf.is_ready());
         assert_eq!(durable(&disk), Vec::from_iter(0..10));
+    }
+
+    #[test]
+    fn the_horizon_is_worked_out_again_when_those_that_no_longer_fit_are_given_up() {
+        let mut shelf = shelf_after_a_sync_of(2 * SLOW_SYNC, &MemoryDisk::new());
+        shelf.prepare(next_bearing(4));
+        assert!(shelf.begin_next(2 * SLOW_SYNC));
+        shelf.has_changed = false;
+        shelf.poll(MAX_WAIT);
+        assert!(shelf.postponed.bytes == 0 && shelf.has_changed);
     }
 
     #[test]
