@@ -72,8 +72,8 @@ side information that was trained on long ago. Half of what a stream brings is n
 | start the next stream before the last sync ends | Not built. It shortens the epoch after a late one, and leaves the late one as it is. |
 | **keep those copies in memory, as if still on their way** | Chosen. They count as missing, so nothing that is reported changes its meaning, and all that is written is still synced by the release. |
 
-They are written one for each sample of the next stream, whose horizon leaves their room free. A worker does this only after a sync that took
-over 200 ms, and only while its trainers wait. So a healthy disk sees no change.
+They are written one for each sample of the next stream, whose horizon leaves their room free. A worker does this only in an epoch
+in which a sync was slow, and only while its trainers wait. So a healthy disk sees no change.
 
 To have the stall on demand, I put `bench` in a block I/O control group and switched `blkio.throttle.write_bps_device` between a fast rate for 17 s and
 a slow one for 10. The job was half the scaled one (`--workers 120 --samples 28800 --rate 400Mbit`), and rates are given for the whole: 1,200 MB/s when fast.
@@ -84,6 +84,18 @@ One run of 12 epochs each, on 16 cores of a busy machine; the gain was 6.267 in 
 | as it was (a30ca40) | 12.69, 12.16, 12.14 | | 14.15, 14.04, 13.19 |
 | up to 4 MiB, in the last 28% of the stream | 11.58, 11.57, 11.56 | 12.08, 12.05, 11.75 | 12.49, 12.28, 12.25 |
 | **up to 8 MiB, in the last 55%** | | | **11.95, 11.68, 11.60** |
+
+On a machine whose disk stalls by itself, that took the full job's worst epochs from 11.91, 12.53 and 12.91 s to 11.997, 11.92 and 11.88 (5140d0e, three runs of each in turn).
+That is no slack, and workers had used only half of their 8 MiB. They went by the last sync, which was quick once postponing had helped, so they
+stopped and fell behind again. The full job on six 8-core VMs, two for each row, with the disk held to 524 MB/s for 10 s in every 26:
+
+| | epochs over 12.0 s, of 24 |
+|---|---|
+| while the last sync took over 200 ms | 12.74, 13.89 |
+| for the rest of the epoch, once one has | 12.41, 12.44 |
+| **the same at 110 ms** | 12.07, 12.09, 12.24 |
+
+Two runs each show little more than the direction. As kept, the mark is 100 ms, and the time that a worker sleeps no longer counts towards it.
 
 **The price.** A worker's peak memory went from 15 to 22 MB in those runs. The side information behind a postponed copy is freed as usual, so a crash in those
 seconds costs the copy's plain send: at most 27% of a slice for each worker that crashes. And 8 MiB is a second of the scaled job but nothing to

@@ -249,7 +249,8 @@ impl Worker {
                 self.note_due = Some(now + ms(5000));
             }
         }
-        [wake, self.note_due, self.hurry_due, shelf.has_changed.then_some(self.horizon.1)]
+        let after_sync = shelf.is_timing_a_sync().then_some(now);
+        [wake, after_sync, self.note_due, self.hurry_due, shelf.has_changed.then_some(self.horizon.1)]
             .into_iter()
             .flatten()
             .min()

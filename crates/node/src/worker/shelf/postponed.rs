@@ -1,7 +1,7 @@
 //! Letting the slice go first on a disk that has fallen behind the stream.
 //!
 //! Half of what a stream brings is not needed for two epochs, yet the release would wait while it is written.
-//! So after a slow sync late in a stream, a few such copies stay in memory, and are written beside the
+//! So after a slow sync, a few such copies from late in the stream stay in memory, and are written beside the
 //! next stream. Until then they count as missing: nobody is told of them, and a crash costs their plain sends.
 
 use std::{collections::VecDeque, time::Duration};
@@ -12,8 +12,7 @@ use reshuffle_store::PutError;
 use super::Shelf;
 use crate::{Time, machine::ms};
 
-/// Longer than a worker sleeps, since a sync is timed by when the worker is next polled.
-const SLOW_SYNC: Duration = ms(200);
+const SLOW_SYNC: Duration = ms(100);
 const MAX_BYTES: u64 = 8 << 20;
 const MAX_COPIES: usize = 1024;
 /// For when the release, or the next stream, is slow to come.
@@ -27,6 +26,7 @@ pub struct Postponed {
     /// How many of them came in an earlier leg.
     overdue: usize,
     pub sync_began: Option<Time>,
+    /// For the rest of the leg: a sync that is quick only because of what was postponed proves nothing.
     disk_lags: bool,
 }
 
@@ -67,10 +67,15 @@ impl Shelf {
         }
     }
 
+    /// A worker has no clock, so it learns how long a sync took by asking to be polled again at once.
+    pub fn is_timing_a_sync(&self) -> bool {
+        self.postponed.sync_began.is_some()
+    }
+
     pub(super) fn watch_postponed(&mut self, now: Time) {
         let postponed = &mut self.postponed;
         if let Some(began) = postponed.sync_began.take_if(|began| now > *began) {
-            postponed.disk_lags = now > began + SLOW_SYNC;
+            postponed.disk_lags |= now > began + SLOW_SYNC;
         }
         let is_stale = postponed.copies.front().is_some_and(|(came, ..)| now >= *came + MAX_WAIT);
         if is_stale || (postponed.overdue > 0 && self.intake.is_settled()) {
@@ -128,8 +133,12 @@ mod tests {
         deliver(&mut shelf, 0, SIZE, 0);
         shelf.sync(Time::ZERO);
         shelf.poll(sync_took);
+        // A quick one in between changes nothing.
+        deliver(&mut shelf, 1, SIZE, 0);
+        shelf.sync(sync_took);
+        shelf.poll(sync_took + ms(1));
         samples.for_each(|sample| deliver(&mut shelf, sample, SIZE, 0));
-        shelf.poll(sync_took);
+        shelf.poll(sync_took + ms(1));
         assert!(shelf.is_ready());
         shelf
     }
