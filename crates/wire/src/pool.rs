@@ -10,17 +10,28 @@ use bytes::Bytes;
 
 /// The allocator does as well below this.
 const LEAST_POOLED_BYTES: usize = 16 << 10;
-const MAX_IDLE_BYTES: usize = 24 << 20;
+const USUAL_IDLE_BYTES: usize = 24 << 20;
 const MAX_IDLE_BUFFERS: usize = 64;
 
 /// Clones share their buffers, across threads too.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Pool {
     /// The warmest last.
     idle: Arc<Mutex<VecDeque<Vec<u8>>>>,
+    most_idle_bytes: usize,
+}
+
+impl Default for Pool {
+    fn default() -> Self {
+        Self::keeping(USUAL_IDLE_BYTES)
+    }
 }
 
 impl Pool {
+    pub fn keeping(most_idle_bytes: usize) -> Self {
+        Self { idle: Arc::default(), most_idle_bytes }
+    }
+
     /// A buffer of this length, which holds whatever its last user left in it.
     pub fn take(&self, bytes: usize) -> Vec<u8> {
         if bytes < LEAST_POOLED_BYTES {
@@ -64,7 +75,8 @@ impl Drop for Loan {
     fn drop(&mut self) {
         let mut idle = self.pool.idle();
         idle.push_back(std::mem::take(&mut self.buffer));
-        while idle.len() > MAX_IDLE_BUFFERS || idle.iter().map(Vec::capacity).sum::<usize>() > MAX_IDLE_BYTES
+        while idle.len() > MAX_IDLE_BUFFERS
+            || idle.iter().map(Vec::capacity).sum::<usize>() > self.pool.most_idle_bytes
         {
             idle.pop_front();
         }
@@ -93,7 +105,7 @@ mod tests {
             drop(Vec::from_iter((0..100).map(|_| pool.share(pool.take(bytes)))));
             let idle = pool.idle();
             assert!(idle.len() <= MAX_IDLE_BUFFERS);
-            assert!(idle.iter().map(Vec::capacity).sum::<usize>() <= MAX_IDLE_BYTES);
+            assert!(idle.iter().map(Vec::capacity).sum::<usize>() <= USUAL_IDLE_BYTES);
         }
     }
 }

@@ -27,6 +27,9 @@ use super::Errand;
 const AHEAD_BYTES: u64 = MAX_PAYLOAD_BYTES;
 /// What a read under way counts for at least, however small its sample.
 const LEAST_READ_BYTES: u64 = 32 << 10;
+/// All the blocks that are being made, ready or crossing come back whenever the stream pauses. A pool too
+/// small for them would have their pages faulted in anew each time.
+const POOL_BYTES: usize = 64 << 20;
 
 /// Runs [`Encoder::advance`] on batches, somewhere and in any order.
 pub trait Encoders {
@@ -118,8 +121,8 @@ pub struct Encoder {
 
 impl Encoder {
     pub fn new(corpus: Arc<dyn Corpus>, sender: Incarnation) -> Self {
-        let (blocks_made, pool, block, scratch) = Default::default();
-        Self { corpus, sender, blocks_made, pool, block, scratch }
+        let (blocks_made, block, scratch) = Default::default();
+        Self { corpus, sender, blocks_made, pool: Pool::keeping(POOL_BYTES), block, scratch }
     }
 
     pub fn reads_ahead(&self) -> bool {
