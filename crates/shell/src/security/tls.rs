@@ -17,7 +17,9 @@ use crate::socket::Stream;
 const HANDSHAKE_BYTES: usize = 12 << 10;
 /// rustls reads 4 KiB at a time, which would be many system calls.
 const READ_AHEAD_BYTES: usize = 64 << 10;
-const WRITE_AHEAD_BYTES: usize = 256 << 10;
+/// Once sealed, this just fits in two of the kernel's packets, of 62 to 65 KB by the network. Any round
+/// number spills a few bytes into one more, which costs as much as a full one.
+const WRITE_AHEAD_BYTES: usize = 120 << 10;
 /// Of plaintext.
 const MAX_RECORD_BYTES: usize = 16 << 10;
 
