@@ -11,11 +11,16 @@ use std::{
 };
 
 use mio::net::TcpStream;
+use socket2::SockRef;
 
 pub use self::credentials::Credentials;
 pub(crate) use self::handshakes::Handshakes;
 use self::{plain::Plain, tls::Tls};
 use crate::socket::{Stream, resolve};
+
+/// What may wait in a socket, besides all that is in flight. A relay's plaintext is shared by its receivers,
+/// and its ciphertext is not, so it pays to seal late. Whoever dials has few links, and must keep each full.
+const SEALED_UNSENT_BYTES: u32 = 256 << 10;
 
 #[derive(Clone, Default)]
 pub enum Security {
@@ -68,7 +73,10 @@ impl Security {
 
     pub(crate) fn accepted(&self, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
         Ok(match self {
-            Self::Mutual(credentials) => Box::new(Tls::accept(socket, credentials)?),
+            Self::Mutual(credentials) => {
+                SockRef::from(&socket).set_tcp_notsent_lowat(SEALED_UNSENT_BYTES)?;
+                Box::new(Tls::accept(socket, credentials)?)
+            }
             _ => Box::new(Plain::new(socket)),
         })
     }
