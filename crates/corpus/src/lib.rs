@@ -25,7 +25,7 @@ pub use error::{Change, CorpusError};
 pub use index::{IndexOptions, IndexProgress, IndexStage, index};
 pub use location::{Location, S3Prefix, default_manifest_path};
 pub use manifest::Manifest;
-pub use reader::open;
+pub use reader::{DistantCorpus, open};
 use reshuffle_plan::{Label, SampleId};
 pub use synthetic::Synthetic;
 
@@ -46,14 +46,9 @@ pub trait Corpus: Send + Sync {
     fn useful_concurrency(&self) -> usize;
 
     /// `Some` if a read is mostly waiting, so that it pays to have hundreds under way.
-    fn distant(&self) -> Option<&dyn ReadAhead> {
+    fn distant(&self) -> Option<DistantCorpus<'_>> {
         None
     }
-}
-
-pub trait ReadAhead {
-    /// Starts to read these samples whole, side by side. `done` is called on any thread, and must not block.
-    fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>);
 }
 
 /// Unverified bytes, in the order in which they were asked for. They end at the first error.

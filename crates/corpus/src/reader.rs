@@ -5,9 +5,9 @@ use std::sync::Arc;
 use reshuffle_plan::{Label, SampleId};
 
 use crate::{
-    Change, Corpus, CorpusError, Location, Manifest, ReadAhead, Reads, Synthetic,
+    Change, Corpus, CorpusError, Location, Manifest, Reads, Synthetic,
     manifest::{Entry, Origin},
-    source::{self, File, Part, Source, Stamp, Storage},
+    source::{self, DistantSource, File, Part, Source, Stamp, Storage},
 };
 
 /// Does not list the corpus: a file that has changed is found out when it is read.
@@ -39,10 +39,15 @@ impl Stored {
     }
 }
 
-impl ReadAhead for Stored {
-    fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
-        let source = self.source.distant().expect("only a distant corpus offers this");
-        source.read_ahead(samples.iter().map(|&sample| self.find(sample)).collect(), done);
+pub struct DistantCorpus<'a> {
+    corpus: &'a Stored,
+    source: &'a dyn DistantSource,
+}
+
+impl DistantCorpus<'_> {
+    /// Starts to read these samples whole, side by side. `done` is called on any thread, and must not block.
+    pub fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
+        self.source.read_ahead(samples.iter().map(|&sample| self.corpus.find(sample)).collect(), done);
     }
 }
 
@@ -73,8 +78,8 @@ impl Corpus for Stored {
         self.source.useful_concurrency()
     }
 
-    fn distant(&self) -> Option<&dyn ReadAhead> {
-        self.source.distant().map(|_| self as _)
+    fn distant(&self) -> Option<DistantCorpus<'_>> {
+        self.source.distant().map(|source| DistantCorpus { corpus: self, source })
     }
 }
 

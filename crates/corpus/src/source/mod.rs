@@ -74,7 +74,7 @@ pub trait DistantSource {
     /// How many small reads it will have in flight.
     fn most_reads(&self) -> usize;
 
-    /// As [`ReadAhead`](crate::ReadAhead). A part that could not be found fails in its turn.
+    /// As [`crate::DistantCorpus::read_ahead`]. A part that could not be found fails in its turn.
     fn read_ahead(&self, parts: Vec<Result<Part, CorpusError>>, done: Box<dyn FnOnce(Reads) + Send>);
 }
 
