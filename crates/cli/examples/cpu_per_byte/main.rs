@@ -5,7 +5,10 @@
 //! target/release/examples/cpu_per_byte [FLAGS FOR reshuffle bench, such as --credentials DIR]
 //! ```
 //!
-//! The corpus and the stores are in /dev/shm, and take 8 GB.
+//! The corpus and the stores are in /dev/shm, and take 8 GB. The bare loops never use TLS. With credentials
+//! they are timed a second time with its cipher added, and nothing else of it.
+
+mod sealed;
 
 use std::{
     fs::{self, File},
@@ -22,6 +25,8 @@ use reshuffle_corpus::Synthetic;
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::Value;
 
+use self::sealed::Sealed;
+
 const SAMPLE_BYTES: usize = 1_000_000;
 const CORPUS: Synthetic = Synthetic { samples: 1920, mean_bytes: SAMPLE_BYTES as u64, sigma: 0.0, seed: 0 };
 const WORKERS: &str = "12";
@@ -37,21 +42,26 @@ fn main() -> Result<()> {
     CORPUS.write_folder(&corpus)?;
     // The difference of two runs leaves out start-up and the first epoch.
     let (short, long) = (bench(memory.path(), &corpus, 2)?, bench(memory.path(), &corpus, 2 + EPOCHS)?);
-    let bare = bare_pipeline(memory.path(), &corpus)?;
+    let bare = bare_pipeline(memory.path(), &corpus, |socket| socket)?;
+    let uses_tls = std::env::args().any(|flag| flag.starts_with("--credentials"));
+    let sealed = uses_tls.then(|| bare_pipeline(memory.path(), &corpus, Sealed::new)).transpose()?;
 
     let extra = |figure: &dyn Fn(&Value) -> Option<f64>| Some(figure(&long)? - figure(&short)?);
     let total =
         |field| extra(&|run| run["epochs"].as_array()?.iter().map(|epoch| epoch[field].as_f64()).sum());
-    println!("role     per byte      ours s/GB   bare s/GB   ratio");
+    let with_cipher = if uses_tls { "   with cipher   ratio" } else { "" };
+    println!("role     per byte      ours s/GB   bare s/GB   ratio{with_cipher}");
     let roles = [
         ("sender", "sent", "payload_bytes"),
         ("relay", "delivered", "uncoded_bytes"),
         ("worker", "stored", "uncoded_bytes"),
     ];
-    for ((role, per, bytes), bare) in roles.into_iter().zip(bare) {
+    for (row, (role, per, bytes)) in roles.into_iter().enumerate() {
         let ours = extra(&|run| run["usage"][role]["cpu_s"].as_f64()).zip(total(bytes));
         let ours = ours.map(|(cpu_s, bytes)| cpu_s / bytes * 1e9).context("bench printed something else")?;
-        println!("{role:<8} {per:<12} {ours:>10.3} {bare:>11.3} {:>7.2}", ours / bare);
+        let with_cipher = sealed.map(|sealed| format!(" {:>13.3} {:>7.2}", sealed[row], ours / sealed[row]));
+        let (bare, with_cipher) = (bare[row], with_cipher.unwrap_or_default());
+        println!("{role:<8} {per:<12} {ours:>10.3} {bare:>11.3} {:>7.2}{with_cipher}", ours / bare);
     }
     Ok(())
 }
@@ -69,8 +79,13 @@ fn bench(memory: &Path, corpus: &Path, epochs: u32) -> Result<Value> {
 }
 
 /// Seconds of CPU a gigabyte: of sender, relay and worker.
-fn bare_pipeline(memory: &Path, corpus: &Path) -> Result<[f64; 3]> {
+fn bare_pipeline<S: Read + Write + Send>(
+    memory: &Path,
+    corpus: &Path,
+    wrap: fn(TcpStream) -> S,
+) -> Result<[f64; 3]> {
     let files = files_under(corpus)?;
+    let socket_pair = || socket_pair().map(|(near, far)| (wrap(near), wrap(far)));
     let (to_relay, from_sender) = socket_pair()?;
     let (to_workers, from_relay): (Vec<_>, Vec<_>) =
         (0..RECEIVERS).map(|_| socket_pair()).collect::<Result<_>>()?;
@@ -88,7 +103,7 @@ fn bare_pipeline(memory: &Path, corpus: &Path) -> Result<[f64; 3]> {
     })
 }
 
-fn bare_sender(files: &[PathBuf], mut socket: TcpStream) -> Result<()> {
+fn bare_sender(files: &[PathBuf], mut socket: impl Write) -> Result<()> {
     let (mut files, mut samples) = (files.iter().cycle(), vec![vec![0; SAMPLE_BYTES]; 3]);
     for _ in 0..BARE_RINGS {
         for (sample, path) in samples.iter_mut().zip(&mut files) {
@@ -104,7 +119,7 @@ fn bare_sender(files: &[PathBuf], mut socket: TcpStream) -> Result<()> {
     Ok(())
 }
 
-fn bare_relay(mut from: TcpStream, mut to: Vec<TcpStream>) -> Result<()> {
+fn bare_relay(mut from: impl Read, mut to: Vec<impl Write>) -> Result<()> {
     let mut packet = vec![0; SAMPLE_BYTES];
     for _ in 0..BARE_RINGS * 2 {
         from.read_exact(&mut packet)?;
@@ -113,7 +128,7 @@ fn bare_relay(mut from: TcpStream, mut to: Vec<TcpStream>) -> Result<()> {
     Ok(())
 }
 
-fn bare_worker(mut socket: TcpStream, store: File) -> Result<()> {
+fn bare_worker(mut socket: impl Read, store: File) -> Result<()> {
     let mut sample = vec![0; SAMPLE_BYTES];
     for slot in (0..BARE_STORE_SAMPLES).cycle().take(BARE_RINGS * 2) {
         socket.read_exact(&mut sample)?;
