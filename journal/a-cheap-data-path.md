@@ -43,6 +43,46 @@ costs 35 s more CPU in a debug build, 2 MB in each node, and about 30 ms once in
 Left out: rustls's unbuffered interface, which by its source saves one copy on reading and adds one on writing; larger records, which
 TLS forbids; and encrypting a burst once for all its receivers, which would be our own cryptography.
 
+## A second look
+
+On 8-core VMs the sender had reached 2.2 times its bare loop, and the relay with TLS 2.1. These figures are from 8 cores of the
+32, while other work made everything up to twice as dear from one minute to the next. So options were compared inside one
+running job, taking turns every 0.4 s. "Before" is a30ca40, and `cpu_per_byte` ran five times for each column, in turn:
+
+| | before | after | TLS before | TLS after | TLS after, times the bare loop with the cipher |
+|---|---|---|---|---|---|
+| sender | 1.34-1.62 (1.09-1.65) | 1.32-1.71 (1.09-1.50) | 1.74-1.89 (1.29-1.89) | 1.59-1.86 (1.46-1.71) | 1.36-1.48 |
+| relay | 0.22-0.31 (0.88-1.16) | 0.25-0.33 (0.97-1.49) | 0.51-0.56 (1.98-2.70) | 0.40-0.44 (**1.76-2.03**) | 0.86-1.26 |
+| worker | 0.59-0.87 (0.96-1.28) | 0.61-0.90 (1.04-1.40) | 0.74-1.07 (1.07-1.77) | 0.82-1.08 (1.45-1.72) | 1.13-1.34 |
+
+Only the relay with TLS gained more than the noise, and **it still misses 1.5**. So does the bare copy loop once it does nothing
+more than AES-GCM: it took 1.5 to 2.4 times the plain one. The example now prints that too. Without TLS, relay and worker did not change.
+
+**The relay paid for packets, not for copies.** 256 KiB of records is a few hundred bytes more than four of the kernel's packets, so
+each write made a fifth. Seconds a gigabyte, in one job:
+
+| sealed at a time | 256 KiB | 8 full packets | 4 | 2 | 1 | 256 KiB with `MSG_MORE` | with `TCP_CORK` |
+|---|---|---|---|---|---|---|---|
+| relay | 0.66 | 0.53 | 0.56 | **0.50** | 0.50 | 0.71 | 0.76 |
+
+120 KiB fits two packets on Ethernet as well, and with an MTU of 1,500 took 0.71-0.74 to 0.55-0.57. Why the two options made for this
+purpose do harm was not found; the kernel here paces with BBR, whose timers were an eighth of the relay's time without TLS.
+Keeping only 256 KiB unsent in each socket saved 0, 6, 8 and 11% more. It cost 18% without TLS, so it is set only with it, and it was
+not tried on a network that is slower than the relay.
+
+No gain: serving the receivers in turns so that plaintext stays in the cache; reading 256 KiB ahead (2%); and sealing out of place
+through a cipher of our own for rustls, which was 6% *worse*, since rustls 0.23 wants the record's memory filled first. A record layer
+of our own could save the copies, 8 to 18% of the profile, but is not worth its risk. rustls 0.24, not yet released, seals into the caller's buffer.
+
+**The sender** faulted in 7,000 to 10,000 pages for each gigabyte: it has about 50 MB of blocks under way, and its pool kept 24 when the
+stream paused. With 64 MiB there are none. In two jobs that took turns this saved 1 to 7%, and on a lossy link it adds 25 MB to the peak.
+Little else was to be had, and on the VM where it was 2.2 times its bare loop it may well still be over 2.
+
+- Reading, hashing, XORing and framing in pieces of 64 or 128 KiB, straight into the frames, saved 10 to 15% in a loop by itself beside
+  a job, but 1, 1, 1 and 7% in the sender. It would also cut each read of a slow disk into eight or more. Dropped.
+- Framing in place saved 6% of that loop, and XOR with AVX2 2%. Neither was built.
+- Queues of 2 MiB in place of 16 saved nothing, and opening a file for each read is 2% of the profile.
+
 ## A fast lossy link
 
     taskset -c 24-31 reshuffle bench --workers 24 --samples 2400 --sample-size 1MB --rate 2Gbit --loss 0.01 --epochs 6
