@@ -6,6 +6,7 @@ mod accounts;
 mod barrier;
 mod delivery;
 mod door;
+mod pace;
 mod peers;
 mod record;
 mod repeat;

@@ -14,7 +14,7 @@ mod unopened;
 use std::time::Duration;
 
 use bytes::Bytes;
-use reshuffle_plan::JobSpec;
+use reshuffle_plan::{JobSpec, Pace};
 use reshuffle_store::{Disk, OpenError, Store};
 use reshuffle_wire::{
     control::{Goal, GoalId, JobState, Order, Role, Term, ToMaster, WorkerReport},
@@ -237,7 +237,8 @@ impl Worker {
             shelf.has_changed = true;
         }
         if shelf.has_changed && (now >= self.horizon.1 || shelf.intake.is_unhindered()) {
-            self.horizon = (shelf.intake.horizon(), now + shelf.pause_between_passes());
+            let pace = course.goal.map_or(Pace::UNKNOWN, |goal| goal.pace);
+            self.horizon = (shelf.intake.horizon_at(pace), now + shelf.pause_between_passes());
             shelf.has_changed = false;
         }
         if self.note_due.take_if(|due| now >= *due).is_some() {

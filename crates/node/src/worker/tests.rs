@@ -1,4 +1,4 @@
-use reshuffle_plan::{Membership, SchemeKind, SizeProfile, Stream};
+use reshuffle_plan::{Membership, Pace, SchemeKind, SizeProfile, Stream};
 use reshuffle_store::{File, MemoryDisk};
 use reshuffle_wire::{
     control::{Directive, Roster},
@@ -65,7 +65,7 @@ fn a_hello_tells_of_a_release_that_waits_for_the_store_to_open() {
 #[test]
 fn trainers_let_go_of_their_slice_though_a_new_master_has_set_no_goal() {
     let (mut worker, out) = (worker_on(&MemoryDisk::new()), &mut Outbox::default());
-    let goal = Some(Goal { id: 1, epoch: 8, stream: Stream::Step });
+    let goal = Some(Goal { id: 1, epoch: 8, stream: Stream::Step, pace: Pace::UNKNOWN });
     for order in [welcome(), release_of_epoch_7(goal), welcome()] {
         worker.obey(Time::ZERO, order, out);
     }
@@ -85,7 +85,7 @@ fn trainers_let_go_of_their_slice_though_a_new_master_has_set_no_goal() {
 fn a_worker_that_writes_while_it_waits_for_the_release_prepares_its_next_leg_again() {
     let disk = MemoryDisk::new();
     let (mut worker, out) = (worker_on(&disk), &mut Outbox::default());
-    let goal = Some(Goal { id: 1, epoch: 8, stream: Stream::Step });
+    let goal = Some(Goal { id: 1, epoch: 8, stream: Stream::Step, pace: Pace::UNKNOWN });
     for order in [welcome(), Order::Relays(Vec::new()), release_of_epoch_7(goal)] {
         worker.obey(Time::ZERO, order, out);
     }

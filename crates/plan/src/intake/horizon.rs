@@ -1,12 +1,13 @@
 //! How far the broadcast may run ahead of trainers that still read the old slice.
 
 use super::{Intake, Place};
-use crate::{Holding, SEGMENTS, Stream};
+use crate::{Holding, Pace, SEGMENTS, Stream};
 
 /// With fewer workers than this, the unluckiest is not far behind the rest, and its losses weigh more.
 const LEAST_WORKERS_FOR_LEEWAY: u32 = 16;
-/// In tenths of the square root of the slice's length, which is how far workers differ by chance.
-const LEEWAY_TENTHS: u64 = 7;
+/// Workers differ by chance with the square root of the slice's length. The leeway is so many spares divided
+/// by that root, and never more than a fifth of the spare.
+const LEEWAY_SPARES: u64 = 3;
 
 impl Intake {
     /// Trainers are in nobody's way, so waiting for them would gain nothing.
@@ -30,20 +31,33 @@ impl Intake {
         self.pinned_bytes < self.outgoing_bytes
     }
 
-    /// When trainers release samples as they read, the unluckiest of many workers would set everybody's
-    /// pace. So each offers to give up a few copies, which come plain when they are due. The stream keeps to
-    /// the least horizon, so only the unluckiest are taken at their word.
-    fn leeway_bytes(&self) -> u64 {
-        let is_one_of_many = self.sizes.samples() / LEAST_WORKERS_FOR_LEEWAY >= self.slice_samples;
-        if !(self.trainers_release() && is_one_of_many) {
-            return 0;
-        }
-        let by_chance = self.incoming_bytes / u64::from(self.slice_samples.isqrt().max(10));
-        (by_chance / 10 * LEEWAY_TENTHS).saturating_sub(self.given_up_bytes)
+    /// The stream's segments before this one fit on the disk.
+    pub fn horizon(&self) -> u32 {
+        self.horizon_giving_up(0)
     }
 
-    /// The stream's segments before this one fit on the disk, giving up no more than the leeway.
-    pub fn horizon(&self) -> u32 {
+    /// When trainers release samples as they read, the unluckiest of many workers would hold the stream
+    /// back until it could no longer end with them. So a worker offers to give up copies, which come plain
+    /// when they are due, but only to let the stream get as far as it must be by now.
+    pub fn horizon_at(&self, pace: Pace) -> u32 {
+        let horizon = self.horizon();
+        let is_one_of_many = self.sizes.samples() / LEAST_WORKERS_FOR_LEEWAY >= self.slice_samples;
+        if horizon == SEGMENTS || !(self.trainers_release() && is_one_of_many) {
+            return horizon;
+        }
+        let unread = self.entries.values().filter(|entry| entry.pinned).count() as u32;
+        let due = pace.segments_due(unread, self.slice_samples);
+        if due <= horizon { horizon } else { due.min(self.horizon_giving_up(self.leeway_bytes())) }
+    }
+
+    /// Enough to make up for bad luck. A shortage that all workers share would cost more link time than it won.
+    fn leeway_bytes(&self) -> u64 {
+        let spare_bytes = self.limit().saturating_sub(self.incoming_bytes);
+        let root = u64::from(self.slice_samples.isqrt()).max(5 * LEEWAY_SPARES);
+        (spare_bytes / root * LEEWAY_SPARES).saturating_sub(self.given_up_bytes)
+    }
+
+    fn horizon_giving_up(&self, leeway_bytes: u64) -> u32 {
         if self.is_unhindered() {
             return SEGMENTS;
         }
@@ -61,7 +75,7 @@ impl Intake {
         if self.stream != Stream::Step {
             return if room < 0 { 0 } else { SEGMENTS };
         }
-        room += i128::from(self.leeway_bytes());
+        room += i128::from(leeway_bytes);
         for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
             let coming = arrival.wants.iter().filter(|&&sample| self.entries[sample].awaited);
             room -= coming.map(|&sample| most(sample)).sum::<i128>();

@@ -1,7 +1,7 @@
 use smallvec::smallvec;
 
 use super::*;
-use crate::{Holding, SEGMENTS};
+use crate::{Holding, Pace, SEGMENTS};
 
 const SIZE: u64 = 100;
 
@@ -58,25 +58,48 @@ fn the_horizon_grows_with_the_disk_and_as_trainers_let_go() {
     assert_eq!(intake.horizon(), SEGMENTS);
 }
 
+/// Each segment brings one sample to a full disk. Trainers have released some of a slice of 900.
+fn full_disk(workers: u32, released: u32) -> Intake {
+    let holdings = (900..2700).map(|sample| Holding { sample, due: Some(sample / 1800) }).collect();
+    let arrivals = (0..900).map(|segment| Arrival::plain(segment, 900 + segment)).collect();
+    let (sizes, budget) = (SizeProfile::of(900 * workers, |_| SIZE), Budget::Fixed(1800 * SIZE));
+    let held = (0..900).chain(1800..2700).map(|sample| (sample, SIZE));
+    let share = Share { holdings, arrivals, ..Share::NONE };
+    let mut intake = Intake::new(share, &sizes, budget, held, 0..900, 900 * SIZE);
+    (0..released).for_each(|sample| intake.unpin(sample));
+    intake.take_spent();
+    intake
+}
+
 #[test]
-fn a_worker_whose_trainers_release_offers_a_few_copies_and_only_once() {
-    // Each segment brings one sample to a full disk, whose other half is being read.
-    let horizons = |workers: u32, releases: bool| {
-        let holdings = (400..1200).map(|sample| Holding { sample, due: Some(sample / 800) }).collect();
-        let arrivals = (0..400).map(|segment| Arrival::plain(segment, 400 + segment)).collect();
-        let (sizes, budget) = (SizeProfile::of(400 * workers, |_| SIZE), Budget::Fixed(800 * SIZE));
-        let held = (0..400).chain(800..1200).map(|sample| (sample, SIZE));
-        let share = Share { holdings, arrivals, ..Share::NONE };
-        let mut intake = Intake::new(share, &sizes, budget, held, 0..400, 400 * SIZE);
-        (0..u32::from(releases)).for_each(|sample| intake.unpin(sample));
-        intake.take_spent();
-        let offered = intake.horizon();
-        (0..offered).for_each(|segment| _ = receive(&mut intake, 400 + segment).unwrap());
-        (offered, intake.horizon())
-    };
-    assert_eq!(horizons(16, true), (15, 15));
-    assert_eq!(horizons(16, false), (0, 0));
-    assert_eq!(horizons(8, true), (1, 1));
+fn a_worker_offers_copies_only_as_far_as_the_stream_must_have_got() {
+    let (intake, link_s) = (full_disk(16, 450), 10.0);
+    assert_eq!(intake.horizon(), 450);
+    let horizons = [5.0, 10.0, 11.2, 20.0].map(|training_s| intake.horizon_at(Pace::new(training_s, link_s)));
+    assert_eq!(horizons, [512, 512, 478, 450]);
+}
+
+#[test]
+fn it_offers_none_among_few_workers_or_if_its_trainers_release_nothing() {
+    let hurried = Pace::new(1.0, 1.0);
+    assert_eq!(full_disk(8, 450).horizon_at(hurried), 450);
+    assert_eq!(full_disk(16, 0).horizon_at(hurried), 0);
+}
+
+#[test]
+fn the_leeway_is_bounded_and_offered_only_once() {
+    // Of what trainers release, the layout keeps all.
+    let holdings = (0..2700).map(|sample| Holding { sample, due: Some(u32::from(sample / 900 != 1)) });
+    let arrivals = (0..900).map(|segment| Arrival::plain(segment, 900 + segment)).collect();
+    let share = Share { holdings: holdings.filter(|it| it.sample != 899).collect(), arrivals, ..Share::NONE };
+    let (sizes, budget) = (SizeProfile::of(900 * 16, |_| SIZE), Budget::Fixed(1800 * SIZE));
+    let held = (0..900).chain(1800..2700).map(|sample| (sample, SIZE));
+    let mut intake = Intake::new(share, &sizes, budget, held, 0..900, 900 * SIZE);
+    (0..450).for_each(|sample| intake.unpin(sample));
+    let hurried = Pace::new(1.0, 1.0);
+    assert_eq!(intake.horizon_at(hurried), 90);
+    (0..90).for_each(|segment| _ = receive(&mut intake, 900 + segment).unwrap());
+    assert_eq!(intake.horizon_at(hurried), 90);
 }
 
 #[test]
