@@ -78,3 +78,4 @@ is 11 samples of 240 and 190 of 75,000. The same job, with two seeds of 9 epochs
 The overrun from 31% is the best row, for this one ratio of training time to link time. But it is on the edge of a cliff, and once begun it runs at the
 link's speed however slow the trainers are: with twice the training, even from half way it cost an epoch 3.6% for no gain in wait, where a leeway of 0.6 cost
 1.5%. It also ran over workers that had some spare disk and released nothing. **A leeway of 0.7 was kept**; the overrun was last in 40755d5.
+The leeway has since [come to depend on the pace](how-far-the-link-may-run-ahead.md#leeway-only-when-the-stream-is-late).
