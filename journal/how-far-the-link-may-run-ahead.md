@@ -125,4 +125,6 @@ On processes, with stores in memory, four jobs at a time on 8 cores of a busy ma
 | `--sigma 1`, 11 epochs, fixed | 4.93 (mean 2.73) | 5.91 |
 | the same, as kept | 0.11 (mean 0.01) | 5.70 |
 
+The scaled job itself, alone on those cores and with its stores in memory, waited 0.00 s in all 12 epochs of seed 1, for a gain of 6.25. It has not run on a disk since.
+
 The third row shows the limit. A stream that keeps to the line has 5% in hand, so a machine that stalls for longer late in an epoch still makes trainers wait.
