@@ -1,15 +1,24 @@
 //! Folders that are held open: a job's, a master's and a worker's.
 
+mod turns;
+
 use std::{
     ffi::OsString,
     fs::{self, DirEntry, File, TryLockError},
     io,
     os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
+    sync::atomic::AtomicBool,
 };
 
+pub use self::turns::overwrite;
+
 #[derive(Debug)]
-pub struct Folder(File);
+pub struct Folder {
+    handle: File,
+    /// False at first, since the last process may have died just after an exchange.
+    names_are_synced: AtomicBool,
+}
 
 #[derive(Debug)]
 pub enum ClaimError {
@@ -27,7 +36,7 @@ impl From<io::Error> for ClaimError {
 
 impl Folder {
     pub fn open(path: &Path) -> io::Result<Self> {
-        File::open(path).map(Self)
+        Ok(Self { handle: File::open(path)?, names_are_synced: AtomicBool::new(false) })
     }
 
     /// Creates the folder if need be. Refuses, touching nothing, one that is in use or holds someone's files.
@@ -45,7 +54,7 @@ impl Folder {
     ) -> Result<(Self, Parents), ClaimError> {
         let parents = create(&std::path::absolute(path)?)?;
         let folder = Self::open(path)?;
-        folder.0.try_lock().map_err(|error| match error {
+        folder.handle.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => ClaimError::InUse,
             TryLockError::Error(error) => error.into(),
         })?;
@@ -61,18 +70,18 @@ impl Folder {
     /// A path through the descriptor, good for as long as `self` lives. It leads into this very folder even
     /// if another has taken its name, and is short enough for a socket's address, which holds 107 bytes.
     pub fn entry(&self, name: impl AsRef<Path>) -> PathBuf {
-        Path::new("/proc/self/fd").join(self.0.as_raw_fd().to_string()).join(name)
+        Path::new("/proc/self/fd").join(self.handle.as_raw_fd().to_string()).join(name)
     }
 
     /// Whether `path` still leads here.
     pub fn is_at(&self, path: &Path) -> io::Result<bool> {
         let identity = |folder: fs::Metadata| (folder.dev(), folder.ino());
-        Ok(identity(fs::metadata(path)?) == identity(self.0.metadata()?))
+        Ok(identity(fs::metadata(path)?) == identity(self.handle.metadata()?))
     }
 
     /// Makes the names in it durable.
     pub fn sync(&self) -> io::Result<()> {
-        self.0.sync_all()
+        self.handle.sync_all()
     }
 }
 
@@ -95,6 +104,6 @@ fn create(dir: &Path) -> io::Result<Parents> {
     }
     // Whoever made it may have died before syncing. A mount point's parent is no concern of ours.
     let device = fs::metadata(dir)?.dev();
-    let is_on_our_device = |parent: &Folder| parent.0.metadata().is_ok_and(|it| it.dev() == device);
+    let is_on_our_device = |parent: &Folder| parent.handle.metadata().is_ok_and(|it| it.dev() == device);
     Ok(Parents(parents.take(1).flatten().filter(is_on_our_device).collect()))
 }

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use reshuffle_folder::{ClaimError, Folder};
+use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_node::master::{Ledger, Record};
 
 use super::twins::{self, Twins};
@@ -77,7 +77,7 @@ impl FileLedger {
         let named = address.ip().is_unspecified().then(|| format!("{}:{}", host_name(), address.port()));
         let posted = named.unwrap_or_else(|| address.to_string());
         // Synced only so that its block outlasts a power cut.
-        twins::overwrite(&self.dir.join(ADDRESS), posted.as_bytes()).map(|file| _ = file.sync_data())
+        overwrite(&self.dir.join(ADDRESS), posted.as_bytes()).map(|file| _ = file.sync_data())
     }
 
     pub fn posted_address(dir: &Path) -> Option<String> {

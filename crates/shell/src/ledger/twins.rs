@@ -2,16 +2,9 @@
 //! is padded with blanks so that the text can grow. Workers give room back only once a master has spoken, and
 //! a master speaks only once it has saved.
 
-use std::{
-    fs::{self, File},
-    io,
-    os::unix::fs::FileExt,
-    path::Path,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::{fs, io, path::Path};
 
-use reshuffle_folder::Folder;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use reshuffle_folder::{Folder, overwrite};
 
 /// Enough for some fifty releases, or a hundred events.
 const HEADROOM_BYTES: usize = 16 << 10;
@@ -21,36 +14,19 @@ pub struct Twins {
     pub folder: Folder,
     name: &'static str,
     spare_name: &'static str,
-    /// False at first, since the last process may have died just after an exchange.
-    names_are_synced: AtomicBool,
 }
 
 impl Twins {
     pub fn new(folder: Folder, name: &'static str, spare_name: &'static str) -> Self {
-        Self { folder, name, spare_name, names_are_synced: AtomicBool::new(false) }
+        Self { folder, name, spare_name }
     }
 
     pub fn replace(&self, text: &[u8]) -> io::Result<()> {
         let (current, spare) = (self.folder.entry(self.name), self.folder.entry(self.spare_name));
-        // Until the last exchange is durable, a crash would make the spare the current one again.
-        self.sync_names()?;
-        write_padded(&spare, text)?;
-        self.names_are_synced.store(false, Relaxed);
-        // There may be no current one yet, and not every file system can exchange names.
-        renameat_with(CWD, &spare, CWD, &current, RenameFlags::EXCHANGE)
-            .or_else(|_| fs::rename(&spare, &current))?;
-        self.sync_names()?;
+        self.folder.take_turns(&current, &spare, || write_padded(&spare, text))?;
         // The next text will need its room in the other file, and there may be none to be had by then.
         if len_of(&spare) < padded_len(text) && write_padded(&spare, text).is_ok() {
             _ = self.folder.sync();
-        }
-        Ok(())
-    }
-
-    fn sync_names(&self) -> io::Result<()> {
-        if !self.names_are_synced.load(Relaxed) {
-            self.folder.sync()?;
-            self.names_are_synced.store(true, Relaxed);
         }
         Ok(())
     }
@@ -71,16 +47,6 @@ fn until_twice_alike(mut read: impl FnMut() -> io::Result<Vec<u8>>) -> io::Resul
         last = text;
     }
     Err(io::Error::other("it changes faster than it can be read"))
-}
-
-/// Keeps the file's blocks, where truncating it first would let a neighbour take them. It is not yet durable.
-pub fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<File> {
-    let file = File::options().write(true).create(true).truncate(false).open(path)?;
-    file.write_all_at(bytes, 0)?;
-    if file.metadata()?.len() > bytes.len() as u64 {
-        file.set_len(bytes.len() as u64)?;
-    }
-    Ok(file)
 }
 
 /// Makes do with the room that the file has, if it can get no more.

@@ -2,13 +2,12 @@
 
 use std::{
     fs::{self, DirEntry},
-    io::{self, Read, Write},
+    io::{self, Read},
     ops::Range,
     path::{Path, PathBuf},
 };
 
-use reshuffle_folder::{ClaimError, Folder, Parents};
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use reshuffle_folder::{ClaimError, Folder, Parents, overwrite};
 
 use super::{Disk, File, synced_file::SyncedFile};
 use crate::OpenError;
@@ -27,7 +26,6 @@ pub struct FolderDisk {
     files: [SyncedFile; 2],
     /// The next sync covers these, and the names in the folder if they have changed.
     unsynced_parents: Option<Parents>,
-    has_unsynced_names: bool,
 }
 
 impl FolderDisk {
@@ -48,15 +46,13 @@ impl FolderDisk {
         let dir = dir.canonicalize().map_err(unusable)?;
         let open = |name| SyncedFile::open(&dir.join(name)).map_err(unusable);
         let files = [open(DATA)?, open(INDEX)?];
-        Ok(Self { dir, locked_dir, files, unsynced_parents: Some(parents), has_unsynced_names: true })
+        Ok(Self { dir, locked_dir, files, unsynced_parents: Some(parents) })
     }
 
     fn sync_names(&mut self) -> io::Result<()> {
         self.unsynced_parents.iter().try_for_each(Parents::sync)?;
-        if self.has_unsynced_names {
-            self.locked_dir.sync()?;
-        }
-        (self.unsynced_parents, self.has_unsynced_names) = (None, false);
+        self.locked_dir.sync_if_due()?;
+        self.unsynced_parents = None;
         Ok(())
     }
 
@@ -119,18 +115,9 @@ impl Disk for FolderDisk {
 
     /// Two files take turns, so that a full disk does not leave a stale header.
     fn replace_header(&mut self, bytes: &[u8]) -> io::Result<()> {
-        // Until the last exchange is durable, a crash would make the other file the header again.
         self.sync_names()?;
         let (next, header) = (self.dir.join(NEXT_HEADER), self.dir.join(HEADER));
-        let mut file = fs::File::options().write(true).create(true).truncate(false).open(&next)?;
-        file.write_all(bytes)?;
-        file.set_len(bytes.len() as u64)?;
-        file.sync_data()?;
-        // There may be no header yet, and not every file system can exchange names.
-        renameat_with(CWD, &next, CWD, &header, RenameFlags::EXCHANGE)
-            .or_else(|_| fs::rename(&next, &header))?;
-        self.has_unsynced_names = true;
-        self.sync_names()
+        self.locked_dir.take_turns(&header, &next, || overwrite(&next, bytes)?.sync_data())
     }
 }
 
