@@ -76,13 +76,13 @@ BUGS = {
         ),
     ],
     "resend what was acknowledged": [
-        ("node/src/worker/mod.rs", "needs: shelf.intake.needs()", "needs: resent(shelf.intake.needs())"),
+        ("node/src/worker/appetite.rs", "needs: shelf.intake.needs()", "needs: resent(shelf.intake.needs())"),
         (
-            "node/src/worker/mod.rs",
-            "pub struct WorkerConfig",
+            "node/src/worker/appetite.rs",
+            "impl Appetite",
             "use reshuffle_plan::Needs;"
             "fn resent(needs: Needs) -> Needs { Needs { lacks: needs.lacks, ..Needs::NO_EXCEPTIONS } }"
-            "pub struct WorkerConfig",
+            "impl Appetite",
         ),
     ],
 }

@@ -120,7 +120,7 @@ impl<S: Default> RelayLinks<S> {
         self.relays.iter_mut().filter_map(|relay| relay.link.as_mut()).filter(|link| link.confirmed)
     }
 
-    pub fn all_confirmed(&mut self) -> bool {
-        self.confirmed().count() == self.relays.len()
+    pub fn all_confirmed(&self) -> bool {
+        self.relays.iter().all(|relay| relay.link.as_ref().is_some_and(|link| link.confirmed))
     }
 }

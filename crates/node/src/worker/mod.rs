@@ -1,10 +1,12 @@
 //! A worker works out its own slice, takes from the broadcast what it needs, checks that it has it all,
 //! and hands it to the trainers on its machine. It trusts nothing that it has not hashed.
 
+mod appetite;
 mod course;
 mod desk;
 mod inlet;
 mod leg;
+mod note;
 mod report;
 mod shelf;
 #[cfg(test)]
@@ -14,29 +16,30 @@ mod unopened;
 use std::time::Duration;
 
 use bytes::Bytes;
-use reshuffle_plan::{JobSpec, Pace};
-use reshuffle_store::{Disk, OpenError, Store};
+use reshuffle_plan::JobSpec;
+use reshuffle_store::{Disk, OpenError};
 use reshuffle_wire::{
-    control::{Goal, GoalId, JobState, Order, Role, Term, ToMaster, WorkerReport},
+    control::{GoalId, JobState, Order, Role, WorkerReport},
     local::{JobSummary, Request, Response},
     message,
     relay::ToRelay,
 };
-use serde::{Deserialize, Serialize};
 
 pub use self::desk::Counter;
-use self::{course::Course, desk::Desk, inlet::Inlet, shelf::Shelf, unopened::Unopened};
+use self::{
+    appetite::Appetite,
+    course::Course,
+    desk::Desk,
+    inlet::Inlet,
+    note::{NOTE_AFTER, NOTE_AGAIN_AFTER, Note},
+    shelf::Shelf,
+    unopened::Unopened,
+};
 use crate::{
     Follower, Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
 };
 
 const TICK: Duration = ms(100);
-/// Frames sent before a relay knows us would be missed, so needs wait for the relays, but not for ever.
-const WAIT_FOR_RELAYS: Duration = ms(500);
-/// Just long enough for the trainers' answers to go out first, so that the note's syncs overlap their reads.
-const NOTE_AFTER: Duration = ms(1);
-/// Trainers that still hold their slice this long after a goal is set will be a while yet.
-const HURRY_AFTER: Duration = ms(2000);
 
 pub struct WorkerConfig {
     pub identity: Identity,
@@ -46,13 +49,6 @@ pub struct WorkerConfig {
     /// Random, and not zero. It becomes the store's identity if the disk is not this worker's own.
     pub fresh_store_identity: u64,
     pub counter: Counter,
-}
-
-/// What a worker keeps beside its samples, from which a lost job record is restored.
-#[derive(Serialize, Deserialize)]
-struct Note {
-    term: Term,
-    state: JobState,
 }
 
 pub struct Worker {
@@ -68,13 +64,8 @@ pub struct Worker {
     course: Option<Course>,
     inlet: Inlet,
     desk: Desk,
-    /// When the needs for the present goal must be sent at the latest.
-    needs_due: Option<Time>,
-    needs_sent_for: Option<GoalId>,
-    has_looked_ahead: bool,
+    appetite: Appetite,
     note_due: Option<Time>,
-    hurry_due: Option<Time>,
-    horizon: (u32, Time),
     report: WorkerReport,
     waiting_for: String,
 }
@@ -83,10 +74,7 @@ impl Worker {
     /// Hashes all that the disk holds before it returns, so nothing is ever reported that is not there.
     /// If the disk fails meanwhile, the worker starts without its store, says so, and keeps trying.
     pub fn new(config: WorkerConfig, mut disk: Box<dyn Disk>) -> Result<Self, OpenError> {
-        let note = Store::peek_note(&mut *disk)?.and_then(|(job, note)| {
-            let note = postcard::from_bytes::<Note>(&note).ok()?;
-            (note.state.spec.is_valid() && note.state.spec.id() == job).then_some(note)
-        });
+        let note = Note::read(&mut *disk)?;
         let name = config.identity.name.clone();
         let mut worker = Self {
             disk_bytes: config.disk_bytes,
@@ -103,12 +91,8 @@ impl Worker {
             course: None,
             inlet: Inlet::new(),
             desk: Desk::new(name.clone(), config.counter),
-            needs_due: None,
-            needs_sent_for: None,
-            has_looked_ahead: false,
+            appetite: Appetite::default(),
             note_due: None,
-            hurry_due: None,
-            horizon: (0, Time::ZERO),
             report: WorkerReport::default(),
             waiting_for: String::new(),
             name,
@@ -138,7 +122,7 @@ impl Worker {
             Order::Welcome { spec, .. } => {
                 // Goal ids are this master's own, and what the last one was told it has not been.
                 self.course.iter_mut().for_each(|course| course.goal = None);
-                (self.needs_due, self.needs_sent_for) = (None, None);
+                self.appetite.forget_needs();
                 self.join(&spec).unwrap_or_else(|error| out.fail(error));
             }
             Order::Relays(relays) => self.inlet.list(relays, out),
@@ -156,9 +140,7 @@ impl Worker {
                 }
                 course.follow(now, *directive, shelf);
                 self.inlet.expect_stream();
-                self.needs_due = course.goal.filter(|_| course.is_member()).map(|_| now + WAIT_FOR_RELAYS);
-                (self.horizon, shelf.has_changed) = ((0, now), true);
-                self.hurry_due = Some(now + HURRY_AFTER);
+                self.appetite.begin(now, course, shelf);
                 self.waiting_for.clear();
             }
             Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.inlet.stream_is_over(),
@@ -212,49 +194,21 @@ impl Worker {
         let wake = self.inlet.poll(now, hello, shelf, out);
         shelf.poll(now);
 
-        if let Some(goal) = course.goal
-            && self.needs_due.take_if(|due| now >= *due || self.inlet.hears_all_relays()).is_some()
-        {
-            shelf.sync(now);
-            self.master.send(&ToMaster::Needs { goal: goal.id, needs: shelf.intake.needs() }, out);
-            (self.needs_sent_for, self.has_looked_ahead) = (Some(goal.id), false);
+        if let Some(needs) = self.appetite.needs(now, course, shelf, &self.inlet) {
+            self.master.send(&needs, out);
         }
-        let asked = self.desk.asking(&course.state.roster.members);
-        let is_asked_for = |goal: Goal| (asked, self.needs_sent_for) == (Some(goal.epoch), Some(goal.id));
-        let only_waits =
-            course.goal.is_some_and(is_asked_for) && shelf.is_ready() && course.shortfall.is_none();
         // Before the report that may complete the barrier, so that the link need not idle after it.
-        if only_waits && !self.has_looked_ahead && self.inlet.hears_all_relays() {
-            self.has_looked_ahead = true;
-            if let Some(outlook) = course.look_ahead(shelf) {
-                self.master.send(&ToMaster::Outlook(outlook), out);
-            }
-        } else if only_waits {
-            course.stay_prepared(shelf);
+        let asked = self.desk.asking(&course.state.roster.members);
+        if let Some(outlook) = self.appetite.outlook(asked, course, shelf, &self.inlet) {
+            self.master.send(&outlook, out);
         }
-        if self.hurry_due.take_if(|due| now >= *due).is_some() {
-            shelf.intake.hurry();
-            shelf.has_changed = true;
-        }
-        if shelf.has_changed && (now >= self.horizon.1 || shelf.intake.is_unhindered()) {
-            let pace = course.goal.map_or(Pace::UNKNOWN, |goal| goal.pace);
-            self.horizon = (shelf.intake.horizon_at(pace), now + shelf.pause_between_passes());
-            shelf.has_changed = false;
-        }
-        if self.note_due.take_if(|due| now >= *due).is_some() {
-            let note = Note { term: self.master.term(), state: course.state.clone() };
-            if let Err(error) =
-                shelf.set_note(&postcard::to_stdvec(&note).expect("writing to a Vec cannot fail"))
-            {
-                tracing::warn!(%error, "cannot save this worker's copy of the job record");
-                self.note_due = Some(now + ms(5000));
-            }
+        self.appetite.move_horizon(now, course, shelf);
+        if self.note_due.is_some_and(|due| now >= due) {
+            let is_saved = Note { term: self.master.term(), state: course.state.clone() }.save(shelf);
+            self.note_due = (!is_saved).then_some(now + NOTE_AGAIN_AFTER);
         }
         let after_sync = shelf.is_timing_a_sync().then_some(now);
-        [wake, after_sync, self.note_due, self.hurry_due, shelf.has_changed.then_some(self.horizon.1)]
-            .into_iter()
-            .flatten()
-            .min()
+        [wake, after_sync, self.note_due, self.appetite.horizon_due(shelf)].into_iter().flatten().min()
     }
 }
 

@@ -18,7 +18,7 @@ impl Worker {
         };
         if let (Some(course), Some(shelf)) = (&self.course, &self.shelf) {
             let (held_samples, slice_samples) = shelf.intake.slice_progress();
-            let last = self.report.progress.filter(|last| Some(last.goal) == self.needs_sent_for);
+            let last = self.report.progress.filter(|last| Some(last.goal) == self.appetite.needs_sent_for);
             report = WorkerReport {
                 release_serial: course.state.serial(),
                 roster_version: course.state.roster.version,
@@ -26,13 +26,13 @@ impl Worker {
                 asked_ago: self.desk.asked_ago(now),
                 progress: self
                     .goal_id()
-                    .filter(|&goal| self.needs_sent_for == Some(goal) && self.master.is_welcomed())
+                    .filter(|&goal| self.appetite.needs_sent_for == Some(goal) && self.master.is_welcomed())
                     .map(|goal| {
                         let moved_bytes =
                             || last.and_then(|last| last.ready).unwrap_or_else(|| course.moved_bytes(shelf));
                         GoalProgress {
                             goal,
-                            horizon: self.horizon.0,
+                            horizon: self.appetite.horizon,
                             held_samples,
                             slice_samples,
                             ready: (shelf.is_ready() && course.shortfall.is_none()).then(moved_bytes),

@@ -1,7 +1,7 @@
 use reshuffle_plan::{Membership, Pace, SchemeKind, SizeProfile, Stream};
 use reshuffle_store::{File, MemoryDisk};
 use reshuffle_wire::{
-    control::{Directive, Roster},
+    control::{Directive, Goal, Roster, ToMaster},
     local::LocalRank,
     message::LENGTH_BYTES,
 };

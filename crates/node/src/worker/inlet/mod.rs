@@ -106,7 +106,7 @@ impl Inlet {
         self.relays.list(relays, out);
     }
 
-    pub fn hears_all_relays(&mut self) -> bool {
+    pub fn hears_all_relays(&self) -> bool {
         self.relays.all_confirmed()
     }
 

@@ -1,0 +1,94 @@
+//! What a worker can take from the stream, and when the master is told: its needs, its horizon and its outlook.
+
+use std::time::Duration;
+
+use reshuffle_plan::{Epoch, Pace};
+use reshuffle_wire::control::{Goal, GoalId, ToMaster};
+
+use super::{course::Course, inlet::Inlet, shelf::Shelf};
+use crate::{Time, machine::ms};
+
+/// Frames sent before a relay knows us would be missed, so needs wait for the relays, but not for ever.
+const WAIT_FOR_RELAYS: Duration = ms(500);
+/// Trainers that still hold their slice this long after a goal is set will be a while yet.
+const HURRY_AFTER: Duration = ms(2000);
+
+#[derive(Default)]
+pub struct Appetite {
+    /// When the needs for the present goal must be sent at the latest.
+    needs_due: Option<Time>,
+    pub needs_sent_for: Option<GoalId>,
+    has_looked_ahead: bool,
+    hurry_due: Option<Time>,
+    pub horizon: u32,
+    /// Working it out takes a pass over all samples, so it is not done again before this.
+    horizon_stands_until: Time,
+}
+
+impl Appetite {
+    /// A new master has been told nothing.
+    pub fn forget_needs(&mut self) {
+        (self.needs_due, self.needs_sent_for) = (None, None);
+    }
+
+    /// After each directive.
+    pub fn begin(&mut self, now: Time, course: &Course, shelf: &mut Shelf) {
+        self.needs_due = course.goal.filter(|_| course.is_member()).map(|_| now + WAIT_FOR_RELAYS);
+        (self.horizon, self.horizon_stands_until, shelf.has_changed) = (0, now, true);
+        self.hurry_due = Some(now + HURRY_AFTER);
+    }
+
+    /// Once for each directive, and only of what is durable.
+    pub fn needs(
+        &mut self,
+        now: Time,
+        course: &Course,
+        shelf: &mut Shelf,
+        inlet: &Inlet,
+    ) -> Option<ToMaster> {
+        let goal = course.goal?;
+        self.needs_due.take_if(|due| now >= *due || inlet.hears_all_relays())?;
+        shelf.sync(now);
+        (self.needs_sent_for, self.has_looked_ahead) = (Some(goal.id), false);
+        Some(ToMaster::Needs { goal: goal.id, needs: shelf.intake.needs() })
+    }
+
+    /// Once, when the worker only waits for the release of the epoch that its trainers have `asked` for.
+    pub fn outlook(
+        &mut self,
+        asked: Option<Epoch>,
+        course: &mut Course,
+        shelf: &mut Shelf,
+        inlet: &Inlet,
+    ) -> Option<ToMaster> {
+        let is_asked_for = |goal: Goal| (asked, self.needs_sent_for) == (Some(goal.epoch), Some(goal.id));
+        let only_waits =
+            course.goal.is_some_and(is_asked_for) && shelf.is_ready() && course.shortfall.is_none();
+        if !only_waits {
+            return None;
+        }
+        if self.has_looked_ahead || !inlet.hears_all_relays() {
+            course.stay_prepared(shelf);
+            return None;
+        }
+        self.has_looked_ahead = true;
+        course.look_ahead(shelf).map(ToMaster::Outlook)
+    }
+
+    pub fn move_horizon(&mut self, now: Time, course: &Course, shelf: &mut Shelf) {
+        if self.hurry_due.take_if(|due| now >= *due).is_some() {
+            shelf.intake.hurry();
+            shelf.has_changed = true;
+        }
+        if shelf.has_changed && (now >= self.horizon_stands_until || shelf.intake.is_unhindered()) {
+            self.horizon = shelf.intake.horizon_at(course.goal.map_or(Pace::UNKNOWN, |goal| goal.pace));
+            self.horizon_stands_until = now + shelf.pause_between_passes();
+            shelf.has_changed = false;
+        }
+    }
+
+    /// When the horizon may next move with nothing having arrived.
+    pub fn horizon_due(&self, shelf: &Shelf) -> Option<Time> {
+        self.hurry_due.into_iter().chain(shelf.has_changed.then_some(self.horizon_stands_until)).min()
+    }
+}
