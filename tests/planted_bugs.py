@@ -60,7 +60,7 @@ BUGS = {
     ],
     "release before all local ranks have asked": [
         (
-            "node/src/worker/desk.rs",
+            "node/src/worker/desk/mod.rs",
             "self.asks.len() == usize::from(self.local_ranks)",
             "!self.asks.is_empty()",
         ),
