@@ -1,7 +1,7 @@
 use smallvec::smallvec;
 
 use super::*;
-use crate::{Holding, Pace, SEGMENTS};
+use crate::{Holding, Needs, Pace, SEGMENTS, Wanted};
 
 const SIZE: u64 = 100;
 
