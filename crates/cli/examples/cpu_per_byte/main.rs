@@ -40,6 +40,8 @@ fn main() -> Result<()> {
     let memory = tempfile::tempdir_in("/dev/shm")?;
     let corpus = memory.path().join("corpus");
     CORPUS.write_folder(&corpus)?;
+    // A fresh virtual machine pays dearly for each page's first use, which would flatter the difference.
+    bench(memory.path(), &corpus, 2)?;
     // The difference of two runs leaves out start-up and the first epoch.
     let (short, long) = (bench(memory.path(), &corpus, 2)?, bench(memory.path(), &corpus, 2 + EPOCHS)?);
     let bare = bare_pipeline(memory.path(), &corpus, |socket| socket)?;
