@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::SEGMENTS;
 
-/// Leaves time for orders and the last sync, and for a link that stumbles.
-const MARGIN: f64 = 1.05;
+/// Leaves time for orders and the last sync, and for a link or a disk that stumbles.
+const MARGIN: f64 = 1.12;
 
 /// The segments that the link can send while trainers read a slice. Only the wait and the bytes depend on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -75,7 +75,8 @@ fn full_disk(workers: u32, released: u32) -> Intake {
 fn a_worker_offers_copies_only_as_far_as_the_stream_must_have_got() {
     let (intake, link_s) = (full_disk(16, 450), 10.0);
     assert_eq!(intake.horizon(), 450);
-    let horizons = [5.0, 10.0, 11.2, 20.0].map(|training_s| intake.horizon_at(Pace::new(training_s, link_s)));
+    let horizons =
+        [5.0, 10.0, 11.95, 20.0].map(|training_s| intake.horizon_at(Pace::new(training_s, link_s)));
     assert_eq!(horizons, [512, 512, 478, 450]);
 }
 
