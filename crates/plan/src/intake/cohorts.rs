@@ -87,9 +87,9 @@ impl Intake {
         self.cohorts.ends_passed > before
     }
 
-    /// Trainers wait for the release, the stream is well on, and neither it nor the next needs this copy.
+    /// Trainers wait for the stream or race it, it is well on, and neither it nor the next needs this copy.
     pub fn can_wait(&self, sample: SampleId) -> bool {
-        let is_pressed = self.lingering == 0 && self.cohorts.ends_passed > 0;
+        let is_pressed = (self.lingering == 0 || self.trainers_release()) && self.cohorts.ends_passed > 0;
         is_pressed && self.is(sample, |entry| matches!(entry.worth(), Place::DueIn(2..)))
     }
 }

@@ -21,13 +21,13 @@ impl Intake {
         self.is_hurried = !self.trainers_release();
     }
 
-    /// Keeps the stream out of the room of copies that came with the last one, and are yet to be written.
+    /// Keeps the stream out of the room of copies that have come, and are yet to be written.
     pub fn keep_room_for(&mut self, postponed_bytes: u64) {
         self.postponed_bytes = postponed_bytes;
     }
 
     /// They have let go of some of their slice, as those do that release samples as they read.
-    fn trainers_release(&self) -> bool {
+    pub(super) fn trainers_release(&self) -> bool {
         self.pinned_bytes < self.outgoing_bytes
     }
 

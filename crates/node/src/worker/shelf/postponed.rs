@@ -50,6 +50,7 @@ impl Shelf {
         }
         postponed.bytes += label.size;
         postponed.copies.push_back((now, label.clone(), bytes.to_vec()));
+        self.intake.keep_room_for(postponed.bytes);
         Ok(true)
     }
 
@@ -107,7 +108,7 @@ mod tests {
     use super::{
         super::{
             Bearing,
-            tests::{deliver, store_on},
+            tests::{deliver, shelf_wanting_a_slice, store_on},
         },
         *,
     };
@@ -193,6 +194,30 @@ mod tests {
         shelf.has_changed = false;
         shelf.poll(MAX_WAIT);
         assert!(shelf.postponed.bytes == 0 && shelf.has_changed);
+    }
+
+    #[test]
+    fn while_trainers_read_copies_wait_only_if_those_release_and_their_room_stays_taken() {
+        for (releases, held) in [(false, &[0, 1, 2, 3, 4][..]), (true, &[0, 1, 2, 3])] {
+            let mut shelf = shelf_wanting_a_slice(store_on(&MemoryDisk::new()), 7, SIZE, u64::MAX);
+            (0..3).for_each(|sample| deliver(&mut shelf, sample, SIZE, 0));
+            let holdings = (3..7).map(|sample| Holding { sample, due: Some(2) }).collect();
+            let arrivals = (3..7).map(|sample| Arrival::plain(SEGMENTS - 7 + sample, sample)).collect();
+            let (share, budget) =
+                (Share { holdings, arrivals, ..Share::NONE }, Budget::Fixed(7 * SIZE as u64));
+            let bearing = Bearing::first(share, budget);
+            shelf.aim(Time::ZERO, Bearing { pinned: &[0, 1, 2], outgoing_bytes: 3 * SIZE as u64, ..bearing });
+            deliver(&mut shelf, 3, SIZE, 0);
+            if releases {
+                shelf.intake.unpin(0);
+            }
+            shelf.poll(2 * SLOW_SYNC);
+            deliver(&mut shelf, 4, SIZE, 0);
+            assert_eq!(shelf.intake.held(), held);
+            shelf.intake.pin(0);
+            shelf.intake.set_forced_limit(Some(6 * SIZE as u64));
+            assert_eq!(shelf.intake.horizon(), SEGMENTS - 1);
+        }
     }
 
     #[test]
