@@ -105,3 +105,14 @@ The file with the master's address is overwritten in place too.
 
 Commands read the record with no lock, which was safe while a file never changed once it had the name. Now two saves during one read could
 tear it, so a reader reads until it gets the same bytes twice. A shared lock would let a paused `status` stop the master.
+
+## A sync for every block
+
+A check from outside made syncs take 0.1 to 0.45 s, and 11 of its 275 runs then went 40 s without a release. Nothing was wrong but the time: one
+worker made 450 to 1,270 syncs in an epoch, and said nothing meanwhile. It had a backlog and no room, so each block could be written only where the side
+information of the last had been, and that waited for a sync. A nearly full disk did it, and so did a pause with tiny samples.
+
+Headroom cures this only once trainers are out of the way, and more of it would give up copies for good. So now a worker syncs for room once in a
+turn, and frees the rest without. The slower the disk, the more blocks a turn has. A crash before the next sync costs the plain sends of what those yielded.
+With 12 workers, 57,600 samples of 150 B and one pause, the most syncs in an epoch fell from 1,150 to 22. On the nearly full disk there are still up to 390, but
+the five stalled runs that were repeated had at most 14 s between releases.

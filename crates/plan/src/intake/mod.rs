@@ -192,7 +192,7 @@ impl Intake {
         !self.spent.is_empty()
     }
 
-    /// Samples to remove now. Call it when all that was stored is durable.
+    /// Samples to remove now. Unless all that was stored is durable, a crash may then cost plain sends.
     pub fn take_spent(&mut self) -> Vec<SampleId> {
         let mut spent = std::mem::take(&mut self.spent);
         spent.retain(|&sample| {

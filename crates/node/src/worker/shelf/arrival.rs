@@ -158,8 +158,14 @@ impl Shelf {
         self.next = None;
         self.regrow_for(label.size);
         if !self.intake.has_room(label.size) && self.intake.has_spent() {
-            self.sync(now);
-            self.intake.make_headroom(label.size).into_iter().for_each(|victim| self.discard(victim));
+            if self.postponed.sync_began == Some(now) {
+                // With a backlog and a full disk, a sync for each block would keep the worker silent for minutes.
+                // A crash before the next one costs the plain sends of what this side information yielded.
+                self.free_spent();
+            } else {
+                self.sync(now);
+                self.intake.make_headroom(label.size).into_iter().for_each(|victim| self.discard(victim));
+            }
         }
         let Some(victims) = self.intake.make_room(label.sample, label.size) else { return false };
         victims.into_iter().for_each(|victim| self.discard(victim));

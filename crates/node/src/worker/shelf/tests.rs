@@ -328,3 +328,28 @@ fn a_sample_whose_record_a_shrink_finds_damaged_is_counted_and_fetched_again() {
     shelf.aim(Time::ZERO, Bearing::first(share, Budget::Fixed(100)));
     assert_eq!((shelf.damaged_samples, shelf.intake.to_fetch()), (1, vec![0]));
 }
+
+#[test]
+fn a_backlog_on_a_disk_with_no_room_to_spare_takes_one_sync_a_turn() {
+    const SAMPLES: SampleId = 50;
+    const SIZE: usize = 100;
+    let disk = MemoryDisk::new();
+    let mut shelf = shelf_wanting_a_slice(store_on(&disk), 2 * SAMPLES, SIZE, u64::MAX);
+    (0..SAMPLES).for_each(|id| deliver(&mut shelf, id, SIZE, 0));
+    // Each sample to come fits only in the place of the one that it is decoded with.
+    let coming = SAMPLES..2 * SAMPLES;
+    let arrival = |id| Arrival { uses: [id - SAMPLES].into_iter().collect(), ..Arrival::plain(0, id) };
+    let holdings = coming.clone().map(|sample| Holding { sample, due: Some(0) }).collect();
+    let share = Share { holdings, arrivals: coming.clone().map(arrival).collect(), ..Share::NONE };
+    shelf.aim(Time::ZERO, Bearing::first(share, Budget::Fixed(u64::from(SAMPLES) * SIZE as u64)));
+    shelf.poll(ms(1));
+    disk.take_has_synced();
+
+    let syncs = coming.clone().filter(|&id| {
+        deliver(&mut shelf, id, SIZE, 0);
+        disk.take_has_synced()
+    });
+    assert_eq!(syncs.count(), 1);
+    assert_eq!(shelf.intake.held(), Vec::from_iter(coming));
+    assert!(!shelf.is_ready());
+}
