@@ -90,3 +90,9 @@ seeds: side information must be damaged between its write and its use.
 
 One planted bug was no bug. Replacing every coded step by plain broadcasts kept promise 5 in all of 600 seeds, because a ring's sample is
 still sent once for several owners. It was taken off the list.
+
+## Two masters in a row
+
+One seed in 40,000 (1,320,732 at 8ad4244) sent 330 KB twice, where 283 are allowed. Its second master greeted the workers before the relay had found it, listed no
+relays, and died. The workers hung up on a relay that was still sending, and were deaf until the third master came. A master now says nothing of relays until it knows one.
+With several relays, workers still hang up for a moment on those that are slower to find it, which costs what was on its way.

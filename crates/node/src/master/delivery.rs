@@ -150,7 +150,25 @@ pub(super) fn introductions(
 ) -> impl Iterator<Item = Order> + use<> {
     let welcome = (!std::mem::replace(&mut told.welcome, true))
         .then(|| Order::Welcome { spec: Box::new(record.state.spec.clone()), link: record.link.clone() });
-    let relays = relays.filter(|&relays| told.relays.as_ref() != Some(relays));
-    let relays = relays.map(|relays| Order::Relays(told.relays.insert(relays.clone()).clone()));
-    welcome.into_iter().chain(relays)
+    welcome.into_iter().chain(relays.and_then(|relays| news_of_relays(told, relays)))
+}
+
+/// A new master's list is empty until the relays find it, and nodes would hang up on those that they still hear.
+fn news_of_relays(told: &mut Told, relays: &[RelayAddress]) -> Option<Order> {
+    (told.relays != relays).then(|| {
+        told.relays = relays.to_vec();
+        Order::Relays(relays.to_vec())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_hear_that_there_is_no_relay_only_from_a_master_that_had_listed_one() {
+        let (mut told, one) = (Told::default(), [RelayAddress { address: "r0".into(), incarnation: 1 }]);
+        let news = [&[][..], &one, &one, &[]].map(|relays| news_of_relays(&mut told, relays));
+        assert_eq!(news, [None, Some(Order::Relays(one.to_vec())), None, Some(Order::Relays(Vec::new()))]);
+    }
 }

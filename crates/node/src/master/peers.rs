@@ -51,7 +51,7 @@ pub struct WorkerSlot {
 #[derive(Default)]
 pub struct Told {
     pub welcome: bool,
-    pub relays: Option<Vec<RelayAddress>>,
+    pub relays: Vec<RelayAddress>,
     /// Roster version, release serial and goal.
     pub directive: Option<(u64, u64, Option<GoalId>)>,
     pub stream_over: Option<GoalId>,
