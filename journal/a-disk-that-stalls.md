@@ -73,7 +73,7 @@ side information that was trained on long ago. Half of what a stream brings is n
 | **keep those copies in memory, as if still on their way** | Chosen. They count as missing, so nothing that is reported changes its meaning, and all that is written is still synced by the release. |
 
 They are written one for each sample of the next stream, whose horizon leaves their room free. A worker does this only in an epoch
-in which a sync was slow, and only while its trainers wait. So a healthy disk sees no change.
+in which a sync was slow, and only while its trainers wait or release samples. So a disk whose syncs are quick sees no change; one under 240 workers seldom is that.
 
 To have the stall on demand, I put `bench` in a block I/O control group and switched `blkio.throttle.write_bps_device` between a fast rate for 17 s and
 a slow one for 10. The job was half the scaled one (`--workers 120 --samples 28800 --rate 400Mbit`), and rates are given for the whole: 1,200 MB/s when fast.
@@ -98,9 +98,24 @@ stopped and fell behind again. The full job on six 8-core VMs, two for each row,
 Two runs each show little more than the direction. As kept, the mark is 100 ms, and the time that a worker sleeps no longer counts towards it.
 
 **The price.** A worker's peak memory went from 15 to 22 MB in those runs. The side information behind a postponed copy is freed as usual, so a crash in those
-seconds costs the copy's plain send: at most 27% of a slice for each worker that crashes. And 8 MiB is a second of the scaled job but nothing to
+seconds costs the copy's plain send: at most 27% of a slice for each worker that crashes. A blackout of 16 workers at a release, with syncs of
+0.2 s, cost 0.07 to 0.17 of a pass, where it had cost 0.02. And 8 MiB is a second of the scaled job but nothing to
 the reference job, whose workers need disks that keep up.
 
 **In the simulation** a quarter of the storms have syncs of 250 ms, but their streams are short: 1,000 seeds postponed 188 copies. So one seed in 32 is now
 a storm over a longer stream, which postpones about 38, and a quarter of the calm jobs have slow syncs too. Slow syncs break the bound on what a master's crash
 sends twice, in the same 8 seeds of 500 with postponing and without. That bound allows for no worker with a backlog, so those jobs keep fast disks.
+
+## What is still late
+
+At 288608a, on another machine of the stalling kind, 29 epochs of 30 took at most 11.75 s, and one took 14.27. That run's CPUs had waited 8.7 s for their host, and the
+other two runs' 1.5 and 2.4 s. On three 8-core VMs 2 epochs of 36 were late, at 12.39 and 13.61 s, both on one machine.
+
+I then ran 45 epochs on that machine and on another, reading the disk's counters and `/proc/stat` ten times a second. Two of the 90 were late, both on the other one:
+
+| period | what the trace shows |
+|---|---|
+| 12.10 s | two seconds at 455 MB/s with the disk's queue full, and up to 1.3 cores taken by the host |
+| 12.19 s | two seconds at 172 and 92 MB/s with 90 requests waiting; later up to 2 cores taken by the host |
+
+So the small misses are the machine's. The large ones did not recur under the trace, and that they are too is a guess.

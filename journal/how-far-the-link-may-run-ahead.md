@@ -125,6 +125,21 @@ On processes, with stores in memory, four jobs at a time on 8 cores of a busy ma
 | `--sigma 1`, 11 epochs, fixed | 4.93 (mean 2.73) | 5.91 |
 | the same, as kept | 0.11 (mean 0.01) | 5.70 |
 
-The scaled job itself, alone on those cores and with its stores in memory, waited 0.00 s in all 12 epochs of seed 1, for a gain of 6.25. It has not run on a disk since.
+The scaled job itself, alone on those cores and with its stores in memory, waited 0.00 s in all 12 epochs of seed 1, for a gain of 6.25.
 
 The third row shows the limit. A stream that keeps to the line has 5% in hand, so a machine that stalls for longer late in an epoch still makes trainers wait.
+
+## More in hand
+
+So I tried it on [a disk made to stall](a-disk-that-stalls.md#so-not-all-of-them), at 500 MB/s for 10 s in 27. Half the scaled job, 10 epochs, three jobs at a time on a machine at a load of 50:
+
+| | worst wait, s | waits over 1 s | gain |
+|---|---|---|---|
+| a margin of 5% | 1.63 | 5 | 6.26 |
+| 12% | 0.90 | 0 | 6.24 |
+| 5%, and copies are postponed while trainers release | 1.21 | 1 | 6.26 |
+| **both**, three seeds, a little later | 1.18, 1.36, 1.52 | 1, 2, 3 | 6.25 |
+
+The last row's three jobs were late in the same epochs, which points at the machine, so it does not show that both together are better. I kept both since each adds slack for
+next to no bytes. The tables above are from the margin of 5%. As kept, the scaled job on the disks of three 8-core VMs waited at most 0.005, 0.03 and **2.24** s in 12 epochs,
+for a gain of 6.21 to 6.23. The third is one epoch, on a machine that had also made the job without training late; its other waits were 0.00 s.

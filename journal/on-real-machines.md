@@ -1,6 +1,6 @@
 # On real machines: throughput, and faults under load
 
-In the order in which they were run. The latest figures are [at the end](#the-latest-at-96e4849).
+In the order in which they were run. The fullest figures are [at `96e4849`](#the-fullest-at-96e4849), and the latest at the end.
 
 ## The set-up
 
@@ -155,7 +155,7 @@ program. **One run, 27 epochs, 1,614,720 samples read: no breach**, with no refe
 At `8b1d90b`, on another set whose single pairs carried 0.52 to 1.48 Gbit/s, four carried 4.0 to 4.2 times their average but 2.7 to 2.9 times the
 fastest, under the aim of 3. That set sustained 4.5 Gbit/s and not 5. The same faults found no breach in 27 epochs; the median period was 6.5 s and the worst 43.3 s.
 
-## The latest, at `96e4849`
+## The fullest, at `96e4849`
 
 A new set of machines of the same sizes, with the same command and settings, and `RESHUFFLE_SEED` from 0 to 2 where a row has three runs. This set was
 faster and more even than the last two. No older commit ran on it, so the figures do not tell faster machines from faster code.
@@ -196,3 +196,20 @@ worker's folder every two, so the checker judged terms, membership and the disk 
 | the leading master's machine destroyed | 15.1 s, 1,152 MB |
 
 After the power cut on all 30, every worker dropped 10 to 46 samples that were not yet durable.
+
+## The latest, at `288608a`
+
+TLS now writes in smaller pieces and leaves less in each socket, which had been tried only on loopback. A new and slower set of machines of the same sizes:
+
+| | periods, s |
+|---|---|
+| no cap, 14,400 samples, in turn: `288608a`; `a30ca40`; `288608a` | 4.43, 4.15, 4.25; 4.09, 4.10, 3.79; 3.71, 3.67, 3.73 |
+| the same with one sender and one relay | 14.64, 13.62 |
+| 4.5 Gbit/s, 28,800 samples, three seeds; the bytes need 8.10 s | 8.75, 8.42, 8.31; 8.69, 8.43, 8.40; 8.69, 8.37, 8.72 |
+
+So the change does no harm that shows. Four pairs carried 3.3 and 3.8 times what that one did, and the cap was kept to within 8%, at a gain of 6.30. Without a cap
+these machines reached 4.1 to 5.0 Gbit/s, and no higher cap was tried.
+
+**Power cuts with slow disks**, at `f9c7c87`, on eight machines of one core: a master with its record in files, and 24 workers on six disks held to 11 MiB/s, where the job
+needs 12. There were 10 power cuts of the master and sender, 4 of a worker's machine, 2 of all machines, and 4 one-way partitions. **78 epochs, 386,400 samples read: no breach**, with no reference and no
+looks at disks. Once the disks were held back, the median period was 3.8 s and the worst 19.6 s; the bytes need 3.1.

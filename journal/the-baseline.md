@@ -28,6 +28,23 @@ them the worst periods were 12.9 to 13.2 s at `08428c4`, and 12.2 to 12.5 s at `
 
 Before the disk was understood, `717252a` could not be told from the baseline: medians of 12.75 to 13.57 s, and 16.53 s at worst.
 
+### Since copies are postponed
+
+[Letting the slice go first](a-disk-that-stalls.md#so-not-all-of-them) took most of those misses away. The gain is 6.29 in every row.
+
+| machine, commit | median period, s | worst period, s | over 12.0 s |
+|---|---|---|---|
+| 32 cores with a disk that stalls, `a30ca40` | 11.54, 11.58, 11.49 | 11.91, **12.53**, **12.91** | 4 of 36 |
+| the same in turn, `5140d0e` | 11.50, 11.49, 11.57 | 11.997, 11.92, 11.88 | 0 of 36 |
+| another such, `288608a`, `--epochs 11` | 11.50, 11.48, 11.48 | 11.67, 11.75, **14.27** | 1 of 30 |
+| three of 8 cores, `288608a` | 11.69, 11.70, 11.67 | **13.61**, 11.85, 11.76 | 2 of 36 |
+| two of those again, `--epochs 46` | about 11.65 | 11.96, **12.19** | 2 of 90 |
+| one of 32 cores, `9e8cd28`, two runs | 11.42, 11.41 | 11.53, 11.60 | 0 of 24 |
+
+[What is still late](a-disk-that-stalls.md#what-is-still-late) says what is known of the rest. The other jobs below, at `288608a` on three machines of 8 cores: 1,000 workers had medians of 11.91 to
+12.00 s and 12.12 at worst, were up in 3.8 s, and took 12 MB a worker. 18 million samples took 23.3 to 30.1 s, and a new master 3.3 to 5.5 s. At `9e8cd28`, in one run on 32 cores, three faults at once
+among 1,000 workers cost 1.07 times the bytes and 1.09 times the time.
+
 ## The first search for the slow epochs
 
 The bytes are the same in every epoch, and the best epochs take 11.5 s everywhere.
