@@ -26,8 +26,7 @@ const LARGE_READS: usize = 32;
 const BEGUN_READS: usize = 128;
 /// For a listing that lacks ETags.
 const LISTING_HEADS: usize = 32;
-/// object_store retries a listing that is refused, but not one whose body breaks off.
-const PAGE_ATTEMPTS: u32 = 3;
+const CUT_SHORT_ATTEMPTS: u32 = 3;
 
 #[derive(Clone)]
 pub struct Bucket {
@@ -72,18 +71,8 @@ impl Bucket {
     async fn page(&self, page_token: Option<String>) -> Result<PaginatedListResult, CorpusError> {
         let options = PaginatedListOptions { page_token, ..Default::default() };
         let prefix = Some(self.root.as_str()).filter(|root| !root.is_empty());
-        let mut attempt = 1;
-        loop {
-            let error = match self.store.list_paginated(prefix, options.clone()).await {
-                Ok(page) => return Ok(page),
-                Err(error) => error,
-            };
-            if attempt == PAGE_ATTEMPTS || !error.to_string().contains("response body") {
-                return Err(Failure::from(error).about(self.location.to_string()));
-            }
-            tokio::time::sleep(Duration::from_millis(100) * attempt).await;
-            attempt += 1;
-        }
+        let page = again_if_cut_short(|| self.store.list_paginated(prefix, options.clone())).await;
+        page.map_err(|error| Failure::from(error).about(self.location.to_string()))
     }
 
     /// `None` for what is not a file of the corpus.
@@ -128,7 +117,7 @@ impl Bucket {
             let served = self.traffic.served();
             match self
                 .traffic
-                .hedged(|| self.store.get_opts(object, options.clone()))
+                .hedged(|| again_if_cut_short(|| self.store.get_opts(object, options.clone())))
                 .await
                 .map_err(Failure::from)
             {
@@ -178,6 +167,22 @@ impl Bucket {
         let (file, range) = part?;
         let mut bytes = vec![0; (range.end - range.start) as usize];
         self.read(&file, range.start, &mut bytes).await.map(|()| bytes)
+    }
+}
+
+/// object_store does not ask again if a listing breaks off, or the text of an error, whose status is then lost.
+async fn again_if_cut_short<T, F>(ask: impl Fn() -> F) -> object_store::Result<T>
+where
+    F: Future<Output = object_store::Result<T>>,
+{
+    let mut attempt = 1;
+    loop {
+        match ask().await {
+            Err(error) if attempt < CUT_SHORT_ATTEMPTS && error.to_string().contains("response body") => {}
+            reply => return reply,
+        }
+        tokio::time::sleep(Duration::from_millis(100) * attempt).await;
+        attempt += 1;
     }
 }
 
