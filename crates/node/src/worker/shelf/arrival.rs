@@ -158,7 +158,7 @@ impl Shelf {
         self.next = None;
         self.regrow_for(label.size);
         if !self.intake.has_room(label.size) && self.intake.has_spent() {
-            if self.postponed.sync_began == Some(now) {
+            if self.sync_began == Some(now) {
                 // With a backlog and a full disk, a sync for each block would keep the worker silent for minutes.
                 // A crash before the next one costs the plain sends of what this side information yielded.
                 self.free_spent();

@@ -30,6 +30,8 @@ pub struct Shelf {
     drafts: BTreeMap<SampleId, Vec<Range<u64>>>,
     /// When the oldest write that is not yet durable was made.
     unsynced_since: Option<Time>,
+    /// The turn of the last sync, until a later poll has seen how long it took.
+    sync_began: Option<Time>,
     /// Something has happened that may call for a fetch.
     pub lacks_more: bool,
     /// The horizon may have moved.
@@ -69,6 +71,7 @@ impl Shelf {
             sizes,
             drafts: BTreeMap::new(),
             unsynced_since: None,
+            sync_began: None,
             lacks_more: false,
             has_changed: false,
             trouble: None,
@@ -146,7 +149,7 @@ impl Shelf {
     /// Makes what was written durable, or forgets it, and then frees what it was decoded from.
     pub fn sync(&mut self, now: Time) {
         if self.unsynced_since.take().is_some() {
-            self.postponed.sync_began = Some(now);
+            self.sync_began = Some(now);
             match self.store.sync() {
                 Ok(()) => self.trouble = self.trouble.take().filter(|trouble| !trouble.easing),
                 Err(error) => {
@@ -156,6 +159,11 @@ impl Shelf {
             }
         }
         self.free_spent();
+    }
+
+    /// A worker has no clock, so it learns how long a sync took by asking to be polled again at once.
+    pub fn is_timing_a_sync(&self) -> bool {
+        self.sync_began.is_some()
     }
 
     fn free_spent(&mut self) {

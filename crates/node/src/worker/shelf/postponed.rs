@@ -25,7 +25,6 @@ pub struct Postponed {
     pub bytes: u64,
     /// How many of them came in an earlier leg.
     overdue: usize,
-    pub sync_began: Option<Time>,
     /// For the rest of the leg: a sync that is quick only because of what was postponed proves nothing.
     disk_lags: bool,
 }
@@ -68,14 +67,9 @@ impl Shelf {
         }
     }
 
-    /// A worker has no clock, so it learns how long a sync took by asking to be polled again at once.
-    pub fn is_timing_a_sync(&self) -> bool {
-        self.postponed.sync_began.is_some()
-    }
-
     pub(super) fn watch_postponed(&mut self, now: Time) {
         let postponed = &mut self.postponed;
-        if let Some(began) = postponed.sync_began.take_if(|began| now > *began) {
+        if let Some(began) = self.sync_began.take_if(|began| now > *began) {
             postponed.disk_lags |= now > began + SLOW_SYNC;
         }
         let is_stale = postponed.copies.front().is_some_and(|(came, ..)| now >= *came + MAX_WAIT);
