@@ -83,7 +83,7 @@ pub(crate) struct Turning<'a> {
 
 impl Turning<'_> {
     pub fn horizon(&self) -> u32 {
-        self.intake.horizon()
+        self.intake.horizon(0)
     }
 
     /// Trainers let go, and the rest of the stream comes.

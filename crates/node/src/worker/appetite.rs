@@ -81,7 +81,7 @@ impl Appetite {
             shelf.has_changed = true;
         }
         if shelf.has_changed && (now >= self.horizon_stands_until || shelf.intake.is_unhindered()) {
-            self.horizon = shelf.intake.horizon_at(course.goal.map_or(Pace::UNKNOWN, |goal| goal.pace));
+            self.horizon = shelf.horizon_at(course.goal.map_or(Pace::UNKNOWN, |goal| goal.pace));
             self.horizon_stands_until = now + shelf.pause_between_passes();
             shelf.has_changed = false;
         }

@@ -136,9 +136,9 @@ impl Course {
         let aim = Aim { release: Some(release), members, goal: Some((epoch.checked_add(1)?, Stream::Step)) };
         let share = self.share_of(&aim, shelf).ok()?;
         let newcomers = newcomers(&share, Some(&readable));
-        let intake = shelf.prepare(self.bearing(share, &readable.samples, readable.bytes));
+        let (needs, horizon) = shelf.prepare(self.bearing(share, &readable.samples, readable.bytes));
         self.foreseen = Some(Foreseen { aim, readable, newcomers });
-        Some(Outlook { after: id, needs: intake.needs(), horizon: intake.horizon() })
+        Some(Outlook { after: id, needs, horizon })
     }
 
     /// Any write undoes the prepared leg, as that of postponed copies does when the release is slow to come.

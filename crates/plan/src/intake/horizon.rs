@@ -21,33 +21,24 @@ impl Intake {
         self.is_hurried = !self.trainers_release();
     }
 
-    /// Keeps the stream out of the room of copies that have come, and are yet to be written.
-    pub fn keep_room_for(&mut self, postponed_bytes: u64) {
-        self.postponed_bytes = postponed_bytes;
-    }
-
     /// They have let go of some of their slice, as those do that release samples as they read.
     pub(super) fn trainers_release(&self) -> bool {
         self.pinned_bytes < self.outgoing_bytes
     }
 
-    /// The stream's segments before this one fit on the disk.
-    pub fn horizon(&self) -> u32 {
-        self.horizon_giving_up(0)
+    /// The stream's segments before this one fit on the disk, beside copies that have come and are yet to
+    /// be written.
+    pub fn horizon(&self, postponed_bytes: u64) -> u32 {
+        self.horizon_towards(0, postponed_bytes)
     }
 
     /// When trainers release samples as they read, the unluckiest of many workers would hold the stream
     /// back until it could no longer end with them. So a worker offers to give up copies, which come plain
     /// when they are due, but only to let the stream get as far as it must be by now.
-    pub fn horizon_at(&self, pace: Pace) -> u32 {
-        let horizon = self.horizon();
-        let is_one_of_many = self.sizes.samples() / LEAST_WORKERS_FOR_LEEWAY >= self.slice_samples;
-        if horizon == SEGMENTS || !(self.trainers_release() && is_one_of_many) {
-            return horizon;
-        }
-        let unread = self.entries.values().filter(|entry| entry.pinned).count() as u32;
-        let due = pace.segments_due(unread, self.slice_samples);
-        if due <= horizon { horizon } else { due.min(self.horizon_giving_up(self.leeway_bytes())) }
+    pub fn horizon_at(&self, pace: Pace, workers: u32, postponed_bytes: u64) -> u32 {
+        let offers = self.trainers_release() && workers >= LEAST_WORKERS_FOR_LEEWAY;
+        let due = if offers { pace.segments_due(self.pinned_samples, self.slice_samples) } else { 0 };
+        self.horizon_towards(due, postponed_bytes)
     }
 
     /// Enough to make up for bad luck. A shortage that all workers share would cost more link time than it won.
@@ -57,12 +48,13 @@ impl Intake {
         (spare_bytes / root * LEEWAY_SPARES).saturating_sub(self.given_up_bytes)
     }
 
-    fn horizon_giving_up(&self, leeway_bytes: u64) -> u32 {
+    /// The segments before `due` may take the leeway too.
+    fn horizon_towards(&self, due: u32, postponed_bytes: u64) -> u32 {
         if self.is_unhindered() {
             return SEGMENTS;
         }
         let most = |sample| self.sizes.bounds(sample).1 as i128;
-        let mut room = i128::from(self.limit()) - i128::from(self.used_bytes + self.postponed_bytes);
+        let mut room = i128::from(self.limit()) - i128::from(self.used_bytes + postponed_bytes);
         let makes_way =
             |worth| worth == Place::None || (self.is_hurried && worth == Place::DueIn(Holding::DISPENSABLE));
         for (sample, entry) in self.entries.iter() {
@@ -75,7 +67,7 @@ impl Intake {
         if self.stream != Stream::Step {
             return if room < 0 { 0 } else { SEGMENTS };
         }
-        room += i128::from(leeway_bytes);
+        let (leeway, mut horizon) = (i128::from(self.leeway_bytes()), SEGMENTS);
         for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
             let coming = arrival.wants.iter().filter(|&&sample| self.entries[sample].awaited);
             room -= coming.map(|&sample| most(sample)).sum::<i128>();
@@ -83,9 +75,12 @@ impl Intake {
             let freed = used.filter(|e| e.held && !e.pinned && e.uses == 1 && e.place == Place::None);
             room += freed.map(|entry| i128::from(entry.size)).sum::<i128>();
             if room < 0 {
-                return arrival.segment;
+                horizon = horizon.min(arrival.segment.max(if room + leeway < 0 { 0 } else { due }));
+            }
+            if arrival.segment >= horizon {
+                break;
             }
         }
-        SEGMENTS
+        horizon
     }
 }

@@ -40,6 +40,7 @@ pub struct Intake {
     slice_samples: u32,
     /// No longer of use, but to be freed only once what they yielded is durable.
     spent: Vec<SampleId>,
+    pinned_samples: u32,
     /// Samples of the readable slice that the coming layout has no place for.
     lingering: u32,
 
@@ -65,8 +66,6 @@ pub struct Intake {
     syncs_for_room: u32,
     /// Whether the stream may run ahead into the room of dispensable copies.
     is_hurried: bool,
-    /// See [`Self::keep_room_for`].
-    postponed_bytes: u64,
 }
 
 impl Intake {
@@ -114,6 +113,7 @@ impl Intake {
             slice_missing: slice().filter(|entry| !entry.held).count() as u32,
             slice_samples: slice().count() as u32,
             spent: Vec::new(),
+            pinned_samples: entries.values().filter(|entry| entry.pinned).count() as u32,
             lingering: entries.values().filter(|entry| entry.lingers()).count() as u32,
             budget,
             forced_limit: None,
@@ -127,7 +127,6 @@ impl Intake {
             given_up_bytes: 0,
             syncs_for_room: 0,
             is_hurried: false,
-            postponed_bytes: 0,
             entries,
         };
         intake.choose_wants(share.arrivals);
@@ -258,6 +257,7 @@ impl Intake {
         let pinned = |entry: Entry| if entry.pinned { entry.size } else { 0 };
         self.pinned_bytes = self.pinned_bytes - pinned(before) + pinned(after);
         self.slice_missing = self.slice_missing - missing(before) + missing(after);
+        self.pinned_samples = self.pinned_samples - u32::from(before.pinned) + u32::from(after.pinned);
         self.lingering = self.lingering - u32::from(before.lingers()) + u32::from(after.lingers());
         if after.held && (!before.held || (before.worth(), before.pinned) != (after.worth(), after.pinned)) {
             if after.worth() == Place::None {

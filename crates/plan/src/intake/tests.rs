@@ -50,19 +50,19 @@ fn a_small_disk_asks_only_for_what_fits() {
 
 #[test]
 fn the_horizon_grows_with_the_disk_and_as_trainers_let_go() {
-    assert_eq!([4, 5, 6].map(|budget| intake(budget, &[0, 1, 2]).horizon()), [300, 700, SEGMENTS]);
+    assert_eq!([4, 5, 6].map(|budget| intake(budget, &[0, 1, 2]).horizon(0)), [300, 700, SEGMENTS]);
     let mut intake = intake(4, &[0, 1, 2]);
     intake.unpin(0);
-    assert_eq!(intake.horizon(), 700);
+    assert_eq!(intake.horizon(0), 700);
     intake.unpin(1);
-    assert_eq!(intake.horizon(), SEGMENTS);
+    assert_eq!(intake.horizon(0), SEGMENTS);
 }
 
 /// Each segment brings one sample to a full disk. Trainers have released some of a slice of 900.
-fn full_disk(workers: u32, released: u32) -> Intake {
+fn full_disk(released: u32) -> Intake {
     let holdings = (900..2700).map(|sample| Holding { sample, due: Some(sample / 1800) }).collect();
     let arrivals = (0..900).map(|segment| Arrival::plain(segment, 900 + segment)).collect();
-    let (sizes, budget) = (SizeProfile::of(900 * workers, |_| SIZE), Budget::Fixed(1800 * SIZE));
+    let (sizes, budget) = (SizeProfile::of(900 * 16, |_| SIZE), Budget::Fixed(1800 * SIZE));
     let held = (0..900).chain(1800..2700).map(|sample| (sample, SIZE));
     let share = Share { holdings, arrivals, ..Share::NONE };
     let mut intake = Intake::new(share, &sizes, budget, held, 0..900, 900 * SIZE);
@@ -73,18 +73,18 @@ fn full_disk(workers: u32, released: u32) -> Intake {
 
 #[test]
 fn a_worker_offers_copies_only_as_far_as_the_stream_must_have_got() {
-    let (intake, link_s) = (full_disk(16, 450), 10.0);
-    assert_eq!(intake.horizon(), 450);
+    let (intake, link_s) = (full_disk(450), 10.0);
+    assert_eq!(intake.horizon(0), 450);
     let horizons =
-        [5.0, 10.0, 11.95, 20.0].map(|training_s| intake.horizon_at(Pace::new(training_s, link_s)));
+        [5.0, 10.0, 11.95, 20.0].map(|training_s| intake.horizon_at(Pace::new(training_s, link_s), 16, 0));
     assert_eq!(horizons, [512, 512, 478, 450]);
 }
 
 #[test]
 fn it_offers_none_among_few_workers_or_if_its_trainers_release_nothing() {
     let hurried = Pace::new(1.0, 1.0);
-    assert_eq!(full_disk(8, 450).horizon_at(hurried), 450);
-    assert_eq!(full_disk(16, 0).horizon_at(hurried), 0);
+    assert_eq!(full_disk(450).horizon_at(hurried, 8, 0), 450);
+    assert_eq!(full_disk(0).horizon_at(hurried, 16, 0), 0);
 }
 
 #[test]
@@ -98,9 +98,9 @@ fn the_leeway_is_bounded_and_offered_only_once() {
     let mut intake = Intake::new(share, &sizes, budget, held, 0..900, 900 * SIZE);
     (0..450).for_each(|sample| intake.unpin(sample));
     let hurried = Pace::new(1.0, 1.0);
-    assert_eq!(intake.horizon_at(hurried), 90);
+    assert_eq!(intake.horizon_at(hurried, 16, 0), 90);
     (0..90).for_each(|segment| _ = receive(&mut intake, 900 + segment).unwrap());
-    assert_eq!(intake.horizon_at(hurried), 90);
+    assert_eq!(intake.horizon_at(hurried, 16, 0), 90);
 }
 
 #[test]
@@ -111,15 +111,15 @@ fn dispensable_copies_make_way_only_for_slow_trainers_that_free_nothing() {
         intake
     };
     let mut slow = with_keepsake();
-    assert_eq!(slow.horizon(), 300);
+    assert_eq!(slow.horizon(0), 300);
     slow.hurry();
-    assert_eq!(slow.horizon(), 700);
+    assert_eq!(slow.horizon(0), 700);
     assert_eq!([10, 11].map(|sample| receive(&mut slow, sample).unwrap()), [vec![], vec![7]]);
 
     let mut releasing = with_keepsake();
     releasing.unpin(1);
     releasing.hurry();
-    assert_eq!(releasing.horizon(), 700);
+    assert_eq!(releasing.horizon(0), 700);
 }
 
 #[test]

@@ -9,7 +9,7 @@ pub(super) mod tests;
 
 use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 
-use reshuffle_plan::{Budget, Intake, SampleId, Share, SizeProfile};
+use reshuffle_plan::{Budget, Intake, Needs, Pace, SampleId, Share, SizeProfile};
 use reshuffle_store::Store;
 
 use self::{postponed::Postponed, reserve::Reserve};
@@ -23,6 +23,8 @@ const RETRY_DISK_AFTER: Duration = ms(1000);
 pub struct Shelf {
     store: Store,
     pub intake: Intake,
+    /// See [`Bearing::members`].
+    members: u32,
     /// The leg after this one, until anything is put or removed.
     next: Option<Leg>,
     sizes: SizeProfile,
@@ -67,6 +69,7 @@ impl Shelf {
             damaged_samples: store.recovery().dropped as u64,
             store,
             intake,
+            members: 1,
             next: None,
             sizes,
             drafts: BTreeMap::new(),
@@ -91,12 +94,16 @@ impl Shelf {
         self.begin_next(now);
     }
 
-    /// Works out the leg after this one, and disturbs nothing. Only for a shelf that [is ready](Self::is_ready).
-    pub fn prepare(&mut self, bearing: Bearing) -> &Intake {
+    /// Works out the leg after this one, with its needs and horizon, and disturbs nothing. Only for a shelf
+    /// that [is ready](Self::is_ready).
+    pub fn prepare(&mut self, bearing: Bearing) -> (Needs, u32) {
         let intake = &mut self.next.insert(Leg::new(bearing, &self.store, &self.sizes)).intake;
         intake.set_voluntary_limit(self.reserve.voluntary_limit);
-        intake.keep_room_for(self.postponed.bytes);
-        intake
+        (intake.needs(), intake.horizon(self.postponed.bytes))
+    }
+
+    pub fn horizon_at(&self, pace: Pace) -> u32 {
+        self.intake.horizon_at(pace, self.members, self.postponed.bytes)
     }
 
     pub fn is_prepared(&self) -> bool {
@@ -106,9 +113,9 @@ impl Shelf {
     /// Returns whether there was one to begin.
     pub fn begin_next(&mut self, now: Time) -> bool {
         let Some(Leg { intake, members, to_remove, early, .. }) = self.next.take() else { return false };
-        self.intake = intake;
+        (self.intake, self.members) = (intake, members);
         self.intake.set_voluntary_limit(self.reserve.voluntary_limit);
-        self.reserve.begin_leg(members);
+        self.reserve.begin_leg();
         self.postponed.begin_leg();
         self.store.remove_all(&to_remove);
         self.fit_to_budget(now);

@@ -49,7 +49,6 @@ impl Shelf {
         }
         postponed.bytes += label.size;
         postponed.copies.push_back((now, label.clone(), bytes.to_vec()));
-        self.intake.keep_room_for(postponed.bytes);
         Ok(true)
     }
 
@@ -82,7 +81,6 @@ impl Shelf {
         let Some((_, label, bytes)) = self.postponed.copies.pop_front() else { return };
         self.postponed.bytes -= label.size;
         self.postponed.overdue = self.postponed.overdue.saturating_sub(1);
-        self.intake.keep_room_for(self.postponed.bytes);
         self.has_changed = true;
         if self.intake.has_place_for(label.sample) {
             match self.put(now, &label, &bytes) {
@@ -96,7 +94,7 @@ impl Shelf {
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_plan::{Arrival, Budget, Holding, SEGMENTS, SampleId, Share, SizeProfile};
+    use reshuffle_plan::{Arrival, Budget, Holding, Pace, SEGMENTS, SampleId, Share, SizeProfile};
     use reshuffle_store::MemoryDisk;
 
     use super::{
@@ -169,8 +167,8 @@ mod tests {
     fn the_next_stream_leaves_room_for_them_and_they_are_durable_by_its_end() {
         let disk = MemoryDisk::new();
         let mut shelf = shelf_after_a_sync_of(2 * SLOW_SYNC, &disk);
-        assert_eq!(shelf.prepare(next_bearing(9)).horizon(), 9);
-        assert_eq!(shelf.prepare(next_bearing(10)).horizon(), SEGMENTS);
+        assert_eq!(shelf.prepare(next_bearing(9)).1, 9);
+        assert_eq!(shelf.prepare(next_bearing(10)).1, SEGMENTS);
         assert!(shelf.begin_next(2 * SLOW_SYNC));
         deliver(&mut shelf, 8, SIZE, 0);
         assert_eq!(shelf.intake.held(), [0, 1, 2, 3, 7, 8]);
@@ -210,7 +208,7 @@ mod tests {
             assert_eq!(shelf.intake.held(), held);
             shelf.intake.pin(0);
             shelf.intake.set_forced_limit(Some(6 * SIZE as u64));
-            assert_eq!(shelf.intake.horizon(), SEGMENTS - 1);
+            assert_eq!(shelf.horizon_at(Pace::UNKNOWN), SEGMENTS - 1);
         }
     }
 

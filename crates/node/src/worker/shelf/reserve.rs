@@ -25,16 +25,14 @@ pub struct Reserve {
     pub voluntary_limit: Option<u64>,
     /// Until the next leg, what was given back is for whoever lacks it.
     has_given_back: bool,
-    /// How many more workers may be looking at the same room.
-    others: u32,
     /// The room that it might have taken at the last look.
     surplus_bytes: u64,
     look_at: Time,
 }
 
 impl Reserve {
-    pub fn begin_leg(&mut self, members: u32) {
-        (self.has_given_back, self.others) = (false, members - 1);
+    pub fn begin_leg(&mut self) {
+        self.has_given_back = false;
     }
 }
 
@@ -60,7 +58,7 @@ impl Shelf {
 
     fn regrow(&mut self, size: u64) {
         let Some(old) = self.reserve.voluntary_limit.filter(|_| !self.reserve.has_given_back) else { return };
-        let members = u64::from(self.reserve.others) + 1;
+        let members = u64::from(self.members);
         let drift = DRIFT_BYTES_A_WORKER * members + DRIFT_BYTES_A_SAMPLE * u64::from(self.sizes.samples());
         let surplus =
             self.store.free_bytes().unwrap_or(u64::MAX).saturating_sub(2 * self.reserve_bytes() + drift);
