@@ -95,4 +95,18 @@ still sent once for several owners. It was taken off the list.
 
 One seed in 40,000 (1,320,732 at 8ad4244) sent 330 KB twice, where 283 are allowed. Its second master greeted the workers before the relay had found it, listed no
 relays, and died. The workers hung up on a relay that was still sending, and were deaf until the third master came. A master now says nothing of relays until it knows one.
-With several relays, workers still hang up for a moment on those that are slower to find it, which costs what was on its way.
+
+## Relays that are slower to find a new master
+
+With several relays the first list is short rather than empty, and workers hung up on the rest for some milliseconds. I took the cost for what was on its way. But that is
+sent again in any case, since workers tell the new master their needs before it arrives. The cost is the *new* stream: senders use a relay as soon as it is
+listed, and a worker that is in a sync dials it a quarter of a second later. With three relays and slow syncs, 4 seeds of 3,100 had a sample sent again.
+
+| option | verdict |
+|---|---|
+| the master waits for the relays, or saves their list | It cannot tell a slow relay from a dead one, so every takeover with a dead one would wait. |
+| workers and senders go on using a relay until it falls silent | The master has given its share of the cap to the others, and workers that have restarted do not hear it. |
+| **workers go on listening for 10 s, and ask nothing of it** | Chosen: none of those seeds fails. Nothing waits for such a relay: it is not probed, and its fetches go through another at once. |
+
+Senders still hang up at once. That makes the relay drop their queue, which keeps the cap, and a sender that is slow to dial again misses nothing.
+A quarter of the jobs in which only masters crash now have three relays. Their bound allows a window for each; with one relay it is as it was.

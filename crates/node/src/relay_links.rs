@@ -9,12 +9,16 @@ use crate::{LinkId, Outbox, Time, machine::ms};
 const REDIAL_AFTER: Duration = ms(100);
 const PING_AFTER: Duration = ms(500);
 const GIVE_UP_AFTER: Duration = ms(4000);
+/// Time enough for a relay to give up on two silent masters, and find the one that leads.
+const OVERHEAR_FOR: Duration = ms(10_000);
 const MAX_RELAYS: usize = 256;
 
 /// `S` is what the owner keeps for each link. It starts afresh with every connection, and is handed back
 /// by [`Self::take_lost`] when that ends, however it ends.
 pub(crate) struct RelayLinks<S> {
     relays: Vec<Relay<S>>,
+    /// Relays that are no longer listed, with when to hang up. They are heard, but never waited for or dialled.
+    overheard: Vec<(Time, Relay<S>)>,
     lost: Vec<S>,
 }
 
@@ -33,9 +37,15 @@ pub(crate) struct RelayLink<S> {
     pinged_at: Option<Time>,
 }
 
+impl<S> Relay<S> {
+    fn is_confirmed(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| link.confirmed)
+    }
+}
+
 impl<S: Default> RelayLinks<S> {
     pub fn new() -> Self {
-        Self { relays: Vec::new(), lost: Vec::new() }
+        Self { relays: Vec::new(), overheard: Vec::new(), lost: Vec::new() }
     }
 
     pub fn list(&mut self, mut listed: Vec<RelayAddress>, out: &mut Outbox) {
@@ -52,6 +62,19 @@ impl<S: Default> RelayLinks<S> {
         }
     }
 
+    /// As [`Self::list`], but goes on listening for a while to those that are left out. Such a relay may only
+    /// have yet to find the master. Once it has, senders use it at once, and whoever must dial first misses that.
+    pub fn list_and_overhear(&mut self, now: Time, listed: Vec<RelayAddress>, out: &mut Outbox) {
+        let is_left_out = |relay: &mut Relay<S>| {
+            relay.is_confirmed() && listed.iter().all(|it| it.address != relay.listed.address)
+        };
+        let left_out = self.relays.extract_if(.., is_left_out).map(|relay| (now + OVERHEAR_FOR, relay));
+        self.overheard.extend(left_out);
+        let back = self.overheard.extract_if(.., |(_, relay)| listed.contains(&relay.listed));
+        self.relays.extend(back.map(|(_, relay)| relay));
+        self.list(listed, out);
+    }
+
     /// Dials, and checks on each quiet link that `matters`. Idle links are left in peace, because
     /// answers to workers cross the shared link.
     pub fn poll(
@@ -61,6 +84,11 @@ impl<S: Default> RelayLinks<S> {
         hello: impl Fn() -> ToRelay,
         matters: impl Fn(&S) -> bool,
     ) {
+        let given_up = self.overheard.extract_if(.., |(until, _)| now >= *until);
+        for link in given_up.filter_map(|(_, relay)| relay.link) {
+            out.close(link.id);
+            self.lost.push(link.state);
+        }
         for relay in &mut self.relays {
             match &mut relay.link {
                 None if now >= relay.dial_at => {
@@ -96,20 +124,23 @@ impl<S: Default> RelayLinks<S> {
 
     /// The link's state, if it is one of ours.
     pub fn heard(&mut self, now: Time, id: LinkId) -> Option<&mut S> {
-        let link =
-            self.relays.iter_mut().filter_map(|relay| relay.link.as_mut()).find(|link| link.id == id)?;
+        let link = self.behind(id)?.link.as_mut()?;
         (link.confirmed, link.heard_at, link.pinged_at) = (true, now, None);
         Some(&mut link.state)
     }
 
     /// Whether the link was one of ours.
     pub fn closed(&mut self, now: Time, id: LinkId) -> bool {
-        let relay =
-            self.relays.iter_mut().find(|relay| relay.link.as_ref().is_some_and(|link| link.id == id));
-        let Some(relay) = relay else { return false };
+        let Some(relay) = self.behind(id) else { return false };
         relay.dial_at = now + REDIAL_AFTER;
-        self.lost.extend(relay.link.take().map(|link| link.state));
+        let link = relay.link.take();
+        self.lost.extend(link.map(|link| link.state));
         true
+    }
+
+    fn behind(&mut self, id: LinkId) -> Option<&mut Relay<S>> {
+        let mut relays = self.relays.iter_mut().chain(self.overheard.iter_mut().map(|(_, relay)| relay));
+        relays.find(|relay| relay.link.as_ref().is_some_and(|link| link.id == id))
     }
 
     pub fn take_lost(&mut self) -> Vec<S> {
@@ -120,7 +151,11 @@ impl<S: Default> RelayLinks<S> {
         self.relays.iter_mut().filter_map(|relay| relay.link.as_mut()).filter(|link| link.confirmed)
     }
 
+    pub fn overheard(&mut self) -> impl Iterator<Item = &mut S> {
+        self.overheard.iter_mut().filter_map(|(_, relay)| Some(&mut relay.link.as_mut()?.state))
+    }
+
     pub fn all_confirmed(&self) -> bool {
-        self.relays.iter().all(|relay| relay.link.as_ref().is_some_and(|link| link.confirmed))
+        self.relays.iter().all(Relay::is_confirmed)
     }
 }

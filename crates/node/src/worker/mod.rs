@@ -125,7 +125,7 @@ impl Worker {
                 self.appetite.forget_needs();
                 self.join(&spec).unwrap_or_else(|error| out.fail(error));
             }
-            Order::Relays(relays) => self.inlet.list(relays, out),
+            Order::Relays(relays) => self.inlet.list(now, relays, out),
             Order::Direct(directive) => {
                 let (Some(spec), Some(shelf)) = (&self.spec, &mut self.shelf) else { return };
                 if let (None, Some(roster)) = (&self.course, &directive.roster) {

@@ -102,8 +102,8 @@ impl Inlet {
         }
     }
 
-    pub fn list(&mut self, relays: Vec<RelayAddress>, out: &mut Outbox) {
-        self.relays.list(relays, out);
+    pub fn list(&mut self, now: Time, relays: Vec<RelayAddress>, out: &mut Outbox) {
+        self.relays.list_and_overhear(now, relays, out);
     }
 
     pub fn hears_all_relays(&self) -> bool {
@@ -163,6 +163,7 @@ impl Inlet {
     ) -> Option<Time> {
         self.relays.poll(now, out, hello, |feed| feed.probe.is_some() || !feed.fetches.is_empty());
         let mut ended: Vec<_> = self.relays.take_lost().into_iter().flat_map(|feed| feed.fetches).collect();
+        ended.extend(self.relays.overheard().flat_map(|feed| feed.fetches.drain(..)));
         for link in self.relays.confirmed() {
             let Feed { assembler, fetches, probe, .. } = &mut link.state;
             for request in assembler.requests() {

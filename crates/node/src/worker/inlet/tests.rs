@@ -1,7 +1,11 @@
+use reshuffle_plan::{Budget, Holding, Share, SizeProfile, Stream};
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{message::LENGTH_BYTES, pool::Pool, relay::frames_head, repair::SentBlock};
 
-use super::{super::shelf::tests::*, *};
+use super::{
+    super::{leg::Bearing, shelf::tests::*},
+    *,
+};
 use crate::Action;
 
 #[test]
@@ -20,7 +24,11 @@ fn fetches_grow_while_the_round_trip_is_the_limit() {
     const MIB: usize = 1 << 20;
     let store = store_on(&MemoryDisk::new());
     let (mut inlet, mut shelf) = (Inlet::new(), shelf_wanting_a_slice(store, 100, MIB, u64::MAX));
-    inlet.list(vec![RelayAddress { address: "r0".into(), incarnation: 3 }], &mut Outbox::default());
+    inlet.list(
+        Time::ZERO,
+        vec![RelayAddress { address: "r0".into(), incarnation: 3 }],
+        &mut Outbox::default(),
+    );
     inlet.poll(Time::ZERO, || ToRelay::Ping, &mut shelf, &mut Outbox::default());
     inlet.stream_is_over();
     let (mut now, mut each_round_trip) = (Time::ZERO, Vec::new());
@@ -60,7 +68,7 @@ impl Asker {
     fn new() -> Self {
         let shelf = shelf_wanting_sample_0(&MemoryDisk::new(), 5 << 20);
         let (mut asker, out) = (Self { inlet: Inlet::new(), shelf, now: Time::ZERO }, &mut Outbox::default());
-        asker.inlet.list(vec![RelayAddress { address: "r0".into(), incarnation: 3 }], out);
+        asker.inlet.list(Time::ZERO, vec![RelayAddress { address: "r0".into(), incarnation: 3 }], out);
         asker.requests_after(Duration::ZERO);
         let sent = SentBlock::new(BLOCK, &[5; 10_000], &Pool::default());
         let (_, tail) = message::decode_head::<FromRelay>(&sent.message()[LENGTH_BYTES..]).unwrap();
@@ -111,4 +119,90 @@ fn a_block_is_given_up_when_answers_bring_nothing() {
     let repeats: usize = (0..20).map(|_| asker.requests_on(&FromRelay::Repaired { block: BLOCK })).sum();
     assert_eq!(repeats, 5);
     assert!(asker.inlet.relays.confirmed().all(|link| !link.state.assembler.is_repairing_since(Time::MAX)));
+}
+
+const OTHER_RELAY: LinkId = LinkId(2);
+
+/// A worker that awaits sample 0 from the stream, and has heard from two relays.
+struct Listener {
+    inlet: Inlet,
+    shelf: Shelf,
+    out: Outbox,
+}
+
+impl Listener {
+    fn new() -> Self {
+        let mut shelf = Shelf::new(store_on(&MemoryDisk::new()), SizeProfile::of(1, |_| 100));
+        let holdings = vec![Holding { sample: 0, due: Some(0) }];
+        let share = Share { stream: Stream::Fill, holdings, ..Share::NONE };
+        shelf.aim(Time::ZERO, Bearing::first(share, Budget::Fixed(100)));
+        let mut listener = Self { inlet: Inlet::new(), shelf, out: Outbox::default() };
+        listener.is_told_of(Time::ZERO, &["r0", "r1"]);
+        assert!(listener.hears(RELAY) && listener.hears(OTHER_RELAY));
+        listener.out.actions.clear();
+        listener
+    }
+
+    fn is_told_of(&mut self, now: Time, relays: &[&str]) {
+        let listed = relays.iter().map(|&address| RelayAddress { address: address.into(), incarnation: 3 });
+        self.inlet.list(now, listed.collect(), &mut self.out);
+        self.poll(now);
+    }
+
+    fn poll(&mut self, now: Time) {
+        self.inlet.poll(now, || ToRelay::Ping, &mut self.shelf, &mut self.out);
+    }
+
+    fn hears(&mut self, link: LinkId) -> bool {
+        let body = message::encode(&FromRelay::Probed { number: 0 }).slice(LENGTH_BYTES..);
+        self.inlet.receive(Time::ZERO, link, &body, &mut self.shelf, &mut self.out)
+    }
+
+    fn fetches_through(&self) -> Vec<LinkId> {
+        let link_of = |action: &Action| match action {
+            Action::Send { link, head, .. } => {
+                matches!(message::decode(&head[LENGTH_BYTES..]), Ok(ToRelay::Fetch { .. })).then_some(*link)
+            }
+            _ => None,
+        };
+        self.out.actions.iter().filter_map(link_of).collect()
+    }
+}
+
+#[test]
+fn a_relay_that_is_slow_to_find_a_new_master_is_heard_throughout() {
+    let mut listener = Listener::new();
+    listener.is_told_of(ms(0), &["r1"]);
+    assert!(listener.hears(RELAY));
+    listener.is_told_of(ms(5000), &["r1", "r0"]);
+    listener.poll(ms(60_000));
+    assert!(listener.inlet.hears_all_relays() && listener.out.actions.is_empty());
+}
+
+#[test]
+fn a_relay_that_stays_unlisted_is_not_waited_for_and_in_the_end_is_hung_up_on() {
+    let mut listener = Listener::new();
+    listener.is_told_of(ms(0), &["r1"]);
+    listener.inlet.stream_is_over();
+    listener.poll(ms(0));
+    assert!(matches!(listener.out.actions[..], [Action::Send { link: OTHER_RELAY, .. }]));
+
+    let mut listener = Listener::new();
+    listener.is_told_of(ms(0), &["r1"]);
+    listener.is_told_of(ms(9000), &["r1"]);
+    listener.poll(ms(10_000));
+    listener.poll(ms(60_000));
+    assert!(matches!(listener.out.actions[..], [Action::Close(RELAY)]));
+}
+
+#[test]
+fn a_fetch_through_a_relay_that_is_no_longer_listed_goes_through_another() {
+    let mut listener = Listener::new();
+    listener.shelf.intake.end_stream();
+    listener.shelf.lacks_more = true;
+    listener.poll(ms(100));
+    assert_eq!(listener.fetches_through(), [OTHER_RELAY]);
+    listener.is_told_of(ms(100), &["r0"]);
+    listener.poll(ms(200));
+    assert_eq!(listener.fetches_through(), [OTHER_RELAY, RELAY]);
 }
