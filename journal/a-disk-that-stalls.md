@@ -103,8 +103,11 @@ seconds costs the copy's plain send: at most 27% of a slice for each worker that
 the reference job, whose workers need disks that keep up.
 
 **In the simulation** a quarter of the storms have syncs of 250 ms, but their streams are short: 1,000 seeds postponed 188 copies. So one seed in 32 is now
-a storm over a longer stream, which postpones about 38, and a quarter of the calm jobs have slow syncs too. Slow syncs break the bound on what a master's crash
-sends twice, in the same 8 seeds of 500 with postponing and without. That bound allows for no worker with a backlog, so those jobs keep fast disks.
+a storm over a longer stream, which postpones about 38, and a quarter of the calm jobs have slow syncs too. Slow syncs broke the bound on what a master's crash
+sends twice, in the same 8 seeds of 500 with postponing and without. I blamed the workers' backlog, wrongly. A new master that had yet to hear from the relay
+[listed none](simulating-whole-jobs.md#two-masters-in-a-row), so workers hung up, synced, and reported their needs. The new stream then ran for the 250 ms until they dialled again,
+and all of that was sent once more: up to 180 KB for a crash, where 142 are allowed. With the empty list put back 10 seeds of 500 fail, and without it none of 2,500.
+Half of those jobs now have slow syncs.
 
 ## What is still late
 

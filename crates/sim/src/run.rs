@@ -22,10 +22,13 @@ use crate::{
 /// Once the faults have ended, so many more epochs must be released and read, each within this time.
 const EPOCHS_TO_FINISH: u64 = 2;
 const EPOCH_DEADLINE: Duration = Duration::from_secs(120);
+
 /// What may be sent twice when a master dies, because it was on its way when the workers told the next
-/// what they lack: a relay's window, one more burst, and what the link carries until the sender has found
-/// that master too (a redial and a round trip, 140 ms at 4 Mbit/s).
-const IN_FLIGHT_BYTES: u64 = (64 << 10) + 6000 + 70_000;
+/// what they lack: each relay's window and one more burst, and what the link carries until the sender has
+/// found that master too (a redial and a round trip, 140 ms at 4 Mbit/s).
+fn in_flight_bytes(relays: usize) -> u64 {
+    relays as u64 * ((64 << 10) + 6000) + 70_000
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
@@ -118,7 +121,7 @@ fn check_nothing_was_resent(stormy: &World, seed: u64) -> Verdict {
     let mut totals = stormy.judge.link.payload_by_release.iter().zip(&peaceful.judge.link.payload_by_release);
     let (&sent, &needed) = totals.next_back().ok_or("no epoch was released")?;
     ensure!(
-        sent <= needed + crashes * IN_FLIGHT_BYTES,
+        sent <= needed + crashes * in_flight_bytes(stormy.scenario.relays),
         "promise 4: {sent} bytes were sent with {crashes} master crashes, and {needed} with none"
     );
     Ok(())
