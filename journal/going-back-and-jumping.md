@@ -86,3 +86,28 @@ The drill for this, `blackout_during_a_jump`, once saw eight samples cross again
 still reach a worker after it has turned; one that it could not decode made it give up on the samples in it, and turn them away when the jump
 brought them plain. It now gives up only on a sample that was to come coded. In 180 jumps of 8 workers on busy cores,
 197 samples were lost so before, and none after.
+
+## All workers lose power, and the master does not
+
+A check from outside saw that make a jump of 3 s cost 1.35 to 1.5 passes. I cut the power of 12 workers with the test disk, and read the link's count at the cut and at the restart.
+Figures are passes, one run each; a jump with no fault takes 0.98. "Silent" workers leave their links open, as in a real power cut.
+
+| jump | sent at the cut | outage | of it not synced | before | now |
+|---|---|---|---|---|---|
+| 16 MB in 3 s | 0.44 | about 1 s | all | 1.54 to 1.73 | 1.53 |
+| | | 15 s | all | 1.95 | 1.53 |
+| | | 15 s, silent | all | 1.95 | 1.95 |
+| 64 MB in 20 s | 0.31 | about 2 s | all | 1.44 | 1.30 |
+| | 0.5 | about 2 s | 0.09 | 1.21 | 1.07 |
+| | | 15 s | 0.09 | 1.54 | 1.07 |
+| | | 15 s, silent | 0.09 | 1.56 | 1.21 |
+
+- **What was not synced** is nearly all of the cost of a short outage. A worker syncs every 8 s, so a shorter jump loses all that it had brought, and a
+  longer one at most 8 s of the link. A plain kill loses as much (1.52 and 1.30), since a sample's record is written with the sync. That stays: syncs cut runs short.
+- **Fetches** were not to blame: none in all runs but one, which had 0.04. Nor was the rule that a fill resends what any holder lacks, as workers sync at about the same time.
+- **The stream ran on to nobody.** Senders finished the 24 MiB that each had in hand. After 10 s the master gave up waiting and handed out the rest, for the needs that the
+  dead had reported. So an outage of minutes cost the whole rest of the stream.
+
+The last is mended. When no member is left, the master sets the same goal anew, which stops the senders and empties their map, and its patience runs from the first
+worker's return. A relay could instead hold the stream while nobody listens, but then one that no worker can reach would hold its bursts for good.
+Silence counts only after 3 s, lest a stall of a shared disk be taken for it. So the shortest jump, cut silently, is as dear as before.

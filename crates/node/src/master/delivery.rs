@@ -115,7 +115,7 @@ impl Master {
         };
         let quiet_horizon = quiet
             .iter()
-            .filter(|(slot, _)| now < slot.heard_at + patience(slot))
+            .filter(|(slot, _)| now < slot.heard_at.max(self.desertion.until) + patience(slot))
             .map(|(_, horizon)| *horizon)
             .min();
         let live_horizon = live.iter().map(|(_, horizon)| *horizon).min();

@@ -5,6 +5,7 @@
 mod accounts;
 mod barrier;
 mod delivery;
+mod desertion;
 mod door;
 mod pace;
 mod peers;
@@ -28,6 +29,7 @@ use reshuffle_wire::{
 pub use self::record::{Ledger, Record};
 use self::{
     accounts::Accounts,
+    desertion::Desertion,
     peers::{Node, Peer, WorkerSlot},
     shares::Shares,
     sweep::Sweep,
@@ -65,6 +67,7 @@ pub struct Master {
     shares: Shares,
     pursuit: Option<Pursuit>,
     goals_set: u64,
+    desertion: Desertion,
     accounts: Accounts,
     /// Until then, or until every member has reported, no node is welcomed: one of them may know of a
     /// later term, release or roster than the record does.
@@ -130,6 +133,7 @@ impl Master {
             shares: Shares::default(),
             pursuit: None,
             goals_set: 0,
+            desertion: Desertion::default(),
             accounts: Accounts::default(),
             gathering_until: Some(now + GATHER_FOR),
             deferred: Vec::new(),
@@ -186,6 +190,7 @@ impl Master {
             self.repeat_after_setback(now, out);
             self.release_if_ready(now, out);
             self.choose_goal(out);
+            self.begin_again_if_deserted(now, out);
             self.consider_repeating(now, out);
             self.shares.weigh(now);
             self.brief_nodes(out);

@@ -1,0 +1,77 @@
+//! What senders are told when all workers fall silent in the middle of a stream.
+
+mod common;
+
+use common::{Stage, WORKER};
+use reshuffle_node::LinkId;
+use reshuffle_plan::{Needs, SEGMENTS};
+use reshuffle_wire::control::{GoalId, GoalProgress, Order, Role, SenderReport, ToMaster, WorkerReport};
+
+const WORKERS: [LinkId; 2] = [LinkId(1), LinkId(2)];
+const SENDER: LinkId = LinkId(9);
+
+fn asking() -> WorkerReport {
+    WorkerReport { roster_version: 1, asking: Some(0), ..WorkerReport::default() }
+}
+
+/// Each tick is 200 ms.
+fn only_the_sender_speaks(stage: &mut Stage, ticks: usize) {
+    let report = ToMaster::Sender(SenderReport { reaches_a_relay: true, ..SenderReport::default() });
+    (0..ticks).for_each(|_| stage.say(SENDER, &report));
+}
+
+/// The sender's latest goal, and whether it has been given segments of that.
+fn senders_work(stage: &Stage) -> (GoalId, bool) {
+    stage.orders_to(SENDER).fold((0, false), |work, order| match order {
+        Order::Pursue { goal, .. } => (goal.id, false),
+        Order::Send { .. } => (work.0, true),
+        _ => work,
+    })
+}
+
+fn report(stage: &mut Stage, worker: LinkId) {
+    let ((goal, _), horizon) = (senders_work(stage), SEGMENTS);
+    let (held_samples, slice_samples, ready, missed_much, set_back) = Default::default();
+    let progress = GoalProgress { goal, horizon, held_samples, slice_samples, ready, missed_much, set_back };
+    stage.say(worker, &ToMaster::Needs { goal, needs: Needs::NO_EXCEPTIONS });
+    stage.say(worker, &ToMaster::Worker(WorkerReport { progress: Some(progress), ..asking() }));
+    only_the_sender_speaks(stage, 1);
+}
+
+fn stream_under_way() -> Stage {
+    let mut stage = Stage::new(2, Default::default());
+    for (link, name) in WORKERS.into_iter().zip(["w0", "w1"]) {
+        stage.greet(link, name, WORKER);
+        stage.say(link, &ToMaster::Worker(asking()));
+    }
+    stage.greet(SENDER, "s0", Role::Sender { corpus: [0; 32] });
+    WORKERS.into_iter().for_each(|worker| report(&mut stage, worker));
+    assert_eq!(senders_work(&stage), (1, true));
+    stage
+}
+
+#[test]
+fn the_stream_rests_however_long_all_are_gone_and_begins_again_once_they_have_reported() {
+    let mut stage = stream_under_way();
+    only_the_sender_speaks(&mut stage, 500);
+    assert_eq!(senders_work(&stage), (2, false));
+    report(&mut stage, WORKERS[0]);
+    assert_eq!(senders_work(&stage), (2, false));
+    report(&mut stage, WORKERS[1]);
+    assert_eq!(senders_work(&stage), (2, true));
+}
+
+#[test]
+fn one_that_never_comes_back_is_not_waited_for_for_ever() {
+    let mut stage = stream_under_way();
+    only_the_sender_speaks(&mut stage, 500);
+    (0..20).for_each(|_| report(&mut stage, WORKERS[0]));
+    assert_eq!(senders_work(&stage), (2, true));
+}
+
+#[test]
+fn the_stream_goes_on_while_one_is_left() {
+    let mut stage = stream_under_way();
+    (0..100).for_each(|_| report(&mut stage, WORKERS[0]));
+    assert_eq!(senders_work(&stage), (1, true));
+}
