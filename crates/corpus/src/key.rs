@@ -27,3 +27,9 @@ pub fn printable(name: &[u8]) -> String {
     }
     text
 }
+
+/// Enough of a corpus's numbers to weigh its keys by.
+pub(crate) fn spread(samples: u32) -> impl Iterator<Item = u32> {
+    const KEYS_WEIGHED: u32 = 500;
+    (0..samples).step_by(samples.div_ceil(KEYS_WEIGHED) as usize)
+}

@@ -14,6 +14,7 @@ use serde::Serialize;
 
 pub use self::{
     limit::least_passes,
+    link::KeyBytes,
     promise::{Caveat, caveat},
     run::{forecast, usual_epochs},
     target::{MAX_SPARE_SEARCHED, least_spare},
@@ -36,8 +37,7 @@ pub struct Job<'a> {
     pub members: Membership,
     /// The exact size of each sample.
     pub sizes: &'a (dyn Fn(SampleId) -> u64 + Sync),
-    /// The mean length of a key. Keys cross the link with their samples.
-    pub key_bytes: usize,
+    pub key_bytes: KeyBytes,
     /// Each worker's budget, if it is not the slice plus the spare.
     pub disk: Option<u64>,
     pub bits_per_second: u64,

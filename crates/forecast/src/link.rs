@@ -6,11 +6,36 @@ use reshuffle_plan::{Broadcast, Label, Mask, SampleId};
 use reshuffle_wire::{
     block::Header,
     frame::Cut,
-    relay::{Address, frames_head},
+    key,
+    relay::{Address, AddressBook, Receivers, frames_head},
 };
 use rustc_hash::FxHashMap;
 
 use crate::Job;
+
+/// Keys cross the link with their samples. This is what they add to a block, on average.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct KeyBytes {
+    pub first: f64,
+    /// Each of the others can draw on the one before.
+    pub later: f64,
+}
+
+impl KeyBytes {
+    pub fn of(keys: &[Vec<u8>]) -> Self {
+        let added = |key: &[u8], before: &[u8]| {
+            let mut bytes = Vec::new();
+            key::write(key, before, &mut bytes);
+            // Even an empty key takes one.
+            (bytes.len() - 1) as f64 / keys.len() as f64
+        };
+        let pairs = keys.iter().zip(keys.iter().cycle().skip(1));
+        Self {
+            first: keys.iter().map(|key| added(key, &[])).sum(),
+            later: pairs.map(|(before, key)| added(key, before)).sum(),
+        }
+    }
+}
 
 /// Bytes, as expected values.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,8 +68,10 @@ impl Sum for Traffic {
 
 pub(crate) struct Scales<'a> {
     job: &'a Job<'a>,
-    /// A real header, reused. Its keys are empty, and are weighed by their mean length instead.
+    /// A real header, reused. Its keys are empty, and are weighed by their means instead.
     header: Header,
+    written: Vec<u8>,
+    addresses: AddressBook,
     message_head_bytes: usize,
     /// By a block's frames and receivers.
     repair_frames: FxHashMap<(u16, usize), f64>,
@@ -53,43 +80,44 @@ pub(crate) struct Scales<'a> {
 impl<'a> Scales<'a> {
     pub fn new(job: &'a Job<'a>) -> Self {
         let header = Header { labels: Vec::new(), packets: Default::default(), stripe: 0 };
-        Self { job, header, message_head_bytes: frames_head(0).len(), repair_frames: FxHashMap::default() }
+        Self {
+            job,
+            header,
+            written: Vec::new(),
+            addresses: AddressBook::new(&job.members),
+            message_head_bytes: frames_head(0).len(),
+            repair_frames: FxHashMap::default(),
+        }
     }
 
-    /// `addressed` is false for a stream that goes to everybody, and so names no receivers.
-    pub fn broadcast(&mut self, broadcast: &Broadcast, addressed: bool) -> Traffic {
-        let receivers = broadcast.receivers.len();
-        self.weigh(&broadcast.samples, &broadcast.packets, receivers, if addressed { receivers } else { 0 })
+    pub fn broadcast(&mut self, Broadcast { samples, packets, receivers }: &Broadcast) -> Traffic {
+        self.weigh(samples, packets, receivers.len(), &self.addresses.receivers(receivers))
     }
 
+    /// It goes to the asker's whole address.
     pub fn fetch(&mut self, sample: SampleId) -> Traffic {
-        let traffic = self.weigh(&[sample], &[1], 1, 1);
+        let traffic = self.weigh(&[sample], &[1], 1, &Receivers::These([Address::MAX][..].into()));
         Traffic { repair: traffic.link, ..traffic }
     }
 
-    fn weigh(
-        &mut self,
-        samples: &[SampleId],
-        packets: &[Mask],
-        receivers: usize,
-        addresses: usize,
-    ) -> Traffic {
+    fn weigh(&mut self, samples: &[SampleId], packets: &[Mask], receivers: usize, to: &Receivers) -> Traffic {
         let label = |&sample| Label { sample, size: self.job.size(sample), hash: [0; 32], key: Vec::new() };
         self.header.labels.clear();
         self.header.labels.extend(samples.iter().map(label));
         self.header.packets = packets.into();
-        let envelope_bytes = self.message_head_bytes + addresses * size_of::<Address>();
+        let envelope_bytes = self.message_head_bytes + to.link_bytes();
         (0..self.header.stripes()).map(|stripe| self.weigh_stripe(stripe, receivers, envelope_bytes)).sum()
     }
 
     fn weigh_stripe(&mut self, stripe: u32, receivers: usize, envelope_bytes: usize) -> Traffic {
         self.header.stripe = stripe;
-        let header_bytes = postcard::experimental::serialized_size(&self.header)
-            .expect("counting cannot fail")
-            + self.header.labels.len() * self.job.key_bytes;
+        self.written.clear();
+        self.header.write(&mut self.written);
+        let KeyBytes { first, later } = self.job.key_bytes;
+        let key_bytes = first + later * (self.header.labels.len() - 1) as f64;
         let payload = self.header.payload_bytes();
-        let cut = Cut::of(header_bytes + payload);
-        let sent = (envelope_bytes + cut.framed_bytes()) as f64;
+        let cut = Cut::of(self.written.len() + key_bytes as usize + payload);
+        let sent = (envelope_bytes + cut.framed_bytes()) as f64 + key_bytes.fract();
         let loss = self.job.loss;
         let mut repair = 0.0;
         if loss > 0.0 {

@@ -2,6 +2,8 @@
 
 use reshuffle_plan::{Budget, JobSpec, SchemeKind, SizeProfile};
 
+use crate::KeyBytes;
+
 /// Why a job that has the default scheme and two slices of spare may still save less than half.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub enum Caveat {
@@ -52,7 +54,7 @@ const HARMLESS_HUGE_PERCENT: f64 = 5.0;
 const LEAST_DISK_SLICES: f64 = 2.5;
 
 /// Needs no planning, so a job can ask as it starts. `None` for the schemes and spares of which nothing is promised.
-pub fn caveat(spec: &JobSpec, key_bytes: usize, workers: u32, disk: Option<u64>) -> Option<Caveat> {
+pub fn caveat(spec: &JobSpec, key_bytes: KeyBytes, workers: u32, disk: Option<u64>) -> Option<Caveat> {
     if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || workers == 1 {
         return None;
     }
@@ -71,7 +73,7 @@ pub fn caveat(spec: &JobSpec, key_bytes: usize, workers: u32, disk: Option<u64>)
         return (order_bytes > unlucky_half_bytes).then_some(tiny_slices).or_else(huge_samples);
     }
     let payload_bytes = moved * mean_bytes * PAYLOAD_SHARE;
-    let overhead_bytes = samples * (OVERHEAD_BYTES + key_bytes as f64) * SENT_SHARE;
+    let overhead_bytes = samples * (OVERHEAD_BYTES + key_bytes.first) * SENT_SHARE;
     if payload_bytes + overhead_bytes > moved * mean_bytes / 2.0 {
         return Some(Caveat::TinySamples { mean_bytes: mean_bytes as u64 });
     }
@@ -106,7 +108,7 @@ mod tests {
     fn of(workers: u32, samples: u32, size: u64, disk: Option<u64>) -> Option<Caveat> {
         let sizes = SizeProfile::of(samples, |_| size);
         let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
-        caveat(&spec, 5, workers, disk)
+        caveat(&spec, KeyBytes { first: 5.0, later: 5.0 }, workers, disk)
     }
 
     #[test]

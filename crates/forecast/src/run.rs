@@ -134,7 +134,7 @@ impl Run<'_> {
             let (mut scales, mut traffic) = (Scales::new(self.job), Traffic::default());
             for segment in segments {
                 map.broadcasts(scheme, stream, epoch, segment, &mut |broadcast| {
-                    traffic = traffic + scales.broadcast(&broadcast, stream != Stream::Everything);
+                    traffic = traffic + scales.broadcast(&broadcast);
                 });
             }
             traffic

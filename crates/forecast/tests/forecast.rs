@@ -1,7 +1,9 @@
 //! Forecasts against what arithmetic and the schemes' design say they must be.
 
 use reshuffle_corpus::Synthetic;
-use reshuffle_forecast::{Caveat, DiskTooSmall, Forecast, Job, Trainers, caveat, forecast, least_passes};
+use reshuffle_forecast::{
+    Caveat, DiskTooSmall, Forecast, Job, KeyBytes, Trainers, caveat, forecast, least_passes,
+};
 use reshuffle_plan::{JobSpec, Membership, SchemeKind};
 
 #[derive(Clone, Copy, Debug)]
@@ -10,7 +12,7 @@ struct Case {
     workers: u32,
     samples_each: u32,
     mean_bytes: u64,
-    key_bytes: usize,
+    key_bytes: KeyBytes,
     sigma: f64,
     spare: f64,
     disk_slices: Option<f64>,
@@ -23,7 +25,7 @@ const USUAL: Case = Case {
     workers: 40,
     samples_each: 240,
     mean_bytes: 16_000,
-    key_bytes: 5,
+    key_bytes: KeyBytes { first: 3.0, later: 3.0 },
     sigma: 0.0,
     spare: 2.0,
     disk_slices: None,
@@ -71,8 +73,8 @@ impl Case {
 fn uncoded_delivery_sends_what_changed_owner_plus_headers() {
     let Forecast { steady, first_epoch, .. } = Case { scheme: SchemeKind::Uncoded, ..USUAL }.plan();
     assert_eq!((steady.payload_bytes, first_epoch.payload_bytes), (steady.uncoded_bytes, 9_600 * 16_000));
-    // Two frames, a label, a message's head and one address come to about 90 bytes a sample.
-    assert!((1.005..1.006).contains(&(1.0 / steady.gain())), "{steady:?}");
+    // Two frames, a label, a message's head and one address come to about 80 bytes a sample.
+    assert!((1.0045..1.0055).contains(&(1.0 / steady.gain())), "{steady:?}");
     assert!((steady.period_s - steady.link_bytes as f64 / 1e8).abs() < 1e-6);
     assert_eq!(steady.peak_disk_slices, 1.0);
 }
@@ -182,7 +184,8 @@ fn every_epoch_sends_at_most_half_unless_a_caveat_says_so() {
 
 #[test]
 fn the_caveat_on_tiny_samples_comes_before_the_promise_fails() {
-    for (workers, key_bytes) in [(4, 5), (40, 5), (4, 200), (40, 200)] {
+    for (workers, bytes) in [(4, 5.0), (40, 5.0), (4, 200.0), (40, 200.0)] {
+        let key_bytes = KeyBytes { first: bytes, later: bytes };
         for mean_bytes in [8, 20, 40, 60, 90, 120, 200, 400] {
             let case = Case { workers, mean_bytes, key_bytes, ..USUAL };
             let (warning, gain) =

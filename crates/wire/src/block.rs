@@ -3,29 +3,103 @@
 //! Most groups fit in one block. Huge samples are cut into stripes at the same offsets, and each stripe
 //! decodes by itself, so nobody ever holds more than a block in memory. A block names no epoch and no
 //! sender's intent: whoever wants one of its samples may take it, whenever it arrives.
+//!
+//! ```text
+//! form + samples - 1, u8 | for each sample: id, size, hash, key | if listed: count, packets, stripe | payload
+//! ```
+//!
+//! Numbers are varints, and keys are [packed](crate::key). The form names the usual packets of a first stripe.
 
 use std::ops::Range;
 
 use reshuffle_plan::{Label, MAX_GROUP_SAMPLES, Mask, bits, peel};
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::message::{Malformed, decode_head};
+use crate::{
+    key,
+    message::{Malformed, put_varint, take_varint},
+};
 
 pub const MAX_PAYLOAD_BYTES: u64 = 4 << 20;
 /// Room for the payload and for the longest keys.
 pub const MAX_BLOCK_BYTES: usize = MAX_PAYLOAD_BYTES as usize + (256 << 10);
 const MAX_SAMPLE_BYTES: u64 = 1 << 42;
+const MAX_PACKETS: usize = 2 * MAX_GROUP_SAMPLES;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One whole sample. Its size is left out, being that of the payload.
+const PLAIN: u8 = 0;
+/// Each sample with the next.
+const CHAIN: u8 = MAX_GROUP_SAMPLES as u8;
+/// All samples in one packet.
+const SUM: u8 = 2 * CHAIN;
+const LISTED: u8 = 3 * CHAIN;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
-    #[serde(deserialize_with = "crate::message::at_most::<_, _, MAX_GROUP_SAMPLES>")]
     pub labels: Vec<Label>,
     pub packets: SmallVec<[Mask; 4]>,
     pub stripe: u32,
 }
 
 impl Header {
+    /// There must be 1 to [`MAX_GROUP_SAMPLES`] labels.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let (form, mut before) = (self.form(), &[][..]);
+        out.push(form + (self.labels.len() - 1) as u8);
+        for label in &self.labels {
+            put_varint(label.sample.into(), out);
+            if form != PLAIN {
+                put_varint(label.size, out);
+            }
+            out.extend_from_slice(&label.hash);
+            key::write(&label.key, before, out);
+            before = &label.key;
+        }
+        if form == LISTED {
+            put_varint(self.packets.len() as u64, out);
+            self.packets.iter().chain([&self.stripe]).for_each(|&number| put_varint(number.into(), out));
+        }
+    }
+
+    /// Leaves the payload in `bytes`.
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        let take_u32 = |bytes: &mut &[u8]| u32::try_from(take_varint(bytes)?).ok();
+        let lead = *bytes.split_off_first()?;
+        let (form, samples) = (lead - lead % CHAIN, usize::from(lead % CHAIN) + 1);
+        let mut labels = Vec::<Label>::with_capacity(samples);
+        for _ in 0..samples {
+            let sample = take_u32(bytes)?;
+            let size = if form == PLAIN { None } else { Some(take_varint(bytes)?) };
+            let hash = bytes.split_off(..32)?.try_into().ok()?;
+            let key = key::read(bytes, labels.last().map_or(&[], |before| &before.key))?;
+            labels.push(Label { sample, size: size.unwrap_or(bytes.len() as u64), hash, key });
+        }
+        let (packets, stripe) = match form {
+            PLAIN if samples == 1 => (sum(1).collect(), 0),
+            CHAIN => (chain(samples).collect(), 0),
+            SUM => (sum(samples).collect(), 0),
+            LISTED => {
+                let count = take_u32(bytes).filter(|&count| count as usize <= MAX_PACKETS)?;
+                ((0..count).map(|_| take_u32(bytes)).collect::<Option<_>>()?, take_u32(bytes)?)
+            }
+            _ => return None,
+        };
+        Some(Self { labels, packets, stripe }).filter(Self::is_valid)
+    }
+
+    fn form(&self) -> u8 {
+        let (samples, packets) = (self.labels.len(), self.packets.iter().copied());
+        if self.stripe > 0 {
+            LISTED
+        } else if packets.clone().eq(sum(samples)) {
+            if samples == 1 && self.labels[0].size <= MAX_PAYLOAD_BYTES { PLAIN } else { SUM }
+        } else if packets.eq(chain(samples)) {
+            CHAIN
+        } else {
+            LISTED
+        }
+    }
+
     pub fn stripes(&self) -> u32 {
         self.longest(Mask::MAX).div_ceil(MAX_PAYLOAD_BYTES / self.packets.len() as u64).max(1) as u32
     }
@@ -66,14 +140,19 @@ impl Header {
 
     fn is_valid(&self) -> bool {
         let samples = self.labels.len();
-        (1..=2 * MAX_GROUP_SAMPLES).contains(&self.packets.len())
-            && self
-                .labels
-                .iter()
-                .all(|label| label.size <= MAX_SAMPLE_BYTES && label.key.len() <= Label::MAX_KEY_BYTES)
+        (1..=MAX_PACKETS).contains(&self.packets.len())
+            && self.labels.iter().all(|label| label.size <= MAX_SAMPLE_BYTES)
             && self.packets.iter().all(|&packet| packet != 0 && u64::from(packet) >> samples == 0)
             && self.stripe < self.stripes()
     }
+}
+
+fn chain(samples: usize) -> impl Iterator<Item = Mask> {
+    (1..samples).map(|link| 0b11 << (link - 1))
+}
+
+fn sum(samples: usize) -> impl Iterator<Item = Mask> {
+    std::iter::once(Mask::MAX >> (MAX_GROUP_SAMPLES - samples))
 }
 
 /// Builds a block at the start of `buffer`. `read(sample, offset, into)` is called once for each sample.
@@ -83,7 +162,8 @@ pub fn encode<'a, E>(
     scratch: &mut Vec<u8>,
     mut read: impl FnMut(usize, u64, &mut [u8]) -> Result<(), E>,
 ) -> Result<&'a [u8], E> {
-    let head = postcard::to_stdvec(header).expect("writing to a Vec cannot fail");
+    let mut head = Vec::with_capacity(256);
+    header.write(&mut head);
     let block = grown(buffer, head.len() + header.payload_bytes());
     block[..head.len()].copy_from_slice(&head);
     let (payload, ranges) = (&mut block[head.len()..], header.packet_ranges());
@@ -120,10 +200,9 @@ pub struct Block<'a> {
 
 impl<'a> Block<'a> {
     pub fn parse(bytes: &'a mut [u8]) -> Result<Self, Malformed> {
-        let (header, payload) = decode_head::<Header>(bytes)?;
-        if !header.is_valid() || header.payload_bytes() != payload.len() {
-            return Err(Malformed("block"));
-        }
+        let mut payload = &*bytes;
+        let header = Header::read(&mut payload).filter(|header| header.payload_bytes() == payload.len());
+        let header = header.ok_or(Malformed("block"))?;
         let start = bytes.len() - payload.len();
         Ok(Self {
             decoded: smallvec::smallvec![None; header.labels.len()],
@@ -211,7 +290,7 @@ mod tests {
     /// Sends a chain stripe by stripe to a receiver that holds only `held`.
     fn check_chain(sizes: &[u64], held: usize) {
         let label = |(sample, &size)| Label { sample, size, hash: [0; 32], key: vec![] };
-        let packets = (1..sizes.len()).map(|link| 0b11 << (link - 1)).collect();
+        let packets = chain(sizes.len()).collect();
         let mut header = Header { labels: (0..).zip(sizes).map(label).collect(), packets, stripe: 0 };
         let (mut buffer, mut scratch, mut received) = (vec![0xaa; 500], vec![], vec![vec![]; sizes.len()]);
         for stripe in 0..header.stripes() {
@@ -239,6 +318,30 @@ mod tests {
     #[test]
     fn huge_samples_decode_stripe_by_stripe() {
         (0..3).for_each(|held| check_chain(&[0, 3_000_001, 9_000_000], held));
+    }
+
+    #[test]
+    fn every_form_reads_back_and_the_usual_ones_spend_one_byte_on_their_packets() {
+        let (small, huge) = (100, MAX_PAYLOAD_BYTES + 1);
+        // Beside an id, a hash and an empty key for each sample.
+        let cases: [(usize, u64, &[Mask], u32, usize); 7] = [
+            (1, small, &[1], 0, 1),
+            (1, huge, &[1], 0, 1 + 4),
+            (1, huge, &[1], 1, 1 + 4 + 3),
+            (3, small, &[0b011, 0b110], 0, 1 + 3),
+            (3, small, &[0b111], 0, 1 + 3),
+            (3, small, &[0b011, 0b100], 0, 1 + 3 + 4),
+            (MAX_GROUP_SAMPLES, small, &[Mask::MAX], 0, 1 + 32),
+        ];
+        for (samples, size, packets, stripe, other_bytes) in cases {
+            let label = |sample| Label { sample, size, hash: [sample as u8; 32], key: vec![] };
+            let header =
+                Header { labels: (0..samples as u32).map(label).collect(), packets: packets.into(), stripe };
+            let mut bytes =
+                encode(&header, &mut vec![], &mut vec![], |_, _, _| Ok::<_, ()>(())).unwrap().to_vec();
+            assert_eq!(bytes.len(), 34 * samples + other_bytes + header.payload_bytes());
+            assert_eq!(Block::parse(&mut bytes).unwrap().header, header);
+        }
     }
 
     proptest! {

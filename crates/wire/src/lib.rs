@@ -5,9 +5,11 @@
 //! [`frame`]s, and frames that were lost are made good by [`repair`]. The other modules hold the
 //! messages of each kind of link.
 
+mod address;
 pub mod block;
 pub mod control;
 pub mod frame;
+pub mod key;
 pub mod local;
 pub mod message;
 pub mod pool;

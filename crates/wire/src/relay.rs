@@ -3,21 +3,13 @@
 use bytes::Bytes;
 use reshuffle_plan::{JobId, SampleId};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
+pub use crate::address::{Address, AddressBook, Receivers, address_of, aliases};
 use crate::{
     frame::{BlockId, Incarnation},
     message::{at_most, encode_head},
     repair::RepairRequest,
 };
-
-/// What a relay knows a worker by: a hash of its name, so no table has to be agreed on. Should two names
-/// collide, each hears the other's frames too and ignores them.
-pub type Address = u32;
-
-pub fn address_of(worker: &str) -> Address {
-    twox_hash::XxHash3_64::oneshot(worker.as_bytes()) as Address
-}
 
 pub const MAX_FETCH_SAMPLES: usize = 1024;
 
@@ -79,12 +71,6 @@ pub struct Envelope {
     pub purpose: Purpose,
     /// How much of the burst is packets, as against headers.
     pub payload_bytes: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Receivers {
-    These(SmallVec<[Address; 8]>),
-    Everybody,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{Location, Manifest};
-use reshuffle_forecast::caveat;
+use reshuffle_forecast::{KeyBytes, caveat};
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_store::FolderDisk;
 use reshuffle_wire::{
@@ -59,7 +59,7 @@ impl Cluster {
         let folder = RunFolder::claim(dir)?;
         let manifest = folder.index(corpus)?;
         check_disk(&manifest, nodes)?;
-        let key_bytes = manifest.mean_key_bytes()?;
+        let key_bytes = KeyBytes::of(&manifest.some_keys()?);
         if let Some(caveat) = caveat(&job.spec(&manifest), key_bytes, nodes.workers.count(), nodes.disk) {
             eprintln!("warning: {caveat}");
         }

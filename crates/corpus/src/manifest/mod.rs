@@ -19,9 +19,7 @@ use format::{
 use reshuffle_plan::{Label, SampleId, SizeProfile};
 pub(crate) use write::{Draft, beside};
 
-use crate::{CorpusError, error::shown, source::open_without_blocking};
-
-const KEYS_MEASURED: u32 = 500;
+use crate::{CorpusError, error::shown, key::spread, source::open_without_blocking};
 
 /// An open manifest. It stays the same even if the corpus is indexed again meanwhile.
 #[derive(Clone)]
@@ -82,13 +80,9 @@ impl Manifest {
         }
     }
 
-    /// Of a few keys spread over the corpus, rounded up.
-    pub fn mean_key_bytes(&self) -> Result<usize, CorpusError> {
-        let samples = self.sizes().samples();
-        let measured = (0..samples).step_by(samples.div_ceil(KEYS_MEASURED) as usize);
-        let lengths = measured.map(|sample| self.label(sample).map(|label| label.key.len()));
-        let lengths = lengths.collect::<Result<Vec<_>, _>>()?;
-        Ok(lengths.iter().sum::<usize>().div_ceil(lengths.len()))
+    /// For forecasts: a few keys, spread over the corpus.
+    pub fn some_keys(&self) -> Result<Vec<Vec<u8>>, CorpusError> {
+        spread(self.sizes().samples()).map(|sample| Ok(self.label(sample)?.key)).collect()
     }
 
     pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {

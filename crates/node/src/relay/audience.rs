@@ -9,7 +9,7 @@ use bytes::Bytes;
 use reshuffle_wire::{
     control::Loss,
     message::LENGTH_BYTES,
-    relay::{Address, Receivers, address_of},
+    relay::{Address, Receivers, address_of, aliases},
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -27,6 +27,7 @@ const MAX_ALL_QUEUES_BYTES: u64 = 1 << 30;
 
 pub struct Audience {
     workers: FxHashMap<LinkId, Listener>,
+    /// Under each of their aliases.
     by_address: FxHashMap<Address, SmallVec<[LinkId; 1]>>,
     loss: Loss,
     seed: u64,
@@ -87,7 +88,7 @@ impl Audience {
     pub fn attach(&mut self, now: Time, link: LinkId, name: String) {
         let (address, mut path) = (address_of(&name), LossyPath::new(self.seed << 32 ^ link.0));
         path.configure(&self.loss, &name);
-        self.by_address.entry(address).or_default().push(link);
+        aliases(address).into_iter().for_each(|alias| self.by_address.entry(alias).or_default().push(link));
         let (sent_bytes, consumed_bytes, sent_at) = (0, 0, Time::ZERO);
         self.workers.insert(
             link,
@@ -97,10 +98,12 @@ impl Audience {
 
     pub fn detach(&mut self, link: LinkId) {
         let Some(Listener { address, .. }) = self.workers.remove(&link) else { return };
-        let links = self.by_address.entry(address).or_default();
-        links.retain(|other| *other != link);
-        if links.is_empty() {
-            self.by_address.remove(&address);
+        for alias in aliases(address) {
+            let links = self.by_address.entry(alias).or_default();
+            links.retain(|other| *other != link);
+            if links.is_empty() {
+                self.by_address.remove(&alias);
+            }
         }
     }
 

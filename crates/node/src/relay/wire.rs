@@ -8,7 +8,7 @@ use reshuffle_wire::{
     control::Tally,
     frame::BlockId,
     message::{self, LENGTH_BYTES, Malformed},
-    relay::{Address, Envelope, FromRelay, Purpose, Receivers},
+    relay::{Address, Envelope, FromRelay, Purpose},
 };
 
 use crate::{LinkId, Time};
@@ -48,10 +48,7 @@ impl Cargo {
     /// A broadcast counts once, with the list of whom it is for.
     fn link_bytes(&self) -> u64 {
         match self {
-            Self::Burst { envelope: Envelope { to: Receivers::These(addresses), .. }, message } => {
-                (message.len() + size_of_val(&addresses[..])) as u64
-            }
-            Self::Burst { message, .. } => message.len() as u64,
+            Self::Burst { envelope, message } => (message.len() + envelope.to.link_bytes()) as u64,
             Self::Fetched { .. } | Self::Repaired { .. } => 0,
         }
     }
@@ -203,7 +200,7 @@ impl Wire {
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_wire::relay::frames_head;
+    use reshuffle_wire::relay::{Receivers, frames_head};
 
     use super::*;
     use crate::machine::ms;

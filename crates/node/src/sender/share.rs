@@ -9,10 +9,7 @@ use std::{
 use reshuffle_plan::{
     Broadcast, JobSpec, Membership, Needs, SEGMENTS, Scheme, SizeProfile, StorageMap, WorkerIx,
 };
-use reshuffle_wire::{
-    control::Goal,
-    relay::{Address, Receivers, address_of},
-};
+use reshuffle_wire::{control::Goal, relay::AddressBook};
 
 use super::{
     Errand,
@@ -22,13 +19,11 @@ use super::{
 /// Small enough to keep many readers busy, large enough to make a thread's wake-up worth while.
 const BATCH_BYTES: u64 = 512 << 10;
 const BATCH_ITEMS: usize = 512;
-/// Above this, naming every member costs more than letting a non-member overhear.
-const LISTED_RECEIVERS: usize = 8;
 
 pub struct Share {
     pub goal: Goal,
     members: Membership,
-    addresses: Vec<Address>,
+    addresses: AddressBook,
     scheme: Box<dyn Scheme>,
     sizes: SizeProfile,
     map: StorageMap,
@@ -46,7 +41,7 @@ impl Share {
         let kept = last.filter(|last| last.members == members).map(|last| last.scheme);
         Self {
             goal,
-            addresses: members.names().iter().map(|name| address_of(name)).collect(),
+            addresses: AddressBook::new(&members),
             scheme: kept.unwrap_or_else(|| reshuffle_plan::scheme(spec, &members)),
             sizes: spec.sizes.clone(),
             map: StorageMap::new(members.count(), spec.sizes.clone()),
@@ -93,12 +88,7 @@ impl Share {
         self.map.broadcasts(&mut *self.scheme, stream, epoch, segment, &mut |broadcast| {
             let Broadcast { samples, packets, receivers } = broadcast;
             bytes += samples.iter().map(|&sample| self.sizes.bounds(sample).1).sum::<u64>();
-            let to = if receivers.len() == self.addresses.len() && receivers.len() > LISTED_RECEIVERS {
-                Receivers::Everybody
-            } else {
-                Receivers::These(receivers.iter().map(|&worker| self.addresses[worker as usize]).collect())
-            };
-            items.push_back(Item { span: None, samples, packets, to });
+            items.push_back(Item { span: None, samples, packets, to: self.addresses.receivers(&receivers) });
             if bytes >= BATCH_BYTES || items.len() >= BATCH_ITEMS {
                 batches.push(Batch::new(Errand::Chunk(chunk), std::mem::take(&mut items)));
                 bytes = 0;

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::{IndexOptions, Location, default_manifest_path};
 use reshuffle_forecast::{
-    Figures, Forecast, Job, Trainers, caveat, forecast, least_passes, least_spare, usual_epochs,
+    Figures, Forecast, Job, KeyBytes, Trainers, caveat, forecast, least_passes, least_spare, usual_epochs,
 };
 use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile, has_keepsakes};
 use reshuffle_wire::repair::RepairMode;
@@ -199,21 +199,21 @@ fn limit_period_s(job: &Job) -> f64 {
 struct Samples {
     profile: SizeProfile,
     sizes: Box<dyn Fn(SampleId) -> u64 + Sync>,
-    key_bytes: usize,
+    key_bytes: KeyBytes,
 }
 
 impl Samples {
     fn open(location: &Location) -> Result<Self> {
         // Indexing a generated corpus would hash every byte of it, and only the sizes are needed.
         if let &Location::Synthetic(synthetic) = location {
-            let key_bytes = (synthetic.samples / 2).to_string().len();
+            let key_bytes = KeyBytes::of(&synthetic.some_keys());
             let sizes = Box::new(move |sample| synthetic.size(sample));
             return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes });
         }
         let manifest = indexing::index(location, &default_manifest_path(location), &IndexOptions::default())?;
         Ok(Self {
             profile: manifest.sizes().clone(),
-            key_bytes: manifest.mean_key_bytes()?,
+            key_bytes: KeyBytes::of(&manifest.some_keys()?),
             sizes: Box::new(move |sample| manifest.size(sample)),
         })
     }
