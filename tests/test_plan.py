@@ -1,6 +1,7 @@
 """`reshuffle plan`, and how well it foretells what real processes send."""
 
 import json
+import re
 import subprocess
 from xml.etree import ElementTree
 
@@ -75,6 +76,22 @@ def test_a_job_that_may_not_halve_its_bytes_says_so_up_front(command):
         "warning: samples of 20 bytes" in run(f"{command} --workers 4 --samples 400 --sample-size 20").stderr
     )
     assert "warning" not in run(f"{command} --workers 4 --samples 400 --sample-size 2000").stderr
+
+
+def test_a_dear_first_epoch_is_foretold_with_its_cost():
+    job = "--workers 4 --samples 4000 --sample-size 500"
+    bench = run(f"bench {job} --epochs 1 --json")
+    passes = json.loads(bench.stdout)["epochs"][0]["link_bytes"] / (4000 * 500)
+    for done in bench, run(f"plan {job}"):
+        (figure,) = re.findall(r"warning: .* a jump cost ([\d.]+) passes", done.stderr)
+        assert float(figure) == pytest.approx(passes, abs=0.01)
+
+
+@pytest.mark.parametrize("command", ["plan", "bench --epochs 1"])
+def test_slices_too_short_for_ring_are_warned_of_with_the_remedy(command):
+    job = f"{command} --workers 16 --samples 48 --sample-size 16KB"
+    assert "use --scheme lookahead" in run(job).stderr
+    assert "warning" not in run(f"{job} --scheme lookahead").stderr
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ mod planners;
 mod promise;
 mod run;
 mod target;
+mod warning;
 
 use reshuffle_plan::{JobSpec, Membership, SampleId, SchemeKind};
 use serde::Serialize;
@@ -18,6 +19,7 @@ pub use self::{
     promise::{Caveat, caveat},
     run::{forecast, usual_epochs},
     target::{MAX_SPARE_SEARCHED, least_spare},
+    warning::{Warning, warnings},
 };
 
 /// How trainers treat their slices.

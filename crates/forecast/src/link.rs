@@ -100,6 +100,21 @@ impl<'a> Scales<'a> {
         Traffic { repair: traffic.link, ..traffic }
     }
 
+    /// One sample, plain, without its list of receivers.
+    pub fn unaddressed(&mut self, sample: SampleId) -> Traffic {
+        self.weigh(&[sample], &[1], 1, &Receivers::Everybody)
+    }
+
+    /// What such a list weighs on average, if it has so many `receivers`.
+    pub fn address_bytes(&self, receivers: f64) -> f64 {
+        let all = Vec::from_iter(0..self.job.members.count());
+        if receivers == all.len() as f64 {
+            return self.addresses.receivers(&all).link_bytes() as f64;
+        }
+        let each = all.chunks(1).map(|worker| self.addresses.receivers(worker).link_bytes());
+        receivers * each.sum::<usize>() as f64 / all.len() as f64
+    }
+
     fn weigh(&mut self, samples: &[SampleId], packets: &[Mask], receivers: usize, to: &Receivers) -> Traffic {
         let label = |&sample| Label { sample, size: self.job.size(sample), hash: [0; 32], key: Vec::new() };
         self.header.labels.clear();

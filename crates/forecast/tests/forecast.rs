@@ -2,7 +2,8 @@
 
 use reshuffle_corpus::Synthetic;
 use reshuffle_forecast::{
-    Caveat, DiskTooSmall, Forecast, Job, KeyBytes, Trainers, caveat, forecast, least_passes,
+    Caveat, DiskTooSmall, Forecast, Job, KeyBytes, Trainers, Warning, caveat, forecast, least_passes,
+    warnings,
 };
 use reshuffle_plan::{JobSpec, Membership, SchemeKind};
 
@@ -62,6 +63,11 @@ impl Case {
             trainers: self.trainers,
         };
         forecast(&job, epochs)
+    }
+
+    fn warnings(self) -> Vec<Warning> {
+        let members = Membership::numbered(self.workers as usize).unwrap();
+        warnings(&self.spec(), self.key_bytes, &members, None)
     }
 
     fn plan(self) -> Forecast {
@@ -193,5 +199,47 @@ fn the_caveat_on_tiny_samples_comes_before_the_promise_fails() {
             assert!(gain >= 2.0 || warning == Some(Caveat::TinySamples { mean_bytes }), "{case:?}: {gain}");
             assert!(gain < 3.5 || warning.is_none(), "{case:?}: {gain}");
         }
+    }
+}
+
+#[test]
+fn a_dear_jump_is_warned_of_with_the_figure_that_planning_it_gives() {
+    let paths = KeyBytes { first: 22.5, later: 14.5 };
+    let cases = [
+        USUAL,
+        Case { workers: 3, ..USUAL },
+        Case { workers: 240, key_bytes: paths, ..USUAL },
+        Case { sigma: 1.0, spare: 6.0, ..USUAL },
+        Case { scheme: SchemeKind::Uncoded, ..USUAL },
+        Case { scheme: SchemeKind::Lookahead, ..USUAL },
+    ];
+    for case in
+        cases.into_iter().flat_map(|it| [500, 900, 1300, 1700].map(|mean_bytes| Case { mean_bytes, ..it }))
+    {
+        let planned =
+            case.try_plan(1).unwrap().first_epoch.link_bytes as f64 / case.spec().sizes.bytes() as f64;
+        match case.warnings()[..] {
+            [] => assert!(planned <= 1.05, "{case:?}: {planned}"),
+            [Warning::DearJumps { passes }] => {
+                assert!(
+                    planned > 1.05 && (passes - planned).abs() < 0.003,
+                    "{case:?}: {passes}, not {planned}"
+                )
+            }
+            ref others => panic!("{case:?}: {others:?}"),
+        }
+    }
+}
+
+/// The jobs are from docs/randomness.md.
+#[test]
+fn short_slices_are_warned_of_only_where_the_ring_shuffle_is_over_five_percent_off() {
+    let is_warned = |case: Case| case.warnings().iter().any(|it| matches!(it, Warning::ShortSlices { .. }));
+    let job = |(workers, samples_each, sigma)| Case { workers, samples_each, sigma, ..USUAL };
+    for case in [(240, 10, 0.0), (64, 30, 1.0)].map(job) {
+        assert!(is_warned(case) && !is_warned(Case { scheme: SchemeKind::Lookahead, ..case }), "{case:?}");
+    }
+    for case in [(240, 40, 0.0), (16, 100, 1.0), (1000, 120, 1.0), (240, 75_000, 0.0), (1, 3, 0.0)].map(job) {
+        assert!(!is_warned(case), "{case:?}");
     }
 }

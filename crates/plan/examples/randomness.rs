@@ -241,6 +241,22 @@ mod tests {
     }
 
     #[test]
+    fn the_excess_worked_out_from_the_seats_is_the_one_measured() {
+        for (workers, samples, sigma) in
+            [(240, 2_400, 0.0), (64, 1_920, 1.0), (16, 1_600, 1.0), (50, 30, 0.0)]
+        {
+            let spec = common::spec(SchemeKind::Ring, samples, sigma);
+            let slices = planned(&spec, workers, 2_000);
+            let at_lag = |lag| slices.iter().zip(&slices[lag..]).map(|(first, later)| first.same_part(later));
+            let ratios: Vec<_> = (1..=LAGS).flat_map(at_lag).collect();
+            let measured = ratios.iter().sum::<f64>() / ratios.len() as f64;
+            let derived =
+                1.0 + reshuffle_plan::excess_returns(&spec, &Membership::numbered(workers as usize).unwrap());
+            assert!((derived / measured - 1.0).abs() < 0.01, "{workers} workers: {derived}, not {measured}");
+        }
+    }
+
+    #[test]
     fn a_shuffle_that_never_moves_samples_fails() {
         let failures = failures(&statistics(&dealt(SAMPLES, 1, false, WORKERS, EPOCHS)));
         assert!(["worker", "company", "batch-mates", "moves"].iter().all(|name| failures.contains(name)));

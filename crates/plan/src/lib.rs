@@ -58,6 +58,12 @@ pub fn first_restarts(spec: &JobSpec) -> Vec<Epoch> {
     if spec.scheme == SchemeKind::Ring { ring::RingScheme::first_restarts(spec) } else { Vec::new() }
 }
 
+/// How much more often than by chance a sample has the same worker in two epochs; 0.05 is 5%. Where that
+/// is slight, this is only a bound.
+pub fn excess_returns(spec: &JobSpec, members: &Membership) -> f64 {
+    if spec.scheme == SchemeKind::Ring { ring::excess_returns(spec, members) } else { 0.0 }
+}
+
 /// The worker's slice in training order. The order is drawn afresh for each epoch and worker, so
 /// nothing in how a scheme moves samples can shape a batch.
 pub fn slice(

@@ -19,7 +19,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{Location, Manifest};
-use reshuffle_forecast::{KeyBytes, caveat};
+use reshuffle_forecast::{KeyBytes, warnings};
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_store::FolderDisk;
 use reshuffle_wire::{
@@ -60,8 +60,8 @@ impl Cluster {
         let manifest = folder.index(corpus)?;
         check_disk(&manifest, nodes)?;
         let key_bytes = KeyBytes::of(&manifest.some_keys()?);
-        if let Some(caveat) = caveat(&job.spec(&manifest), key_bytes, nodes.workers.count(), nodes.disk) {
-            eprintln!("warning: {caveat}");
+        for warning in warnings(&job.spec(&manifest), key_bytes, &nodes.workers, nodes.disk) {
+            eprintln!("warning: {warning}");
         }
         let masters = masters::addresses(nodes)?;
         let mut cluster = Self {

@@ -2,7 +2,7 @@ use std::{path::PathBuf, thread, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use reshuffle_corpus::{IndexOptions, Manifest};
-use reshuffle_forecast::{KeyBytes, caveat};
+use reshuffle_forecast::{KeyBytes, warnings};
 use reshuffle_node::{
     Exit,
     master::{Master, MasterConfig},
@@ -89,8 +89,8 @@ pub fn run(args: Args) -> Result<()> {
     };
     // A damaged label is for the senders to report. It must not keep a replacement from taking over.
     let key_bytes = KeyBytes::of(&manifest.some_keys().unwrap_or_default());
-    if let Some(caveat) = caveat(&config.spec, key_bytes, config.members.count(), None) {
-        tracing::warn!("{caveat}");
+    for warning in warnings(&config.spec, key_bytes, &config.members, None) {
+        tracing::warn!("{warning}");
     }
     await_room(|| ledger.post_address(address).with_context(unreadable))?;
 

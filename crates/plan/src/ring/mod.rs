@@ -12,11 +12,13 @@ mod cursor;
 mod keepsakes;
 mod lane;
 mod lanes;
+mod returns;
 mod sender;
 mod shape;
 mod strata;
 mod worker;
 
+pub(crate) use self::returns::excess_returns;
 use self::{
     cache::Cache,
     keepsakes::{Keepsakes, kept_by},

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::{IndexOptions, Location, default_manifest_path};
 use reshuffle_forecast::{
     Figures, Forecast, Job, KeyBytes, Trainers, caveat, forecast, least_passes, least_spare, usual_epochs,
+    warnings,
 };
 use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile, has_keepsakes};
 use reshuffle_wire::repair::RepairMode;
@@ -110,7 +111,9 @@ pub fn run(args: Args) -> Result<()> {
         trainers: Trainers::Instant,
     };
     let caveat = caveat(&job.spec, job.key_bytes, job.members.count(), job.disk);
-    caveat.iter().for_each(|caveat| eprintln!("warning: {caveat}"));
+    for warning in warnings(&job.spec, job.key_bytes, &job.members, job.disk) {
+        eprintln!("warning: {warning}");
+    }
     // A path that cannot be written should fail now, not after minutes of planning.
     let unwritable = |path: &PathBuf| format!("cannot write {}; choose another --svg", path.display());
     if let Some(path) = &args.svg {

@@ -1,0 +1,70 @@
+//! All that a job should hear before it starts. None of it takes planning an epoch.
+
+use reshuffle_plan::{Budget, JobSpec, Membership, SchemeKind, excess_returns};
+
+use crate::{Caveat, Job, KeyBytes, Trainers, caveat, link::Scales};
+
+const MOST_JUMP_PASSES: f64 = 1.05;
+const MOST_EXCESS_RETURNS: f64 = 0.05;
+
+/// A limit that this job will not keep, or may not. Figures are rounded up, lest they read as within it.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Warning {
+    #[error(transparent)]
+    OverHalf(Caveat),
+    #[error(
+        "with their hashes and keys, samples this small make the first epoch or a jump cost {:.2} passes, not \
+         {MOST_JUMP_PASSES} at most; pack several into each sample",
+        (passes * 100.0).ceil() / 100.0
+    )]
+    DearJumps { passes: f64 },
+    #[error(
+        "with slices this short, ring gives a sample to the same worker again {}% more often than chance; if \
+         that matters, use --scheme lookahead",
+        (excess * 100.0).ceil()
+    )]
+    ShortSlices { excess: f64 },
+}
+
+pub fn warnings(
+    spec: &JobSpec,
+    key_bytes: KeyBytes,
+    members: &Membership,
+    disk: Option<u64>,
+) -> Vec<Warning> {
+    let (passes, excess) = (jump_passes(spec, key_bytes, members, disk), excess_returns(spec, members));
+    let all = [
+        caveat(spec, key_bytes, members.count(), disk).map(Warning::OverHalf),
+        // A corpus of empty files has no pass to measure by.
+        (passes > MOST_JUMP_PASSES && passes.is_finite()).then_some(Warning::DearJumps { passes }),
+        (excess > MOST_EXCESS_RETURNS).then_some(Warning::ShortSlices { excess }),
+    ];
+    all.into_iter().flatten().collect()
+}
+
+/// Each sample goes once, plain, to as many workers as the layout has copies.
+fn jump_passes(spec: &JobSpec, key_bytes: KeyBytes, members: &Membership, disk: Option<u64>) -> f64 {
+    let (sizes, workers) = (&spec.sizes, members.count());
+    let job = Job {
+        spec: spec.clone(),
+        members: members.clone(),
+        sizes: &|sample| sizes.estimate(sample),
+        key_bytes,
+        disk,
+        bits_per_second: 1,
+        loss: 0.0,
+        trainers: Trainers::Instant,
+    };
+    let copies = match spec.scheme {
+        _ if Budget::holds_whole_corpus(disk, spec, workers) => workers.into(),
+        SchemeKind::Uncoded => 1.0,
+        _ => f64::min(1.0 + spec.spare, workers.into()),
+    };
+    let mut scales = Scales::new(&job);
+    let address_bytes = scales.address_bytes(copies);
+    let headers = sizes.runs(0..sizes.samples()).map(|(run, _)| {
+        let traffic = scales.unaddressed(run.start.midpoint(run.end));
+        (traffic.link - traffic.payload + address_bytes) * run.len() as f64
+    });
+    1.0 + headers.sum::<f64>() / sizes.bytes() as f64
+}
