@@ -83,7 +83,7 @@ def test_a_dear_first_epoch_is_foretold_with_its_cost():
     bench = run(f"bench {job} --epochs 1 --json")
     passes = json.loads(bench.stdout)["epochs"][0]["link_bytes"] / (4000 * 500)
     for done in bench, run(f"plan {job}"):
-        (figure,) = re.findall(r"warning: .* a jump cost ([\d.]+) passes", done.stderr)
+        (figure,) = re.findall(r"warning: .* a jump costs up to ([\d.]+) passes", done.stderr)
         assert float(figure) == pytest.approx(passes, abs=0.01)
 
 

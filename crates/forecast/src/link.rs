@@ -2,11 +2,11 @@
 
 use std::{iter::Sum, ops::Add};
 
-use reshuffle_plan::{Broadcast, Label, Mask, SampleId};
+use reshuffle_plan::{Broadcast, Epoch, Label, Mask, SampleId};
 use reshuffle_wire::{
     block::Header,
     frame::Cut,
-    key,
+    key, message,
     relay::{Address, AddressBook, Receivers, frames_head},
 };
 use rustc_hash::FxHashMap;
@@ -64,6 +64,16 @@ impl Sum for Traffic {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
         parts.fold(Self::default(), Add::add)
     }
+}
+
+/// The master's orders to one worker in an epoch that is over before any heartbeat.
+const LEAST_ORDER_BYTES: usize = 24;
+
+/// Before the first epoch each worker is also told of the job and of every member.
+pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
+    let welcome = || message::encode(&job.spec).len() + message::encode(&job.members).len();
+    let each = LEAST_ORDER_BYTES + if epoch == 0 { welcome() } else { 0 };
+    Traffic { link: each as f64 * f64::from(job.members.count()), ..Traffic::default() }
 }
 
 pub(crate) struct Scales<'a> {

@@ -4,7 +4,7 @@ use rayon::prelude::*;
 use reshuffle_plan::{Budget, Epoch, Needs, SEGMENTS, SchemeKind, Share, StorageMap, Stream, WorkerIx};
 
 use crate::disk::{Disk, Turn, Turning};
-use crate::link::{Scales, Traffic};
+use crate::link::{Scales, Traffic, orders};
 use crate::planners::Planners;
 use crate::{DiskTooSmall, Figures, Forecast, Job, Trainers};
 
@@ -125,7 +125,8 @@ impl Run<'_> {
         }
         self.disks.iter().zip(turns).for_each(|((worker, _), turn)| map.set(*worker, turn.needs.clone()));
         let traffic = self.weigh_stream(epoch, &map) + fetched;
-        Some(on_layout.map_or(traffic, |on_layout| traffic.times(scale) + on_layout.times(1.0 - scale)))
+        let scaled = |on_layout: Traffic| traffic.times(scale) + on_layout.times(1.0 - scale);
+        Some(on_layout.map_or(traffic, scaled) + orders(job, epoch))
     }
 
     fn weigh_stream(&self, epoch: Epoch, map: &StorageMap) -> Traffic {

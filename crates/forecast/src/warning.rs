@@ -2,7 +2,10 @@
 
 use reshuffle_plan::{Budget, JobSpec, Membership, SchemeKind, excess_returns};
 
-use crate::{Caveat, Job, KeyBytes, Trainers, caveat, link::Scales};
+use crate::{
+    Caveat, Job, KeyBytes, Trainers, caveat,
+    link::{Scales, orders},
+};
 
 const MOST_JUMP_PASSES: f64 = 1.05;
 const MOST_EXCESS_RETURNS: f64 = 0.05;
@@ -13,8 +16,8 @@ pub enum Warning {
     #[error(transparent)]
     OverHalf(Caveat),
     #[error(
-        "with their hashes and keys, samples this small make the first epoch or a jump cost {:.2} passes, not \
-         {MOST_JUMP_PASSES} at most; pack several into each sample",
+        "hashes, keys and orders weigh so much beside these samples that the first epoch or a jump costs up to \
+         {:.2} passes, not {MOST_JUMP_PASSES}; larger samples would cost less",
         (passes * 100.0).ceil() / 100.0
     )]
     DearJumps { passes: f64 },
@@ -66,5 +69,5 @@ fn jump_passes(spec: &JobSpec, key_bytes: KeyBytes, members: &Membership, disk: 
         let traffic = scales.unaddressed(run.start.midpoint(run.end));
         (traffic.link - traffic.payload + address_bytes) * run.len() as f64
     });
-    1.0 + headers.sum::<f64>() / sizes.bytes() as f64
+    1.0 + (headers.sum::<f64>() + orders(&job, 0).link) / sizes.bytes() as f64
 }
