@@ -145,4 +145,4 @@ a sample (`--workers 240 --samples 240000`) the gain went from 2.62 to 2.72, and
 bytes, 128 are payload and 96 are hashes, so no header could take it past 3.6. At 16 KB all headers together are 0.7% of the link.
 
 Left alone: addresses of three bytes would save 2% at 64 B, but two of 1,000 workers would share one, and each other's traffic, in
-one job of 34. Numbering the workers needs a table that relays and late blocks agree on.
+one job of 34. Numbering the workers needs a table that relays and late blocks agree on. [Aliases](what-a-header-weighs.md) later got round both.

@@ -61,7 +61,7 @@ Mean link bytes of 12 epochs after the first, `plan --epochs 12` against `bench 
 | 8 workers, 80 x 8 MB | **-5%** |
 | the same with a spare of 0 | **-22%** |
 
-The master's orders to workers are left out; they were 0.03% of the first row's `ring`. The forecast fails where a disk holds
+The master's orders to workers were left out [at first](what-a-header-weighs.md); they were 0.03% of the first row's `ring`. The forecast fails where a disk holds
 a handful of samples that each take several blocks: real workers fetched more plain than it expected. My first guess was that a
 worker gives up side information between two stripes of the group that needs it. Modelling that changed nothing. There are two causes,
 and either alone does nearly all the harm. Stripes of several groups interleave, where the forecast takes one group at a time. And
@@ -136,7 +136,7 @@ outweigh them; a test checks that it comes before the gain falls under 2.
 
 ## Corpora of a few kilobytes
 
-The forecast leaves out the master's orders, so the smallest jobs were run for real: `reshuffle bench --epochs 25` with 2 to 16 workers,
+The forecast cannot know how many orders the master gives, so the smallest jobs were run for real: `reshuffle bench --epochs 25` with 2 to 16 workers,
 1 to 64 samples each of 100 to 16,000 bytes, and four seeds. Of those 308 jobs, 33 had an epoch over half and no warning, which then
 came only for slices under 1 KiB. Orders were the least of three causes:
 

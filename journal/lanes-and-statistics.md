@@ -93,3 +93,11 @@ No sharing mends those. At 240 x 10 of equal sizes, the second shape has six lan
 
 Only leaving it out works. But lanes may not know the number of workers, so that costs 5% to 16 workers, the likelier job for so small
 a corpus. And it would mend one job, not the kind: 1,000 x 10 is 47% off too. So it stays.
+
+## Saying so up front
+
+A job whose slices are too short is now warned. A fixed line at 40 or 120 samples a worker would cry wolf, since few workers do well with far less:
+8 x 10 and 2 x 10 are within 5%. So the excess of "worker" comes from the job's own seats. A worker with m of a lane's n seats gets back m² / n of
+its samples. The sum over lanes and workers, against what independent shuffles give, is within 1% of the mean over the lags, and a test holds it to that.
+It gives 48% for 240 x 10, 17% for 240 x 20, 8% for 240 x 30, and 11% for 64 x 30 at sigma 1. Company and batch-mates are bent far less, so they need no figure.
+No seats are dealt for this where even chance would keep it under 1%, and no more than about a million are counted.
