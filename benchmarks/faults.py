@@ -156,6 +156,22 @@ def pause(job):
     return row(job, epochs, 1.10, others, f"time is the others'; period {epochs[0]['period_s']:.1f} s")
 
 
+def freeze(job):
+    """Every node stands still for a quarter of a period, as when a host takes its virtual machine's CPUs."""
+
+    def action():
+        for name in job.cluster.nodes:
+            job.cluster.signal(name, signal.SIGSTOP)
+        time.sleep(job.period_s / 4)
+        for name in job.cluster.nodes:
+            job.cluster.signal(name, signal.SIGCONT)
+
+    struck = job.mid_epoch(action)
+    running = against((struck["period_s"] - struck["observed"]) / job.period_s, 1.05)
+    note = f"time is without the {struck['observed']:.2f} s frozen; period {struck['period_s']:.2f} s"
+    return row(job, [struck, *job.recover()], 1.01, running, note)
+
+
 def master(job):
     epochs = [job.mid_epoch(lambda: (job.cluster.kill("m0"), job.cluster.restart("m0"))), *job.recover()]
     more_s = epochs[0]["period_s"] - epochs[0]["observed"] - job.period_s
@@ -271,7 +287,20 @@ def loss_1mb(job):
 
 
 # In this order, since the standby's etcd does not outlive its row.
-IN_ORDER = [wipe, pause, master, leave, join, loss, together, blackout, blackout_and_on, standby, loss_1mb]
+IN_ORDER = [
+    wipe,
+    pause,
+    freeze,
+    master,
+    leave,
+    join,
+    loss,
+    together,
+    blackout,
+    blackout_and_on,
+    standby,
+    loss_1mb,
+]
 ROWS = {row.__name__.replace("_", "-"): row for row in IN_ORDER}
 
 
