@@ -8,6 +8,8 @@ use crate::{LinkId, Outbox, Time, machine::ms};
 
 const REDIAL_AFTER: Duration = ms(100);
 const PING_AFTER: Duration = ms(500);
+/// A relay that has not answered a hello by then is not waited for, though it still may.
+const GREETING_TAKES: Duration = ms(500);
 const GIVE_UP_AFTER: Duration = ms(4000);
 /// Time enough for a relay to give up on two silent masters, and find the one that leads.
 const OVERHEAR_FOR: Duration = ms(10_000);
@@ -153,6 +155,12 @@ impl<S: Default> RelayLinks<S> {
 
     pub fn overheard(&mut self) -> impl Iterator<Item = &mut S> {
         self.overheard.iter_mut().filter_map(|(_, relay)| Some(&mut relay.link.as_mut()?.state))
+    }
+
+    /// Whether some relay is likely to answer a hello soon.
+    pub fn is_greeting(&self, now: Time) -> bool {
+        let mut links = self.relays.iter().filter_map(|relay| relay.link.as_ref());
+        links.any(|link| !link.confirmed && now < link.heard_at + GREETING_TAKES)
     }
 
     pub fn all_confirmed(&self) -> bool {

@@ -180,7 +180,8 @@ impl Inlet {
     }
 
     fn watch_end_of_stream(&mut self, now: Time, shelf: &mut Shelf, out: &mut Outbox) {
-        if self.end_of_stream == EndOfStream::Announced {
+        // The stream may be queued right behind a relay's answer to our hello.
+        if self.end_of_stream == EndOfStream::Announced && !self.relays.is_greeting(now) {
             self.end_of_stream = EndOfStream::Probing;
             self.questions += 1;
             for link in self.relays.confirmed().filter(|_| shelf.intake.awaits_stream()) {

@@ -159,9 +159,13 @@ impl Listener {
     }
 
     fn fetches_through(&self) -> Vec<LinkId> {
+        self.links_told(|it| matches!(it, ToRelay::Fetch { .. }))
+    }
+
+    fn links_told(&self, is_meant: impl Fn(ToRelay) -> bool) -> Vec<LinkId> {
         let link_of = |action: &Action| match action {
             Action::Send { link, head, .. } => {
-                matches!(message::decode(&head[LENGTH_BYTES..]), Ok(ToRelay::Fetch { .. })).then_some(*link)
+                message::decode(&head[LENGTH_BYTES..]).is_ok_and(&is_meant).then_some(*link)
             }
             _ => None,
         };
@@ -205,4 +209,20 @@ fn a_fetch_through_a_relay_that_is_no_longer_listed_goes_through_another() {
     listener.is_told_of(ms(100), &["r0"]);
     listener.poll(ms(200));
     assert_eq!(listener.fetches_through(), [OTHER_RELAY, RELAY]);
+}
+
+#[test]
+fn a_stream_is_not_over_before_a_relay_that_was_just_dialled_has_had_time_to_answer() {
+    const NEW_RELAY: LinkId = LinkId(3);
+    for (answers, probes) in [(true, 3), (false, 2)] {
+        let mut listener = Listener::new();
+        listener.is_told_of(ms(0), &["r0", "r1", "r2"]);
+        listener.out.actions.clear();
+        listener.inlet.stream_is_over();
+        listener.poll(ms(400));
+        assert!(listener.out.actions.is_empty());
+        assert!(!answers || listener.hears(NEW_RELAY));
+        listener.poll(if answers { ms(400) } else { ms(500) });
+        assert_eq!(listener.links_told(|it| matches!(it, ToRelay::Probe { .. })).len(), probes);
+    }
 }
