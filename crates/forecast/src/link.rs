@@ -7,7 +7,7 @@ use reshuffle_wire::{
     block::Header,
     frame::Cut,
     key, message,
-    relay::{Address, AddressBook, Receivers, frames_head},
+    relay::{Address, AddressBook, Envelope, Purpose, Receivers, frames_head},
 };
 use rustc_hash::FxHashMap;
 
@@ -101,18 +101,18 @@ impl<'a> Scales<'a> {
     }
 
     pub fn broadcast(&mut self, Broadcast { samples, packets, receivers }: &Broadcast) -> Traffic {
-        self.weigh(samples, packets, receivers.len(), &self.addresses.receivers(receivers))
+        self.weigh(samples, packets, receivers.len(), self.addresses.receivers(receivers))
     }
 
     /// It goes to the asker's whole address.
     pub fn fetch(&mut self, sample: SampleId) -> Traffic {
-        let traffic = self.weigh(&[sample], &[1], 1, &Receivers::These([Address::MAX][..].into()));
+        let traffic = self.weigh(&[sample], &[1], 1, Receivers::These([Address::MAX][..].into()));
         Traffic { repair: traffic.link, ..traffic }
     }
 
-    /// One sample, plain, without its list of receivers.
+    /// One sample, plain, with an empty list of receivers.
     pub fn unaddressed(&mut self, sample: SampleId) -> Traffic {
-        self.weigh(&[sample], &[1], 1, &Receivers::Everybody)
+        self.weigh(&[sample], &[1], 1, Receivers::These(Default::default()))
     }
 
     /// What such a list weighs on average, if it has so many `receivers`.
@@ -125,22 +125,24 @@ impl<'a> Scales<'a> {
         receivers * each.sum::<usize>() as f64 / all.len() as f64
     }
 
-    fn weigh(&mut self, samples: &[SampleId], packets: &[Mask], receivers: usize, to: &Receivers) -> Traffic {
+    fn weigh(&mut self, samples: &[SampleId], packets: &[Mask], receivers: usize, to: Receivers) -> Traffic {
         let label = |&sample| Label { sample, size: self.job.size(sample), hash: [0; 32], key: Vec::new() };
         self.header.labels.clear();
         self.header.labels.extend(samples.iter().map(label));
         self.header.packets = packets.into();
-        let envelope_bytes = self.message_head_bytes + to.link_bytes();
-        (0..self.header.stripes()).map(|stripe| self.weigh_stripe(stripe, receivers, envelope_bytes)).sum()
+        let mut envelope = Envelope { to, purpose: Purpose::Stream, payload_bytes: 0 };
+        (0..self.header.stripes()).map(|stripe| self.weigh_stripe(stripe, receivers, &mut envelope)).sum()
     }
 
-    fn weigh_stripe(&mut self, stripe: u32, receivers: usize, envelope_bytes: usize) -> Traffic {
+    fn weigh_stripe(&mut self, stripe: u32, receivers: usize, envelope: &mut Envelope) -> Traffic {
         self.header.stripe = stripe;
         self.written.clear();
         self.header.write(&mut self.written);
         let KeyBytes { first, later } = self.job.key_bytes;
         let key_bytes = first + later * (self.header.labels.len() - 1) as f64;
         let payload = self.header.payload_bytes();
+        envelope.payload_bytes = payload as u32;
+        let envelope_bytes = envelope.link_bytes() + self.message_head_bytes;
         let cut = Cut::of(self.written.len() + key_bytes as usize + payload);
         let sent = (envelope_bytes + cut.framed_bytes()) as f64 + key_bytes.fract();
         let loss = self.job.loss;

@@ -79,8 +79,8 @@ impl Case {
 fn uncoded_delivery_sends_what_changed_owner_plus_headers() {
     let Forecast { steady, first_epoch, .. } = Case { scheme: SchemeKind::Uncoded, ..USUAL }.plan();
     assert_eq!((steady.payload_bytes, first_epoch.payload_bytes), (steady.uncoded_bytes, 9_600 * 16_000));
-    // Two frames, a label, a message's head and one address come to about 80 bytes a sample.
-    assert!((1.0045..1.0055).contains(&(1.0 / steady.gain())), "{steady:?}");
+    // Two frames, a label, a message's head and an envelope come to about 90 bytes a sample.
+    assert!((1.005..1.006).contains(&(1.0 / steady.gain())), "{steady:?}");
     assert!((steady.period_s - steady.link_bytes as f64 / 1e8).abs() < 1e-6);
     assert_eq!(steady.peak_disk_slices, 1.0);
 }

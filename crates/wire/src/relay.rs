@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::address::{Address, AddressBook, Receivers, address_of, aliases};
 use crate::{
     frame::{BlockId, Incarnation},
-    message::{at_most, encode_head},
+    message::{LENGTH_BYTES, at_most, encode_head},
     repair::RepairRequest,
 };
 
@@ -73,6 +73,15 @@ pub struct Envelope {
     pub payload_bytes: u32,
 }
 
+impl Envelope {
+    /// The length of its [`burst_head`], which crosses the link with the frames.
+    pub fn link_bytes(&self) -> usize {
+        const TAG_BYTES: usize = 1;
+        let counted = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
+        LENGTH_BYTES + TAG_BYTES + counted.expect("counting cannot fail")
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     Stream,
@@ -135,4 +144,17 @@ pub fn frames_head(frame_bytes: usize) -> Vec<u8> {
 /// What goes before `message` to make it a burst.
 pub fn burst_head(envelope: Envelope, message: &Bytes) -> Bytes {
     encode_head(&ToRelay::Burst(envelope), message.len()).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_envelope_is_charged_what_it_takes() {
+        for to in [Receivers::Everybody, Receivers::These([0, 128, Address::MAX][..].into())] {
+            let envelope = Envelope { to, purpose: Purpose::Repair, payload_bytes: 70_000 };
+            assert_eq!(envelope.link_bytes(), burst_head(envelope, &Bytes::new()).len());
+        }
+    }
 }

@@ -25,7 +25,8 @@ fn relay_within(memory: Memory) -> Relay {
 fn withdrawn_bursts_free_the_window_and_only_they_do_not_cross() {
     let (mut relay, now, message) = (relay(), Time::ZERO, Bytes::from(frames_head(0)));
     let (ours, other, bytes) = (LinkId(1), LinkId(2), message.len() as u64);
-    let burst = |purpose| ToRelay::Burst(Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 });
+    let envelope = |purpose| Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 };
+    let burst = |purpose| ToRelay::Burst(envelope(purpose));
     for link in [ours, other] {
         relay.senders.insert(link, Feeder::new(2, now));
         for purpose in [Purpose::Stream, Purpose::Fetch, Purpose::Stream] {
@@ -38,7 +39,8 @@ fn withdrawn_bursts_free_the_window_and_only_they_do_not_cross() {
     assert_eq!(confirmed(&relay), [2, 0]);
     relay.forward(now, &mut Outbox::default());
     assert_eq!(confirmed(&relay), [4, 3]);
-    assert_eq!((relay.wire.tally().link_bytes, relay.wire.tally().fetch_bytes), (5 * bytes, 2 * bytes));
+    let charged = bytes + envelope(Purpose::Stream).link_bytes() as u64;
+    assert_eq!((relay.wire.tally().link_bytes, relay.wire.tally().fetch_bytes), (5 * charged, 2 * charged));
 }
 
 #[test]

@@ -45,10 +45,10 @@ impl Cargo {
         }
     }
 
-    /// A broadcast counts once, with the list of whom it is for.
+    /// A broadcast counts once, with all that its sender says about it.
     fn link_bytes(&self) -> u64 {
         match self {
-            Self::Burst { envelope, message } => (message.len() + envelope.to.link_bytes()) as u64,
+            Self::Burst { envelope, message } => (message.len() + envelope.link_bytes()) as u64,
             Self::Fetched { .. } | Self::Repaired { .. } => 0,
         }
     }
@@ -205,10 +205,12 @@ mod tests {
     use super::*;
     use crate::machine::ms;
 
+    /// It takes 1,000 bytes of the link.
     fn burst(purpose: Purpose, arrived: Time) -> Parcel {
-        let mut message = frames_head(995);
-        message.resize(1000, 0);
         let envelope = Envelope { to: Receivers::Everybody, purpose, payload_bytes: 900 };
+        let message_bytes = 1000 - envelope.link_bytes();
+        let mut message = frames_head(message_bytes - frames_head(0).len());
+        message.resize(message_bytes, 0);
         Parcel { sender: LinkId(1), arrived, cargo: Cargo::burst(envelope, message.into()).unwrap() }
     }
 
