@@ -79,3 +79,16 @@ write-outs. Probably a repaired block, being late, cuts a run on the disk short;
 With `--workers 24 --samples 2400 --sample-size 1MB`, loss costs 1.019x the bytes, and 1.02x the period at 2 Gbit/s. At 8 Gbit/s the cores set the pace, at
 0.69 to 0.73 s with no loss and 0.75 to 0.85 s with it (three runs each; the link needs 0.38 s). With slow syncs parity stays at 7.0 MB, where the timer made it 8.1
 and 8.8. But there 5 MB an epoch are fetched plain, and 5 to 28 MB with no loss at all, most of it soon after the first epoch.
+
+## A run of lost frames stalled the barrier
+
+A check from outside saw epochs of 0.6 s take up to 40 s under `--loss-burst 8`. A worker lacked a sample of one frame, and that frame was lost again and again.
+Such a fetch looks like a deaf worker's, so the pause before the next doubled up to 1.28 s, and each try used up just one frame of the run.
+
+The relay could end its runs with time, as most real ones do, but that would only have hidden it. A shorter pause for all would let a deaf worker
+with large samples take much of the link. So the pause now doubles for every 128 KiB that was asked for in vain, and no longer for every fetch.
+
+    reshuffle bench --workers 5 --samples 505 --sample-size 4152 --spare 1 --loss 0.05 --loss-burst 8 --epochs 60 --seed 1
+
+With seeds 1 to 4, on a busy machine, the worst epochs were 14, 18, 24 and 32 s before, and 0.35 to 0.44 s after. The medians were 0.03 to 0.05 s in both.
+Runs of well over 100 frames will still be slow to outlast.

@@ -4,13 +4,11 @@
 //! Nothing here guesses by a timer that data is lost. A relay answers probes, fetches and requests for repair
 //! behind whatever it has queued for us, so once the answer is in, what is missing will not come.
 
+mod drought;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use reshuffle_plan::SampleId;
 use reshuffle_wire::{
@@ -21,8 +19,9 @@ use reshuffle_wire::{
     repair::Assembler,
 };
 
+use self::drought::Drought;
 use super::shelf::Shelf;
-use crate::{LinkId, Outbox, Time, machine::ms, pipe::Pipe, relay_links::RelayLinks};
+use crate::{LinkId, Outbox, Time, pipe::Pipe, relay_links::RelayLinks};
 
 const ACK_BYTES: u64 = 256 << 10;
 /// Fetches grow beyond the least only where the senders, or their corpus, are far away.
@@ -43,8 +42,7 @@ pub struct Inlet {
     /// Drafts whose other stripes will not come unasked, with where their gap began when we last asked.
     /// Starting a huge sample over at each lost stripe might never end.
     to_mend: BTreeMap<SampleId, Option<u64>>,
-    /// Fetches in a row that brought nothing. A deaf worker or a broken disk must not fill the link.
-    fruitless: u32,
+    drought: Drought,
     fetch_at: Time,
     pipe: Pipe,
 }
@@ -96,7 +94,7 @@ impl Inlet {
             list_lacks_at: Time::ZERO,
             fetching: BTreeSet::new(),
             to_mend: BTreeMap::new(),
-            fruitless: 0,
+            drought: Drought::default(),
             fetch_at: Time::ZERO,
             pipe: Pipe::default(),
         }
@@ -223,9 +221,12 @@ impl Inlet {
         }
         self.pipe.confirm(now, samples.iter().filter_map(|&sample| shelf.size_of(sample)).sum());
         shelf.lacks_more |= missing > 0;
-        self.fruitless = if missing == samples.len() { self.fruitless.saturating_add(1) } else { 0 };
-        self.fetch_at =
-            now + if self.fruitless > 0 { ms(10 << self.fruitless.min(7)) } else { Duration::ZERO };
+        if missing == samples.len() {
+            let bytes = samples.iter().map(|&sample| shelf.most_bytes(sample)).fold(0, u64::saturating_add);
+            self.fetch_at = now + self.drought.prolong(bytes);
+        } else {
+            (self.drought, self.fetch_at) = (Drought::default(), now);
+        }
     }
 
     fn fetch(&mut self, now: Time, shelf: &mut Shelf, out: &mut Outbox) {
@@ -234,7 +235,7 @@ impl Inlet {
             (shelf.lacks_more, self.list_lacks_at) = (false, now + shelf.pause_between_passes());
         }
         self.to_mend.retain(|&sample, _| shelf.first_gap(sample).is_some());
-        let at_once = if self.fruitless > 1 { 1 } else { FETCHES_AT_ONCE };
+        let at_once = if self.drought.is_long() { 1 } else { FETCHES_AT_ONCE };
         while now >= self.fetch_at && !(self.to_fetch.is_empty() && self.to_mend.is_empty()) {
             let under_way: Vec<_> = self.relays.confirmed().map(|link| link.state.fetches.len()).collect();
             if under_way.is_empty() || under_way.iter().sum::<usize>() >= at_once {
@@ -257,7 +258,7 @@ impl Inlet {
     }
 
     fn next_batch(&mut self, shelf: &Shelf) -> Option<Wanted> {
-        let most_samples = if self.fruitless > 1 { 1 } else { MAX_FETCH_SAMPLES };
+        let most_samples = if self.drought.is_long() { 1 } else { MAX_FETCH_SAMPLES };
         let most_bytes =
             (self.pipe.window_bytes() / FETCHES_AT_ONCE as u64).clamp(LEAST_FETCH_BYTES, MOST_FETCH_BYTES);
         let in_flight: u64 = self.fetching.iter().map(|&sample| shelf.most_bytes(sample)).sum();

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use reshuffle_plan::{Budget, Holding, Share, SizeProfile, Stream};
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{message::LENGTH_BYTES, pool::Pool, relay::frames_head, repair::SentBlock};
@@ -6,7 +8,7 @@ use super::{
     super::{leg::Bearing, shelf::tests::*},
     *,
 };
-use crate::Action;
+use crate::{Action, machine::ms};
 
 #[test]
 fn a_stripe_that_comes_after_the_streams_end_is_mended() {
