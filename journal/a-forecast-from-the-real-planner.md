@@ -153,4 +153,4 @@ With nine samples a worker or more, no corpus over 40 kB drew it.
 With a spare of 2, a default budget holds the corpus only if the slice weighs a third of it. A worker with a lighter one gives up a few samples,
 and is sent them again. The forecast said 0, since it never weighed that stream. With `--workers 3 --samples 3000 --sample-size 16KB --sigma 1` it
 now says 91,593 bytes an epoch, and `bench` counts 91,970. With 30 samples and sigma 2 an epoch cost 0.70 of uncoded, so the warning for huge samples
-applies to such jobs too.
+applies to such jobs too. So does the one for tiny slices, where the labels of what comes again would outweigh half: 121 samples of up to 200 B cost 1.09 of uncoded.

@@ -70,7 +70,11 @@ pub fn caveat(spec: &JobSpec, key_bytes: KeyBytes, workers: u32, disk: Option<u6
         // A default budget shrinks with a light slice, and then gives up some of the corpus.
         let may_shrink = disk.is_none() && spec.spare < workers;
         let huge_samples = || huge_samples(sizes, workers).filter(|_| may_shrink);
-        return (order_bytes > unlucky_half_bytes).then_some(tiny_slices).or_else(huge_samples);
+        // However light those samples are, each comes again with its label.
+        let is_uneven = sizes.largest() as f64 > mean_bytes;
+        let resent = if may_shrink && is_uneven { BAD_LUCK * (samples * workers).sqrt() } else { 0.0 };
+        let label_bytes = resent * (OVERHEAD_BYTES + key_bytes.first);
+        return (order_bytes + label_bytes > unlucky_half_bytes).then_some(tiny_slices).or_else(huge_samples);
     }
     let payload_bytes = moved * mean_bytes * PAYLOAD_SHARE;
     let overhead_bytes = samples * (OVERHEAD_BYTES + key_bytes.first) * SENT_SHARE;
@@ -125,6 +129,17 @@ mod tests {
             let tiny_slices = Caveat::TinySlices { samples, bytes: u64::from(samples) * size };
             assert_eq!(of(workers, workers * samples, size, None), Some(tiny_slices));
         }
+    }
+
+    #[test]
+    fn disks_that_only_just_hold_a_corpus_of_tiny_uneven_samples_are_warned_of() {
+        let of_three = |scale: u64, disk| {
+            let sizes = SizeProfile::of(120, |sample| u64::from(1 + sample) * scale);
+            let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
+            caveat(&spec, KeyBytes { first: 33.0, later: 33.0 }, 3, disk)
+        };
+        assert!(matches!(of_three(1, None), Some(Caveat::TinySlices { .. })));
+        assert_eq!((of_three(1, Some(1 << 20)), of_three(100, None)), (None, None));
     }
 
     #[test]
