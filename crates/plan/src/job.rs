@@ -33,7 +33,7 @@ impl JobSpec {
     /// The number in the key rises whenever a seed comes to mean other slices, so that no disk or checkpoint
     /// from before passes for this job's.
     pub fn id(&self) -> JobId {
-        let mut hasher = blake3::Hasher::new_derive_key("reshuffle job id 4");
+        let mut hasher = blake3::Hasher::new_derive_key("reshuffle job id 5");
         hasher.update(&self.corpus).update(&self.seed.to_le_bytes()).update(&self.spare.to_le_bytes());
         hasher.update(self.scheme.name().as_bytes());
         let mut id = [0; 16];

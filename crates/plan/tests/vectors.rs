@@ -33,7 +33,7 @@ fn uneven(samples: u32) -> SizeProfile {
 /// Whoever pins other slices below must change this too.
 #[test]
 fn the_job_id() {
-    assert_eq!(spec(SchemeKind::Ring, 2.0, equal(12)).id().0[..4], [38, 128, 189, 238]);
+    assert_eq!(spec(SchemeKind::Ring, 2.0, equal(12)).id().0[..4], [252, 35, 49, 97]);
 }
 
 #[test]
@@ -125,6 +125,6 @@ fn slices_of_a_ring_job_with_many_blocks() {
         (spec(SchemeKind::Ring, 2.0, uneven(2_000_000)), Membership::numbered(1_000).unwrap());
     assert_eq!(
         slice(&mut *scheme(&spec, &members), &spec, &members, 100, 7)[..6],
-        [1930152, 626780, 200224, 1658640, 1051188, 1106532]
+        [1935919, 627594, 203374, 1672019, 1059753, 1114734]
     );
 }

@@ -78,7 +78,7 @@ impl Lanes {
             era_periods: era_periods(sizes.samples()),
             parts,
             lanes,
-            strata: strata(&bands),
+            strata: strata(sizes, &bands),
             sizes: sizes.clone(),
         }
     }

@@ -5,15 +5,26 @@
 //! so they are spent on the largest samples, which decide how full a disk is.
 
 use super::bands::Band;
-use crate::seats::Stratum;
+use crate::{SizeProfile, seats::Stratum};
 
 /// The last band is shared exactly, and the one before too if both hold at most one seat in so many.
 const FEW_SEATS_DIVISOR: u32 = 16;
 
-pub(super) fn strata(bands: &[Band]) -> Vec<Stratum> {
-    let seats = bands[bands.len() - 1].samples.end;
-    let has_few_seats = |band: &&Band| seats - band.samples.start <= seats / FEW_SEATS_DIVISOR;
-    let exact = bands.iter().rev().take(2).filter(has_few_seats).count().max(1);
+/// The period of the shape in which lighter bands make up for the last. Leaner shapes gain nothing by that,
+/// and richer ones have so many strata that it moves more seats.
+const EVENED_PERIOD: u32 = 4;
+
+/// In that shape more bands are exact, while together they hold at most one seat in so many.
+const VERY_FEW_SEATS_DIVISOR: u32 = 64;
+/// Bounds the time and memory that their strata take.
+const MOST_VERY_FEW_SEATS: u32 = 1 << 16;
+
+pub(super) fn strata(sizes: &SizeProfile, bands: &[Band]) -> Vec<Stratum> {
+    let last = &bands[bands.len() - 1];
+    let (seats, is_evened) = (last.samples.end, last.period == EVENED_PERIOD);
+    let bands_within = |most: u32| bands.iter().filter(|band| seats - band.samples.start <= most).count();
+    let very_few = if is_evened { (seats / VERY_FEW_SEATS_DIVISOR).min(MOST_VERY_FEW_SEATS) } else { 0 };
+    let exact = bands_within(seats / FEW_SEATS_DIVISOR).clamp(1, 2).max(bands_within(very_few));
     let (others, largest) = bands.split_at(bands.len() - exact);
     let mut strata = match others {
         [] => Vec::new(),
@@ -27,6 +38,12 @@ pub(super) fn strata(bands: &[Band]) -> Vec<Stratum> {
             strata.push(one_seat_of_each_phase(band));
         }
     }
+    // Within the last band, going by bytes loses as often as it wins.
+    let evened_end = if is_evened && exact > 1 { last.samples.start } else { 0 };
+    for stratum in &mut strata {
+        stratum.seat_bytes = sizes.estimate_range(stratum.seats.clone()) / stratum.seats.len() as u64;
+        stratum.evens_bytes = stratum.seats.end <= evened_end;
+    }
     strata
 }
 
@@ -37,5 +54,5 @@ fn one_seat_of_each_phase(band: &Band) -> Stratum {
 
 fn rationed_by_phase(bands: &[Band]) -> Stratum {
     let cuts = bands.iter().flat_map(|band| &band.shares).map(|share| share.end).collect();
-    Stratum { seats: 0..bands[bands.len() - 1].samples.end, cell_len: 1, cuts }
+    Stratum { cuts, ..Stratum::uncut(0..bands[bands.len() - 1].samples.end, 1) }
 }

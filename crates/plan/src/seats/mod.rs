@@ -8,11 +8,12 @@
 //! hash of its name and the round, and takes what is left of it. A change of membership leaves
 //! everyone's picks as they were, so most cells go to the same worker as before.
 
+mod quotas;
 mod rations;
 
 use std::ops::Range;
 
-use self::rations::Rations;
+use self::{quotas::quotas, rations::Rations};
 use crate::{Key, Membership, WorkerIx};
 
 /// There are as many seats as samples.
@@ -30,11 +31,15 @@ pub(crate) struct Stratum {
     pub cell_len: u32,
     /// The ends of ranges within the stratum, of which every worker gets a nearly equal share.
     pub cuts: Vec<Seat>,
+    /// The mean size of the samples that take these seats.
+    pub seat_bytes: u64,
+    /// Whether the remainder goes to the workers with the fewest bytes so far, and not the fewest seats.
+    pub evens_bytes: bool,
 }
 
 impl Stratum {
     pub fn uncut(seats: Range<Seat>, cell_len: u32) -> Self {
-        Self { seats, cell_len, cuts: Vec::new() }
+        Self { seats, cell_len, cuts: Vec::new(), seat_bytes: 0, evens_bytes: false }
     }
 }
 
@@ -52,21 +57,17 @@ impl Seats {
             .collect();
         claimants.sort_by_key(|claimant| claimant.key.draw(u64::MAX));
 
-        let mut totals = vec![0; claimants.len()];
-        let share = |(index, stratum): (usize, Stratum)| {
-            let quotas = quotas(stratum.seats.len() as u32, &mut totals, index % 2 == 1);
+        let mut strata: Vec<_> = strata.into_iter().collect();
+        let quotas = quotas(&mut strata, claimants.len());
+        let share = |(index, (stratum, quotas)): (u64, (Stratum, Vec<u32>))| {
             let claim = |(claimant, lacks): (&Claimant, u32)| Claimant {
-                key: claimant.key.with(index as u64),
+                key: claimant.key.with(index),
                 lacks,
                 ..*claimant
             };
             Shares::new(stratum, claimants.iter().zip(quotas).map(claim).collect())
         };
-        // A change of membership shifts a stratum's remainder by its seats a worker, and with it the
-        // remainders of all that follow. So the shortest go first.
-        let mut strata: Vec<_> = strata.into_iter().collect();
-        strata.sort_by_key(|stratum| stratum.seats.len());
-        let mut strata: Vec<Shares> = strata.into_iter().enumerate().map(share).collect();
+        let mut strata: Vec<Shares> = (0..).zip(strata.into_iter().zip(quotas)).map(share).collect();
         strata.sort_by_key(|shares| shares.cells.seats.start);
         Self { strata }
     }
@@ -79,23 +80,6 @@ impl Seats {
     pub fn of(&self, worker: WorkerIx) -> impl Iterator<Item = Seat> {
         self.strata.iter().flat_map(move |shares| shares.of(worker))
     }
-}
-
-/// Splits `seats` evenly, and gives the remainder to those with the lowest `totals` so far. Strata take
-/// turns to start from the back, so that one's remainder can grow without displacing the next one's.
-fn quotas(seats: u32, totals: &mut [u32], from_back: bool) -> Vec<u32> {
-    let workers = totals.len();
-    let mut order: Vec<usize> = (0..workers).collect();
-    if from_back {
-        order.reverse();
-    }
-    order.sort_by_key(|&rank| totals[rank]);
-    let mut quotas = vec![seats / workers as u32; workers];
-    for &rank in &order[..seats as usize % workers] {
-        quotas[rank] += 1;
-        totals[rank] += 1;
-    }
-    quotas
 }
 
 #[derive(Clone, Copy)]
@@ -235,7 +219,7 @@ mod tests {
         for workers in [240, 1_000] {
             let ends = (1..=12).map(|range| workers * range * (range + 8) / 2 + range);
             let cuts: Vec<Seat> = ends.collect();
-            let stratum = Stratum { seats: 0..cuts[11], cell_len: 1, cuts: cuts.clone() };
+            let stratum = Stratum { cuts: cuts.clone(), ..Stratum::uncut(0..cuts[11], 1) };
             let seats = Seats::new(1, &Membership::numbered(workers as usize).unwrap(), [stratum]);
             for range in cuts.windows(2).map(|pair| pair[0]..pair[1]) {
                 let mean = range.len() as f64 / f64::from(workers);
