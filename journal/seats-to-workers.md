@@ -72,3 +72,5 @@ of each lane. Equal sizes are as before. At sigma 1, mean and worst of two to fo
 | 240 x 1,000 | 240 x 240 | 240 x 100 | 120 x 240 |
 |---|---|---|---|
 | 1.25%, 1.39% | 1.69%, 1.90% | 1.86%, 2.06% | 2.77%, 3.03% |
+
+Very uneven corpora now hand out some [remainders by bytes](uneven-sizes.md#remainders-by-bytes). About as many seats move as before.

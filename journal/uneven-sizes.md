@@ -116,3 +116,65 @@ each, up to 300,000 in all; and sigma 0, 0.25, 0.5, 1, 1.5 and 2. Jobs under 2,0
 - Of the other 1,008, 310 had an epoch under 2. Each of those has a sample of over 0.55 slices. The worst epoch gained
   0.54, which is worse than uncoded.
 - Larger jobs at sigma 2, worst epochs: 5.75 for 240 x 10,000; 4.67 for 1,000 x 1,000; 5.87 for 1,000 x 10,000.
+
+## Where the bytes still go
+
+In percent of the corpus an epoch, at 2f3c83b. Equal sizes need 15.78 for payload, and headers are 0.11 in every job. Padding is
+what roomy disks send beyond that, and disk is what the default budget adds: nearly all of it plain fetches, not extra packets.
+"At best" is the disk's part if workers knew every size and could keep any fraction of a sample.
+
+| workers x samples each, sigma | gain | padding | disk | at best | spread of workers' mean side information, in slices |
+|---|---|---|---|---|---|
+| 240 x 1,000, 1 | 6.13 | 0.35 | 0.01 | 0.01 | 0.02 |
+| 240 x 240, 1 | 5.96 | 0.60 | 0.21 | 0.21 | 0.04 |
+| 1,000 x 120, 1 | 5.74 | 0.44 | 1.08 | 1.03 | 0.08 |
+| 240 x 1,000, 2 | 5.07 | 0.63 | 3.07 | 2.70 | 0.19 |
+| 240 x 240, 2 | 4.09 | 1.09 | 7.29 | 4.94 | 0.39 |
+
+Padding falls only with more lanes, which the statistics forbid. The disk policy is near its best. The trouble is in the last column,
+against a margin of 0.06: the top lanes have fewer seats than there are workers, and a seat stays with its worker. So the same
+workers overflow in every period, while the rest have room unused. Without changing slices, little helped:
+
+| | 1,000 x 120, 1 | 240 x 1,000, 2 | 240 x 240, 2 | 64 x 240, 1.5 |
+|---|---|---|---|---|
+| as it was | 5.74 | 5.07 | 4.09 | 5.58 |
+| choosing what to give up before the stream, so that a huge copy spares the small ones | 5.74 | 5.07 | 4.09 | 5.60 |
+| offering each sample again in mid-period, so that one packet serves both owners that gave it up | 5.67 | 5.06 | 4.12 | 5.51 |
+| that only for lanes of samples over a tenth of a slice, whose copies then go first | 5.72 | 5.14 | 4.15 | 5.48 |
+| over a quarter | 5.74 | 5.14 | 4.19 | 5.60 |
+
+A second offer pays only if both owners are short by most of a sample. At its best it made the worst epochs 3% worse, and was not kept.
+
+## Remainders by bytes
+
+A stratum's remainder went to the workers with the fewest seats, so one with a seat of 0.75 slices got as many other large seats as
+anybody. Now, below the last band, it goes to those with the fewest bytes, and the smallest samples even out the count. Every share of
+an exact lane is still the even one rounded up or down, so the statistics stay. Bands are also exact while they hold a 64th of the seats.
+
+Three seeds that were not tuned on, before and now. "Worker" is the excess computed from the seats, and movement is the mean over eight leaves.
+
+| workers x samples each, sigma | gain | worst epoch | worker | moved |
+|---|---|---|---|---|
+| the three jobs of sigma 1 above | the same | the same | the same | the same |
+| 1,000 x 300, 1.5 | 5.41, 5.46 | 5.16, 5.23 | 3.1%, 3.1% | 0.71%, 0.71% |
+| 240 x 1,000, 2 | 5.09, 5.38 | 4.64, 4.76 | 1.2%, 1.2% | 1.25%, 1.12% |
+| 240 x 240, 2 | 4.07, 4.19 | 3.30, 3.47 | 1.4%, 1.4% | 1.35%, 1.34% |
+| 1,000 x 120, 2 | 3.44, 3.54 | 2.95, 3.06 | 7.0%, 7.0% | 0.74%, 0.73% |
+| 1,000 x 1,000, 2, one seed | 4.94, 5.34 | 4.61, 5.02 | 2.0%, 2.1% | 0.80%, 0.69% |
+
+I expected that weighing each epoch of the period apart would do much better than plain bytes, since lanes peak in turn. It did not,
+nor did going over the choices again. Going by bytes within the last band too cost 1,000 x 120 at sigma 1 half a percent.
+Shapes with a period of two won or lost up to 1%, and are left alone. More gain is to be had, but for more movement or bent statistics:
+
+| not taken | job | gain | price |
+|---|---|---|---|
+| the richer shapes too | 240 x 100, sigma 2, spare 5 | 5.74 to 6.92 | moved 1.69% to 1.93% |
+| | 1,000 x 1,000, sigma 2, spare 4 | 8.31 to 8.86 | moved 0.62% to 0.83% |
+| exact bands up to a 16th of the seats | 1,000 x 300, sigma 1.5 | 5.46 to 5.60 | moved 0.71% to 0.79% |
+| every band but the first exact | 1,000 x 120, sigma 1 | 5.74 to 5.88 | moved 0.69% to 1.09% |
+| that, and shares one seat off the even one | 1,000 x 120, sigma 1 | 5.74 to 6.00 | moved 1.64% |
+| | 240 x 240, sigma 2 | 4.21 to 4.40 | moved 1.34% to 2.01%, worker 1.4% to 2.9% |
+
+On real processes the gain went from 3.48 to 3.63, and the worst epoch from 2.94 to 3.16; `plan` says 3.55 and 3.73.
+
+    reshuffle bench --workers 240 --samples 24000 --sample-size 4000 --sigma 2 --epochs 13
