@@ -146,6 +146,11 @@ class Cluster:
         self._restarted.append(self._spawn(self.nodes[name]["argv"]))
         self.nodes[name]["pid"] = self._restarted[-1].pid
 
+    def exit_status(self, name):
+        """Of a node that was restarted; minus the signal, if one ended it. `up` logs those of its own."""
+        pid = self.nodes[name]["pid"]
+        return next((process.poll() for process in reversed(self._restarted) if process.pid == pid), None)
+
     def stop(self):
         for process in self._restarted:
             process.kill()

@@ -148,6 +148,7 @@ class RecordedJob:
 
         def released():
             dead = [name for name, node in self.cluster.nodes.items() if not is_running(node["pid"])]
+            dead = [f"{name} (exit status {self.cluster.exit_status(name)})" for name in dead]
             dead += [f"the trainer of {who}" for who, it in self._trainers.items() if it.poll() is not None]
             assert not dead, f"died with no fault: {', '.join(dead)}"
             epoch = self.status and self.status["epoch"]
