@@ -1,10 +1,10 @@
-//! Machines that come and go under ever-new names.
+//! Machines that come and go.
 
 mod common;
 
 use common::{Stage, WORKER};
 use reshuffle_node::LinkId;
-use reshuffle_wire::control::{Order, ToMaster};
+use reshuffle_wire::control::{Order, ToMaster, WorkerReport};
 
 const W0: LinkId = LinkId(1);
 const OPERATOR: LinkId = LinkId(2);
@@ -31,4 +31,23 @@ fn remembered(name_bytes: usize) -> usize {
 #[test]
 fn former_members_never_outgrow_a_workers_bookkeeping() {
     assert_eq!([4, 64, 128].map(remembered), [1024, 1024, 512]);
+}
+
+#[test]
+fn an_operator_hears_that_a_worker_is_back_once_that_worker_knows_or_is_given_up_on() {
+    const W1: LinkId = LinkId(3);
+    let knowing = |roster_version| ToMaster::Worker(WorkerReport { roster_version, ..Default::default() });
+    for (w1_version, ticks) in [(3, 1), (2, 10)] {
+        let mut stage = Stage::new(2, Default::default());
+        for (link, name) in [(W0, "w0"), (W1, "w1")] {
+            stage.greet(link, name, WORKER);
+            stage.say(link, &knowing(1));
+        }
+        stage.say(LinkId(4), &ToMaster::ChangeMembers { add: Vec::new(), remove: vec!["w1".into()] });
+        stage.say(OPERATOR, &ToMaster::ChangeMembers { add: vec!["w1".into()], remove: Vec::new() });
+        stage.say(W0, &knowing(3));
+        assert_eq!(stage.orders_to(OPERATOR).count(), 0);
+        (0..ticks).for_each(|_| stage.say(W1, &knowing(w1_version)));
+        assert_eq!(stage.orders_to(OPERATOR).count(), 1);
+    }
 }

@@ -11,6 +11,7 @@ use reshuffle_wire::{
 use super::{
     GATHER_FOR, Master,
     peers::{NODE_GONE_AFTER, Node, NodeKind, Peer, Told, WorkerSlot, clipped},
+    roster::Change,
 };
 use crate::{LinkId, Outbox, Time};
 
@@ -38,7 +39,7 @@ impl Master {
             }
             ToMaster::ChangeMembers { add, remove } => self
                 .change_members(now, &add, &remove, "an operator", out)
-                .map(|()| _ = self.unconfirmed.insert(link, now)),
+                .map(|()| _ = self.unconfirmed.insert(link, Change { made_at: now, added: add })),
             ToMaster::AskStatus => return self.send_status(now, link, out),
             _ => return out.close(link),
         };

@@ -31,6 +31,7 @@ use self::{
     accounts::Accounts,
     desertion::Desertion,
     peers::{Node, Peer, WorkerSlot},
+    roster::Change,
     shares::Shares,
     sweep::Sweep,
 };
@@ -74,8 +75,8 @@ pub struct Master {
     gathering_until: Option<Time>,
     /// Operators' changes that came while gathering.
     deferred: Vec<(LinkId, ToMaster)>,
-    /// Operators whose change is made, and when, but who are not yet told so.
-    unconfirmed: BTreeMap<LinkId, Time>,
+    /// By the operator's link.
+    unconfirmed: BTreeMap<LinkId, Change>,
     deposed: bool,
     has_news: bool,
     decided_at: Time,

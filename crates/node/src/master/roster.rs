@@ -13,6 +13,12 @@ const REMEMBERED_REMOVALS: usize = 1024;
 const REMEMBERED_NAMES_BYTES: usize = 64 << 10;
 const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
 
+/// One that is made, though its operator is not yet told so.
+pub struct Change {
+    pub made_at: Time,
+    pub added: Vec<String>,
+}
+
 impl Master {
     /// Asking for what is already so succeeds, so that a request can be repeated.
     pub(super) fn change_members(
@@ -63,19 +69,26 @@ impl Master {
     }
 
     /// A lost record is restored from the workers, so a change is safe only once one of them knows of it.
+    /// And a worker that was added back turns its trainers away until it knows.
     pub(super) fn confirm_changes(&mut self, now: Time, out: &mut Outbox) {
         if self.unconfirmed.is_empty() {
             return;
         }
         let live = self.workers.values().filter(|slot| slot.is_live(now));
         let newest = live.filter_map(|slot| Some(slot.report.as_ref()?.roster_version)).max();
-        let is_known = newest.is_none_or(|version| version >= self.record.state.roster.version);
-        for (link, made_at) in std::mem::take(&mut self.unconfirmed) {
-            if is_known || now >= made_at + CONFIRM_WITHIN {
-                self.send_status(now, link, out);
-            } else {
-                self.unconfirmed.insert(link, made_at);
-            }
+        let is_present = |version| version >= self.record.state.roster.version;
+        let knows = |name: &String| {
+            let report = self.workers.get(name).and_then(|slot| slot.report.as_ref());
+            report.is_none_or(|report| is_present(report.roster_version))
+        };
+        let is_done = |change: &Change| {
+            now >= change.made_at + CONFIRM_WITHIN
+                || newest.is_none_or(is_present) && change.added.iter().all(knows)
+        };
+        let done = self.unconfirmed.iter().filter(|(_, change)| is_done(change));
+        for link in done.map(|(&link, _)| link).collect::<Vec<_>>() {
+            self.unconfirmed.remove(&link);
+            self.send_status(now, link, out);
         }
     }
 
