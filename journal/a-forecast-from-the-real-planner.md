@@ -154,3 +154,12 @@ With a spare of 2, a default budget holds the corpus only if the slice weighs a 
 and is sent them again. The forecast said 0, since it never weighed that stream. With `--workers 3 --samples 3000 --sample-size 16KB --sigma 1` it
 now says 91,593 bytes an epoch, and `bench` counts 91,970. With 30 samples and sigma 2 an epoch cost 0.70 of uncoded, so the warning for huge samples
 applies to such jobs too. So does the one for tiny slices, where the labels of what comes again would outweigh half: 121 samples of up to 200 B cost 1.09 of uncoded.
+
+## A few heavy samples among many light ones
+
+A check from outside found epochs at 0.53 to 0.61 of uncoded with no warning: 4 workers, and 20 samples of just under a quarter of a slice among 140 tiny ones.
+I first blamed the luck of which samples move. But planning 5,000 such jobs showed epochs over half with up to 52 heavy samples, and none from 64 up, nor with no light ones
+beside them in a second scan. 64 is the least that gets lanes of its own. With fewer, a heavy sample is ringed with light ones and takes a packet to itself, and chance may put half of them in one epoch.
+
+Thinner lanes would mend that, but would keep those samples among a handful of seats for good. So the job is warned instead, if 63 samples or fewer, and at most
+half of all, hold over 85% of the bytes. Of 550 jobs around that line that got no warning, the worst epoch gained 2.2.

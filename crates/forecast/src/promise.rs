@@ -23,6 +23,11 @@ pub enum Caveat {
     )]
     HugeSamples { percent: f64 },
     #[error(
+        "{percent:.0}% of the bytes are in only {samples} samples, too few to spread evenly over the epochs, so \
+         one may cost more than half of uncoded delivery; split them"
+    )]
+    FewHeavySamples { percent: f64, samples: u32 },
+    #[error(
         "a --disk of {slices:.2} slices cannot hold the layout, so an epoch may cost more than half of uncoded \
          delivery; raise it, or lower --spare to what fits"
     )]
@@ -49,6 +54,11 @@ const PAYLOAD_SHARE: f64 = 0.25;
 
 /// So few bytes can go plain every epoch and still leave the total under a half.
 const HARMLESS_HUGE_PERCENT: f64 = 5.0;
+
+/// So many samples are too few for lanes of their own. Among far lighter ones, chance decides how many of
+/// them an epoch sends, and each takes a packet to itself.
+const FEW_SAMPLES: u32 = 63;
+const MOST_PERCENT_IN_FEW: f64 = 85.0;
 
 /// Disks of two slices were forecast to gain 2.26 with uneven epochs, so the line is drawn above that.
 const LEAST_DISK_SLICES: f64 = 2.5;
@@ -92,7 +102,13 @@ pub fn caveat(spec: &JobSpec, key_bytes: KeyBytes, workers: u32, disk: Option<u6
     {
         return Some(Caveat::SmallDisk { slices });
     }
-    huge_samples(sizes, workers)
+    huge_samples(sizes, workers).or_else(|| few_heavy_samples(sizes))
+}
+
+fn few_heavy_samples(sizes: &SizeProfile) -> Option<Caveat> {
+    let (all, samples) = (sizes.samples(), FEW_SAMPLES.min(sizes.samples() / 2));
+    let percent = 100.0 * sizes.estimate_range(all - samples..all) as f64 / sizes.bytes() as f64;
+    (percent > MOST_PERCENT_IN_FEW).then_some(Caveat::FewHeavySamples { percent, samples })
 }
 
 fn huge_samples(sizes: &SizeProfile, workers: f64) -> Option<Caveat> {
@@ -140,6 +156,18 @@ mod tests {
         };
         assert!(matches!(of_three(1, None), Some(Caveat::TinySlices { .. })));
         assert_eq!((of_three(1, Some(1 << 20)), of_three(100, None)), (None, None));
+    }
+
+    /// With 20 of them, `reshuffle bench` has shown epochs at 0.6 of uncoded delivery.
+    #[test]
+    fn a_few_heavy_samples_among_many_light_ones_are_warned_of() {
+        let with_heavy = |heavy: u32| {
+            let sizes = SizeProfile::of(200, |sample| if sample < 200 - heavy { 100 } else { 45_000 });
+            let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
+            caveat(&spec, KeyBytes::default(), 4, None)
+        };
+        assert!(matches!(with_heavy(20), Some(Caveat::FewHeavySamples { .. })));
+        assert_eq!(with_heavy(80), None);
     }
 
     #[test]
