@@ -61,7 +61,7 @@ The test jumps until the relay is seen to drop a full queue, and holds every jum
 that ignores withdrawals, the first jump at 100 Mbit/s fails, at 1.077 passes. At 25 Mbit/s the queue fits within the limit (1.005), and the
 test fails only for never seeing one dropped. Each jump is counted twice: by `abandoned_bytes`, and from outside, in case that is overstated.
 
-Samples of 500 B cannot meet 1.05 passes: the hash alone is 6.4% of each. [About 1.1 kB can](what-a-header-weighs.md).
+Samples of 500 B cannot meet 1.05 passes: the hash alone is 6.4% of each. [About 1.4 kB can](what-a-header-weighs.md).
 
 ## A new master during a jump
 

@@ -56,7 +56,16 @@ CPU did not rise. Medians of five runs of `bench --workers 16` in turn, on a bus
 [say what a jump will cost](../crates/forecast/src/warning.rs) where it is more. They weigh one block for each run of like sizes, which is within 0.003 of planning it.
 
 Not built, each worth under 1% at 500 B: ids and sizes as differences (3 bytes a ring), a lone frame without its length (2 bytes).
+Several blocks to a burst would save up to 15 bytes a block, but the relay would have to frame each worker's message itself.
 
-The link is charged a message as a worker gets it, and its receivers. What a sender tells its relay about a burst is not charged: its
-length, purpose and payload, and the count of receivers, about 10 bytes. Where the bottleneck is between the two, that adds 0.02 passes at 500 B.
-Several blocks to a burst would save most of those, and the message's 5, but the relay would have to frame each worker's message itself.
+## Ten bytes that had never been counted
+
+The accounting showed that the link was charged a message as a worker gets it, and its receivers, but not the rest of what a sender tells its
+relay about a burst: length, purpose, payload and the count of receivers. Those ten bytes cross the shared link too, and are now charged and paced.
+Every figure above, and every earlier one in this journal, is without them. They are 0.004% of the scaled job, but take back most of what was won for short keys.
+With them, and with the master's orders before the first epoch:
+
+| passes for the first epoch; gain | 16 workers, numbers | 16, paths | 240, numbers | 240, paths |
+|---|---|---|---|---|
+| 500 B | 1.127; 5.51 | 1.165; 5.31 | 1.142; 5.46 | 1.180; 5.27 |
+| **least size for 1.05, B** | 1,270 | 1,650 | 1,420 | 1,800 |
