@@ -19,7 +19,8 @@ pub enum Caveat {
     TinySlices { samples: u32, bytes: u64 },
     #[error(
         "{percent:.0}% of the bytes are in samples above a quarter of a slice, too big for the spare, so an \
-         epoch may cost more than half of uncoded delivery; split them, use fewer workers or raise --disk"
+         epoch may cost more than half of uncoded delivery, and a jump over a pass; split them, use fewer \
+         workers or raise --disk"
     )]
     HugeSamples { percent: f64 },
     #[error(
@@ -95,10 +96,12 @@ pub fn caveat(spec: &JobSpec, key_bytes: KeyBytes, workers: u32, disk: Option<u6
     if payload_bytes + order_bytes + EARLY_BYTES > unlucky_half_bytes {
         return Some(tiny_slices);
     }
+    // Where labels weigh much, there is no slack for copies that come plain.
+    let least_slices =
+        if overhead_bytes > payload_bytes / 2.0 { 1.0 + spec.spare } else { LEAST_DISK_SLICES };
     // Less than one slice is an error, which gets a line of its own.
-    if let Some(slices) = disk
-        .map(|disk| disk as f64 * workers / bytes)
-        .filter(|slices| (1.0..LEAST_DISK_SLICES).contains(slices))
+    if let Some(slices) =
+        disk.map(|disk| disk as f64 * workers / bytes).filter(|slices| (1.0..least_slices).contains(slices))
     {
         return Some(Caveat::SmallDisk { slices });
     }
@@ -135,6 +138,12 @@ mod tests {
     fn disks_far_below_the_layout_are_warned_of() {
         assert_eq!(of(12, 1200, 10_000, Some(1_300_000)), Some(Caveat::SmallDisk { slices: 1.3 }));
         assert_eq!(of(12, 1200, 10_000, Some(3_000_000)), None);
+    }
+
+    #[test]
+    fn with_light_samples_so_are_disks_just_below_it() {
+        assert_eq!(of(12, 1200, 10_000, Some(2_700_000)), None);
+        assert_eq!(of(12, 1200, 150, Some(40_500)), Some(Caveat::SmallDisk { slices: 2.7 }));
     }
 
     /// `reshuffle bench` has shown each of these jobs with an epoch over half.
