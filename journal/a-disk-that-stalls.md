@@ -122,3 +122,11 @@ I then ran 45 epochs on that machine and on another, reading the disk's counters
 | 12.19 s | two seconds at 172 and 92 MB/s with 90 requests waiting; later up to 2 cores taken by the host |
 
 So the small misses are the machine's. The large ones did not recur under the trace, and that they are too is a guess.
+
+Could a short stall grow into a long one here, by timeouts or by workers being left out of the stream? It does not. With every node stopped for 0.81 s in a period of 3.21 s,
+that period took 3.90 s, for the same bytes:
+
+    benchmarks/faults.py freeze --sample-size 32000
+
+By hand, with 120 workers and the trainers stopped too, freezes of 0.5 to 4 s each cost their own length to within 0.15 s. Stopping only the workers for 1.3 s, early in a stream, cost nothing.
+The scaled job has 0.6 s of slack, and a scheme at the limit would have 1.0. So none could keep 12.0 s on a machine that stands still for longer than that.

@@ -155,7 +155,7 @@ waited. It is now [closed soon after a read](a-client-that-holds-nothing.md).
 
 Workers that share one file system could still starve each other, until they [learnt to leave room](sharing-a-full-disk.md).
 
-## The latest check by other hands
+## Checks by other hands
 
 It had a rig and a checker of its own, and kept a proxy on every link. At `96e4849` it made 33 runs of up to 16 workers, with 5,876 epochs and 64 million samples
 hashed, under some 3,000 faults: kills, pauses, cut links, power cuts, wiped, old, damaged and full disks, round trips of 100 to 300 ms, and a failing S3.
@@ -168,3 +168,8 @@ A third, a crash in the instant after a release, is stated in [promises.md](../d
 Of 162 tiny jobs that drew no warning, one showed an epoch at 0.51 of uncoded, because its relay [counted the next stream early](the-turn-of-an-epoch.md#whose-bytes-they-are), which is mended too.
 
 Eleven more runs at `2136071` found no wrong byte or slice. One stalled, with [room for only one epoch's slices](sharing-a-full-disk.md).
+
+At `9b70aa8` another rig made 820 runs of up to 64 workers, with 21,000 faults and 21 million reads hashed, and saw no wrong answer and no stall. On the way there it had found
+[a stall under runs of lost frames](parity-against-resending.md#a-run-of-lost-frames-stalled-the-barrier), and that `members add` could return while the worker still told trainers that it was removed.
+Both are mended. Four kinds of small job went over a limit on bytes with no warning of it, and now get one: three workers with tiny samples, a few heavy samples among light ones,
+light samples on a disk just short of the layout, and jumps with huge samples. It also saw that what a master's crash sends twice grows with the senders, by about a window each. The simulation bounds that only for one.

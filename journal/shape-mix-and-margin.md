@@ -39,6 +39,12 @@ strata balance the bytes, and the budget grows with the worker's own slice. One 
 I also expected no margin to be ruinous, yet with equal sizes it scores best. I kept the margin even so. The forecast frees
 each sample the moment it may, while a real worker syncs in batches and needs some room to write before it frees.
 
+**The margin is not wasted.** With a million samples or more, 99% of the spare plans 0.4 to 1.4% better than 97.5%, so I meant to let the margin shrink with the corpus.
+But while trainers hold their slice, the margin is all the room that the next stream has. On processes, three seeds in turn, 99% raised the gain from 6.14 to 6.19, and the worst
+wait from 1.39-1.41 s to 1.44-1.45 s. Real trainers do take time, so it stays.
+
+    reshuffle bench --workers 48 --samples 48000 --sample-size 8000 --rate 320Mbit --epochs 4 --train-s 2
+
 **Is there a better shape at three slices?** The limit of 6.52 mixes (3, 2) with a sample that goes to five new owners on two
 holders, for a gain of 7 on 3.2 slices. Seven samples held in overlapping pairs do that with five XORs, but then the same seven
 seats must stay together for ever. Rings of three in which one sample has three holders and two have two do it as well, with

@@ -46,6 +46,7 @@ In the order found. The counts are failing seeds in the sweep that showed each.
 | 11 | 1 of 100,000 | A release revived the ask that bug 8's fix had set aside, and took a slice from its reader. | Only the newest connection's ask is revived. |
 | 12 | 1 of 100,000 | A half-received striped sample counted as held, so a worker offered a new master to decode with it. That cost a plain send. | It is listed as lacking. |
 | 13 | 1 of 100,000 | A worker whose store opened between a welcome and the first directive reported no store, and no reason. | It reports the store. |
+| 14 | 1 of 50,000 | A worker heard that the stream was over just before a relay answered its hello. It probed nobody, and turned away the stream that was queued behind that answer. | It gives such a relay half a second. |
 
 None gave a trainer wrong bytes or a wrong slice: the hashes and the worker's own count of its slice held throughout. Four were hangs.
 Rare shapes hide their bugs: 10 showed only when the scenario was forced, for one sweep, to stripe a sample in every seed.

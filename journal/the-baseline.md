@@ -45,6 +45,21 @@ Before the disk was understood, `717252a` could not be told from the baseline: m
 12.00 s and 12.12 at worst, were up in 3.8 s, and took 12 MB a worker. 18 million samples took 23.3 to 30.1 s, and a new master 3.3 to 5.5 s. At `9e8cd28`, in one run on 32 cores, three faults at once
 among 1,000 workers cost 1.07 times the bytes and 1.09 times the time.
 
+### All the aims of `ring` on one commit
+
+At `9b70aa8`, on one idle machine of 32 cores, with seeds from 11 up that nothing was tuned on.
+
+| flags for `reshuffle bench` | gain | measured | aim |
+|---|---|---|---|
+| `SCALED`, three runs | 6.295 | worst periods 11.49, 11.49, 11.82 s; `plan` is off by 0.003% | 6.15; 12.0 s; 2% |
+| the same on 8 of the cores, one run | 6.295 | worst period 11.71 s | |
+| `SCALED --train-s 15 --release`, 7 epochs, three runs | 6.27 | worst wait 0.002 s | 1 s |
+| `SCALED --train-s 15 --disk 120MB`, 6 epochs, one run | 6.30 | worst wait 0.002 s | 1 s |
+| `SCALED --scheme lookahead`, 6 epochs, one run | 4.81 | worst period 15.09 s | 4.5 |
+| `--workers 240 --samples 240000 --sample-size 16000 --sigma 1 --rate 427Mbit --epochs 6`, one run | 6.14 | worst period 11.87 s, where the bytes need 11.67 | 5.3 |
+
+Nothing since `9e8cd28` was aimed at the late epochs of shared machines above, and they were not tried again.
+
 ## The first search for the slow epochs
 
 The bytes are the same in every epoch, and the best epochs take 11.5 s everywhere.
@@ -76,7 +91,15 @@ It could not help, since the disk's limit was [scattered writes](writing-in-runs
 
 At `717252a` the first epoch took 72.3 to 72.8 s under all four, and `plan` was off by under 0.01% of the bytes.
 
-Only `ring` was run at this size on the baseline commit itself.
+Only `ring` was run at this size on the baseline commit itself. With `--sample-size 24000`, and 2, 3, 4 and 5 epochs, all four were: three seeds, each commit in turn,
+on one idle machine of 32 cores. These are mean periods in seconds. The gains were the same for both commits, to 0.2%.
+
+| scheme | gain | the bytes need | `6aadb5f` | `9b70aa8` |
+|---|---|---|---|---|
+| `uncoded` | 1.00 | 13.83 | 13.93, 13.89, 13.93 | 13.84, 13.83, 13.84 |
+| `structured` | 1.94 | 7.09 | 7.44, 7.42, 7.42 | 7.25, 7.22, 7.22 |
+| `lookahead` | 4.82 | 2.85 | 3.18, 3.20, 3.21 | 2.95, 2.95, 2.95 |
+| `ring` | 6.28 | 2.19 | 2.71, 2.61, 2.77 | 2.25, 2.25, 2.24 |
 
 ## `structured` against the papers' optimum
 

@@ -23,6 +23,15 @@ I expected the whole gap to go. On 8 cores most of it stays, since the sender an
 With uneven sizes or 1,000 workers, some worker has no room at all until its trainer has asked, and the horizon is 0. Letting packets
 wait in memory would mend that, but would be the hidden cache that the disk budget forbids.
 
+## What is left on 8 cores is training
+
+I came back to that gap for slack under 12.0 s, and logged every idle spell of the relay in five turns of the scaled job with samples of half the size, on 8 cores.
+The link lost 0.20 to 0.25 s a turn, and only 0.01 to 0.04 s of it lay between the end of the stream and the release. The rest came while the stand-in trainers
+read and hashed their slices, which took 0.27 s, with a horizon that let the link go on for 0.07 to 0.17 s.
+
+So encoding the next stream before the release could win at most that much, and only where senders share cores with trainers. Going further means packets that wait
+in memory. Neither would help a real job, whose senders have their own machines, and neither was built.
+
 ## Whose bytes they are
 
 A relay counted towards a release until the master told it of the next. With outlooks the next stream begins at that very moment, and can

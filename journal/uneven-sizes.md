@@ -178,3 +178,12 @@ Shapes with a period of two won or lost up to 1%, and are left alone. More gain 
 On real processes the gain went from 3.48 to 3.63, and the worst epoch from 2.94 to 3.16; `plan` says 3.55 and 3.73.
 
     reshuffle bench --workers 240 --samples 24000 --sample-size 4000 --sigma 2 --epochs 13
+
+With 1,000 samples a worker, three seeds in turn on an idle machine of 32 cores. The third pair lost more to idle spells than the bytes won, and I do not know why.
+
+    reshuffle bench --workers 240 --samples 240000 --sample-size 8000 --sigma 2 --rate 1600Mbit --epochs 9
+
+| | gain | worst epoch's | mean period, s | worst, s |
+|---|---|---|---|---|
+| `2f3c83b` | 5.15, 5.11, 5.15 | 4.57, 4.53, 4.57 | 2.01, 2.02, 2.12 | 2.19, 2.18, 2.27 |
+| `9b70aa8` | 5.47, 5.43, 5.40 | 5.01, 4.98, 4.75 | 1.91, 1.93, 2.22 | 2.02, 2.08, 2.50 |
