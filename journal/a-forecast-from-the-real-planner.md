@@ -98,35 +98,35 @@ average. Two workers hold the whole corpus and are sent nothing, and [three](#th
 
 | sigma 0; samples each | 10 | 30 | 100 | 1000 | 10000 |
 |---|---|---|---|---|---|
-| 4 workers | 4.14 | 6.02 | 8.54 | 9.20 | 9.39 |
-| 5 workers | 4.59 | 5.86 | 6.72 | 8.59 | 8.94 |
-| 8 workers | 4.66 | 5.56 | 6.10 | 6.93 | 7.13 |
-| 16 workers | 5.54 | 5.47 | 5.77 | 6.26 | 6.35 |
-| 64 workers | 5.78 | 5.84 | 6.17 | 6.19 | 6.19 |
-| 240 workers | 5.09 | 6.01 | 6.26 | 6.26 | 6.26 |
-| 1000 workers | 5.08 | 5.97 | 6.28 | 6.28 | 6.28 |
+| 4 workers | 4.14 | 6.02 | 8.54 | 9.21 | 9.39 |
+| 5 workers | 4.59 | 5.85 | 6.72 | 8.59 | 8.94 |
+| 8 workers | 4.66 | 5.56 | 6.11 | 6.93 | 7.13 |
+| 16 workers | 5.54 | 5.48 | 5.77 | 6.26 | 6.35 |
+| 64 workers | 5.77 | 5.84 | 6.17 | 6.19 | 6.20 |
+| 240 workers | 5.08 | 6.01 | 6.26 | 6.27 | 6.27 |
+| 1000 workers | 5.08 | 5.97 | 6.28 | 6.29 | 6.29 |
 
 | sigma 1; samples each | 10 | 30 | 100 | 1000 | 10000 |
 |---|---|---|---|---|---|
-| 4 workers | (2.27) | (2.54) | 5.62 | 7.83 | 8.38 |
+| 4 workers | (2.27) | (2.54) | 5.62 | 7.84 | 8.38 |
 | 5 workers | (1.79) | (2.81) | 4.77 | 6.79 | 7.89 |
-| 8 workers | (2.35) | 3.82 | 5.29 | 6.31 | 6.47 |
-| 16 workers | (2.81) | (4.84) | 5.60 | 5.89 | 6.12 |
-| 64 workers | (2.90) | (3.78) | 5.69 | 5.87 | 6.06 |
-| 240 workers | (3.28) | (3.54) | 5.72 | 6.10 | 6.20 |
-| 1000 workers | (3.15) | (3.55) | 5.18 | 6.18 | 6.26 |
+| 8 workers | (2.35) | 3.83 | 5.29 | 6.31 | 6.48 |
+| 16 workers | (2.81) | (4.85) | 5.60 | 5.90 | 6.12 |
+| 64 workers | (2.90) | (3.78) | 5.69 | 5.88 | 6.06 |
+| 240 workers | (3.28) | (3.54) | 5.72 | 6.10 | 6.21 |
+| 1000 workers | (3.15) | (3.55) | 5.18 | 6.17 | 6.26 |
 
 | sigma 2; samples each | 10 | 30 | 100 | 1000 | 10000 |
 |---|---|---|---|---|---|
-| 4 workers | (0.99) | (1.14) | (2.31) | 4.74 | 7.04 |
-| 5 workers | (1.08) | (1.34) | (2.06) | 4.17 | 6.34 |
-| 8 workers | (1.37) | (1.85) | (2.86) | 5.05 | 5.84 |
-| 16 workers | (1.36) | (1.97) | (2.62) | 4.28 | 5.94 |
-| 64 workers | (1.72) | (2.27) | (2.64) | 4.12 | 5.71 |
-| 240 workers | (1.64) | (2.04) | (2.84) | 4.63 | 5.70 |
-| 1000 workers | (1.53) | (2.03) | (2.79) | 4.61 | 5.78 |
+| 4 workers | (0.98) | (1.14) | (2.31) | 4.74 | 7.11 |
+| 5 workers | (1.07) | (1.34) | (2.06) | 4.17 | 6.36 |
+| 8 workers | (1.37) | (1.85) | (2.86) | 5.06 | 5.86 |
+| 16 workers | (1.36) | (1.97) | (2.62) | 4.85 | 5.94 |
+| 64 workers | (1.72) | (2.27) | (2.64) | 4.21 | 5.90 |
+| 240 workers | (1.64) | (2.04) | (3.03) | 4.74 | 5.97 |
+| 1000 workers | (1.53) | (2.12) | (2.91) | 5.01 | 6.01 |
 
-Cells in brackets get a warning before the job starts. None of the other 163 is under 2; the lowest is 3.82. Before rations, a finer
+Cells in brackets get a warning before the job starts. None of the other 154 is under 2; the lowest is 3.83. Before rations, a finer
 grid of small jobs (4 to 64 workers, 10 to 200 samples each, four seeds, 24 epochs) had 812 without a warning; the lowest was 2.71.
 Before sorted lanes and keepsakes, seven cells run on real processes (`--bench`) matched to 0.01, but for one bracketed cell that did better than planned (2.95 against 2.81).
 
