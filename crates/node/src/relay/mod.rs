@@ -270,7 +270,7 @@ impl Relay {
         let mut held = gathering || self.audience.is_swamped(now);
         while let Some(Parcel { sender, cargo, .. }) = self.wire.take_crossed(now, held) {
             match cargo {
-                Cargo::Burst { envelope: Envelope { to, purpose, .. }, message } => {
+                Cargo::Burst { envelope: Envelope { to, purpose, .. }, message, .. } => {
                     if let Some(feeder) = self.senders.get_mut(&sender).filter(|_| purpose != Purpose::Repair)
                     {
                         feeder.forwarded_bytes += message.len() as u64;

@@ -28,7 +28,7 @@ pub struct Parcel {
 }
 
 pub enum Cargo {
-    Burst { envelope: Envelope, message: Bytes },
+    Burst { envelope: Envelope, message: Bytes, link_bytes: u64 },
     Fetched { ticket: u64 },
     Repaired { asker: Address, block: BlockId },
 }
@@ -39,16 +39,17 @@ impl Cargo {
         let (prefix, body) = message.split_first_chunk::<LENGTH_BYTES>().ok_or(Malformed("burst"))?;
         let is_frames = matches!(message::decode_head(body), Ok((FromRelay::Frames, _)));
         if is_frames && message::body_length(*prefix)? == body.len() {
-            Ok(Self::Burst { envelope, message })
+            // A broadcast counts once, with all that its sender says about it.
+            let link_bytes = (message.len() + envelope.link_bytes()) as u64;
+            Ok(Self::Burst { envelope, message, link_bytes })
         } else {
             Err(Malformed("burst"))
         }
     }
 
-    /// A broadcast counts once, with all that its sender says about it.
     fn link_bytes(&self) -> u64 {
         match self {
-            Self::Burst { envelope, message } => (message.len() + envelope.link_bytes()) as u64,
+            Self::Burst { link_bytes, .. } => *link_bytes,
             Self::Fetched { .. } | Self::Repaired { .. } => 0,
         }
     }
@@ -139,7 +140,7 @@ impl Wire {
     pub fn withdraw_stream(&mut self, sender: LinkId) -> u64 {
         let mut bytes = 0;
         self.parcels.retain(|parcel| match &parcel.cargo {
-            Cargo::Burst { envelope, message }
+            Cargo::Burst { envelope, message, .. }
                 if (parcel.sender, envelope.purpose) == (sender, Purpose::Stream) =>
             {
                 bytes += message.len() as u64;

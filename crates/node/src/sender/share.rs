@@ -36,13 +36,16 @@ pub struct Share {
 }
 
 impl Share {
-    /// Keeps the last share's scheme if it can, for the sake of its caches.
+    /// Keeps the last share's scheme, with its caches, and its addresses, if the members are the same.
     pub fn new(goal: Goal, members: Membership, spec: &JobSpec, last: Option<Share>) -> Self {
-        let kept = last.filter(|last| last.members == members).map(|last| last.scheme);
+        let (scheme, addresses) = match last.filter(|last| last.members == members) {
+            Some(last) => (last.scheme, last.addresses),
+            None => (reshuffle_plan::scheme(spec, &members), AddressBook::new(&members)),
+        };
         Self {
             goal,
-            addresses: AddressBook::new(&members),
-            scheme: kept.unwrap_or_else(|| reshuffle_plan::scheme(spec, &members)),
+            addresses,
+            scheme,
             sizes: spec.sizes.clone(),
             map: StorageMap::new(members.count(), spec.sizes.clone()),
             map_bytes: (vec![0; members.count() as usize], 0),
