@@ -128,10 +128,13 @@ fn huge_samples(sizes: &SizeProfile, workers: f64) -> Option<Caveat> {
 mod tests {
     use super::*;
 
+    fn ring(sizes: SizeProfile) -> JobSpec {
+        JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] }
+    }
+
     fn of(workers: u32, samples: u32, size: u64, disk: Option<u64>) -> Option<Caveat> {
         let sizes = SizeProfile::of(samples, |_| size);
-        let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
-        caveat(&spec, KeyBytes { first: 5.0, later: 5.0 }, workers, disk)
+        caveat(&ring(sizes), KeyBytes { first: 5.0, later: 5.0 }, workers, disk)
     }
 
     #[test]
@@ -160,8 +163,7 @@ mod tests {
     fn disks_that_only_just_hold_a_corpus_of_tiny_uneven_samples_are_warned_of() {
         let of_three = |scale: u64, disk| {
             let sizes = SizeProfile::of(120, |sample| u64::from(1 + sample) * scale);
-            let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
-            caveat(&spec, KeyBytes { first: 33.0, later: 33.0 }, 3, disk)
+            caveat(&ring(sizes), KeyBytes { first: 33.0, later: 33.0 }, 3, disk)
         };
         assert!(matches!(of_three(1, None), Some(Caveat::TinySlices { .. })));
         assert_eq!((of_three(1, Some(1 << 20)), of_three(100, None)), (None, None));
@@ -172,8 +174,7 @@ mod tests {
     fn a_few_heavy_samples_among_many_light_ones_are_warned_of() {
         let with_heavy = |heavy: u32| {
             let sizes = SizeProfile::of(200, |sample| if sample < 200 - heavy { 100 } else { 45_000 });
-            let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
-            caveat(&spec, KeyBytes::default(), 4, None)
+            caveat(&ring(sizes), KeyBytes::default(), 4, None)
         };
         assert!(matches!(with_heavy(20), Some(Caveat::FewHeavySamples { .. })));
         assert_eq!(with_heavy(80), None);
