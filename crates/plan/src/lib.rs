@@ -26,7 +26,9 @@ pub use membership::{Membership, MembershipError};
 pub use needs::{Broadcast, Needs, StorageMap, Stream, Wanted, bits, peel};
 pub use pace::Pace;
 pub use permutation::{Key, Permutation};
-pub use scheme::{Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme};
+pub use scheme::{
+    Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme, chain,
+};
 pub use sizes::SizeProfile;
 
 /// A sample's rank when the corpus is sorted by size, with ties broken by a hash of the key.

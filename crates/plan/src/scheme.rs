@@ -89,7 +89,7 @@ pub(crate) fn distinct(workers: impl IntoIterator<Item = WorkerIx>) -> SmallVec<
 }
 
 /// Packets from which any one of a group's samples yields all the others.
-pub(crate) fn chain(samples: usize) -> impl Iterator<Item = Mask> {
+pub fn chain(samples: usize) -> impl Iterator<Item = Mask> {
     (1..samples).map(|link| 0b11 << (link - 1))
 }
 

@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use reshuffle_plan::{Label, MAX_GROUP_SAMPLES, Mask, bits, peel};
+use reshuffle_plan::{Label, MAX_GROUP_SAMPLES, Mask, bits, chain, peel};
 use smallvec::SmallVec;
 
 use crate::{
@@ -145,10 +145,6 @@ impl Header {
             && self.packets.iter().all(|&packet| packet != 0 && u64::from(packet) >> samples == 0)
             && self.stripe < self.stripes()
     }
-}
-
-fn chain(samples: usize) -> impl Iterator<Item = Mask> {
-    (1..samples).map(|link| 0b11 << (link - 1))
 }
 
 fn sum(samples: usize) -> impl Iterator<Item = Mask> {
