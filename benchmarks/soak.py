@@ -73,7 +73,7 @@ def train(path, samples, tell, leaving, loaders):
 
         from reshuffle.torch import Dataset
 
-        dataset = Dataset(path, tail="uneven", release=True, timeout=0.5)
+        dataset = Dataset(path, tail="uneven", discard=True, timeout=0.5)
         options = {"persistent_workers": loaders == "persistent", "multiprocessing_context": "fork"}
         loader = DataLoader(dataset, batch_size=16, num_workers=2, collate_fn=list, **options)
     while True:

@@ -2,7 +2,7 @@
 
 **The problem.** A DataLoader forks whenever it likes, and a worker may restart, on a wiped disk, under a reading
 trainer. A connection inherited by a fork interleaves two conversations. A lock inherited while another thread holds
-it is never released. A descriptor of the lease file outlives a wipe and shows the old lease for ever, and one of the
+it is never unlocked. A descriptor of the lease file outlives a wipe and shows the old lease for ever, and one of the
 data file keeps a whole slice of deleted bytes on the disk, outside the worker's budget.
 
 **Options.** The first plan was one connection behind a mutex, dropped when the process id changes, and descriptors
@@ -65,7 +65,7 @@ tight disk nor a timer. One bad stretch holds hundreds of tiny samples, and ther
 
 - Bad bytes were found only as the trainer got to them. Now finding one has the worker hash the same window ahead.
 - Handing a slice over stopped at the first bad record, because a lazy iterator was collected into an `Option`.
-- With `--release`, each of the storm's two local ranks releases what the other has yet to read. That is a misuse, and released samples
+- With `--discard`, each of the storm's two local ranks discards what the other has yet to read. That is a misuse, and discarded samples
   were left out of the window. Now a read of one brings those in the next 256 KiB, which is cheaper than a round.
 
 The longest epochs, one run each on a busy 32-core VM, with `make faults ARGS='--only storm --samples 20000 ...'`:
@@ -73,9 +73,9 @@ The longest epochs, one run each on a busy 32-core VM, with `make faults ARGS='-
 | | before | the first mended | all three |
 |---|---|---|---|
 | `--seed 1 --sample-size 100` | 25.7, 15.3, 12.7 s | 15.0, 10.0, 8.9 s | 3.1, 2.8, 2.4 s |
-| `--seed 2 --sample-size 300 --disk 2000000 --release` | 43.3, 43.2, 40.2 s | | 5.3, 5.0, 3.7 s |
+| `--seed 2 --sample-size 300 --disk 2000000 --discard` | 43.3, 43.2, 40.2 s | | 5.3, 5.0, 3.7 s |
 
-What is left is mostly the faults' own length. Released samples of over 128 KiB still take a round each.
+What is left is mostly the faults' own length. Discarded samples of over 128 KiB still take a round each.
 
 **A timeout must name somebody.** With a floor of 0.2 s and then 0.5 s on timeouts, `epoch(t, timeout=0)` named nobody: the
 worker's next heartbeat tells the master that a trainer is waiting, and only then does the answer come back. Now a timeout

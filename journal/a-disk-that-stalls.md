@@ -73,7 +73,7 @@ side information that was trained on long ago. Half of what a stream brings is n
 | **keep those copies in memory, as if still on their way** | Chosen. They count as missing, so nothing that is reported changes its meaning, and all that is written is still synced by the release. |
 
 They are written one for each sample of the next stream, whose horizon leaves their room free. A worker does this only in an epoch
-in which a sync was slow, and only while its trainers wait or release samples. So a disk whose syncs are quick sees no change; one under 240 workers seldom is that.
+in which a sync was slow, and only while its trainers wait or discard samples. So a disk whose syncs are quick sees no change; one under 240 workers seldom is that.
 
 To have the stall on demand, I put `bench` in a block I/O control group and switched `blkio.throttle.write_bps_device` between a fast rate for 17 s and
 a slow one for 10. The job was half the scaled one (`--workers 120 --samples 28800 --rate 400Mbit`), and rates are given for the whole: 1,200 MB/s when fast.

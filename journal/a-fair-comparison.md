@@ -43,13 +43,13 @@ keepsakes (`History::room`). Each was tried by a small edit, with seeds 1 to 3:
 |---|---|---|---|
 | mean period, s | 2.505 / 2.499 / 2.496 | 2.464 / 2.455 / 2.452 | 2.468 / 2.461 / 2.462 |
 | over the peer's 9.90 s | 0.252 | 0.248 | 0.249 |
-| mean wait with `--train-s 3 --release`, ms | 2 / 2 / 2 | 23 / 30 / 64 | 39 / 44 / 12 |
-| syncs in a run; the same with `--release` | 3,020; 5,900 | 3,194; 6,940 | 3,226; 6,760 |
+| mean wait with `--train-s 3 --discard`, ms | 2 / 2 / 2 | 23 / 30 / 64 | 39 / 44 / 12 |
+| syncs in a run; the same with `--discard` | 3,020; 5,900 | 3,194; 6,940 | 3,226; 6,760 |
 | period in that one run, under `strace` at load 120, s | 2.80 | 2.94 | 2.89 |
 | planned gain, 1,000 samples a worker, sigma 1; sigma 2 | 5.98; 5.45 | 6.07; 5.46 | 6.09; 5.51 |
 
 Either would just pass the line on a calm machine. Neither was taken. They buy 1.6% of the bytes with the room in which a worker writes
-before it frees, so it syncs more often, trainers that release begin to wait, and in the one run with slow syncs the period grew.
+before it frees, so it syncs more often, trainers that discard begin to wait, and in the one run with slow syncs the period grew.
 Nor would the aim be met in earnest: in a long job this peer settles at 0.474 passes, where we would take 0.32 either way.
 
 **Streaming's settings.** Its global shuffle cost 0.89, 1.70, 3.36 and 6.64 passes at 1, 2, 4 and 8 samples a shard. We

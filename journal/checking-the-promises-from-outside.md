@@ -122,7 +122,7 @@ No trainer ever got a wrong slice or a wrong byte. These were wrong:
 
 ## Left as it is
 
-- One run (`--scheme uncoded --seed 107 --passes 2 --release --disk 1500000 --train-s 0.3`) fell to three members, whose slices no
+- One run (`--scheme uncoded --seed 107 --passes 2 --discard --disk 1500000 --train-s 0.3`) fell to three members, whose slices no
   longer fitted `--disk`. They exited with the line for a disk that is too small. That is as documented, but an eviction can
   thus stop healthy workers. Waiting and complaining would be kinder.
 - A peer that first sends a valid message can still hold 32 MB on each link. Beyond loopback it needs the job's credentials.
@@ -131,10 +131,10 @@ No trainer ever got a wrong slice or a wrong byte. These were wrong:
 
 On one 32-core VM under a load of 30 to 50, 48 runs of `--passes 2` (seeds 10 to 57) went over all four schemes, spares of 0 to 5,
 small and whole-corpus disks, 5 to 5,000 samples and losses of up to 20%, with no breach. Another 25 (seeds 100 to 124) added
-`--release`, a standby master, samples of 6 MB and 20 workers; only the one above failed. A worker on a tmpfs of 8 MB that was
+`--discard`, a standby master, samples of 6 MB and 20 workers; only the one above failed. A worker on a tmpfs of 8 MB that was
 filled before, during and after a restart delivered every epoch once it had room for 1.4 slices.
 
-With the drills and the power cuts, 27 more (seeds 10 to 36) went over the four schemes, `--release`, `--standby`, small disks and samples of
+With the drills and the power cuts, 27 more (seeds 10 to 36) went over the four schemes, `--discard`, `--standby`, small disks and samples of
 300 B to 300 kB, with no breach. The drills alone passed 24 times of 24 with eight runs at once on two cores.
 
 ## A file system smaller than the budget

@@ -38,11 +38,11 @@ Keepsakes are left out above 24 workers or 20,000,000 samples, and for samples u
 - A lost keepsake was fetched plain, since no group offered it. Disks of 2.6 slices fell from 5.51 to 4.43. Now its group offers
   it, and the sender falls back to the chain of two packets: 5.58.
 - The idle room had not been idle for trainers that take their time: it held the next epoch's prefetch. So keepsakes now make
-  way when trainers have held a slice for two seconds and released none of it. Such a job sends about what it did before.
+  way when trainers have held a slice for two seconds and discarded none of it. Such a job sends about what it did before.
 
       reshuffle bench --workers 8 --samples 8000 --sample-size 16000 --rate 80Mbit --epochs 15 --train-s 5
 
-| gain, and usual wait | no training | 5 s, slice kept | 5 s, `--release` |
+| gain, and usual wait | no training | 5 s, slice kept | 5 s, `--discard` |
 |---|---|---|---|
 | no keepsakes | 5.51, 1.9 s | 5.51, 0.3 s | 5.51, 0 s |
 | always kept (4f350ca) | 7.07, 1.5 s | 7.07, 1.3 s | 7.07, 0 s |

@@ -11,12 +11,12 @@ The link should work while trainers train, but a broadcast is only cheap if *all
 2. **Send at once, and let full workers drop.** Each dropped copy comes back as a plain send at six times the price.
    With the default disk nearly everything would be dropped. Not built.
 3. **Prefetch all or nothing**, when the disk has room for the whole step. It serves a disk of 4 slices. It does
-   nothing for a trainer that releases samples as it reads, whose room appears only gradually.
+   nothing for a trainer that discards samples as it reads, whose room appears only gradually.
 4. **A horizon.** The stream has a fixed order, cut into 1,024 segments. A worker knows which of its arrivals falls
    in which, what each adds and what it frees, so it can name the first segment that would not fit. The master hands out
    segments up to the least of these. Options 1 and 3 fall out as special cases.
 
-On paper, option 4 only just fits a disk of 3 slices. Having released a share f of its slice, a worker has room for a
+On paper, option 4 only just fits a disk of 3 slices. Having discarded a share f of its slice, a worker has room for a
 share (0.05 + 0.5 f) / (0.75 - 0.25 f) of the stream: 48% at half way, 95% at nine tenths. The link needs 76% of a
 15 s epoch, and the unluckiest of 240 workers sets the pace. The estimate was a wait of about 0.3 s.
 
@@ -26,7 +26,7 @@ Measured on the scaled job with 15 s of training an epoch
 | disk | worst wait | gain |
 |---|---|---|
 | 3 slices, kept until the next request (one run of 4 epochs, 8 cores) | 11.17 s | 6.30 |
-| 3 slices, `--release` (three runs, 8 cores) | 0.45, 0.32, 0.45 s | 6.29 to 6.30 |
+| 3 slices, `--discard` (three runs, 8 cores) | 0.45, 0.32, 0.45 s | 6.29 to 6.30 |
 | 4 slices, `--disk 120MB` (one run of 5 epochs, 32 cores) | 0.00 s | 6.30 |
 
 So here bytes and wait do not trade: prefetching changes when bytes cross, not how many. They trade only when
@@ -45,7 +45,7 @@ with plain bit reversal alone. Its bytes need 1.35 s. That is one run each, so t
 
 - Plain bit reversal lost 1.5% of the gain at sigma 2, where single samples are a good part of a slice. So samples of over 32
   times the mean size still go first, for at most a quarter of the stream.
-- The horizon does not suffer. With 48 workers, `--release` and training 1.3 times the link's time, equal sizes waited at most
+- The horizon does not suffer. With 48 workers, `--discard` and training 1.3 times the link's time, equal sizes waited at most
   0.01 s before and after. With sigma 1 the mean wait was 0.09 s before and 0.13 s after, of 4.3 s (worst 0.32 and 0.48 s).
 
 ## Who is waited for
@@ -114,7 +114,7 @@ So where luck is very uneven, the wait is bought with bytes, and the last three 
 
 On processes, with stores in memory, four jobs at a time on 8 cores of a busy machine:
 
-    reshuffle bench --workers 240 --samples 57600 --sample-size 16000 --rate 103Mbit --epochs 13 --train-s 15 --release --seed 0
+    reshuffle bench --workers 240 --samples 57600 --sample-size 16000 --rate 103Mbit --epochs 13 --train-s 15 --discard --seed 0
 
 | | worst wait of each seed, s | gain |
 |---|---|---|
@@ -137,7 +137,7 @@ So I tried it on [a disk made to stall](a-disk-that-stalls.md#so-not-all-of-them
 |---|---|---|---|
 | a margin of 5% | 1.63 | 5 | 6.26 |
 | 12% | 0.90 | 0 | 6.24 |
-| 5%, and copies are postponed while trainers release | 1.21 | 1 | 6.26 |
+| 5%, and copies are postponed while trainers discard | 1.21 | 1 | 6.26 |
 | **both**, three seeds, a little later | 1.18, 1.36, 1.52 | 1, 2, 3 | 6.25 |
 
 The last row's three jobs were late in the same epochs, which points at the machine, so it does not show that both together are better. I kept both since each adds slack for

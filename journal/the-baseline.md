@@ -53,7 +53,7 @@ At `9b70aa8`, on one idle machine of 32 cores, with seeds from 11 up that nothin
 |---|---|---|---|
 | `SCALED`, three runs | 6.295 | worst periods 11.49, 11.49, 11.82 s; `plan` is off by 0.003% | 6.15; 12.0 s; 2% |
 | the same on 8 of the cores, one run | 6.295 | worst period 11.71 s | |
-| `SCALED --train-s 15 --release`, 7 epochs, three runs | 6.27 | worst wait 0.002 s | 1 s |
+| `SCALED --train-s 15 --discard`, 7 epochs, three runs | 6.27 | worst wait 0.002 s | 1 s |
 | `SCALED --train-s 15 --disk 120MB`, 6 epochs, one run | 6.30 | worst wait 0.002 s | 1 s |
 | `SCALED --scheme lookahead`, 6 epochs, one run | 4.81 | worst period 15.09 s | 4.5 |
 | `--workers 240 --samples 240000 --sample-size 16000 --sigma 1 --rate 427Mbit --epochs 6`, one run | 6.14 | worst period 11.87 s, where the bytes need 11.67 | 5.3 |
@@ -120,7 +120,7 @@ At `96e4849`, three runs each on three machines of 8 cores, with seeds 1 to 3, u
 | `--workers 1000 --samples 120000 --sample-size 32000 --rate 426.67Mbit --epochs 9` | 6.30 | median 11.88 to 11.98 s, worst 12.07; up in 1.5 to 1.8 s; worker 11 MB, master 21 MB |
 | `--workers 240 --samples 240000 --sample-size 16000 --sigma 1 --rate 427Mbit --epochs 7` | 6.13 | median 12.17 to 12.25 s, worst 12.34, where the bytes need 11.7; it was 14.3 to 14.5 s at `717252a` |
 | `SCALED --scheme lookahead`, 5 epochs | 4.81 to 4.82 | median 15.3 to 15.4 s, worst 15.5 |
-| `SCALED --train-s 15 --release`, 7 epochs | 6.23 to 6.25; 6.14 to 6.17 over 13 epochs at `8b1d90b` | worst waits of 0.22, **1.05** and under 0.01 s; 15 of 18 under 0.1 s |
+| `SCALED --train-s 15 --discard`, 7 epochs | 6.23 to 6.25; 6.14 to 6.17 over 13 epochs at `8b1d90b` | worst waits of 0.22, **1.05** and under 0.01 s; 15 of 18 under 0.1 s |
 | `SCALED --train-s 15 --disk 120MB`, 7 epochs, a quarter of the stores on a second file system for want of room | 6.30 | worst wait 0.01 s |
 | `--workers 240 --samples 57600 --sample-size 32000 --rate 205Mbit --epochs 6 --first-epoch 1000`, one run at `717252a` | 6.28 | 11.62 s, worst 11.63 |
 | `--workers 240 --samples 18000000 --sample-size 64 --epochs 3` | 2.65 | 24.3 to 32.4 s; the first epoch 77 to 89 s (58 to 75 s on other machines at `8b1d90b` and `40755d5`); master 11 MB, 6 files a worker |

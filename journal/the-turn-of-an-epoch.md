@@ -48,11 +48,11 @@ A sender may be speaking for a master that is long gone, so a relay believes it 
 
 ## A wait that mixing the stream made worse
 
-With trainers that release samples as they read, the worst wait rose from 0.45 to 1.05 s once lanes were mixed along the stream. The
+With trainers that discard samples as they read, the worst wait rose from 0.45 to 1.05 s once lanes were mixed along the stream. The
 lanes that need most room for a byte had come last, which was bad for the disk and good for the horizon. The unluckiest worker sets
 the pace, so late in a stream the master came to overrun the tightest 1 in 32, by at most a 24th of the stream.
 
-`reshuffle bench --workers 240 --samples 57600 --sample-size 12500 --rate 162Mbit --epochs 9 --train-s 7.5 --release`, eight seeds
+`reshuffle bench --workers 240 --samples 57600 --sample-size 12500 --rate 162Mbit --epochs 9 --train-s 7.5 --discard`, eight seeds
 on 8-core VMs, stores in memory (7 epochs for the last row):
 
 | | mean wait | worst | gain |
@@ -69,7 +69,7 @@ At full size the worst waits of three seeds were 0.60, 0.61 and 0.79 s.
 more, and nothing changed at all. A worker that is overrun gives up a copy, its horizon moves on, and others become the tightest few: "a few, by
 a little" was a ratchet with no bound. All that counted was where in the stream it began, and the wait had been made before that, around the middle.
 
-The bound now lies with the worker, which alone knows what it has lost. If its trainers release samples, it counts a *leeway* as room, less
+The bound now lies with the worker, which alone knows what it has lost. If its trainers discard samples, it counts a *leeway* as room, less
 what it has already given up. The master simply keeps to the least horizon. The leeway goes with the square root of the slice's length, as chance does, so it
 is 11 samples of 240 and 190 of 75,000. The same job, with two seeds of 9 epochs:
 
@@ -86,5 +86,5 @@ is 11 samples of 240 and 190 of 75,000. The same job, with two seeds of 9 epochs
 
 The overrun from 31% is the best row, for this one ratio of training time to link time. But it is on the edge of a cliff, and once begun it runs at the
 link's speed however slow the trainers are: with twice the training, even from half way it cost an epoch 3.6% for no gain in wait, where a leeway of 0.6 cost
-1.5%. It also ran over workers that had some spare disk and released nothing. **A leeway of 0.7 was kept**; the overrun was last in 40755d5.
+1.5%. It also ran over workers that had some spare disk and discarded nothing. **A leeway of 0.7 was kept**; the overrun was last in 40755d5.
 The leeway has since [come to depend on the pace](how-far-the-link-may-run-ahead.md#leeway-only-when-the-stream-is-late).

@@ -60,7 +60,7 @@ So after 16 such syncs in an epoch a worker gives up enough copies to leave 1/12
 | after | 154 | 402 | 565, cut off in the last epoch |
 | link bytes in an epoch, at worst | the same | 3% more | 1% more |
 
-Samples of over 16 KiB still cost a sync each there. So, less often, does a full disk whose trainers release as they read.
+Samples of over 16 KiB still cost a sync each there. So, less often, does a full disk whose trainers discard as they read.
 
 ## What did not help, and what is left
 

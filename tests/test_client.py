@@ -238,29 +238,29 @@ def test_bad_records_are_all_found_at_one_asking(up, corpus):
         assert contents(again.result()["w0"]) == {key: corpus[key] for key in part.keys}
 
 
-def test_releasing_samples_does_not_spoil_later_epochs(up, corpus):
+def test_discarding_samples_does_not_spoil_later_epochs(up, corpus):
     cluster = up(3)
     for epoch in range(4):
         got = {}
         for part in cluster.epoch(epoch).values():
             got |= contents(part)
-            part.release(0, -1)
-            part.release(range(1, len(part) - 1))
+            part.discard(0, -1)
+            part.discard(range(1, len(part) - 1))
         assert got == corpus
 
 
-def test_a_released_sample_is_fetched_again_if_read(up, corpus):
+def test_a_discarded_sample_is_fetched_again_if_read(up, corpus):
     cluster = up(4)
     parts = cluster.epoch(0)
     for part in parts.values():
-        part.release(range(len(part)))
+        part.discard(range(len(part)))
     wait_until(lambda: cluster.status()["next"]["link_bytes"] > 0, "the link has turned to epoch 1")
     reopened = pickle.loads(pickle.dumps(parts["w1"]))
     restarted = cluster.connect("w2").epoch(0, PATIENCE_S)
     assert contents(parts["w0"]) | contents(reopened) | contents(restarted) | contents(parts["w3"]) == corpus
 
 
-def test_small_released_samples_are_fetched_ahead_of_a_trainer_that_reads_them(up, corpus):
+def test_small_discarded_samples_are_fetched_ahead_of_a_trainer_that_reads_them(up, corpus):
     cluster = up(4, "--scheme", "uncoded", "--disk", 150_000)
     part = cluster.epoch(0)["w0"]
     coming = set(map(json.loads, cluster.command("slice", "--epoch", 1, "--worker", "w0").splitlines()))
@@ -268,8 +268,8 @@ def test_small_released_samples_are_fetched_ahead_of_a_trainer_that_reads_them(u
     def holds_just(keys):
         return cluster.worker_status("w0")["disk_used_bytes"] == sum(len(corpus[key]) for key in keys)
 
-    part.release(range(len(part)))
-    wait_until(lambda: holds_just(coming), "the released samples are gone")
+    part.discard(range(len(part)))
+    wait_until(lambda: holds_just(coming), "the discarded samples are gone")
     first = next(position for position, key in enumerate(part.keys) if key not in coming)
     reopened = pickle.loads(pickle.dumps(part))  # the old handle would find the bytes where they were
     assert reopened[first] == corpus[part.keys[first]]

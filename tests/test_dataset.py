@@ -60,7 +60,7 @@ def test_a_loader_follows_set_epoch(up, corpus, options):
 def test_local_ranks_share_a_slice_and_account_for_the_tail(up, corpus, tail, lengths):
     cluster = up(2)
     ranks = [
-        dataset_on(cluster, worker, tail, local=(rank, 3), release=True)
+        dataset_on(cluster, worker, tail, local=(rank, 3), discard=True)
         for worker in cluster.workers
         for rank in range(3)
     ]

@@ -191,7 +191,7 @@ def test_starting_jumping_and_going_back_cost_one_pass(up, larger, scheme):
         assert parts["w1"].keys == list(map(json.loads, printed.splitlines()))
         # With room made, all of the next epoch comes, so that what is abandoned is known from outside.
         for part in parts.values():
-            part.release(range(len(part)))
+            part.discard(range(len(part)))
         status = at_rest(cluster, lambda status: all(worker["ready"] for worker in status["workers"]))
         jump = status["epochs"][-1]
         assert 0.98 * fetched_in_vain <= jump["abandoned_bytes"] <= fetched_in_vain
@@ -289,28 +289,28 @@ def test_what_a_dead_relay_carried_for_a_skipped_epoch_is_abandoned_too(up, larg
     assert figures(cluster, "abandoned_bytes")[-1] == pytest.approx(status["next"]["link_bytes"], rel=0.02)
 
 
-@pytest.mark.parametrize(("slices", "release"), [(4.3, False), (3.1, True)])
-def test_the_next_epoch_arrives_while_trainers_train(up, larger, slices, release):
+@pytest.mark.parametrize(("slices", "discard"), [(4.3, False), (3.1, True)])
+def test_the_next_epoch_arrives_while_trainers_train(up, larger, slices, discard):
     folder, corpus, corpus_bytes = larger
     cluster = up(8, "--disk", int(slices * corpus_bytes / 8), corpus=folder)
     for epoch in range(6):
         parts = cluster.epoch(epoch)
-        if release:
+        if discard:
             assert_whole(parts, corpus)
             for part in parts.values():
-                part.release(range(len(part)))
+                part.discard(range(len(part)))
         wait_until(lambda: all(worker["ready"] for worker in cluster.status()["workers"]), "all is fetched")
-        if not release:
+        if not discard:
             assert_whole(parts, corpus)
     assert max(figures(cluster, "link_bytes")[1:]) <= corpus_bytes / 4
 
 
-def test_a_released_sample_can_still_be_read_at_the_cost_of_a_resend(up, larger):
+def test_a_discarded_sample_can_still_be_read_at_the_cost_of_a_resend(up, larger):
     folder, corpus, _ = larger
     cluster = up(8, corpus=folder)
     parts = cluster.epoch(0)
     for part in parts.values():
-        part.release(range(len(part)))
+        part.discard(range(len(part)))
     wait_until(lambda: all(worker["ready"] for worker in cluster.status()["workers"]), "all is fetched")
     parts["w0"] = cluster.connect("w0").epoch(0, PATIENCE_S)
     assert_whole(parts, corpus)
@@ -323,7 +323,7 @@ def test_trainers_that_all_go_back_spoil_no_later_epoch(up, larger, workers_die)
     folder, corpus, corpus_bytes = larger
     cluster = up(12, corpus=folder)
     for part in cluster.epoch(0).values():
-        part.release(range(len(part)))
+        part.discard(range(len(part)))
     at_rest(cluster, lambda status: all(worker["ready"] for worker in status["workers"]))
     for name in cluster.workers if workers_die else []:
         cluster.kill(name)

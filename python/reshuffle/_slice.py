@@ -119,14 +119,14 @@ class Slice(_ByPosition[bytes]):
         """Names this slice to its worker; see `reopen`."""
         return self._native.lease
 
-    def release(self, *positions: SupportsIndex | Iterable[SupportsIndex]) -> None:
+    def discard(self, *positions: SupportsIndex | Iterable[SupportsIndex]) -> None:
         """Lets the worker use these samples' room to fetch the next epoch early.
 
-        Takes positions or iterables of them: `part.release(7)`, `part.release(range(100))`. Release only
+        Takes positions or iterables of them: `part.discard(7)`, `part.discard(range(100))`. Discard only
         what no local rank will read again in this epoch, since it would have to cross the link anew.
         """
         groups = (group if isinstance(group, Iterable) else [group] for group in positions)
-        self._native.release([self._position(index) for group in groups for index in group])
+        self._native.discard([self._position(index) for group in groups for index in group])
 
     def _fetch(self, position: int) -> bytes:
         return self._native.read(position)

@@ -30,7 +30,7 @@ class Job:
 
 
 class Worker:
-    """Made by `connect`. Blocking calls release the GIL, obey Ctrl-C and ride out the worker's restart."""
+    """Made by `connect`. Blocking calls give up the GIL, obey Ctrl-C and ride out the worker's restart."""
 
     def __init__(self, socket: str, local_rank: int, local_ranks: int) -> None:
         if not 0 <= local_rank < local_ranks <= MAX_LOCAL_RANKS:

@@ -81,7 +81,7 @@ def storm(args, folder):
     settings = {"scheme": args.scheme, "spare": args.spare, "disk": args.disk}
     with recorded_job(folder, corpus, args.workers + 1, flags, args.standby, **settings) as job:
         job.change_members("remove", job.cluster.workers[-1])
-        job.start_trainers(["--train-s", args.train_s, *(["--release"] if args.release else [])])
+        job.start_trainers(["--train-s", args.train_s, *(["--discard"] if args.discard else [])])
         torment(job, random.Random(args.seed), args.passes)
     lines = read_lines(records.iterdir())
     constants = ["--scheme", args.scheme, "--seed", args.seed, "--spare", args.spare]
@@ -116,7 +116,7 @@ def parse(argv=None):
     group.add_argument("--rate", default="120Mbit")
     group.add_argument("--loss", type=float, default=0.02)
     group.add_argument("--train-s", type=float, default=0.05)
-    group.add_argument("--release", action="store_true", help="trainers release what they have read")
+    group.add_argument("--discard", action="store_true", help="trainers discard what they have read")
     return parser.parse_args(argv)
 
 

@@ -38,9 +38,9 @@ class Record:
 
 
 class Trainer:
-    def __init__(self, socket, record, rank=0, ranks=1, release=False):
+    def __init__(self, socket, record, rank=0, ranks=1, discard=False):
         self.worker = reshuffle.connect(socket, local_rank=rank, local_ranks=ranks, timeout=None)
-        self.record, self._release = record, release
+        self.record, self._discard = record, discard
         self.name = self.worker.name()
         self._who = {"worker": self.name, "rank": rank, "ranks": ranks}
         self._part = None
@@ -59,8 +59,8 @@ class Trainer:
         try:
             for position, sample in enumerate(part):
                 hashes.append(hashlib.sha256(sample).hexdigest()[:32])
-                if self._release:
-                    part.release(position)
+                if self._discard:
+                    part.discard(position)
                 time.sleep(seconds / len(part))
         except reshuffle.Error as error:
             self.note("read", **release, hashes=hashes, stopped_by=type(error).__name__)
@@ -122,9 +122,9 @@ def main():
     parser.add_argument("--train-s", type=float, default=0.0, help="spreads an epoch's reads over this long")
     parser.add_argument("--rank", type=int, default=0)
     parser.add_argument("--ranks", type=int, default=1)
-    parser.add_argument("--release", action="store_true", help="release each sample once it is read")
+    parser.add_argument("--discard", action="store_true", help="discard each sample once it is read")
     args = parser.parse_args()
-    trainer = Trainer(args.socket, Record(args.record), args.rank, args.ranks, args.release)
+    trainer = Trainer(args.socket, Record(args.record), args.rank, args.ranks, args.discard)
     trainer.follow_job(args.first, args.first + args.epochs - 1, args.train_s)
 
 

@@ -26,10 +26,10 @@ const MAX_LOCATES: u32 = 8;
 /// Grows with each attempt, so that a worker has time to notice that its file was deleted.
 const LOCATE_PAUSE: Duration = Duration::from_millis(50);
 
-/// A release is only advice, so it never holds a trainer up for long.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A discard is only advice, so it never holds a trainer up for long.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
-const POSITIONS_PER_RELEASE: usize = 16_384;
+const POSITIONS_PER_DISCARD: usize = 16_384;
 
 #[derive(Debug)]
 pub struct Slice {
@@ -155,12 +155,12 @@ impl Slice {
 
     /// Tells the worker that no local trainer will read these positions again in this epoch, so that it
     /// may use their room for the next. A worker that is down misses this, which costs only that room.
-    pub fn release(&self, positions: impl IntoIterator<Item = usize>) -> Result<(), ClientError> {
+    pub fn discard(&self, positions: impl IntoIterator<Item = usize>) -> Result<(), ClientError> {
         let checked = positions.into_iter().map(|position| self.entry(position).map(|_| position as u32));
-        for batch in checked.collect::<Result<Vec<_>, _>>()?.chunks(POSITIONS_PER_RELEASE) {
-            let request = Request::Release { lease: self.header.lease, positions: batch.into() };
+        for batch in checked.collect::<Result<Vec<_>, _>>()?.chunks(POSITIONS_PER_DISCARD) {
+            let request = Request::Discard { lease: self.header.lease, positions: batch.into() };
             let on_wait = &mut keep_waiting;
-            if !Exchange::new(&self.socket, "a release".into(), Some(RELEASE_TIMEOUT), on_wait).tell(&request)
+            if !Exchange::new(&self.socket, "a discard".into(), Some(DISCARD_TIMEOUT), on_wait).tell(&request)
             {
                 break;
             }

@@ -174,14 +174,14 @@ fn a_wait_can_be_interrupted_while_the_worker_is_silent() {
 }
 
 #[test]
-fn a_release_reaches_the_worker_and_survives_its_absence() {
+fn a_discard_reaches_the_worker_and_survives_its_absence() {
     let machine = Machine::new();
     let worker = machine.serve(vec![machine.listing(good()), vec![]]);
     let slice = machine.slice();
-    assert!(slice.release([0, 1]).is_err());
-    slice.release([0]).unwrap();
-    assert_eq!(worker.join().unwrap()[1], Request::Release { lease: LEASE, positions: vec![0] });
-    slice.release([0]).unwrap();
+    assert!(slice.discard([0, 1]).is_err());
+    slice.discard([0]).unwrap();
+    assert_eq!(worker.join().unwrap()[1], Request::Discard { lease: LEASE, positions: vec![0] });
+    slice.discard([0]).unwrap();
 }
 
 #[test]

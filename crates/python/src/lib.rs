@@ -1,4 +1,5 @@
-//! `reshuffle._native`: the client's calls, each with the GIL released. python/reshuffle is the public face.
+//! `reshuffle._native`: the client's calls, which give up the GIL while they block. python/reshuffle is the
+//! public face.
 
 use std::{ops::ControlFlow, path::PathBuf, time::Duration};
 
@@ -129,8 +130,8 @@ impl Slice {
         })
     }
 
-    fn release(&self, py: Python, positions: Vec<usize>) -> PyResult<()> {
-        blocking(py, None, |_| self.0.release(positions))
+    fn discard(&self, py: Python, positions: Vec<usize>) -> PyResult<()> {
+        blocking(py, None, |_| self.0.discard(positions))
     }
 
     fn close_files(&self) {

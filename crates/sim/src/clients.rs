@@ -33,7 +33,7 @@ pub struct Folder {
 pub struct TrainerConfig {
     pub worker: usize,
     pub rank: LocalRank,
-    pub releases_as_read: bool,
+    pub discards_as_read: bool,
     pub longest_training: Duration,
     pub folder: Folder,
     pub launcher: Rc<RefCell<Launcher>>,
@@ -110,8 +110,8 @@ impl Trainer {
             positions.push(reading.position);
             (reading.position, reading.locates) = (reading.position + ranks, 0);
         }
-        if self.config.releases_as_read {
-            self.tell(&Request::Release { lease, positions }, out);
+        if self.config.discards_as_read {
+            self.tell(&Request::Discard { lease, positions }, out);
         }
         self.rest_until = now + self.config.longest_training * self.dice.within(1..50) as u32 / 100;
         if reading.position >= reading.header.count {

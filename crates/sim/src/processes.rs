@@ -99,7 +99,7 @@ impl World {
                 let config = TrainerConfig {
                     worker,
                     rank: LocalRank { index, of: scenario.workers[worker].ranks },
-                    releases_as_read: scenario.workers[worker].releases_as_read,
+                    discards_as_read: scenario.workers[worker].discards_as_read,
                     longest_training: scenario.longest_training,
                     folder: self.folders[worker].clone(),
                     launcher: self.launcher.clone(),

@@ -49,7 +49,7 @@ pub struct Scenario {
 pub struct WorkerSetup {
     pub disk_bytes: Option<u64>,
     pub ranks: u16,
-    pub releases_as_read: bool,
+    pub discards_as_read: bool,
 }
 
 impl Scenario {
@@ -68,7 +68,7 @@ impl Scenario {
         let worker = |_| WorkerSetup {
             disk_bytes: None,
             ranks: dice.pick(&[1, 1, 2, 3]),
-            releases_as_read: dice.one_in(3),
+            discards_as_read: dice.one_in(3),
         };
         Self {
             weather: Weather::Calm,

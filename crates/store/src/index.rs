@@ -105,7 +105,7 @@ impl Index {
     fn take_from_run(&mut self, len: u64, cohort: Departure) -> Option<u64> {
         let run = self.cohort_runs.entry(cohort).or_default();
         if run.end - run.start < len {
-            self.space.release(run.start, run.end - run.start);
+            self.space.free(run.start, run.end - run.start);
             *run = 0..0;
             let records = ((self.space.end() / MIN_COHORT_RUNS_A_FILE).min(GROWTH_BYTES) / len).max(1);
             // Records differ in length, so lesser holes go by best fit, or they would all end as scraps.
@@ -127,9 +127,9 @@ impl Index {
 
     /// Makes holes of the room that is set aside.
     pub fn close_runs(&mut self) {
-        self.for_moves.take().into_iter().for_each(|offset| self.space.release(offset, FOR_MOVES_BYTES));
+        self.for_moves.take().into_iter().for_each(|offset| self.space.free(offset, FOR_MOVES_BYTES));
         for run in mem::take(&mut self.cohort_runs).into_values() {
-            self.space.release(run.start, run.end - run.start);
+            self.space.free(run.start, run.end - run.start);
         }
     }
 
@@ -137,7 +137,7 @@ impl Index {
         // Erased even if it was still waiting, since a failed flush may have written it.
         slots.iter().for_each(|slot| _ = self.to_write.remove(slot));
         self.to_erase.extend(slots);
-        self.space.release_all(&slots.iter().map(|slot| (slot.offset(), slot.len())).collect::<Vec<_>>());
+        self.space.free_all(&slots.iter().map(|slot| (slot.offset(), slot.len())).collect::<Vec<_>>());
     }
 
     /// Absent if the record has been damaged.

@@ -143,7 +143,7 @@ impl Store {
             return false;
         }
         if !data::has_hash(&*self.disk, &record.extents, &record.hash) {
-            self.space.release_all(&record.extents);
+            self.space.free_all(&record.extents);
             return false;
         }
         assert!(self.index.space.claim(slot.offset(), slot.len()), "the scan found overlapping records");

@@ -55,7 +55,7 @@ impl Runs {
         if cohort.bytes_to_come > 0 {
             self.open.insert(cohort.departure, run);
         } else {
-            space.release(run.start, run.end - run.start);
+            space.free(run.start, run.end - run.start);
         }
         extents
     }
@@ -81,6 +81,6 @@ impl Runs {
     pub fn close(&mut self, space: &mut Space) {
         std::mem::take(&mut self.open)
             .into_values()
-            .for_each(|run| space.release(run.start, run.end - run.start));
+            .for_each(|run| space.free(run.start, run.end - run.start));
     }
 }

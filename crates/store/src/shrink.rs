@@ -90,7 +90,7 @@ impl Store {
         let outcome = self
             .move_drafts(limit, &mut vacated)
             .and_then(|()| self.move_held(&in_the_way, limit, &mut vacated));
-        self.space.release_all(&vacated);
+        self.space.free_all(&vacated);
         outcome
     }
 
@@ -106,7 +106,7 @@ impl Store {
         let tail = self.index.space.claim_from(limit);
         let mut moves = Vec::new();
         let outcome = self.copy_records_below(limit, &mut moves).and_then(|()| self.sync_moves());
-        self.index.space.release_all(&tail);
+        self.index.space.free_all(&tail);
         self.settle(moves, outcome.is_ok());
         outcome.and_then(|()| self.index.truncate(&mut *self.disk))
     }
@@ -160,7 +160,7 @@ impl Store {
                 old_extents.extend(old);
                 slot.and(Some(old_slot))
             } else {
-                self.space.release_all(&taken);
+                self.space.free_all(&taken);
                 slot
             };
             self.index.erase_all(loser.as_slice());
@@ -179,7 +179,7 @@ impl Store {
             let (extents, taken) = self.copy_below(&old, limit)?;
             let written = record
                 .map(|record| self.write_record(sample, record.hash, record.key, &extents, Cohort::OF_ONE));
-            let slot = match written.transpose().inspect_err(|_| self.space.release_all(&taken)) {
+            let slot = match written.transpose().inspect_err(|_| self.space.free_all(&taken)) {
                 Err(_) if !moves.is_empty() => break,
                 slot => slot?,
             };
@@ -199,7 +199,7 @@ impl Store {
             for (offset, len) in beyond {
                 let holes = self.space.take(len);
                 taken.extend_from_slice(&holes);
-                self.copy(offset, &holes).inspect_err(|_| self.space.release_all(&taken))?;
+                self.copy(offset, &holes).inspect_err(|_| self.space.free_all(&taken))?;
                 extents.extend(holes);
             }
         }

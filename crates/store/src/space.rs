@@ -54,7 +54,7 @@ impl Space {
 
     pub fn grow(&mut self, len: u64) {
         self.end += len;
-        self.release(self.end - len, len);
+        self.free(self.end - len, len);
     }
 
     /// Forgets the free tail beyond `end`.
@@ -120,12 +120,12 @@ impl Space {
     pub fn claim_all(&mut self, extents: &[(u64, u64)]) -> bool {
         let claimed = extents.iter().take_while(|&&(offset, len)| self.claim(offset, len)).count();
         if claimed < extents.len() {
-            self.release_all(&extents[..claimed]);
+            self.free_all(&extents[..claimed]);
         }
         claimed == extents.len()
     }
 
-    /// Takes every free byte from `start` on, so that nothing is placed there until they are released.
+    /// Takes every free byte from `start` on, so that nothing is placed there until they are freed.
     pub fn claim_from(&mut self, start: u64) -> Extents {
         let beyond = self.holes().filter(|&(offset, len)| offset + len > start);
         let extents: Extents =
@@ -134,12 +134,12 @@ impl Space {
         extents
     }
 
-    pub fn release(&mut self, mut offset: u64, mut len: u64) {
+    pub fn free(&mut self, mut offset: u64, mut len: u64) {
         if len == 0 {
             return;
         }
         if let Some((&before, &before_len)) = self.len_by_offset.range(..offset + len).next_back() {
-            assert!(before + before_len <= offset, "released bytes that were already free");
+            assert!(before + before_len <= offset, "freed bytes that were already free");
             if before + before_len == offset {
                 self.remove_hole(before, before_len);
                 (offset, len) = (before, before_len + len);
@@ -152,11 +152,11 @@ impl Space {
         self.add_hole(offset, len);
     }
 
-    pub fn release_all(&mut self, extents: &[(u64, u64)]) {
+    pub fn free_all(&mut self, extents: &[(u64, u64)]) {
         let mut extents = Extents::from(extents);
         extents.sort_unstable_by_key(|&(offset, _)| offset);
         for touching in extents.chunk_by(|&(offset, len), &(next, _)| offset + len == next) {
-            self.release(touching[0].0, total_len(touching));
+            self.free(touching[0].0, total_len(touching));
         }
     }
 

@@ -197,7 +197,7 @@ impl Store {
             }
         }
         self.index.erase_all(&slots);
-        self.space.release_all(&freed);
+        self.space.free_all(&freed);
     }
 
     /// Makes every held sample durable, or else removes those that may not be. Free if nothing has changed.
@@ -284,7 +284,7 @@ impl Store {
     /// Frees extents that may never have been written. What lies beyond the file's real end is forgotten,
     /// lest it pass for a hole while the disk is full.
     pub(crate) fn give_back(&mut self, extents: &[(u64, u64)]) {
-        self.space.release_all(extents);
+        self.space.free_all(extents);
         self.runs.close(&mut self.space);
         if let Ok(len) = self.disk.len(File::Data) {
             self.space.trim(len);

@@ -29,7 +29,7 @@ pub enum Request {
     /// `Located` once the worker has a good copy, or by `Refused`; by `Waiting` meanwhile.
     Locate { lease: Lease, position: u32 },
     /// No local trainer will read these positions again in this epoch. Not answered.
-    Release { lease: Lease, positions: Vec<u32> },
+    Discard { lease: Lease, positions: Vec<u32> },
     /// Answered by `Identity`.
     Identify,
 }

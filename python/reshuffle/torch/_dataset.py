@@ -36,7 +36,7 @@ class Dataset(torch.utils.data.Dataset[T]):
             samples out and "pad" repeats a few, so that all ranks take the same number of steps;
             `dropped_keys` and `repeated_keys` say which. "uneven" reads every sample exactly once.
         transform: Turns `(key, sample_bytes)` into an item. Without one, the item is that pair.
-        release: Gives up each sample as it is read, which makes room to fetch the next epoch meanwhile.
+        discard: Gives up each sample as it is read, which makes room to fetch the next epoch meanwhile.
         timeout: Seconds that `set_epoch` waits before raising `reshuffle.Timeout`.
         group: The ranks that share the corpus, if not the default process group.
         local: `(local_rank, local_ranks)`, to set them by hand and ignore any process group.
@@ -48,7 +48,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         *,
         tail: Tail,
         transform: Callable[[str, bytes], T] | None = None,
-        release: bool = False,
+        discard: bool = False,
         timeout: float | None = None,
         group: "dist.ProcessGroup | None" = None,
         local: tuple[int, int] | None = None,
@@ -57,7 +57,7 @@ class Dataset(torch.utils.data.Dataset[T]):
             raise ValueError(f'tail is "drop", "pad" or "uneven", not {tail!r}')
         self.transform = transform
         self._tail = tail
-        self._release = release
+        self._discard = discard
         self._timeout = timeout
         self._socket = connect(socket, timeout=STARTUP_TIMEOUT_S).socket
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
@@ -220,8 +220,8 @@ class Dataset(torch.utils.data.Dataset[T]):
         remaining = range(start, len(share))
         positions = [share.position(remaining[index]) for index in indices]
         samples = [(keys[position], part[position]) for position in positions]
-        if self._release:
-            part.release(position for position in positions if share.is_read_once(position))
+        if self._discard:
+            part.discard(position for position in positions if share.is_read_once(position))
         if self.transform is None:
             return cast(list[T], samples)
         return [self.transform(key, sample) for key, sample in samples]

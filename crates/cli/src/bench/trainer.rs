@@ -15,14 +15,14 @@ use reshuffle_plan::Epoch;
 
 use crate::host::random;
 
-/// A trainer that keeps pace sleeps, and releases what it has read, about this often.
+/// A trainer that keeps pace sleeps, and discards what it has read, about this often.
 const STEP: Duration = Duration::from_millis(20);
 
 pub struct Training {
     pub epochs: Range<Epoch>,
     pub time: Duration,
     pub spread: f64,
-    pub release: bool,
+    pub discard: bool,
 }
 
 /// Sums up a set of (key, hash) pairs in any order. Slices whose receipts add up to the manifest's hold
@@ -62,7 +62,7 @@ pub fn train(socket: &Path, training: &Training, stop: &AtomicBool) -> Result<Ve
     for epoch in training.epochs.clone() {
         let slice = worker.epoch(epoch, None, None, on_wait)?;
         let time = training.time.mul_f64(1.0 - training.spread * random() as f64 / u64::MAX as f64);
-        let (began, mut receipt, mut released) = (Instant::now(), Receipt::default(), 0);
+        let (began, mut receipt, mut discarded) = (Instant::now(), Receipt::default(), 0);
         for position in 0..slice.len() {
             ensure!(!is_stopped(), "interrupted");
             sample.resize(slice.size(position, on_wait)?, 0);
@@ -71,8 +71,8 @@ pub fn train(socket: &Path, training: &Training, stop: &AtomicBool) -> Result<Ve
             let ahead =
                 time.mul_f64((position + 1) as f64 / slice.len() as f64).saturating_sub(began.elapsed());
             if ahead >= STEP {
-                if training.release {
-                    slice.release(std::mem::replace(&mut released, position + 1)..position + 1)?;
+                if training.discard {
+                    slice.discard(std::mem::replace(&mut discarded, position + 1)..position + 1)?;
                 }
                 thread::sleep(ahead);
             }

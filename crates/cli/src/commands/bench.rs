@@ -27,9 +27,9 @@ pub struct Args {
     /// Make each trainer's epoch shorter by a random share of up to this, so that speeds are uneven
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     train_spread: f64,
-    /// Trainers release each sample once they have read it
+    /// Trainers discard each sample once they have read it
     #[arg(long)]
-    release: bool,
+    discard: bool,
     /// Keep the job's folder here [default: a temporary one]
     #[arg(long, value_name = "RUN")]
     dir: Option<PathBuf>,
@@ -53,7 +53,7 @@ pub fn run(args: Args) -> Result<()> {
         epochs: args.first_epoch..args.first_epoch.saturating_add(args.epochs),
         time: args.train_s,
         spread: args.train_spread,
-        release: args.release,
+        discard: args.discard,
     };
     let corpus = args.corpus.location(args.job.seed)?;
     let outcome = bench::measure(args.dir.as_deref(), &corpus, &args.job, &args.nodes, &training)?;

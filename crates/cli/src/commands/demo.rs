@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Result<()> {
     );
 
     let (corpus, mut rows) = (Location::Folder(folder.path().into()), Vec::new());
-    let training = Training { epochs: 0..EPOCHS, time: Duration::ZERO, spread: 0.0, release: false };
+    let training = Training { epochs: 0..EPOCHS, time: Duration::ZERO, spread: 0.0, discard: false };
     for scheme in [SchemeKind::Uncoded, args.scheme] {
         println!("\nReshuffling {EPOCHS} times with `{scheme}`, checking every sample delivered:");
         let outcome = bench::measure(None, &corpus, &JobFlags { scheme, ..job.clone() }, &nodes, &training)?;

@@ -167,9 +167,9 @@ impl Worker {
                 });
                 out.send(link, &Response::Identity { name: self.name.clone(), job });
             }
-            Ok(Request::Release { lease, positions }) => {
+            Ok(Request::Discard { lease, positions }) => {
                 if let (Some(course), Some(shelf)) = (course, &mut self.shelf) {
-                    self.desk.release(lease, &positions, course, shelf);
+                    self.desk.discard(lease, &positions, course, shelf);
                 }
             }
             Ok(request) => self.desk.take(now, link, request, out),

@@ -89,7 +89,7 @@ impl Intake {
 
     /// Trainers wait for the stream or race it, it is well on, and neither it nor the next needs this copy.
     pub fn can_wait(&self, sample: SampleId) -> bool {
-        let is_pressed = (self.lingering == 0 || self.trainers_release()) && self.cohorts.ends_passed > 0;
+        let is_pressed = (self.lingering == 0 || self.trainers_discard()) && self.cohorts.ends_passed > 0;
         is_pressed && self.is(sample, |entry| matches!(entry.worth(), Place::DueIn(2..)))
     }
 }

@@ -18,11 +18,11 @@ impl Intake {
     /// Trainers are taking their time. If they free nothing as they read, the link is idle, and what is
     /// fetched now shortens their wait by more than the dispensable copies in its way would.
     pub fn hurry(&mut self) {
-        self.is_hurried = !self.trainers_release();
+        self.is_hurried = !self.trainers_discard();
     }
 
-    /// They have let go of some of their slice, as those do that release samples as they read.
-    pub(super) fn trainers_release(&self) -> bool {
+    /// They have let go of some of their slice, as those do that discard samples as they read.
+    pub(super) fn trainers_discard(&self) -> bool {
         self.pinned_bytes < self.outgoing_bytes
     }
 
@@ -32,11 +32,11 @@ impl Intake {
         self.horizon_towards(0, postponed_bytes)
     }
 
-    /// When trainers release samples as they read, the unluckiest of many workers would hold the stream
+    /// When trainers discard samples as they read, the unluckiest of many workers would hold the stream
     /// back until it could no longer end with them. So a worker offers to give up copies, which come plain
     /// when they are due, but only to let the stream get as far as it must be by now.
     pub fn horizon_at(&self, pace: Pace, workers: u32, postponed_bytes: u64) -> u32 {
-        let offers = self.trainers_release() && workers >= LEAST_WORKERS_FOR_LEEWAY;
+        let offers = self.trainers_discard() && workers >= LEAST_WORKERS_FOR_LEEWAY;
         let due = if offers { pace.segments_due(self.pinned_samples, self.slice_samples) } else { 0 };
         self.horizon_towards(due, postponed_bytes)
     }

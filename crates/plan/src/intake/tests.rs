@@ -58,15 +58,15 @@ fn the_horizon_grows_with_the_disk_and_as_trainers_let_go() {
     assert_eq!(intake.horizon(0), SEGMENTS);
 }
 
-/// Each segment brings one sample to a full disk. Trainers have released some of a slice of 900.
-fn full_disk(released: u32) -> Intake {
+/// Each segment brings one sample to a full disk. Trainers have discarded some of a slice of 900.
+fn full_disk(discarded: u32) -> Intake {
     let holdings = (900..2700).map(|sample| Holding { sample, due: Some(sample / 1800) }).collect();
     let arrivals = (0..900).map(|segment| Arrival::plain(segment, 900 + segment)).collect();
     let (sizes, budget) = (SizeProfile::of(900 * 16, |_| SIZE), Budget::Fixed(1800 * SIZE));
     let held = (0..900).chain(1800..2700).map(|sample| (sample, SIZE));
     let share = Share { holdings, arrivals, ..Share::NONE };
     let mut intake = Intake::new(share, &sizes, budget, held, 0..900, 900 * SIZE);
-    (0..released).for_each(|sample| intake.unpin(sample));
+    (0..discarded).for_each(|sample| intake.unpin(sample));
     intake.take_spent();
     intake
 }
@@ -81,7 +81,7 @@ fn a_worker_offers_copies_only_as_far_as_the_stream_must_have_got() {
 }
 
 #[test]
-fn it_offers_none_among_few_workers_or_if_its_trainers_release_nothing() {
+fn it_offers_none_among_few_workers_or_if_its_trainers_discard_nothing() {
     let hurried = Pace::new(1.0, 1.0);
     assert_eq!(full_disk(450).horizon_at(hurried, 8, 0), 450);
     assert_eq!(full_disk(0).horizon_at(hurried, 16, 0), 0);
@@ -89,7 +89,7 @@ fn it_offers_none_among_few_workers_or_if_its_trainers_release_nothing() {
 
 #[test]
 fn the_leeway_is_bounded_and_offered_only_once() {
-    // Of what trainers release, the layout keeps all.
+    // Of what trainers discard, the layout keeps all.
     let holdings = (0..2700).map(|sample| Holding { sample, due: Some(u32::from(sample / 900 != 1)) });
     let arrivals = (0..900).map(|segment| Arrival::plain(segment, 900 + segment)).collect();
     let share = Share { holdings: holdings.filter(|it| it.sample != 899).collect(), arrivals, ..Share::NONE };
@@ -116,10 +116,10 @@ fn dispensable_copies_make_way_only_for_slow_trainers_that_free_nothing() {
     assert_eq!(slow.horizon(0), 700);
     assert_eq!([10, 11].map(|sample| receive(&mut slow, sample).unwrap()), [vec![], vec![7]]);
 
-    let mut releasing = with_keepsake();
-    releasing.unpin(1);
-    releasing.hurry();
-    assert_eq!(releasing.horizon(0), 700);
+    let mut discarding = with_keepsake();
+    discarding.unpin(1);
+    discarding.hurry();
+    assert_eq!(discarding.horizon(0), 700);
 }
 
 #[test]

@@ -70,7 +70,7 @@ struct Report {
     limit_period_s: f64,
     /// Why the job may send more than half the bytes of uncoded delivery.
     caveat: Option<String>,
-    /// A steady epoch of trainers that take their time and release nothing. Null if that costs no more.
+    /// A steady epoch of trainers that take their time and discard nothing. Null if that costs no more.
     while_training: Option<Figures>,
     /// Null if no spare that was searched is enough.
     #[serde(skip_serializing_if = "Option::is_none")]

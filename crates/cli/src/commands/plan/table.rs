@@ -62,7 +62,7 @@ pub fn write_while_training(out: &mut impl Write, figures: &Figures) -> Result<(
         out,
         "\nIf training takes over 2 s an epoch, ring sends {bytes} instead, a gain of {gain}: workers give up\n\
          old samples that would have saved bytes, to fetch the next epoch while you train. To keep the\n\
-         table's gain, release samples as you read them (release=True), or give --disk another slice."
+         table's gain, discard samples as you read them (discard=True), or give --disk another slice."
     )?)
 }
 

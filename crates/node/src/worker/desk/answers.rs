@@ -10,8 +10,8 @@ const ENTRIES_A_MESSAGE: usize = 2048;
 /// How far ahead of a reader a lost or damaged slice is fetched. What it never gets to is fetched in vain.
 const AHEAD_SAMPLES: usize = 4096;
 const AHEAD_BYTES: u64 = 64 << 20;
-/// A trainer that reads what was released may want just that one, so only as much comes as is cheaper than asking.
-const AHEAD_RELEASED_BYTES: u64 = 256 << 10;
+/// A trainer that reads what was discarded may want just that one, so only as much comes as is cheaper than asking.
+const AHEAD_DISCARDED_BYTES: u64 = 256 << 10;
 
 impl Desk {
     /// Nothing, if the trainer has to wait on.
@@ -53,20 +53,20 @@ impl Desk {
                 let Some(readable) = leased(lease) else { return refuse(Refusal::Expired) };
                 // A sample's key comes with its bytes, so one that we never listed has to be fetched.
                 let unknown = |&&sample: &&SampleId| {
-                    shelf.size_of(sample).is_none() && !self.released.contains_key(&sample)
+                    shelf.size_of(sample).is_none() && !self.discarded.contains_key(&sample)
                 };
                 let unknown: Vec<_> = readable.samples.iter().filter(unknown).collect();
                 if !unknown.is_empty() {
                     unknown.into_iter().for_each(|&sample| demand(shelf, sample));
                     return None;
                 }
-                let or_released =
-                    |(entry, sample): (Option<_>, _)| entry.or_else(|| self.released.get(sample).cloned());
+                let or_discarded =
+                    |(entry, sample): (Option<_>, _)| entry.or_else(|| self.discarded.get(sample).cloned());
                 let entries: Option<Vec<_>> = shelf
                     .entries(&readable.samples)
                     .into_iter()
                     .zip(&readable.samples)
-                    .map(or_released)
+                    .map(or_discarded)
                     .collect();
                 Some(self.hand_over(readable, entries?, course))
             }
@@ -84,15 +84,15 @@ impl Desk {
                 shelf.sync(now);
                 Some(vec![Response::Located(shelf.entry(sample)?)])
             }
-            Request::Release { .. } | Request::Identify => Some(Vec::new()),
+            Request::Discard { .. } | Request::Identify => Some(Vec::new()),
         }
     }
 
     /// Trainers read in order, and on a wiped disk each sample would wait for a round of fetching of its own.
     /// So would each of the hundreds of tiny samples that one bad stretch holds, unless they are looked for.
     fn demand_ahead(&self, samples: &[SampleId], suspects_damage: bool, shelf: &mut Shelf) {
-        let reads_released = samples.first().is_some_and(|sample| self.released.contains_key(sample));
-        let (mut bytes, released_bytes) = (0u64, if reads_released { AHEAD_RELEASED_BYTES } else { 0 });
+        let reads_discarded = samples.first().is_some_and(|sample| self.discarded.contains_key(sample));
+        let (mut bytes, discarded_bytes) = (0u64, if reads_discarded { AHEAD_DISCARDED_BYTES } else { 0 });
         for &sample in samples.iter().take(AHEAD_SAMPLES) {
             bytes = bytes.saturating_add(shelf.most_bytes(sample));
             if bytes > AHEAD_BYTES {
@@ -100,7 +100,7 @@ impl Desk {
             }
             let is_held =
                 if suspects_damage { shelf.verify(sample) } else { shelf.size_of(sample).is_some() };
-            if !is_held && (bytes <= released_bytes || !self.released.contains_key(&sample)) {
+            if !is_held && (bytes <= discarded_bytes || !self.discarded.contains_key(&sample)) {
                 demand(shelf, sample);
             }
         }

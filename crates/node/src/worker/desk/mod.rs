@@ -40,8 +40,8 @@ pub struct Desk {
     known_lease: Option<Lease>,
     /// The slice was given up, and its samples no longer need keeping.
     let_go: bool,
-    /// The names of samples that trainers have released, for loaders that list the slice after that.
-    released: BTreeMap<SampleId, Entry>,
+    /// The names of samples that trainers have discarded, for loaders that list the slice after that.
+    discarded: BTreeMap<SampleId, Entry>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -68,7 +68,7 @@ impl Ask {
 
 impl Desk {
     pub fn new(name: String, counter: Counter) -> Self {
-        let (asks, asked_on, asked_at, waiters, released) = Default::default();
+        let (asks, asked_on, asked_at, waiters, discarded) = Default::default();
         Self {
             name,
             counter,
@@ -80,7 +80,7 @@ impl Desk {
             waiters,
             known_lease: None,
             let_go: false,
-            released,
+            discarded,
         }
     }
 
@@ -109,12 +109,13 @@ impl Desk {
             .insert(link, Waiter { request, attended: false, found: 0, reassure_at: now + REASSURE_EVERY });
     }
 
-    pub fn release(&mut self, lease: Lease, positions: &[u32], course: &Course, shelf: &mut Shelf) {
+    pub fn discard(&mut self, lease: Lease, positions: &[u32], course: &Course, shelf: &mut Shelf) {
         let Some(readable) = course.readable.as_ref().filter(|readable| readable.lease == lease) else {
             return;
         };
         for &sample in positions.iter().filter_map(|&position| readable.samples.get(position as usize)) {
-            self.released.extend(shelf.entry(sample).map(|entry| (sample, Entry { extents: None, ..entry })));
+            self.discarded
+                .extend(shelf.entry(sample).map(|entry| (sample, Entry { extents: None, ..entry })));
             shelf.intake.unpin(sample);
         }
         shelf.has_changed = true;
@@ -152,7 +153,7 @@ impl Desk {
             != self.known_lease
         {
             self.let_go = false;
-            self.released.clear();
+            self.discarded.clear();
             for (link, waiter) in &mut self.waiters {
                 (waiter.attended, waiter.found) = (false, 0);
                 // It was waiting for the slice before this one, which now takes a release of its own.

@@ -54,7 +54,7 @@ impl Shelf {
             if let Err(PutError::Io(error)) = &outcome
                 && is_full(error)
             {
-                self.discard(label.sample);
+                self.delete(label.sample);
                 self.complain(now, error);
                 self.yield_to_index(now, label.sample);
                 outcome = self.take_from(now, &block, index);
@@ -65,7 +65,7 @@ impl Shelf {
                 Err(PutError::WrongHash) => suspect = true,
                 Err(PutError::Io(error)) => self.complain(now, error),
             }
-            self.discard(label.sample);
+            self.delete(label.sample);
             self.intake.stop_awaiting(label.sample);
         }
         if suspect {
@@ -85,7 +85,7 @@ impl Shelf {
             // No room even for a move's second record. Fetched again, these samples fill the holes.
             let mut in_the_way = self.store.samples_beyond(length);
             in_the_way.retain(|&other| self.intake.is_pinned(sample) || !self.intake.is_pinned(other));
-            in_the_way.into_iter().for_each(|other| self.discard(other));
+            in_the_way.into_iter().for_each(|other| self.delete(other));
             outcome = self.shrink_to(now, length);
         }
         if outcome.is_ok() {
@@ -164,11 +164,11 @@ impl Shelf {
                 self.free_spent();
             } else {
                 self.sync(now);
-                self.intake.make_headroom(label.size).into_iter().for_each(|victim| self.discard(victim));
+                self.intake.make_headroom(label.size).into_iter().for_each(|victim| self.delete(victim));
             }
         }
         let Some(victims) = self.intake.make_room(label.sample, label.size) else { return false };
-        victims.into_iter().for_each(|victim| self.discard(victim));
+        victims.into_iter().for_each(|victim| self.delete(victim));
         true
     }
 

@@ -31,7 +31,7 @@ impl Shelf {
     fn condemn(&mut self, sample: SampleId) {
         tracing::warn!(sample, "a sample on this disk is damaged; dropped it");
         self.damaged_samples += 1;
-        self.discard(sample);
+        self.delete(sample);
     }
 }
 

@@ -87,7 +87,7 @@ impl Shelf {
 
     /// Turns to a new share of the layout.
     pub fn aim(&mut self, now: Time, bearing: Bearing) {
-        self.drafts().collect::<Vec<_>>().into_iter().for_each(|sample| self.discard(sample));
+        self.drafts().collect::<Vec<_>>().into_iter().for_each(|sample| self.delete(sample));
         self.write_postponed(now);
         self.sync(now);
         self.next = Some(Leg::new(bearing, &self.store, &self.sizes));
@@ -145,7 +145,7 @@ impl Shelf {
         })
     }
 
-    fn discard(&mut self, sample: SampleId) {
+    fn delete(&mut self, sample: SampleId) {
         self.next = None;
         self.store.remove(sample);
         self.drafts.remove(&sample);
@@ -161,7 +161,7 @@ impl Shelf {
                 Ok(()) => self.trouble = self.trouble.take().filter(|trouble| !trouble.easing),
                 Err(error) => {
                     self.complain(now, &error.source);
-                    error.lost.into_iter().for_each(|sample| self.discard(sample));
+                    error.lost.into_iter().for_each(|sample| self.delete(sample));
                 }
             }
         }

@@ -189,8 +189,8 @@ mod tests {
     }
 
     #[test]
-    fn while_trainers_read_copies_wait_only_if_those_release_and_their_room_stays_taken() {
-        for (releases, held) in [(false, &[0, 1, 2, 3, 4][..]), (true, &[0, 1, 2, 3])] {
+    fn while_trainers_read_copies_wait_only_if_those_discard_and_their_room_stays_taken() {
+        for (discards, held) in [(false, &[0, 1, 2, 3, 4][..]), (true, &[0, 1, 2, 3])] {
             let mut shelf = shelf_wanting_a_slice(store_on(&MemoryDisk::new()), 7, SIZE, u64::MAX);
             (0..3).for_each(|sample| deliver(&mut shelf, sample, SIZE, 0));
             let holdings = (3..7).map(|sample| Holding { sample, due: Some(2) }).collect();
@@ -200,7 +200,7 @@ mod tests {
             let bearing = Bearing::first(share, budget);
             shelf.aim(Time::ZERO, Bearing { pinned: &[0, 1, 2], outgoing_bytes: 3 * SIZE as u64, ..bearing });
             deliver(&mut shelf, 3, SIZE, 0);
-            if releases {
+            if discards {
                 shelf.intake.unpin(0);
             }
             shelf.poll(2 * SLOW_SYNC);

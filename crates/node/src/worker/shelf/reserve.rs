@@ -94,7 +94,7 @@ impl Shelf {
                 "the file system is nearly full; giving back side information"
             );
         }
-        shed.into_iter().for_each(|sample| self.discard(sample));
+        shed.into_iter().for_each(|sample| self.delete(sample));
         self.fit_to_budget(now);
     }
 
