@@ -12,7 +12,12 @@ use reshuffle_wire::{
     repair::RepairMode,
 };
 
-use crate::{monitor::MetricsFlag, security::SecurityFlags, units};
+use crate::{
+    corpus::{CorpusSpec, SelectionFlags},
+    monitor::MetricsFlag,
+    security::SecurityFlags,
+    units,
+};
 
 #[derive(clap::Args, Clone, Debug)]
 #[command(next_help_heading = "Job")]
@@ -82,8 +87,10 @@ pub struct CorpusFlags {
     /// A folder, a tar shard or s3://bucket/prefix
     #[arg(long, value_parser = location(), required_unless_present = "samples", conflicts_with_all = ["samples", "sample_size", "sigma"])]
     pub corpus: Option<Location>,
+    #[command(flatten)]
+    selection: SelectionFlags,
     /// Generate this many samples of incompressible content
-    #[arg(long, requires = "sample_size")]
+    #[arg(long, requires = "sample_size", conflicts_with_all = ["format", "exclude"])]
     pub samples: Option<u32>,
     /// Their mean size
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
@@ -94,13 +101,14 @@ pub struct CorpusFlags {
 }
 
 impl CorpusFlags {
-    pub fn location(&self, seed: u64) -> Result<Location> {
+    pub fn spec(&self, seed: u64) -> Result<CorpusSpec> {
         if let Some(corpus) = &self.corpus {
-            return Ok(corpus.absolute());
+            return Ok(self.selection.of(corpus));
         }
         let (samples, mean_bytes) = (self.samples.unwrap_or(0), self.sample_size.unwrap_or(0));
         let synthetic = Synthetic { samples, mean_bytes, sigma: self.sigma.unwrap_or(0.0), seed };
-        synthetic.check().map(|()| Location::Synthetic(synthetic)).map_err(|line| anyhow!(line))
+        synthetic.check().map_err(|line| anyhow!(line))?;
+        Ok(self.selection.of(&Location::Synthetic(synthetic)))
     }
 }
 

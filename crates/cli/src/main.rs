@@ -3,6 +3,7 @@
 mod bench;
 mod cluster;
 mod commands;
+mod corpus;
 mod flags;
 mod host;
 mod indexing;

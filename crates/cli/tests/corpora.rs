@@ -147,7 +147,8 @@ fn trainers_get_every_sample_of_shards_in_a_flaky_store() {
     site.fault(Fault::Flaky);
     assert!(site.run(&["index", CORPUS, "--exclude", "*.json"]).status.success());
 
-    let (_job, failures_before) = (site.up(), site.server.failures());
+    let _job = site.up_with(|up| _ = up.args(["--exclude", "*.json"]));
+    let failures_before = site.server.failures();
     for epoch in 0..3 {
         assert!(site.epoch(epoch) == samples, "epoch {epoch}");
     }
@@ -270,12 +271,15 @@ fn files_that_were_hardly_meant_as_samples_are_named() {
         assert!(output.status.success());
         String::from_utf8(output.stderr).unwrap()
     };
-    for name in ["0_stats.json", "1_stats.json", "1.tar.gz"] {
+    for name in ["0_stats.json", "1_stats.json"] {
         fs::write(site.path("bucket/train").join(name), "{}").unwrap();
     }
     let said = warnings(&[]);
     assert!(said.contains("train/0_stats.json (and 1 more) lies beside tar shards"), "{said}");
-    assert!(said.contains("train/1.tar.gz is compressed"), "{said}");
-    assert!(!warnings(&["--exclude", "*.json", "--exclude", "*.gz"]).contains("WARN"));
-    assert!(!warnings(&["--plain-tars"]).contains("WARN"));
+    assert!(!warnings(&["--exclude", "*.json"]).contains("WARN"));
+    assert!(!warnings(&["--format", "files"]).contains("WARN"));
+    assert!(warnings(&["--exclude", "*.jsn"]).contains("--exclude '*.jsn' matches nothing"));
+
+    fs::write(site.path("bucket/train/1.tar.gz"), "{}").unwrap();
+    assert_refused(site.run(&["index", "bucket/train"]), &["train/1.tar.gz looks like a compressed tar"]);
 }

@@ -20,8 +20,8 @@ pub enum CorpusError {
     Empty { corpus: String },
 
     #[error(
-        "{name} {change} after the corpus was indexed; undo that, or run `reshuffle index {corpus}` and \
-         start a new job"
+        "{name} {change} after the corpus was indexed; undo that, or run `reshuffle index {corpus}` with \
+         the job's --format and --exclude and start a new job"
     )]
     Changed { name: String, change: Change, corpus: String },
 
@@ -35,6 +35,13 @@ pub enum CorpusError {
 
     #[error("manifest {} {problem}; delete it and run `reshuffle index` on the corpus", shown(path))]
     BadManifest { path: PathBuf, problem: String },
+
+    /// The selections are given as flags.
+    #[error(
+        "manifest {} was made with `{made_with}`, not `{wanted}`; give the same settings, or another --manifest",
+        shown(path)
+    )]
+    OtherSelection { path: PathBuf, made_with: String, wanted: String },
 
     #[error(
         "cannot write {}: {cause}; make room there, or choose a folder that you can write to",

@@ -12,21 +12,25 @@
 //! tar header whose checksum is right.
 
 mod error;
+mod format;
 mod index;
 mod key;
 mod location;
 mod manifest;
 mod reader;
+mod selection;
 mod shard;
 mod source;
 mod synthetic;
 
 pub use error::{Change, CorpusError};
+pub use format::Format;
 pub use index::{IndexOptions, IndexProgress, IndexStage, index};
 pub use location::{Location, S3Prefix, default_manifest_path};
 pub use manifest::Manifest;
 pub use reader::{DistantCorpus, open};
 use reshuffle_plan::{Label, SampleId};
+pub use selection::Selection;
 pub use synthetic::Synthetic;
 
 /// What a sender needs of a corpus.

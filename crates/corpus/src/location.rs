@@ -11,7 +11,7 @@ use std::{
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
 
-use crate::{Synthetic, key};
+use crate::{Selection, Synthetic, key};
 
 /// Written `PATH`, `s3://bucket/prefix` or `synthetic:samples=N,size=BYTES,sigma=S,seed=X`. A path that is
 /// not plain text is written as a percent-encoded `file://` URL.
@@ -53,10 +53,11 @@ impl Location {
     }
 }
 
-/// Where `reshuffle index` leaves a corpus's manifest, and where a job looks for it.
-pub fn default_manifest_path(location: &Location) -> PathBuf {
+/// Where `reshuffle index` leaves a corpus's manifest, and where a job looks for it. Each selection has
+/// its own, so that jobs with different ones can share a cache.
+pub fn default_manifest_path(location: &Location, selection: &Selection) -> PathBuf {
     let mut hasher = blake3::Hasher::new();
-    hasher.update(location.absolute().to_string().as_bytes());
+    hasher.update(location.absolute().to_string().as_bytes()).update(&selection.identity());
     if let Location::S3(_) = location {
         // Two stores may each have a bucket of this name.
         for variable in ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"] {
@@ -169,7 +170,7 @@ mod tests {
 
     #[test]
     fn two_names_for_one_folder_share_a_manifest() {
-        let path = |text: &str| default_manifest_path(&text.parse().unwrap());
+        let path = |text: &str| default_manifest_path(&text.parse().unwrap(), &Selection::default());
         assert_eq!(path("src"), path("./src/../src/"));
         assert_ne!(path("src"), path("."));
     }

@@ -14,16 +14,12 @@ const BLOCK_BYTES: u64 = 512;
 /// All the headers of one entry are held in memory until its name says which sample they belong to.
 const MAX_HEADER_BYTES: u64 = 1 << 20;
 
-const REPLACE: &str = "replace it with a whole copy, or leave it out with `reshuffle index --exclude`";
+const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
 const REPACK: &str = "repack it from inside its folder with `tar --sort=name --dereference \
-                      --hard-dereference`, or make each tar one sample with `reshuffle index --plain-tars`";
+                      --hard-dereference`, or make each tar one sample with --format files";
 
 pub fn is_shard(path: &[u8]) -> bool {
     path.ends_with(b".tar")
-}
-
-pub fn is_compressed(path: &[u8]) -> bool {
-    [".tar.gz", ".tgz", ".tar.bz2", ".tar.xz", ".tar.zst"].iter().any(|end| path.ends_with(end.as_bytes()))
 }
 
 /// `name` is the shard's, for errors.

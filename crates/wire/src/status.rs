@@ -27,11 +27,13 @@ pub struct Status {
     pub corpus: CorpusPaths,
 }
 
-/// Where the master found the corpus and its manifest.
+/// Where the master found the corpus and its manifest, and the settings that select its samples.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CorpusPaths {
     pub location: String,
     pub manifest: String,
+    /// `--format` and `--exclude`, as they would be typed.
+    pub selection: String,
 }
 
 /// From the release before to this epoch's own.

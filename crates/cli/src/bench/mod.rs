@@ -24,6 +24,7 @@ use self::{
 };
 use crate::{
     cluster::Cluster,
+    corpus::CorpusSpec,
     flags::{JobFlags, NodeFlags},
     indexing::progress_bar,
     overview::Steady,
@@ -49,7 +50,7 @@ pub struct Outcome {
 
 pub fn measure(
     dir: Option<&Path>,
-    corpus: &Location,
+    corpus: &CorpusSpec,
     job: &JobFlags,
     nodes: &NodeFlags,
     training: &Training,
@@ -58,7 +59,7 @@ pub fn measure(
     let temporary = temporary.context("cannot make a temporary folder; set TMPDIR")?;
     let dir = dir.unwrap_or(temporary.path());
     // A generated corpus need not be hashed to know that it is too large.
-    let known_bytes = if let Location::Synthetic(it) = corpus { it.sizes().bytes() } else { 0 };
+    let known_bytes = if let Location::Synthetic(it) = &corpus.location { it.sizes().bytes() } else { 0 };
     room::for_slices(dir, known_bytes, nodes)?;
     let began = Instant::now();
     let mut cluster = Cluster::start(dir, corpus, job, nodes)?;

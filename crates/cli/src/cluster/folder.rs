@@ -10,10 +10,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail};
-use reshuffle_corpus::{IndexOptions, Location, Manifest, default_manifest_path};
+use reshuffle_corpus::{CorpusError, Location, Manifest};
 use reshuffle_folder::{ClaimError, Folder};
 
-use crate::{host, indexing};
+use crate::{corpus::CorpusSpec, host, indexing};
 
 /// Marks the folder as a job's, and names the corpus that it was started on.
 const MARKER: &str = "reshuffle.run";
@@ -43,9 +43,9 @@ impl RunFolder {
     }
 
     /// The job keeps a manifest of its own, which a later `reshuffle index` cannot change under it.
-    pub fn index(&self, corpus: &Location) -> Result<Manifest> {
-        let (own, ahead_of_time, options) =
-            (self.manifest(), default_manifest_path(corpus), IndexOptions::default());
+    pub fn index(&self, spec: &CorpusSpec) -> Result<Manifest> {
+        let (corpus, options) = (&spec.location, spec.index_options());
+        let (own, ahead_of_time) = (self.manifest(), spec.default_manifest_path());
         if let Location::Folder(folder) = corpus
             && self.path.starts_with(folder)
         {
@@ -66,14 +66,13 @@ impl RunFolder {
                 .context("cannot copy the manifest into the job's folder")?;
             return Ok(Manifest::open(&own)?);
         };
-        indexing::index(corpus, &own, &options).map_err(|error| {
-            if first_corpus == corpus.to_string() {
-                return error.into();
-            }
-            anyhow!(
-                "{} belongs to another job, on the corpus {first_corpus}; give another --dir",
-                self.path.display()
-            )
+        let run = self.path.display();
+        indexing::index(corpus, &own, &options).map_err(|error| match error {
+            CorpusError::OtherSelection { made_with, wanted, .. } => anyhow!(
+                "{run} belongs to a job with `{made_with}`, not `{wanted}`; give the same settings, or another --dir"
+            ),
+            _ if first_corpus == corpus.to_string() => error.into(),
+            _ => anyhow!("{run} belongs to another job, on the corpus {first_corpus}; give another --dir"),
         })
     }
 

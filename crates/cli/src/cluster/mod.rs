@@ -18,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use reshuffle_corpus::{Location, Manifest};
+use reshuffle_corpus::Manifest;
 use reshuffle_forecast::{KeyBytes, warnings};
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_store::FolderDisk;
@@ -31,6 +31,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use self::process::Process;
 pub use self::{folder::RunFolder, process::Description};
 use crate::{
+    corpus::CorpusSpec,
     flags::{JobFlags, NodeFlags},
     host::{self, path_text},
     logging, settings,
@@ -52,7 +53,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Returns once every node has reached the master, and `cluster.json` is written.
-    pub fn start(dir: &Path, corpus: &Location, job: &JobFlags, nodes: &NodeFlags) -> Result<Self> {
+    pub fn start(dir: &Path, corpus: &CorpusSpec, job: &JobFlags, nodes: &NodeFlags) -> Result<Self> {
         host::allow_many_files();
         let (security, security_args) = (nodes.security.load()?, nodes.security.to_args()?);
         masters::check_election(nodes)?;
@@ -84,12 +85,8 @@ impl Cluster {
         let description_before = fs::read(cluster.folder.description());
         _ = fs::remove_file(cluster.folder.description());
 
-        let corpus_args = [
-            "--corpus".into(),
-            corpus.to_string(),
-            "--manifest".into(),
-            path_text(&cluster.folder.manifest())?,
-        ];
+        let corpus_args =
+            [corpus.to_args(), vec!["--manifest".into(), path_text(&cluster.folder.manifest())?]].concat();
         let first_members = ["--workers".to_owned(), nodes.workers.count().to_string()];
         let election = masters::election_args(nodes, &cluster.folder)?;
         let launch_master = |cluster: &mut Self, number: usize| {

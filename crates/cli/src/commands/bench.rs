@@ -55,7 +55,7 @@ pub fn run(args: Args) -> Result<()> {
         spread: args.train_spread,
         discard: args.discard,
     };
-    let corpus = args.corpus.location(args.job.seed)?;
+    let corpus = args.corpus.spec(args.job.seed)?;
     let outcome = bench::measure(args.dir.as_deref(), &corpus, &args.job, &args.nodes, &training)?;
 
     let out = &mut stdout().lock();

@@ -2,11 +2,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use reshuffle_corpus::{Location, Synthetic};
+use reshuffle_corpus::{Location, Selection, Synthetic};
 use reshuffle_plan::SchemeKind;
 
 use crate::{
     bench::{self, Training},
+    corpus::CorpusSpec,
     flags::{JobFlags, NodeFlags},
     units::{show_bytes, show_rate},
 };
@@ -46,8 +47,10 @@ pub fn run(args: Args) -> Result<()> {
         show_rate(job.rate)
     );
 
-    let (corpus, mut rows) = (Location::Folder(folder.path().into()), Vec::new());
     let training = Training { epochs: 0..EPOCHS, time: Duration::ZERO, spread: 0.0, discard: false };
+    let corpus =
+        CorpusSpec { location: Location::Folder(folder.path().into()), selection: Selection::default() };
+    let mut rows = Vec::new();
     for scheme in [SchemeKind::Uncoded, args.scheme] {
         println!("\nReshuffling {EPOCHS} times with `{scheme}`, checking every sample delivered:");
         let outcome = bench::measure(None, &corpus, &JobFlags { scheme, ..job.clone() }, &nodes, &training)?;

@@ -1,9 +1,9 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use reshuffle_corpus::{IndexOptions, Location, default_manifest_path};
+use reshuffle_corpus::{IndexOptions, Location};
 
-use crate::{flags, indexing, units::show_bytes};
+use crate::{corpus::SelectionFlags, flags, indexing, units::show_bytes};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -13,19 +13,15 @@ pub struct Args {
     /// Where to put the manifest [default: in the user's cache, where jobs look for it]
     #[arg(long, value_name = "PATH")]
     manifest: Option<PathBuf>,
-    /// Make each .tar file one sample, instead of reading it as a WebDataset shard
-    #[arg(long)]
-    plain_tars: bool,
-    /// Leave out files and folders that match; may be repeated
-    #[arg(long, value_name = "GLOB")]
-    exclude: Vec<String>,
+    #[command(flatten)]
+    selection: SelectionFlags,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let corpus = args.corpus.absolute();
-    let path = args.manifest.unwrap_or_else(|| default_manifest_path(&corpus));
-    let options = IndexOptions { refresh: true, plain_tars: args.plain_tars, exclude: args.exclude };
-    let manifest = indexing::index(&corpus, &path, &options)?;
+    let corpus = args.selection.of(&args.corpus);
+    let path = args.manifest.unwrap_or_else(|| corpus.default_manifest_path());
+    let options = IndexOptions { refresh: true, selection: corpus.selection };
+    let manifest = indexing::index(&corpus.location, &path, &options)?;
     let sizes = manifest.sizes();
     println!(
         "{} samples, {}; the manifest is {}",

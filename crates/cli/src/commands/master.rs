@@ -1,7 +1,7 @@
 use std::{path::PathBuf, thread, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
-use reshuffle_corpus::{IndexOptions, Manifest};
+use reshuffle_corpus::Manifest;
 use reshuffle_forecast::{KeyBytes, warnings};
 use reshuffle_node::{
     Exit,
@@ -15,7 +15,6 @@ use reshuffle_shell::{
         etcd::{Candidate, Etcd, Victory, WhileLeading},
     },
 };
-use reshuffle_wire::status::CorpusPaths;
 
 use super::node;
 use crate::{
@@ -71,11 +70,15 @@ pub fn run(args: Args) -> Result<()> {
     let unreadable = || format!("cannot use the job record in {}", args.dir.display());
     let (corpus, manifest_path) = args.corpus.resolve()?;
 
+    let record = ledger.load().with_context(unreadable)?;
+    if let Some(record) = &record {
+        corpus.check_against(&record.corpus)?;
+    }
     // A replacement is in a hurry, and need not list the corpus again: senders hash all that they read.
-    let recorded = ledger.load().with_context(unreadable)?.map(|record| record.state.spec.corpus);
+    let recorded = record.map(|record| record.state.spec.corpus);
     let open_manifest = || match Manifest::open(&manifest_path) {
         Ok(manifest) if recorded == Some(manifest.digest()) => Ok(manifest),
-        _ => indexing::index(&corpus, &manifest_path, &IndexOptions::default()),
+        _ => indexing::index(&corpus.location, &manifest_path, &corpus.index_options()),
     };
     let manifest =
         if etcd_urls.is_empty() { open_manifest() } else { network.turn_away_during(open_manifest)? }?;
@@ -84,7 +87,7 @@ pub fn run(args: Args) -> Result<()> {
         spec: args.job.spec(&manifest),
         members,
         link: args.job.link(),
-        corpus: CorpusPaths { location: corpus.to_string(), manifest: manifest_path.display().to_string() },
+        corpus: corpus.to_record(&manifest_path),
         evict_after: args.job.evict_after,
     };
     // A damaged label is for the senders to report. It must not keep a replacement from taking over.

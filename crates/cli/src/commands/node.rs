@@ -3,11 +3,16 @@
 use std::{io, net::SocketAddr, path::PathBuf};
 
 use anyhow::{Result, anyhow};
-use reshuffle_corpus::{Location, default_manifest_path};
+use reshuffle_corpus::Location;
 use reshuffle_node::{Identity, Machine};
 use reshuffle_shell::{Network, security::Distrust};
 
-use crate::{flags, host, logging, monitor::MetricsFlag, security::SecurityFlags};
+use crate::{
+    corpus::{CorpusSpec, SelectionFlags},
+    flags, host, logging,
+    monitor::MetricsFlag,
+    security::SecurityFlags,
+};
 
 /// For every node but the master.
 #[derive(clap::Args)]
@@ -38,16 +43,18 @@ pub struct CorpusFlags {
     /// A folder, a tar shard or s3://bucket/prefix
     #[arg(long, value_parser = flags::location())]
     corpus: Location,
+    #[command(flatten)]
+    selection: SelectionFlags,
     /// Where the corpus's manifest is, or is to be made [default: where `reshuffle index` puts it]
     #[arg(long, value_name = "PATH")]
     manifest: Option<PathBuf>,
 }
 
 impl CorpusFlags {
-    pub fn resolve(&self) -> Result<(Location, PathBuf)> {
-        let corpus = self.corpus.absolute();
+    pub fn resolve(&self) -> Result<(CorpusSpec, PathBuf)> {
+        let corpus = self.selection.of(&self.corpus);
         let manifest =
-            self.manifest.as_ref().map_or_else(|| Ok(default_manifest_path(&corpus)), std::path::absolute)?;
+            self.manifest.as_ref().map_or_else(|| Ok(corpus.default_manifest_path()), std::path::absolute)?;
         Ok((corpus, manifest))
     }
 }

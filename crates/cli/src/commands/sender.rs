@@ -1,7 +1,7 @@
 use std::num::NonZeroU16;
 
 use anyhow::Result;
-use reshuffle_corpus::{IndexOptions, Manifest};
+use reshuffle_corpus::Manifest;
 use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::EncoderThreads;
 
@@ -24,12 +24,13 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let (identity, network, masters) = args.node.begin("sender", args.name)?;
-    let (location, manifest) = args.corpus.resolve()?;
-    // Every sample is hashed as it is read, so a manifest that exists needs no checking now.
+    let (corpus, manifest) = args.corpus.resolve()?;
+    // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
     let manifest = Manifest::open(&manifest)
-        .or_else(|_| indexing::index(&location, &manifest, &IndexOptions::default()))?;
+        .or_else(|_| indexing::index(&corpus.location, &manifest, &corpus.index_options()))?;
+    manifest.check_selection(&corpus.selection)?;
     let sizes = manifest.sizes().clone();
-    let corpus = reshuffle_corpus::open(&location, manifest)?;
+    let corpus = reshuffle_corpus::open(&corpus.location, manifest)?;
 
     let threads = args.threads.map_or(corpus.useful_concurrency(), |threads| threads.get().into());
     let config = SenderConfig { masters, corpus: corpus.digest(), sizes, memory: host::memory(), identity };

@@ -5,6 +5,7 @@ use reshuffle_corpus::Location;
 
 use crate::{
     cluster::Cluster,
+    corpus::SelectionFlags,
     flags::{self, JobFlags, NodeFlags},
     logging,
     units::show_bytes,
@@ -15,6 +16,8 @@ pub struct Args {
     /// A folder, a tar shard or s3://bucket/prefix
     #[arg(long, value_parser = flags::location())]
     corpus: Location,
+    #[command(flatten)]
+    selection: SelectionFlags,
     /// The job's folder: new, empty, or this job's own from an earlier run
     #[arg(long, value_name = "RUN")]
     dir: PathBuf,
@@ -25,7 +28,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut cluster = Cluster::start(&args.dir, &args.corpus.absolute(), &args.job, &args.nodes)?;
+    let mut cluster = Cluster::start(&args.dir, &args.selection.of(&args.corpus), &args.job, &args.nodes)?;
     cluster.warn_of_small_disk(&args.job, &args.nodes);
     let (sizes, dir) = (cluster.manifest.sizes(), args.dir.display());
     logging::tell(&format!(

@@ -56,7 +56,10 @@ impl<'a> View<'a> {
             },
         );
         let mut lines = vec![
-            format!("corpus  {} ({samples} samples, {bytes})", status.corpus.location),
+            format!(
+                "corpus  {} ({samples} samples, {bytes}), {}",
+                status.corpus.location, status.corpus.selection
+            ),
             format!("job     {}", describe_job(status)),
             format!("epoch   {epoch}{steady}"),
         ];

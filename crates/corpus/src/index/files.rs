@@ -7,10 +7,11 @@ use reshuffle_plan::SizeProfile;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{IndexOptions, IndexStage, Meter, Rules, checkpoint::Checkpoint};
+use super::{IndexOptions, IndexStage, Meter, checkpoint::Checkpoint};
 use crate::{
-    Change, CorpusError, Manifest, key,
+    Change, CorpusError, Format, Manifest, Selection, key,
     manifest::{Draft, Entry, Origin, Place},
+    selection::Filter,
     shard,
     source::{File, Scan, Source, Stamp},
 };
@@ -39,9 +40,9 @@ pub struct Hashed {
 type Known = FxHashMap<Vec<u8>, (Stamp, Vec<Extent>)>;
 
 /// Sums up the listing without keeping it.
-pub fn fingerprint(source: &dyn Source, rules: &Rules, meter: &Meter) -> Result<u128, CorpusError> {
+pub fn fingerprint(source: &dyn Source, selection: &Selection, meter: &Meter) -> Result<u128, CorpusError> {
     let sum = Mutex::new(0u128);
-    list(source, rules, meter, &|file| {
+    list(source, &selection.filter()?, meter, &|file| {
         let fingerprint = file.fingerprint();
         let mut sum = sum.lock().unwrap();
         *sum = sum.wrapping_add(fingerprint);
@@ -57,18 +58,21 @@ pub fn index(
     options: &IndexOptions,
     meter: &Meter,
 ) -> Result<Manifest, CorpusError> {
-    let rules = match old.as_ref().map(Manifest::origin) {
-        Some(Origin::Files { rules, .. }) if !options.refresh => rules.clone(),
-        _ => Rules { plain_tars: options.plain_tars, exclude: options.exclude.clone() },
-    };
+    let (filter, format) = (options.selection.filter()?, options.selection.format);
     let files = Mutex::new(Vec::new());
-    list(source, &rules, meter, &|file| files.lock().unwrap().push(file))?;
+    list(source, &filter, meter, &|file| files.lock().unwrap().push(file))?;
+    for glob in filter.unmatched() {
+        tracing::warn!("--exclude '{glob}' matches nothing in {}", source.location());
+    }
     let mut files = files.into_inner().unwrap();
     files.par_sort_unstable_by(|a, b| a.path.cmp(&b.path));
     // An empty object `a` and a folder marker `a/` are listed under one name.
     files.dedup_by(|a, b| a.path == b.path);
-    refuse_clashes(source, &files, &rules)?;
-    warn_of_unlikely_samples(source, &files, &rules);
+    for file in &files {
+        format.check_path(&file.path, || source.name(&file.path))?;
+    }
+    refuse_clashes(source, &files, format)?;
+    warn_of_unlikely_samples(source, &files, format);
 
     let (mut known, expected) = match old.as_ref().map(recall).transpose() {
         Ok(Some(known)) if !options.refresh => (known.clone(), Some(known)),
@@ -81,10 +85,10 @@ pub fn index(
     let checkpoint = Checkpoint::open(path, |Hashed { file, samples }| {
         known.insert(file.path, (file.stamp, samples));
     })?;
-    let (mut hashed, mut unknown) = reuse(files, known, &rules);
+    let (mut hashed, mut unknown) = reuse(files, known, format);
 
     let hash_and_log = |file| {
-        let hashed = hash(source, &rules, file, meter)?;
+        let hashed = hash(source, format, file, meter)?;
         checkpoint.record(&hashed).map(|()| hashed)
     };
     meter.begin(IndexStage::Hashing, unknown.len() as u64, unknown.iter().map(|file| file.stamp.bytes).sum());
@@ -107,19 +111,19 @@ pub fn index(
         return Err(source.changed(&changed.file.path, Change::Modified));
     }
     meter.begin(IndexStage::Writing, 0, 0);
-    let manifest = write(source, &hashed, rules, path)?;
+    let manifest = write(source, &hashed, options.selection.clone(), path)?;
     checkpoint.remove();
     Ok(manifest)
 }
 
 fn list(
     source: &dyn Source,
-    rules: &Rules,
+    filter: &Filter,
     meter: &Meter,
     found: &(dyn Fn(File) + Sync),
 ) -> Result<(), CorpusError> {
     meter.begin(IndexStage::Listing, 0, 0);
-    source.list(&rules.filter()?, &|file| {
+    source.list(filter, &|file| {
         meter.add(1, file.stamp.bytes);
         found(file);
     })?;
@@ -128,8 +132,8 @@ fn list(
 }
 
 /// A bucket can hold both a shard `a.tar` and an object `a.tar/b`, whose keys might then be the same.
-fn refuse_clashes(source: &dyn Source, files: &[File], rules: &Rules) -> Result<(), CorpusError> {
-    for shard in files.iter().filter(|file| rules.is_shard(&file.path)) {
+fn refuse_clashes(source: &dyn Source, files: &[File], format: Format) -> Result<(), CorpusError> {
+    for shard in files.iter().filter(|file| format.is_shard(&file.path)) {
         let folder = [&shard.path[..], b"/"].concat();
         let next = files.get(files.partition_point(|file| file.path < folder));
         if next.is_some_and(|file| file.path.starts_with(&folder)) {
@@ -143,25 +147,14 @@ fn refuse_clashes(source: &dyn Source, files: &[File], rules: &Rules) -> Result<
     Ok(())
 }
 
-/// Whoever has a folder of shards seldom means to train on the other files in it.
-fn warn_of_unlikely_samples(source: &dyn Source, files: &[File], rules: &Rules) {
-    let whole = || files.iter().filter(|file| !rules.is_shard(&file.path));
-    let warn = |strays: Vec<&File>, what: &str| {
-        if let Some(first) = strays.first() {
-            let others =
-                if strays.len() > 1 { format!(" (and {} more)", strays.len() - 1) } else { "".into() };
-            tracing::warn!("{}{others} {what}", source.name(&first.path));
-        }
-    };
-    if !rules.plain_tars {
-        let compressed = whole().filter(|file| shard::is_compressed(&file.path));
-        warn(compressed.collect(), "is compressed, and so is one sample; decompress it if it is a shard");
-    }
-    if files.iter().any(|file| rules.is_shard(&file.path)) {
-        let beside = whole().filter(|file| !shard::is_compressed(&file.path));
-        warn(
-            beside.collect(),
-            "lies beside tar shards, and is a sample too; `reshuffle index --exclude GLOB` leaves it out",
+/// Warns of files beside shards, on which few people mean to train.
+fn warn_of_unlikely_samples(source: &dyn Source, files: &[File], format: Format) {
+    let (shards, others): (Vec<_>, Vec<_>) = files.iter().partition(|file| format.is_shard(&file.path));
+    if let (Some(_), Some(first)) = (shards.first(), others.first()) {
+        let more = if others.len() > 1 { format!(" (and {} more)", others.len() - 1) } else { "".into() };
+        tracing::warn!(
+            "{}{more} lies beside tar shards, and is a sample too; --exclude GLOB leaves it out",
+            source.name(&first.path)
         );
     }
 }
@@ -201,13 +194,13 @@ fn compare_listing(source: &dyn Source, files: &[File], expected: &Known) -> Res
 }
 
 /// Splits the files into those whose earlier results still hold and those that must be read.
-fn reuse(files: Vec<File>, mut known: Known, rules: &Rules) -> (Vec<Hashed>, Vec<File>) {
+fn reuse(files: Vec<File>, mut known: Known, format: Format) -> (Vec<Hashed>, Vec<File>) {
     let (mut hashed, mut unknown) = (Vec::new(), Vec::new());
     for file in files {
         let was_shard = |samples: &[Extent]| samples.first().is_none_or(|sample| !sample.stem.is_empty());
         match known.remove(&file.path) {
             Some((stamp, samples))
-                if stamp == file.stamp && was_shard(&samples) == rules.is_shard(&file.path) =>
+                if stamp == file.stamp && was_shard(&samples) == format.is_shard(&file.path) =>
             {
                 hashed.push(Hashed { file, samples });
             }
@@ -227,14 +220,18 @@ fn with_threads<T: Send>(at_least: usize, work: impl FnOnce() -> T + Send) -> T 
     }
 }
 
-fn hash(source: &dyn Source, rules: &Rules, file: File, meter: &Meter) -> Result<Hashed, CorpusError> {
+fn hash(source: &dyn Source, format: Format, file: File, meter: &Meter) -> Result<Hashed, CorpusError> {
     let on_read = |bytes| meter.add(0, bytes);
     let mut scan = Scan::new(source, &file, &on_read);
-    let samples = if rules.is_shard(&file.path) {
+    let samples = if format.is_shard(&file.path) {
         shard::samples(scan, &source.name(&file.path))?
     } else {
         let (size, mut hasher) = (file.stamp.bytes, blake3::Hasher::new());
-        scan.read(size, |piece| _ = hasher.update(piece))?;
+        let mut start = Vec::new();
+        scan.read(size.min(8), |piece| start.extend(piece))?;
+        format.check_start(&start, || source.name(&file.path))?;
+        hasher.update(&start);
+        scan.read(scan.remaining(), |piece| _ = hasher.update(piece))?;
         vec![Extent { stem: Vec::new(), offset: 0, size, hash: hasher.finalize().into() }]
     };
     if let Some(key) = samples.iter().map(|sample| key_of(&file, sample)).find(|key| !key::is_contained(key))
@@ -250,7 +247,12 @@ fn key_of(file: &File, sample: &Extent) -> Vec<u8> {
     if sample.stem.is_empty() { file.path.clone() } else { [&file.path[..], &sample.stem].join(&b'/') }
 }
 
-fn write(source: &dyn Source, hashed: &[Hashed], rules: Rules, path: &Path) -> Result<Manifest, CorpusError> {
+fn write(
+    source: &dyn Source,
+    hashed: &[Hashed],
+    selection: Selection,
+    path: &Path,
+) -> Result<Manifest, CorpusError> {
     let mut ranked: Vec<_> = hashed
         .par_iter()
         .flat_map_iter(|Hashed { file, samples }| {
@@ -280,7 +282,7 @@ fn write(source: &dyn Source, hashed: &[Hashed], rules: Rules, path: &Path) -> R
         hashed.par_iter().map(|hashed| hashed.file.fingerprint()).reduce(|| 0, u128::wrapping_add);
     let empty_shards =
         hashed.iter().filter(|hashed| hashed.samples.is_empty()).map(|hashed| hashed.file.clone());
-    let origin = Origin::Files { rules, fingerprint, empty_shards: empty_shards.collect() };
+    let origin = Origin::Files { selection, fingerprint, empty_shards: empty_shards.collect() };
     let sizes = SizeProfile::of(samples, |id| ranked[id as usize].2.size);
     Draft { origin, sizes, slot_bytes, entry: &entry }.write(path)
 }

@@ -3,7 +3,6 @@
 mod checkpoint;
 mod files;
 mod progress;
-mod rules;
 
 use std::{fs, path::Path};
 
@@ -12,32 +11,27 @@ use progress::Meter;
 pub use progress::{IndexProgress, IndexStage};
 use rayon::prelude::*;
 use reshuffle_plan::SizeProfile;
-pub(crate) use rules::{Filter, Rules};
 
 use crate::{
-    CorpusError, Location, Manifest, Synthetic,
+    CorpusError, Location, Manifest, Selection, Synthetic,
     error::shown,
     key,
     manifest::{Draft, Entry, Origin, beside},
     source::{self, Storage},
 };
 
-/// A manifest remembers the `plain_tars` and `exclude` that it was made with, and they hold until a refresh.
-/// So a job needs no options to use a manifest that was made ahead of time.
 #[derive(Clone, Debug, Default)]
 pub struct IndexOptions {
-    /// Accept changes to the corpus, hashing only the files that changed.
+    /// Accept changes to the corpus or the selection, hashing only the files concerned.
     pub refresh: bool,
-    /// Make each `.tar` file one sample instead of reading it as a shard.
-    pub plain_tars: bool,
-    /// Globs for files and folders to leave out. One without a slash matches a name at any depth.
-    pub exclude: Vec<String>,
+    pub selection: Selection,
 }
 
 /// Returns the manifest of `location`, making it at `manifest_path` if there is none.
 ///
-/// If there is one and the corpus no longer matches it, that is an error unless `options.refresh`. An
-/// interrupted run resumes. Processes that share the path take turns, and the later ones find the work done.
+/// If there is one and the corpus or the selection does not match it, that is an error unless `options.refresh`.
+/// An interrupted run resumes.
+/// Processes that share the path take turns, and the later ones find the work done.
 /// `progress` is called about ten times a second, and at the start and end of each stage.
 pub fn index(
     location: &Location,
@@ -46,11 +40,16 @@ pub fn index(
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
     let storage = source::connect(location)?;
+    if matches!(storage, Storage::Synthetic(_)) && options.selection != Selection::default() {
+        let problem = "is generated, and has no files to select from";
+        return Err(CorpusError::unusable(location.to_string(), problem, "drop --format and --exclude"));
+    }
     let meter = Meter::new(progress);
+    let is_current = |manifest: &Manifest| is_current(&storage, manifest, &options.selection, &meter);
     // The usual case takes no lock, so that nodes start side by side and a manifest may be read-only.
     if !options.refresh
         && let Some(manifest) = existing(manifest_path)?
-        && is_current(&storage, &manifest, &meter)?
+        && is_current(&manifest)?
     {
         return Ok(manifest);
     }
@@ -58,7 +57,7 @@ pub fn index(
     refuse_path_inside(location, manifest_path)?;
     let _lock = lock(manifest_path, &meter).map_err(CorpusError::writing(manifest_path))?;
     match (&storage, existing(manifest_path)?) {
-        (_, Some(manifest)) if !options.refresh && is_current(&storage, &manifest, &meter)? => Ok(manifest),
+        (_, Some(manifest)) if !options.refresh && is_current(&manifest)? => Ok(manifest),
         (Storage::Synthetic(synthetic), _) => generate(synthetic, manifest_path, &meter),
         (Storage::Files(source), old) => files::index(&**source, old, manifest_path, options, &meter),
     }
@@ -75,11 +74,17 @@ fn existing(path: &Path) -> Result<Option<Manifest>, CorpusError> {
     }
 }
 
-fn is_current(storage: &Storage, manifest: &Manifest, meter: &Meter) -> Result<bool, CorpusError> {
+fn is_current(
+    storage: &Storage,
+    manifest: &Manifest,
+    selection: &Selection,
+    meter: &Meter,
+) -> Result<bool, CorpusError> {
+    manifest.check_selection(selection)?;
     match (storage, manifest.origin()) {
         (Storage::Synthetic(synthetic), Origin::Synthetic(indexed)) if *synthetic == indexed => Ok(true),
-        (Storage::Files(source), Origin::Files { rules, fingerprint, .. }) => {
-            Ok(files::fingerprint(&**source, rules, meter)? == *fingerprint)
+        (Storage::Files(source), Origin::Files { fingerprint, .. }) => {
+            Ok(files::fingerprint(&**source, selection, meter)? == *fingerprint)
         }
         _ => Err(manifest.of_another_corpus()),
     }

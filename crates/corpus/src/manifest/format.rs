@@ -12,14 +12,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Synthetic,
-    index::Rules,
-    key,
+    Selection, Synthetic, key,
     source::{File, Stamp},
 };
 
 /// The last byte is the format's version.
-pub const MAGIC: &[u8; 20] = b"reshuffle manifest\n1";
+pub const MAGIC: &[u8; 20] = b"reshuffle manifest\n2";
 pub const MAX_SUMMARY_BYTES: u64 = 64 << 20;
 pub const MAX_ENTRY_BYTES: usize = 2 * Label::MAX_KEY_BYTES;
 /// Room for a sealed [`Slot::Spilled`].
@@ -41,12 +39,21 @@ pub struct Summary {
 pub enum Origin {
     Synthetic(Synthetic),
     Files {
-        rules: Rules,
+        selection: Selection,
         /// The wrapping sum of the files' fingerprints, which a listing in any order can check.
         fingerprint: u128,
         /// The only files that no entry speaks for.
         empty_shards: Vec<File>,
     },
+}
+
+impl Origin {
+    pub fn selection(&self) -> Selection {
+        match self {
+            Self::Synthetic(_) => Selection::default(),
+            Self::Files { selection, .. } => selection.clone(),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

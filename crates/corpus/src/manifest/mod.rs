@@ -19,7 +19,7 @@ use format::{
 use reshuffle_plan::{Label, SampleId, SizeProfile};
 pub(crate) use write::{Draft, beside};
 
-use crate::{CorpusError, error::shown, key::spread, source::open_without_blocking};
+use crate::{CorpusError, Selection, error::shown, key::spread, source::open_without_blocking};
 
 /// An open manifest. It stays the same even if the corpus is indexed again meanwhile.
 #[derive(Clone)]
@@ -63,9 +63,20 @@ impl Manifest {
         &self.0.path
     }
 
-    /// Covers keys, sizes and hashes only, so a copy of the corpus makes the same job.
+    /// Covers the selection and every key, size and hash, but no file's place or time. So a copy of the
+    /// corpus makes the same job, and other settings make another.
     pub fn digest(&self) -> [u8; 32] {
         self.0.summary.digest
+    }
+
+    /// Refuses a manifest that was made under other settings, since it would list other samples.
+    pub fn check_selection(&self, wanted: &Selection) -> Result<(), CorpusError> {
+        let made_with = self.origin().selection();
+        if made_with == *wanted {
+            return Ok(());
+        }
+        let (made_with, wanted) = (made_with.to_string(), wanted.to_string());
+        Err(CorpusError::OtherSelection { path: self.path().into(), made_with, wanted })
     }
 
     pub fn sizes(&self) -> &SizeProfile {

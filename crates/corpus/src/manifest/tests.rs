@@ -3,10 +3,10 @@
 use proptest::prelude::*;
 
 use super::*;
-use crate::{Location, index::Rules, source::Stamp};
+use crate::{Location, Selection, source::Stamp};
 
 fn forge(path: &Path, samples: u32, entry: &(dyn Fn(SampleId) -> Entry + Sync)) -> Manifest {
-    let origin = Origin::Files { rules: Rules::default(), fingerprint: 0, empty_shards: Vec::new() };
+    let origin = Origin::Files { selection: Selection::default(), fingerprint: 0, empty_shards: Vec::new() };
     Draft { origin, sizes: SizeProfile::of(samples, |_| 6), slot_bytes: 64, entry }.write(path).unwrap()
 }
 

@@ -67,7 +67,8 @@ impl Draft<'_> {
             table.write_block(first, ids.into_par_iter().map(self.entry).collect())
         });
         let blocks: Vec<[u8; 32]> = blocks.collect::<io::Result<_>>()?;
-        let digest = blake3::derive_key("reshuffle corpus digest 1", blocks.as_flattened());
+        let covered = [blocks.as_flattened(), &self.origin.selection().identity()].concat();
+        let digest = blake3::derive_key("reshuffle corpus digest 1", &covered);
 
         let summary =
             Summary { digest, sizes: self.sizes, slot_bytes, salt: table.salt, origin: self.origin };

@@ -14,7 +14,7 @@ use std::{
 use rayon::prelude::*;
 
 use super::{File, Source, Stamp};
-use crate::{Change, CorpusError, Location, error::shown, index::Filter, shard};
+use crate::{Change, CorpusError, Location, error::shown, selection::Filter, shard};
 
 pub struct Folder {
     location: Location,
@@ -65,8 +65,7 @@ impl Folder {
         let failed = |cause| CorpusError::reading(&full_path, cause);
         let metadata = fs::metadata(&full_path).map_err(|cause| match cause.kind() {
             ErrorKind::NotFound if full_path.is_symlink() => {
-                let remedy =
-                    "restore its target, remove it, or leave it out with `reshuffle index --exclude`";
+                let remedy = "restore its target, remove it, or leave it out with --exclude";
                 CorpusError::unusable(shown(&full_path), "is a broken link", remedy)
             }
             _ => failed(cause),

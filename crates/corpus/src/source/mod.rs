@@ -8,7 +8,7 @@ use std::ops::Range;
 pub use folder::open_without_blocking;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, CorpusError, Location, Reads, index::Filter};
+use crate::{Change, CorpusError, Location, Reads, selection::Filter};
 
 /// A file or an object, as it was when listed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

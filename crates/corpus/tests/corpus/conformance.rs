@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use reshuffle_corpus::IndexOptions;
+use reshuffle_corpus::{Format, IndexOptions, Selection};
 
 use crate::support::*;
 
@@ -35,7 +35,8 @@ for_every_source!(
     a_change_during_a_job_is_named,
     a_truncated_shard_is_named,
     indexing_resumes,
-    rules_are_remembered,
+    a_manifest_serves_only_the_selection_that_it_was_made_under,
+    collections_of_samples_are_not_taken_whole_unasked,
 );
 
 fn files_come_back_whole(corpus: Fixture) {
@@ -170,17 +171,47 @@ fn indexing_resumes(corpus: Fixture) {
     assert!(!checkpoint.exists());
 }
 
-fn rules_are_remembered(corpus: Fixture) {
+fn a_manifest_serves_only_the_selection_that_it_was_made_under(corpus: Fixture) {
     corpus.put("0.tar", shard(&[&entries(&[("a.txt", b"1")])]));
     ["deep/0.json", ".git/objects/x", "val/a", "deep/val/a"].iter().for_each(|path| corpus.put(path, "x"));
     let exclude = ["*.json", ".git", "/val/"].map(String::from).into();
-    corpus.index_with(&IndexOptions { refresh: true, plain_tars: true, exclude }).0.unwrap();
+    let options = IndexOptions { refresh: false, selection: Selection { format: Format::Files, exclude } };
+    corpus.index_with(&options).0.unwrap();
     corpus.put("1.json", "left out, so no change");
-    assert_eq!(keys(&corpus.samples()), ["0.tar", "deep/val/a"]);
+    let manifest = corpus.index_with(&options).0.unwrap();
+    assert_eq!(keys(&read_all(&corpus.location, &manifest)), ["0.tar", "deep/val/a"]);
+    assert_refused(corpus.index(), &["`--format files --exclude '*.json'", "not `--format auto`"]);
 
     corpus.refresh().0.unwrap();
     assert_eq!(
         keys(&corpus.samples()),
         [".git/objects/x", "0.tar/a", "1.json", "deep/0.json", "deep/val/a", "val/a"]
     );
+}
+
+fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
+    let in_format =
+        |format| IndexOptions { refresh: true, selection: Selection { format, ..Default::default() } };
+    corpus.put("plain.json", "{}");
+    for (path, start, what) in [
+        ("a.parquet", "", "Parquet"),
+        ("a.snappy.PARQUET", "", "Parquet"),
+        ("000000_0", "PAR1\x15\x04", "Parquet"),
+        ("data-00000-of-00001.arrow", "", "Arrow"),
+        ("table", "ARROW1\0\0", "Arrow"),
+        ("a.jsonl", "", "JSONL"),
+        ("a.jsonl.zst", "", "JSONL"),
+        ("c4-train.json.gz", "", "JSONL"),
+        ("shard.00000.mds", "", "MDS"),
+        ("shard.00000.mds.zstd", "", "MDS"),
+        ("0.tar.gz", "", "compressed tar"),
+        ("0.tgz", "", "compressed tar"),
+    ] {
+        corpus.put(path, start);
+        assert_refused(corpus.refresh().0, &[&corpus.name(path), what, "--format files"]);
+        assert_eq!(corpus.index_with(&in_format(Format::Files)).0.unwrap().sizes().samples(), 2);
+        fs::remove_file(corpus.manifest_path()).unwrap();
+        fs::remove_file(corpus.root.join(path)).unwrap();
+    }
+    assert_refused(corpus.index_with(&in_format(Format::Tar)).0, &[&corpus.name("plain.json"), "--exclude"]);
 }

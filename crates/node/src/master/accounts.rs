@@ -87,7 +87,7 @@ mod tests {
         let state = JobState::new(spec, Roster { version: 1, members, removed: vec![] }, release);
         let mut figures = EpochFigures { serial: 1, control_bytes: CONTROL_BYTES, ..Default::default() };
         figures.set_tally(Tally { link_bytes, ..Tally::default() });
-        let corpus = CorpusPaths { location: String::new(), manifest: String::new() };
+        let corpus = CorpusPaths::default();
         Record { term: 2, state, link: Default::default(), corpus, epochs: vec![figures], events: vec![] }
     }
 

@@ -79,7 +79,8 @@ impl Master {
         let kind = match role {
             Role::Sender { corpus } if corpus != spec.corpus => {
                 return Err(format!(
-                    "sender {name} reads another corpus than the job's; give it the master's --corpus"
+                    "sender {name} reads another corpus than the job's; give it the master's --corpus, and `{}`",
+                    self.record.corpus.selection
                 ));
             }
             Role::Worker { remembered: Some(state), .. } if state.spec.id() != spec.id() => {
@@ -218,7 +219,7 @@ fn other_version(version: u32) -> String {
 /// How a job that was found differs from the one that is wanted.
 pub fn difference(found: &JobSpec, wanted: &JobSpec) -> String {
     if found.corpus != wanted.corpus {
-        "its corpus is another, or has changed".into()
+        "its corpus is another, or has changed, or has other --format or --exclude".into()
     } else {
         format!("it has --seed {} --scheme {} --spare {}", found.seed, found.scheme, found.spare)
     }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use reshuffle_corpus::{IndexOptions, Location, default_manifest_path};
+use reshuffle_corpus::Location;
 use reshuffle_forecast::{
     Figures, Forecast, Job, KeyBytes, Trainers, caveat, forecast, least_passes, least_spare, usual_epochs,
     warnings,
@@ -21,6 +21,7 @@ use reshuffle_wire::repair::RepairMode;
 use serde::Serialize;
 
 use crate::{
+    corpus::CorpusSpec,
     flags::{self, CorpusFlags, JobFlags},
     indexing, units,
 };
@@ -92,7 +93,7 @@ pub fn run(args: Args) -> Result<()> {
         flags.loss_burst <= 1 && flags.loss_for.is_empty() && flags.repair == RepairMode::Parity,
         "plan forecasts even, independent loss under parity repair; use bench for --loss-burst, --loss-for and --repair"
     );
-    let corpus = Samples::open(&args.corpus.location(flags.seed)?)?;
+    let corpus = Samples::open(&args.corpus.spec(flags.seed)?)?;
     let job = Job {
         // No scheme looks at the digest.
         spec: JobSpec {
@@ -206,14 +207,15 @@ struct Samples {
 }
 
 impl Samples {
-    fn open(location: &Location) -> Result<Self> {
+    fn open(corpus: &CorpusSpec) -> Result<Self> {
         // Indexing a generated corpus would hash every byte of it, and only the sizes are needed.
-        if let &Location::Synthetic(synthetic) = location {
+        if let Location::Synthetic(synthetic) = corpus.location {
             let key_bytes = KeyBytes::of(&synthetic.some_keys());
             let sizes = Box::new(move |sample| synthetic.size(sample));
             return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes });
         }
-        let manifest = indexing::index(location, &default_manifest_path(location), &IndexOptions::default())?;
+        let manifest =
+            indexing::index(&corpus.location, &corpus.default_manifest_path(), &corpus.index_options())?;
         Ok(Self {
             profile: manifest.sizes().clone(),
             key_bytes: KeyBytes::of(&manifest.some_keys()?),

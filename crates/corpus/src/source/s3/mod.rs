@@ -18,7 +18,7 @@ use object_store::{
 
 use self::traffic::Traffic;
 use super::{DistantSource, File, Part, Source, Stamp};
-use crate::{Change, CorpusError, Location, Reads, S3Prefix, index::Filter, key::printable, shard};
+use crate::{Change, CorpusError, Location, Reads, S3Prefix, key::printable, selection::Filter, shard};
 
 /// Threads for reads of megabytes, each of which holds that much memory.
 const LARGE_READS: usize = 32;
