@@ -19,7 +19,7 @@ endef
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
 
-.PHONY: test tools build lint test-rust test-python faults sweep planted-bugs fuzz compare test-schedulers develop format wheel
+.PHONY: test tools build lint test-rust test-python faults sweep planted-bugs fuzz bench-worker compare test-schedulers develop format wheel
 
 # On a new machine the download and the build take minutes each, so they run side by side.
 test:
@@ -75,6 +75,11 @@ fuzz-%:
 	cargo +nightly fuzz run --debug-assertions --sanitizer none $* -- -max_total_time=$(SECONDS_EACH) \
 		-max_len=200000 -malloc_limit_mb=64 -timeout=20 -print_final_stats=1
 
+# One real worker at full size, on 25 GB of disk: make bench-worker ARGS='--dir /mnt/nvme --json'
+bench-worker:
+	cargo build --release -p reshuffle -p reshuffle-bench-worker
+	$(TARGET)/release/reshuffle-bench-worker $(ARGS)
+
 # Against other loaders, as in docs/comparison.md: make compare ARGS='--workers 32 --runs 1'
 # Streaming wants an older numpy, so it gets an environment apart. Naming torch's version keeps pip from
 # fetching a second one.
@@ -91,7 +96,7 @@ develop: $(TOOLS_READY)
 	cargo build --workspace
 	$(call light-venv,$(VENV))
 	install $(TARGET)/debug/libreshuffle_native.so python/reshuffle/_native.abi3.so
-	install $(TARGET)/debug/reshuffle $(TARGET)/debug/libreshuffle_test_disk.so $(VENV)/bin
+	install $(addprefix $(TARGET)/debug/,reshuffle reshuffle-bench-worker libreshuffle_test_disk.so) $(VENV)/bin
 
 format: $(TOOLS_READY)
 	cargo fmt --all

@@ -14,5 +14,6 @@ mod vitals;
 pub mod worker;
 
 pub use machine::{Action, Exit, Identity, LinkId, Machine, Outbox, Time};
+pub use master_link::HEARTBEAT;
 pub use memory::Memory;
 pub use vitals::{Follower, Vitals};

@@ -10,7 +10,7 @@ use reshuffle_wire::{
 use crate::{Follower, Identity, LinkId, Outbox, Time, machine::ms};
 
 /// How often a node reports even when nothing has changed.
-pub(crate) const HEARTBEAT: Duration = ms(200);
+pub const HEARTBEAT: Duration = ms(200);
 const REDIAL_AFTER: Duration = ms(100);
 /// Longer than an election takes, so that the next master tried is likely to be the leader.
 const GIVE_UP_AFTER: Duration = ms(4000);

@@ -1,0 +1,64 @@
+//! Measures one real `reshuffle worker` at full size, as one member of a large `ring` job.
+//!
+//! A whole job of that size needs terabytes of disk. So only one worker is real, and [`stand_ins`] speak for
+//! the rest. The master, the sender and the relay are the real ones, and the worker hears the very blocks
+//! that it would in the whole job. It is observed only from outside: its messages, its files and `/proc`.
+
+mod bare_loop;
+mod corpus;
+mod job;
+mod nodes;
+mod page_cache;
+mod process;
+mod report;
+mod scenario;
+mod stand_ins;
+mod trainer;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Parser;
+
+use crate::job::Job;
+
+/// Runs one real worker through a first epoch, some steady ones, and a kill and restart.
+#[derive(Parser)]
+struct Args {
+    /// The job's members, of which one is real
+    #[arg(long, default_value_t = 240, value_parser = clap::value_parser!(u32).range(32..=2000))]
+    workers: u32,
+    /// Samples in a slice. The disk needs room for three slices
+    #[arg(long, value_name = "N", default_value_t = 8000, value_parser = clap::value_parser!(u32).range(16..=1_000_000))]
+    slice_samples: u32,
+    #[arg(long, value_name = "BYTES", default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(1024..=64 << 20))]
+    sample_size: u64,
+    /// Steady epochs to time, between the first epoch and the restart
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=100))]
+    epochs: u64,
+    /// A folder on the disk to measure. All that is made in it is deleted afterwards [default: $TMPDIR]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The `reshuffle` program, of the same protocol version [default: the one beside this program]
+    #[arg(long, value_name = "PATH")]
+    program: Option<PathBuf>,
+    /// Print JSON, for programs
+    #[arg(long)]
+    json: bool,
+}
+
+fn main() -> Result<()> {
+    let args = Args::parse();
+    let program = match args.program {
+        Some(program) => program,
+        None => std::env::current_exe()?.with_file_name("reshuffle"),
+    };
+    let job = Job::new(args.workers, args.slice_samples, args.sample_size, args.epochs)?;
+    let report = scenario::run(&job, &program, &args.dir.unwrap_or_else(std::env::temp_dir))?;
+    if args.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        print!("{report}");
+    }
+    Ok(())
+}

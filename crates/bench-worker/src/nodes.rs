@@ -1,0 +1,103 @@
+//! The master and the sender. They run on threads of this process, since as commands they would first have
+//! to index the whole corpus.
+
+use std::{path::Path, thread, time::Duration};
+
+use anyhow::{Context, Result, anyhow};
+use reshuffle_corpus::Corpus;
+use reshuffle_node::{
+    Identity, Memory,
+    master::{Ledger, Master, MasterConfig, Record},
+    sender::{Encoder, Sender, SenderConfig},
+};
+use reshuffle_shell::{
+    EncoderThreads, Network, operator,
+    security::{Credentials, Security},
+};
+use reshuffle_wire::{control::ToMaster, status::Status};
+
+use crate::{
+    job::Job,
+    stand_ins::{MasterWithStandIns, Observer},
+};
+
+const SENDER_MEMORY: Memory = Memory { bytes: 8 << 30 };
+const ASK_WITHIN: Duration = Duration::from_secs(60);
+
+pub struct Nodes {
+    pub master_address: String,
+    pub observer: Observer,
+    security: Security,
+    threads: [thread::JoinHandle<Result<()>>; 2],
+}
+
+impl Nodes {
+    pub fn start(job: &Job, credentials: &Path) -> Result<Self> {
+        let security = Security::Mutual(Credentials::load(credentials).map_err(|line| anyhow!(line))?);
+        let observer = Observer::default();
+        let (address_known, address) = std::sync::mpsc::channel();
+        let master = thread::spawn({
+            let (job, security, observer) = (job.clone(), security.clone(), observer.clone());
+            move || {
+                let mut network = Network::new(security)?;
+                address_known.send(network.listen("127.0.0.1:0")?.to_string())?;
+                run_master(network, job, observer)
+            }
+        });
+        let master_address = address.recv().context("the master cannot listen on loopback")?;
+        let sender = thread::spawn({
+            let (job, security, address) = (job.clone(), security.clone(), master_address.clone());
+            move || run_sender(Network::new(security)?, job, address)
+        });
+        Ok(Self { master_address, observer, security, threads: [master, sender] })
+    }
+
+    pub fn have_ended(&self) -> bool {
+        self.threads.iter().any(thread::JoinHandle::is_finished)
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        let masters = std::slice::from_ref(&self.master_address);
+        operator::ask(masters, &ToMaster::AskStatus, &self.security, ASK_WITHIN)
+            .map_err(|error| anyhow!("the master does not answer: {error:?}"))
+    }
+}
+
+/// A record on the measured disk would stall the master, and the worker's heartbeats would seem late.
+struct UnsavedLedger;
+
+impl Ledger for UnsavedLedger {
+    fn save(&mut self, _: &Record) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+fn run_master(mut network: Network, job: Job, observer: Observer) -> Result<()> {
+    let config = MasterConfig {
+        spec: job.spec.clone(),
+        members: job.members.clone(),
+        link: Default::default(),
+        corpus: Default::default(),
+        evict_after: Duration::from_secs(24 * 3600),
+    };
+    let master = Master::take_over(config, None, Box::new(UnsavedLedger), network.now())?;
+    let exit = network.run(&mut MasterWithStandIns::new(master, job, observer))?;
+    eprintln!("the master stopped: {exit}");
+    Ok(())
+}
+
+fn run_sender(mut network: Network, job: Job, master_address: String) -> Result<()> {
+    let config = SenderConfig {
+        identity: Identity { name: "s0".into(), incarnation: 1 },
+        masters: vec![master_address],
+        corpus: job.spec.corpus,
+        sizes: job.spec.sizes,
+        memory: SENDER_MEMORY,
+    };
+    let threads = job.corpus.useful_concurrency();
+    let encoder = Encoder::new(job.corpus, config.identity.incarnation);
+    let encoders = EncoderThreads::start(&encoder, threads, &network.waker());
+    let exit = network.run(&mut Sender::new(config, Box::new(encoders)))?;
+    eprintln!("the sender stopped: {exit}");
+    Ok(())
+}
