@@ -31,3 +31,16 @@ def test_an_interrupted_run_of_one_worker_leaves_nothing_behind(tmp_path):
         run.send_signal(signal.SIGINT)
         assert run.wait(PATIENCE_S) == 1
     assert not list(tmp_path.iterdir())
+
+
+def test_bench_compares_the_period_with_the_time_of_its_bytes(tmp_path):
+    command = "reshuffle bench --workers 8 --samples 160 --sample-size 50000 --epochs 4 --json"
+    flags = ["--rate", "200Mbit", "--loss", "0.1", "--dir", tmp_path / "run"]
+    outcome = json.loads(
+        subprocess.run([*command.split(), *flags], check=True, stdout=subprocess.PIPE).stdout
+    )
+    epochs, steady = outcome["epochs"][1:], outcome["steady"]
+
+    link_bytes = sorted(epoch["link_bytes"] for epoch in epochs)
+    assert outcome["median_bytes_time_s"] == link_bytes[1] * 8 / 200e6
+    assert steady["repair_share"] == sum(epoch["repair_bytes"] for epoch in epochs) / sum(link_bytes) > 0

@@ -39,6 +39,8 @@ pub struct Outcome {
     #[serde(flatten)]
     pub status: Status,
     pub steady: Option<Steady>,
+    /// What the link needs at its cap for a median steady epoch's bytes: the floor under the period.
+    pub median_bytes_time_s: Option<f64>,
     pub samples_checked: u64,
     /// From nothing to all nodes listening, indexing included.
     pub up_s: f64,
@@ -100,8 +102,11 @@ pub fn measure(
     }
     let status = cluster.status().context("the master does not answer")?;
     let slice_bytes = manifest.sizes().bytes().max(1) as f64 / sockets.len() as f64;
+    let steady = Steady::of(&status.epochs);
+    let bytes_time = |(steady, rate): (&Steady, u64)| steady.median_link_bytes as f64 * 8.0 / rate as f64;
     Ok(Outcome {
-        steady: Steady::of(&status.epochs),
+        median_bytes_time_s: steady.as_ref().zip(job.rate).map(bytes_time),
+        steady,
         samples_checked: receipts.iter().flatten().map(|receipt| receipt.samples).sum(),
         up_s,
         peak_disk_slices: peak.bytes as f64 / slice_bytes,

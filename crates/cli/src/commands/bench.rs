@@ -30,7 +30,8 @@ pub struct Args {
     /// Trainers discard each sample once they have read it
     #[arg(long)]
     discard: bool,
-    /// Keep the job's folder here [default: a temporary one]
+    /// Keep the job's folder here; one on tmpfs, such as /dev/shm/run, takes the disk out of the measurement
+    /// [default: a temporary one in $TMPDIR]
     #[arg(long, value_name = "RUN")]
     dir: Option<PathBuf>,
     /// Print JSON, for programs
@@ -87,6 +88,14 @@ pub fn run(args: Args) -> Result<()> {
             steady.worst_period_s,
             steady.worst_wait_s
         )?;
+        writeln!(out, "repair was {:.2}% of the link bytes", 100.0 * steady.repair_share)?;
+        if let Some(bytes_time_s) = outcome.median_bytes_time_s {
+            let ratio = steady.median_period_s / bytes_time_s;
+            writeln!(
+                out,
+                "the median period was {ratio:.3} times the {bytes_time_s:.2} s that its bytes need"
+            )?;
+        }
     }
     Ok(())
 }

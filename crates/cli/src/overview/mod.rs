@@ -20,6 +20,9 @@ pub struct Steady {
     pub gain: f64,
     pub worst_gain: f64,
     pub mean_link_bytes: u64,
+    pub median_link_bytes: u64,
+    /// Of all link bytes.
+    pub repair_share: f64,
     pub median_period_s: f64,
     pub worst_period_s: f64,
     pub worst_wait_s: f64,
@@ -31,7 +34,10 @@ impl Steady {
         let epochs = &epochs[epochs.partition_point(|epoch| epoch.serial <= 1)..];
         let mut periods: Vec<_> = epochs.iter().map(|epoch| epoch.period_s).collect();
         periods.sort_by(f64::total_cmp);
-        let link_bytes: u64 = epochs.iter().map(|epoch| epoch.link_bytes).sum();
+        let mut each_link_bytes: Vec<_> = epochs.iter().map(|epoch| epoch.link_bytes).collect();
+        each_link_bytes.sort_unstable();
+        let link_bytes: u64 = each_link_bytes.iter().sum();
+        let repair_bytes: u64 = epochs.iter().map(|epoch| epoch.repair_bytes).sum();
         Some(Self {
             epochs: epochs.len(),
             worst_period_s: *periods.last()?,
@@ -40,6 +46,8 @@ impl Steady {
                 / link_bytes.max(1) as f64,
             worst_gain: epochs.iter().map(EpochFigures::gain).fold(f64::MAX, f64::min),
             mean_link_bytes: link_bytes / epochs.len() as u64,
+            median_link_bytes: each_link_bytes[epochs.len() / 2],
+            repair_share: repair_bytes as f64 / link_bytes.max(1) as f64,
             worst_wait_s: epochs.iter().map(|epoch| epoch.wait_s).fold(0.0, f64::max),
         })
     }
