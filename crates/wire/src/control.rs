@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{frame::Incarnation, repair::RepairMode, status::Status};
 
 /// Raised whenever any message changes shape, or may be sent where it could not before.
-pub const PROTOCOL_VERSION: u32 = 10;
+pub const PROTOCOL_VERSION: u32 = 11;
 
 /// Each master that takes over has a higher one. Orders of an older term are refused.
 pub type Term = u64;
@@ -137,7 +137,6 @@ pub enum ToMaster {
         goal: GoalId,
         needs: Needs,
     },
-    Outlook(Outlook),
     Sender(SenderReport),
     /// These segments have crossed the link.
     Sent {
@@ -203,16 +202,6 @@ pub struct GoalProgress {
     pub missed_much: bool,
     /// Much that the stream brought had to make way for trainers that went back. It would take that again.
     pub set_back: bool,
-}
-
-/// What a worker will need of the step to the next epoch, if its goal is released as things stand. With one
-/// from every member, that step begins at the release, and not when the slowest has heard of it and planned.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Outlook {
-    pub after: GoalId,
-    /// Describes only what is durable.
-    pub needs: Needs,
-    pub horizon: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -58,15 +58,6 @@ impl Master {
         self.save(out);
     }
 
-    /// The last goal, if its release is all that has happened since it was set.
-    fn just_released(&self) -> Option<Goal> {
-        let (state, pursuit) = (&self.record.state, self.pursuit.as_ref()?);
-        let release = state.release.as_ref().filter(|_| pursuit.roster_version == state.roster.version)?;
-        let is_its_own = release.serial.checked_sub(1) == Some(pursuit.release_serial)
-            && release.epoch == pursuit.goal.epoch;
-        is_its_own.then_some(pursuit.goal)
-    }
-
     pub(super) fn choose_goal(&mut self, out: &mut Outbox) {
         let wanted = self.epoch_to_pursue().map(|epoch| (epoch, self.stream_to(epoch)));
         if let Some((epoch, _)) = wanted.filter(|&(epoch, _)| Some(epoch) != self.record.state.coming_epoch())
@@ -83,14 +74,8 @@ impl Master {
 
     /// Workers that are set the goal they already have carry on, and report what they still need.
     pub(super) fn pursue(&mut self, wanted: Option<(Epoch, Stream)>, repeats: u32, out: &mut Outbox) {
-        let foreseen_after = self.just_released().filter(|goal| {
-            goal.epoch.checked_add(1).is_some_and(|next| wanted == Some((next, Stream::Step)))
-        });
         for slot in self.workers.values_mut() {
-            let outlook =
-                slot.outlook.take().filter(|it| Some(it.after) == foreseen_after.map(|goal| goal.id));
-            (slot.needs, slot.foreseen_horizon) =
-                outlook.map_or((None, 0), |it| (Some(it.needs), it.horizon));
+            slot.needs = None;
         }
         self.goals_set += 1;
         let state = &self.record.state;

@@ -137,7 +137,7 @@ impl WorkerSlot {
     }
 
     pub(super) fn horizon(&self, goal: GoalId) -> u32 {
-        let horizon = self.progress(goal).map_or(self.foreseen_horizon, |progress| progress.horizon);
+        let horizon = self.progress(goal).map_or(0, |progress| progress.horizon);
         if self.needs.is_some() { horizon } else { 0 }
     }
 }

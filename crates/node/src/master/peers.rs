@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use reshuffle_plan::{Epoch, Needs, WorkerIx};
 use reshuffle_wire::{
-    control::{
-        Charge, GoalId, GoalProgress, Order, Outlook, RelayAddress, SenderReport, ToMaster, WorkerReport,
-    },
+    control::{Charge, GoalId, GoalProgress, Order, RelayAddress, SenderReport, ToMaster, WorkerReport},
     frame::Incarnation,
     status::{EventKind, Presence},
 };
@@ -41,9 +39,6 @@ pub struct WorkerSlot {
     /// of the process that has it open, which has hashed all of it.
     pub report: Option<WorkerReport>,
     pub needs: Option<Needs>,
-    pub outlook: Option<Outlook>,
-    /// From its outlook, until it reports on the goal itself.
-    pub foreseen_horizon: u32,
     pub told: Told,
     pub asked_at: Time,
 }
@@ -96,8 +91,6 @@ impl WorkerSlot {
             noted_silent: false,
             report: None,
             needs: None,
-            outlook: None,
-            foreseen_horizon: 0,
             told: Told::default(),
             asked_at: now,
         }
@@ -153,7 +146,6 @@ impl Master {
                 }
                 slot.report = Some(report);
             }
-            ToMaster::Outlook(outlook) => slot.outlook = Some(outlook),
             ToMaster::Present { number } => self.refuse_challenger(now, LinkId(number), name, out),
             ToMaster::Needs { goal, needs }
                 if self.pursuit.as_ref().is_some_and(|pursuit| pursuit.goal.id == goal) =>
@@ -233,7 +225,6 @@ impl Master {
             match self.workers.get_mut(&name) {
                 Some(slot) if slot.index.is_some() => {
                     (slot.link, slot.report, slot.needs, slot.told, slot.noted_silent) = Default::default();
-                    slot.outlook = None;
                     self.record.note(now, format!("worker {name} disconnected"));
                 }
                 _ => drop(self.workers.remove(&name)),

@@ -1,9 +1,9 @@
-//! What a worker can take from the stream, and when the master is told: its needs, its horizon and its outlook.
+//! What a worker can take from the stream, and when the master is told: its needs and its horizon.
 
 use std::time::Duration;
 
-use reshuffle_plan::{Epoch, Pace};
-use reshuffle_wire::control::{Goal, GoalId, ToMaster};
+use reshuffle_plan::Pace;
+use reshuffle_wire::control::{GoalId, ToMaster};
 
 use super::{course::Course, inlet::Inlet, shelf::Shelf};
 use crate::{Time, machine::ms};
@@ -18,7 +18,6 @@ pub struct Appetite {
     /// When the needs for the present goal must be sent at the latest.
     needs_due: Option<Time>,
     pub needs_sent_for: Option<GoalId>,
-    has_looked_ahead: bool,
     hurry_due: Option<Time>,
     pub horizon: u32,
     /// Working it out takes a pass over all samples, so it is not done again before this.
@@ -49,30 +48,8 @@ impl Appetite {
         let goal = course.goal?;
         self.needs_due.take_if(|due| now >= *due || inlet.hears_all_relays())?;
         shelf.sync(now);
-        (self.needs_sent_for, self.has_looked_ahead) = (Some(goal.id), false);
+        self.needs_sent_for = Some(goal.id);
         Some(ToMaster::Needs { goal: goal.id, needs: shelf.intake.needs() })
-    }
-
-    /// Once, when the worker only waits for the release of the epoch that its trainers have `asked` for.
-    pub fn outlook(
-        &mut self,
-        asked: Option<Epoch>,
-        course: &mut Course,
-        shelf: &mut Shelf,
-        inlet: &Inlet,
-    ) -> Option<ToMaster> {
-        let is_asked_for = |goal: Goal| (asked, self.needs_sent_for) == (Some(goal.epoch), Some(goal.id));
-        let only_waits =
-            course.goal.is_some_and(is_asked_for) && shelf.is_ready() && course.shortfall.is_none();
-        if !only_waits {
-            return None;
-        }
-        if self.has_looked_ahead || !inlet.hears_all_relays() {
-            course.stay_prepared(shelf);
-            return None;
-        }
-        self.has_looked_ahead = true;
-        course.look_ahead(shelf).map(ToMaster::Outlook)
     }
 
     pub fn move_horizon(&mut self, now: Time, course: &Course, shelf: &mut Shelf) {

@@ -2,7 +2,7 @@
 
 use reshuffle_plan::{Budget, Epoch, Membership, SampleId, Scheme, Share, Stream};
 use reshuffle_wire::{
-    control::{Directive, Goal, JobState, Outlook, Release},
+    control::{Directive, Goal, JobState, Release},
     local::{Lease, NO_LEASE},
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -25,14 +25,6 @@ pub struct Course {
     /// Why this worker cannot reach the goal, and the remedy. Meanwhile it keeps what it holds.
     pub shortfall: Option<String>,
     /// The samples of the coming slice that were not ours before.
-    newcomers: Vec<SampleId>,
-    foreseen: Option<Foreseen>,
-}
-
-/// How things will stand if the goal is released and the next epoch follows, as it nearly always does.
-struct Foreseen {
-    aim: Aim,
-    readable: Readable,
     newcomers: Vec<SampleId>,
 }
 
@@ -64,7 +56,6 @@ impl Course {
             readable: None,
             shortfall: None,
             newcomers: Vec::new(),
-            foreseen: None,
         }
     }
 
@@ -106,12 +97,6 @@ impl Course {
         if carries_on || (aim.goal.is_none() && !is_new_release) {
             return;
         }
-        if let Some(Foreseen { readable, newcomers, .. }) = self.foreseen.take().filter(|it| it.aim == aim)
-            && shelf.begin_next(now)
-        {
-            (self.aim, self.readable, self.newcomers) = (Some(aim), Some(readable), newcomers);
-            return;
-        }
         let mut demanded = if self.readable.is_none() { Vec::new() } else { shelf.intake.pinned() };
         if is_new_release {
             self.readable = aim.release.clone().and_then(|release| self.slice_of(release, shelf));
@@ -126,33 +111,9 @@ impl Course {
         self.aim = Some(aim);
     }
 
-    /// For a worker that only waits for its goal's release: what it will need of the step after that.
-    pub fn look_ahead(&mut self, shelf: &mut Shelf) -> Option<Outlook> {
-        let Goal { id, epoch, .. } = self.goal.filter(|goal| goal.stream != Stream::Everything)?;
-        let members = self.state.roster.members.clone();
-        let release =
-            Release { serial: self.state.serial().checked_add(1)?, epoch, members: members.clone() };
-        let readable = self.slice_of(release.clone(), shelf)?;
-        let aim = Aim { release: Some(release), members, goal: Some((epoch.checked_add(1)?, Stream::Step)) };
-        let share = self.share_of(&aim, shelf).ok()?;
-        let newcomers = newcomers(&share, Some(&readable));
-        let (needs, horizon) = shelf.prepare(self.bearing(share, &readable.samples, readable.bytes));
-        self.foreseen = Some(Foreseen { aim, readable, newcomers });
-        Some(Outlook { after: id, needs, horizon })
-    }
-
-    /// Any write undoes the prepared leg, as that of postponed copies does when the release is slow to come.
-    /// The master still starts the stream at the release, and without a leg its first blocks would be lost.
-    pub fn stay_prepared(&mut self, shelf: &mut Shelf) {
-        if self.foreseen.take_if(|_| !shelf.is_prepared()).is_some() {
-            self.look_ahead(shelf);
-        }
-    }
-
     /// Sizes are known only roughly until samples arrive, so a slice may prove too big late.
     pub fn watch_slice_size(&mut self, now: Time, shelf: &mut Shelf) {
         if let Some(line) = shelf.intake.oversized_slice().and_then(|bytes| self.disk_shortfall(bytes)) {
-            self.foreseen = None;
             self.turn_shelf(now, Err(line), false, shelf.intake.pinned(), shelf);
         }
     }

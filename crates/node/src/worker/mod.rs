@@ -197,11 +197,6 @@ impl Worker {
         if let Some(needs) = self.appetite.needs(now, course, shelf, &self.inlet) {
             self.master.send(&needs, out);
         }
-        // Before the report that may complete the barrier, so that the link need not idle after it.
-        let asked = self.desk.asking(&course.state.roster.members);
-        if let Some(outlook) = self.appetite.outlook(asked, course, shelf, &self.inlet) {
-            self.master.send(&outlook, out);
-        }
         self.appetite.move_horizon(now, course, shelf);
         if self.note_due.is_some_and(|due| now >= due) {
             let is_saved = Note { term: self.master.term(), state: course.state.clone() }.save(shelf);

@@ -1,12 +1,12 @@
 use reshuffle_plan::{Membership, Pace, SchemeKind, SizeProfile, Stream};
-use reshuffle_store::{File, MemoryDisk};
+use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
     control::{Directive, Goal, Roster, ToMaster},
     local::LocalRank,
     message::LENGTH_BYTES,
 };
 
-use super::{shelf::tests::deliver, *};
+use super::*;
 use crate::Action;
 
 fn worker_on(disk: &MemoryDisk) -> Worker {
@@ -79,25 +79,4 @@ fn trainers_let_go_of_their_slice_though_a_new_master_has_set_no_goal() {
     );
     worker.poll(Time::ZERO, out);
     assert!(worker.shelf.unwrap().intake.pinned().is_empty());
-}
-
-#[test]
-fn a_worker_that_writes_while_it_waits_for_the_release_prepares_its_next_leg_again() {
-    let disk = MemoryDisk::new();
-    let (mut worker, out) = (worker_on(&disk), &mut Outbox::default());
-    let goal = Some(Goal { id: 1, epoch: 8, stream: Stream::Step, pace: Pace::UNKNOWN });
-    for order in [welcome(), Order::Relays(Vec::new()), release_of_epoch_7(goal)] {
-        worker.obey(Time::ZERO, order, out);
-    }
-    let rank = LocalRank { index: 0, of: 1 };
-    let request = Request::Epoch { epoch: 8, members: None, rank, made_at: Time::ZERO };
-    worker.desk.take(Time::ZERO, LinkId(9), request, out);
-    for _twice in 0..2 {
-        (0..4).for_each(|id| deliver(worker.shelf.as_mut().unwrap(), id, 1, 0));
-        worker.poll(Time::ZERO, out);
-        let shelf = worker.shelf.as_mut().unwrap();
-        assert!(shelf.is_prepared());
-        disk.flip_byte(File::Data, 0);
-        assert!(!shelf.verify(0) && !shelf.is_prepared());
-    }
 }

@@ -3,9 +3,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reshuffle_plan::{Epoch, Membership, Needs, Stream};
+use reshuffle_plan::{Epoch, Membership, Needs};
 use reshuffle_wire::control::{
-    Directive, Goal, GoalId, JobState, Order, Outlook, Release, Role, ToMaster, WorkerReport,
+    Directive, Goal, GoalId, JobState, Order, Release, Role, ToMaster, WorkerReport,
 };
 
 use super::{Verdict, ensure};
@@ -31,30 +31,11 @@ struct Conversation {
     goal: Option<Goal>,
     report: WorkerReport,
     needs: Option<(GoalId, Needs)>,
-    outlook: Option<Foresight>,
-}
-
-/// An outlook is a worker's word on one goal: the step that directly follows the release it waited for.
-struct Foresight {
-    after: Goal,
-    members: Membership,
-    needs: Needs,
-    /// The first goal that the worker was given afterwards.
-    next: Option<GoalId>,
 }
 
 impl Conversation {
-    /// The worker's own report on the goal supersedes its outlook.
-    fn vouches(&self, goal: Goal, members: &Membership, needs: &Needs, released: Option<&Release>) -> bool {
-        if let Some((_, said)) = self.needs.as_ref().filter(|(id, _)| *id == goal.id) {
-            return said == needs;
-        }
-        self.outlook.as_ref().is_some_and(|it| {
-            released.is_some_and(|release| (release.epoch, &release.members) == (it.after.epoch, members))
-                && (goal.epoch, goal.stream) == (it.after.epoch + 1, Stream::Step)
-                && it.next.is_none_or(|next| next == goal.id)
-                && (&it.members, &it.needs) == (members, needs)
-        })
+    fn vouches(&self, goal: GoalId, needs: &Needs) -> bool {
+        self.needs.as_ref().is_some_and(|(id, said)| *id == goal && said == needs)
     }
 }
 
@@ -69,12 +50,6 @@ impl MasterWatch {
             }
             ToMaster::Worker(report) => conversation.report = report,
             ToMaster::Needs { goal, needs } => conversation.needs = Some((goal, needs)),
-            ToMaster::Outlook(Outlook { after, needs, .. }) => {
-                let goal = conversation.goal.filter(|goal| goal.id == after);
-                let known = goal.zip(conversation.members.clone());
-                conversation.outlook =
-                    known.map(|(after, members)| Foresight { after, members, needs, next: None });
-            }
             _ => {}
         }
     }
@@ -97,8 +72,7 @@ impl MasterWatch {
                     return Err(format!("{} was given a map before any goal", from.peer));
                 };
                 let name = &members.names()[*worker as usize];
-                let released = self.releases.last();
-                let vouches = |talk: &Conversation| talk.vouches(*goal, members, needs, released);
+                let vouches = |talk: &Conversation| talk.vouches(goal.id, needs);
                 ensure!(
                     *needs == Needs::NOTHING || self.with(from.host, name).any(vouches),
                     "promise 3: {} has senders code against a map that {name} does not vouch for",
@@ -119,11 +93,6 @@ impl MasterWatch {
             goal.is_none_or(|goal| self.courses.contains(&(conversation.serial, Some(goal.epoch)))),
             "promise 4: {worker} is turned to {goal:?}, which a new master would not know of"
         );
-        if let (Some(outlook), Some(goal)) = (&mut conversation.outlook, goal)
-            && goal.id != outlook.after.id
-        {
-            outlook.next.get_or_insert(goal.id);
-        }
         if let Some(roster) = roster {
             conversation.members = Some(roster.members.clone());
         }

@@ -7,9 +7,9 @@ use std::{
 };
 
 use reshuffle_node::Time;
-use reshuffle_plan::{Arrival, Epoch, Membership, Needs, SampleId, Stream, Wanted};
+use reshuffle_plan::{Arrival, Epoch, Membership, Needs, SampleId, Wanted};
 use reshuffle_wire::{
-    control::{Directive, FromMaster, Goal, Order, Outlook, Release, Term, ToMaster, WorkerReport},
+    control::{Directive, FromMaster, Goal, Order, Release, Term, ToMaster, WorkerReport},
     local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
 };
 
@@ -128,7 +128,6 @@ impl WorkerWatch {
             }
             ToMaster::Worker(report) => self.reported(now, report),
             ToMaster::Needs { needs, .. } => self.check_needs(needs, slices),
-            ToMaster::Outlook(outlook) => self.check_outlook(outlook, slices),
             _ => Ok(()),
         }
     }
@@ -182,16 +181,6 @@ impl WorkerWatch {
             ensure!(again.is_empty(), "promise 4: {name} has samples {again:?} sent again");
         }
         self.check_side_information(&arrivals, needs)
-    }
-
-    fn check_outlook(&mut self, outlook: &Outlook, slices: &mut Slices) -> Verdict {
-        let (name, goal) = (&self.name, self.process.goal.filter(|goal| goal.id == outlook.after));
-        let (Some(goal), Some(roster)) = (goal, &self.process.roster) else {
-            return Err(format!("{name} looks past a goal that it does not have"));
-        };
-        let index = roster.index_of(name).ok_or("a worker that is no member has an outlook")?;
-        let next = Goal { epoch: goal.epoch + 1, stream: Stream::Step, ..goal };
-        self.check_side_information(&slices.arrivals(next, roster, index), &outlook.needs)
     }
 
     fn check_side_information(&mut self, arrivals: &[Arrival], needs: &Needs) -> Verdict {

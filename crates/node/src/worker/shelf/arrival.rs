@@ -6,7 +6,7 @@ use reshuffle_plan::{Label, Mask, SampleId, bits};
 use reshuffle_store::PutError;
 use reshuffle_wire::{block::Block, message::Malformed};
 
-use super::{Leg, Shelf, is_full};
+use super::{Shelf, is_full};
 use crate::Time;
 
 impl Shelf {
@@ -20,11 +20,6 @@ impl Shelf {
             }
             holds |= Mask::from(self.store.size_of(label.sample) == Some(label.size)) << index;
             wants |= Mask::from(self.wants(label.sample)) << index;
-        }
-        let is_for = |next: &&mut Leg| block.header.labels.iter().any(|it| next.intake.wants(it.sample));
-        if let Some(next) = self.next.as_mut().filter(|next| wants == 0 && is_for(next)) {
-            next.keep_early(bytes);
-            return Ok(());
         }
         let segment = bits(wants).find_map(|index| self.intake.segment_of(block.header.labels[index].sample));
         if segment.is_some_and(|segment| self.intake.cohort_has_left_by(segment)) && self.intake.has_spent() {
@@ -155,7 +150,6 @@ impl Shelf {
     }
 
     fn make_room(&mut self, now: Time, label: &Label) -> bool {
-        self.next = None;
         self.regrow_for(label.size);
         if !self.intake.has_room(label.size) && self.intake.has_spent() {
             if self.sync_began == Some(now) {

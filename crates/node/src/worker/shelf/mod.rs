@@ -9,11 +9,11 @@ pub(super) mod tests;
 
 use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 
-use reshuffle_plan::{Budget, Intake, Needs, Pace, SampleId, Share, SizeProfile};
+use reshuffle_plan::{Budget, Intake, Pace, SampleId, Share, SizeProfile};
 use reshuffle_store::Store;
 
 use self::{postponed::Postponed, reserve::Reserve};
-use super::leg::{Bearing, Leg};
+use super::leg::Bearing;
 use crate::{Time, machine::ms};
 
 /// Bounds what a crash costs. A sync cuts short every run that is being written, so they are kept few.
@@ -25,8 +25,6 @@ pub struct Shelf {
     pub intake: Intake,
     /// See [`Bearing::members`].
     members: u32,
-    /// The leg after this one, until anything is put or removed.
-    next: Option<Leg>,
     sizes: SizeProfile,
     /// Samples that come in stripes, with the byte ranges that are still to come.
     drafts: BTreeMap<SampleId, Vec<Range<u64>>>,
@@ -70,7 +68,6 @@ impl Shelf {
             store,
             intake,
             members: 1,
-            next: None,
             sizes,
             drafts: BTreeMap::new(),
             unsynced_since: None,
@@ -90,41 +87,21 @@ impl Shelf {
         self.drafts().collect::<Vec<_>>().into_iter().for_each(|sample| self.delete(sample));
         self.write_postponed(now);
         self.sync(now);
-        self.next = Some(Leg::new(bearing, &self.store, &self.sizes));
-        self.begin_next(now);
-    }
-
-    /// Works out the leg after this one, with its needs and horizon, and disturbs nothing. Only for a shelf
-    /// that [is ready](Self::is_ready).
-    pub fn prepare(&mut self, bearing: Bearing) -> (Needs, u32) {
-        let intake = &mut self.next.insert(Leg::new(bearing, &self.store, &self.sizes)).intake;
-        intake.set_voluntary_limit(self.reserve.voluntary_limit);
-        (intake.needs(), intake.horizon(self.postponed.bytes))
-    }
-
-    pub fn horizon_at(&self, pace: Pace) -> u32 {
-        self.intake.horizon_at(pace, self.members, self.postponed.bytes)
-    }
-
-    pub fn is_prepared(&self) -> bool {
-        self.next.is_some()
-    }
-
-    /// Returns whether there was one to begin.
-    pub fn begin_next(&mut self, now: Time) -> bool {
-        let Some(Leg { intake, members, to_remove, early, .. }) = self.next.take() else { return false };
-        (self.intake, self.members) = (intake, members);
+        let Bearing { share, budget, pinned, outgoing_bytes, members } = bearing;
+        let (held, pinned) = (self.store.samples(), pinned.iter().copied());
+        self.intake = Intake::new(share, &self.sizes, budget, held, pinned, outgoing_bytes);
+        self.members = members;
+        let to_remove = [self.intake.take_spent(), self.intake.shed_excess()].concat();
         self.intake.set_voluntary_limit(self.reserve.voluntary_limit);
         self.reserve.begin_leg();
         self.postponed.begin_leg();
         self.store.remove_all(&to_remove);
         self.fit_to_budget(now);
         (self.lacks_more, self.has_changed) = (true, true);
-        for mut block in early {
-            // It was found sound when it came.
-            _ = self.receive(now, &mut block);
-        }
-        true
+    }
+
+    pub fn horizon_at(&self, pace: Pace) -> u32 {
+        self.intake.horizon_at(pace, self.members, self.postponed.bytes)
     }
 
     fn fit_to_budget(&mut self, now: Time) {
@@ -146,7 +123,6 @@ impl Shelf {
     }
 
     fn delete(&mut self, sample: SampleId) {
-        self.next = None;
         self.store.remove(sample);
         self.drafts.remove(&sample);
         self.intake.removed(sample);
@@ -177,7 +153,6 @@ impl Shelf {
         let spent = self.intake.take_spent();
         self.store.remove_all(&spent);
         for sample in spent {
-            self.next = None;
             self.drafts.remove(&sample);
         }
     }

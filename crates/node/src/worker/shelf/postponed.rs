@@ -136,16 +136,6 @@ mod tests {
         shelf
     }
 
-    /// The step after, which brings sample 8 and then sample 9, with room for so many samples.
-    fn next_bearing(samples: u64) -> Bearing<'static> {
-        let mut holdings = holdings(1);
-        holdings.extend([8, 9].map(|sample| Holding { sample, due: Some(0) }));
-        let arrivals = [8, 9].map(|sample| Arrival::plain(sample, sample)).into();
-        let (share, budget) =
-            (Share { holdings, arrivals, ..Share::NONE }, Budget::Fixed(samples * SIZE as u64));
-        Bearing { share, budget, pinned: &[1], outgoing_bytes: SIZE as u64, members: 1 }
-    }
-
     fn durable(disk: &MemoryDisk) -> Vec<SampleId> {
         let copy = MemoryDisk::new();
         copy.restore(&disk.snapshot());
@@ -161,31 +151,6 @@ mod tests {
             let shelf = shelf_after_a_sync_of(sync_took, &disk);
             assert_eq!((durable(&disk), shelf.intake.held()), (expected.into(), expected.into()));
         }
-    }
-
-    #[test]
-    fn the_next_stream_leaves_room_for_them_and_they_are_durable_by_its_end() {
-        let disk = MemoryDisk::new();
-        let mut shelf = shelf_after_a_sync_of(2 * SLOW_SYNC, &disk);
-        assert_eq!(shelf.prepare(next_bearing(9)).1, 9);
-        assert_eq!(shelf.prepare(next_bearing(10)).1, SEGMENTS);
-        assert!(shelf.begin_next(2 * SLOW_SYNC));
-        deliver(&mut shelf, 8, SIZE, 0);
-        assert_eq!(shelf.intake.held(), [0, 1, 2, 3, 7, 8]);
-        deliver(&mut shelf, 9, SIZE, 0);
-        shelf.poll(3 * SLOW_SYNC);
-        assert!(shelf.is_ready());
-        assert_eq!(durable(&disk), Vec::from_iter(0..10));
-    }
-
-    #[test]
-    fn the_horizon_is_worked_out_again_when_those_that_no_longer_fit_are_given_up() {
-        let mut shelf = shelf_after_a_sync_of(2 * SLOW_SYNC, &MemoryDisk::new());
-        shelf.prepare(next_bearing(4));
-        assert!(shelf.begin_next(2 * SLOW_SYNC));
-        shelf.has_changed = false;
-        shelf.poll(MAX_WAIT);
-        assert!(shelf.postponed.bytes == 0 && shelf.has_changed);
     }
 
     #[test]
