@@ -13,7 +13,7 @@ use reshuffle_node::{
     sender::{Batch, Encoder, Encoders, Sender, SenderConfig},
     worker::{Counter, Worker, WorkerConfig},
 };
-use reshuffle_plan::{JobSpec, Label, Membership, Needs, Pace, SampleId, SchemeKind, SizeProfile, Stream};
+use reshuffle_plan::{JobSpec, Label, Membership, Needs, SampleId, SchemeKind, SizeProfile, Stream};
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
     control::{Directive, FromMaster, Goal, Order, RelayAddress, Roster},
@@ -116,7 +116,7 @@ impl Victim {
         let members = |count| Membership::numbered(count).unwrap();
         let roster = Some(Roster { version: 1, members: members(workers), removed: Vec::new() });
         let release = released_to.map(|count| (1, 0, Some(members(count))));
-        let goal = Some(Goal { id: 1, epoch: 1, stream, pace: Pace::UNKNOWN });
+        let goal = Some(Goal { id: 1, epoch: 1, stream });
         self.order(Order::Direct(Box::new(Directive { roster, release, goal })));
     }
 
@@ -202,7 +202,7 @@ fn a_sender_believes_its_own_manifest_and_refuses_tables_that_it_could_not_hold(
     assert!(inflated.last_line.is_some_and(|line| line.contains("another job")));
 
     let mut sender = Victim::sender(spec.sizes.clone(), spec);
-    let goal = Goal { id: 1, epoch: 1, stream: Stream::Step, pace: Pace::UNKNOWN };
+    let goal = Goal { id: 1, epoch: 1, stream: Stream::Step };
     sender.order(Order::Pursue { goal, members: Membership::numbered(60_000).unwrap(), serial: 1 });
     assert!(sender.last_line.is_some_and(|line| line.contains("MB of memory")));
 }
@@ -227,7 +227,7 @@ fn fetches_from_a_relay_that_takes_nothing_do_not_pile_up() {
 fn a_sender_keeps_only_so_many_exceptions() {
     let spec = job(SchemeKind::Ring, 2.0, 10_000);
     let mut sender = Victim::sender(spec.sizes.clone(), spec);
-    let goal = Goal { id: 1, epoch: 1, stream: Stream::Step, pace: Pace::UNKNOWN };
+    let goal = Goal { id: 1, epoch: 1, stream: Stream::Step };
     sender.order(Order::Pursue { goal, members: Membership::numbered(100).unwrap(), serial: 1 });
     for worker in 0..100 {
         sender.order(Order::Map { worker, needs: Needs { lacks: vec![0; 1 << 20], ..Needs::NO_EXCEPTIONS } });

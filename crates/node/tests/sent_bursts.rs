@@ -19,7 +19,7 @@ use reshuffle_node::{
     sender::{Batch, Encoder, Encoders, Sender, SenderConfig},
 };
 use reshuffle_plan::{
-    JobSpec, Label, Membership, Needs, Pace, SEGMENTS, SampleId, SchemeKind, SizeProfile, Stream,
+    JobSpec, Label, Membership, Needs, SEGMENTS, SampleId, SchemeKind, SizeProfile, Stream,
 };
 use reshuffle_wire::{
     block::Block,
@@ -224,7 +224,7 @@ fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
 fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch() {
     let (mut rig, members) = (Rig::on_a_lossy_link(), Membership::numbered(1).unwrap());
     let pursue = |id, epoch| Order::Pursue {
-        goal: Goal { id, epoch, stream: Stream::Fill, pace: Pace::UNKNOWN },
+        goal: Goal { id, epoch, stream: Stream::Fill },
         members: members.clone(),
         serial: 4,
     };

@@ -9,7 +9,6 @@ mod label;
 mod lookahead;
 mod membership;
 mod needs;
-mod pace;
 mod permutation;
 mod ring;
 mod scheme;
@@ -24,7 +23,6 @@ pub use job::{JobId, JobSpec, SchemeKind};
 pub use label::Label;
 pub use membership::{Membership, MembershipError};
 pub use needs::{Broadcast, Needs, StorageMap, Stream, Wanted, bits, peel};
-pub use pace::Pace;
 pub use permutation::{Key, Permutation};
 pub use scheme::{
     Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme, chain,

@@ -3,13 +3,13 @@
 
 use std::{ops::Range, time::Duration};
 
-use reshuffle_plan::{Epoch, JobSpec, Membership, Needs, Pace, Stream, WorkerIx};
+use reshuffle_plan::{Epoch, JobSpec, Membership, Needs, Stream, WorkerIx};
 use serde::{Deserialize, Serialize};
 
 use crate::{frame::Incarnation, repair::RepairMode, status::Status};
 
 /// Raised whenever any message changes shape, or may be sent where it could not before.
-pub const PROTOCOL_VERSION: u32 = 11;
+pub const PROTOCOL_VERSION: u32 = 12;
 
 /// Each master that takes over has a higher one. Orders of an older term are refused.
 pub type Term = u64;
@@ -88,7 +88,6 @@ pub struct Goal {
     pub id: GoalId,
     pub epoch: Epoch,
     pub stream: Stream,
-    pub pace: Pace,
 }
 
 impl Goal {

@@ -8,7 +8,7 @@ use reshuffle_wire::{
     status::EpochFigures,
 };
 
-use super::{Master, Pursuit, pace::recent_pace, sweep::Sweep};
+use super::{Master, Pursuit, sweep::Sweep};
 use crate::{Outbox, Time};
 
 impl Master {
@@ -82,9 +82,8 @@ impl Master {
         if self.under_way().zip(wanted).is_some_and(|(pursuit, (epoch, _))| pursuit.goal.epoch != epoch) {
             self.accounts.abandon(state.serial() + 1);
         }
-        let pace = recent_pace(&self.record.epochs, self.record.link.bits_per_second);
         self.pursuit = wanted.map(|(epoch, stream)| Pursuit {
-            goal: Goal { id: self.goals_set, epoch, stream, pace },
+            goal: Goal { id: self.goals_set, epoch, stream },
             roster_version: state.roster.version,
             release_serial: state.serial(),
             sweep: Sweep::new(state.spec.sizes.bytes() / if stream == Stream::Step { 4 } else { 1 }),

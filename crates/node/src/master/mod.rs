@@ -7,7 +7,6 @@ mod barrier;
 mod delivery;
 mod desertion;
 mod door;
-mod pace;
 mod peers;
 mod record;
 mod repeat;

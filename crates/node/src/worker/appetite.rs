@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use reshuffle_plan::Pace;
 use reshuffle_wire::control::{GoalId, ToMaster};
 
 use super::{course::Course, inlet::Inlet, shelf::Shelf};
@@ -52,13 +51,13 @@ impl Appetite {
         Some(ToMaster::Needs { goal: goal.id, needs: shelf.intake.needs() })
     }
 
-    pub fn move_horizon(&mut self, now: Time, course: &Course, shelf: &mut Shelf) {
+    pub fn move_horizon(&mut self, now: Time, shelf: &mut Shelf) {
         if self.hurry_due.take_if(|due| now >= *due).is_some() {
             shelf.intake.hurry();
             shelf.has_changed = true;
         }
         if shelf.has_changed && (now >= self.horizon_stands_until || shelf.intake.is_unhindered()) {
-            self.horizon = shelf.horizon_at(course.goal.map_or(Pace::UNKNOWN, |goal| goal.pace));
+            self.horizon = shelf.horizon();
             self.horizon_stands_until = now + shelf.pause_between_passes();
             shelf.has_changed = false;
         }

@@ -197,7 +197,7 @@ impl Worker {
         if let Some(needs) = self.appetite.needs(now, course, shelf, &self.inlet) {
             self.master.send(&needs, out);
         }
-        self.appetite.move_horizon(now, course, shelf);
+        self.appetite.move_horizon(now, shelf);
         if self.note_due.is_some_and(|due| now >= due) {
             let is_saved = Note { term: self.master.term(), state: course.state.clone() }.save(shelf);
             self.note_due = (!is_saved).then_some(now + NOTE_AGAIN_AFTER);

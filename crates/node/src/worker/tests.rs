@@ -1,4 +1,4 @@
-use reshuffle_plan::{Membership, Pace, SchemeKind, SizeProfile, Stream};
+use reshuffle_plan::{Membership, SchemeKind, SizeProfile, Stream};
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
     control::{Directive, Goal, Roster, ToMaster},
@@ -65,7 +65,7 @@ fn a_hello_tells_of_a_release_that_waits_for_the_store_to_open() {
 #[test]
 fn trainers_let_go_of_their_slice_though_a_new_master_has_set_no_goal() {
     let (mut worker, out) = (worker_on(&MemoryDisk::new()), &mut Outbox::default());
-    let goal = Some(Goal { id: 1, epoch: 8, stream: Stream::Step, pace: Pace::UNKNOWN });
+    let goal = Some(Goal { id: 1, epoch: 8, stream: Stream::Step });
     for order in [welcome(), release_of_epoch_7(goal), welcome()] {
         worker.obey(Time::ZERO, order, out);
     }

@@ -60,8 +60,6 @@ pub struct Intake {
     victims: [Option<BinaryHeap<room::Victim>>; 2],
     /// How many samples that this stream had brought have made way for trainers.
     pushed_out: u32,
-    /// Copies that were dropped or turned away for want of room.
-    given_up_bytes: u64,
     /// See [`Self::make_headroom`].
     syncs_for_room: u32,
     /// Whether the stream may run ahead into the room of dispensable copies.
@@ -124,7 +122,6 @@ impl Intake {
             incoming_bytes: slice().map(|entry| entry.size).sum(),
             victims: [None, None],
             pushed_out: 0,
-            given_up_bytes: 0,
             syncs_for_room: 0,
             is_hurried: false,
             entries,

@@ -135,10 +135,7 @@ impl Intake {
             order => order.is_eq() && taken + victim.size < size,
         };
         if !entry.pinned {
-            let victims = self.evict(short, Claim::Layout, may_take);
-            let lost = victims.as_deref().unwrap_or(std::slice::from_ref(&sample));
-            self.given_up_bytes += lost.iter().map(|&lost| self.entries[lost].size).sum::<u64>();
-            return victims;
+            return self.evict(short, Claim::Layout, may_take);
         }
         let victims = self.evict(short, Claim::Trainer, may_take)?;
         self.pushed_out += victims.iter().filter(|&&victim| self.entries[victim].offered).count() as u32;

@@ -1,7 +1,7 @@
 use smallvec::smallvec;
 
 use super::*;
-use crate::{Holding, Needs, Pace, SEGMENTS, Wanted};
+use crate::{Holding, Needs, SEGMENTS, Wanted};
 
 const SIZE: u64 = 100;
 
@@ -56,51 +56,6 @@ fn the_horizon_grows_with_the_disk_and_as_trainers_let_go() {
     assert_eq!(intake.horizon(0), 700);
     intake.unpin(1);
     assert_eq!(intake.horizon(0), SEGMENTS);
-}
-
-/// Each segment brings one sample to a full disk. Trainers have discarded some of a slice of 900.
-fn full_disk(discarded: u32) -> Intake {
-    let holdings = (900..2700).map(|sample| Holding { sample, due: Some(sample / 1800) }).collect();
-    let arrivals = (0..900).map(|segment| Arrival::plain(segment, 900 + segment)).collect();
-    let (sizes, budget) = (SizeProfile::of(900 * 16, |_| SIZE), Budget::Fixed(1800 * SIZE));
-    let held = (0..900).chain(1800..2700).map(|sample| (sample, SIZE));
-    let share = Share { holdings, arrivals, ..Share::NONE };
-    let mut intake = Intake::new(share, &sizes, budget, held, 0..900, 900 * SIZE);
-    (0..discarded).for_each(|sample| intake.unpin(sample));
-    intake.take_spent();
-    intake
-}
-
-#[test]
-fn a_worker_offers_copies_only_as_far_as_the_stream_must_have_got() {
-    let (intake, link_s) = (full_disk(450), 10.0);
-    assert_eq!(intake.horizon(0), 450);
-    let horizons =
-        [5.0, 10.0, 11.95, 20.0].map(|training_s| intake.horizon_at(Pace::new(training_s, link_s), 16, 0));
-    assert_eq!(horizons, [512, 512, 478, 450]);
-}
-
-#[test]
-fn it_offers_none_among_few_workers_or_if_its_trainers_discard_nothing() {
-    let hurried = Pace::new(1.0, 1.0);
-    assert_eq!(full_disk(450).horizon_at(hurried, 8, 0), 450);
-    assert_eq!(full_disk(0).horizon_at(hurried, 16, 0), 0);
-}
-
-#[test]
-fn the_leeway_is_bounded_and_offered_only_once() {
-    // Of what trainers discard, the layout keeps all.
-    let holdings = (0..2700).map(|sample| Holding { sample, due: Some(u32::from(sample / 900 != 1)) });
-    let arrivals = (0..900).map(|segment| Arrival::plain(segment, 900 + segment)).collect();
-    let share = Share { holdings: holdings.filter(|it| it.sample != 899).collect(), arrivals, ..Share::NONE };
-    let (sizes, budget) = (SizeProfile::of(900 * 16, |_| SIZE), Budget::Fixed(1800 * SIZE));
-    let held = (0..900).chain(1800..2700).map(|sample| (sample, SIZE));
-    let mut intake = Intake::new(share, &sizes, budget, held, 0..900, 900 * SIZE);
-    (0..450).for_each(|sample| intake.unpin(sample));
-    let hurried = Pace::new(1.0, 1.0);
-    assert_eq!(intake.horizon_at(hurried, 16, 0), 90);
-    (0..90).for_each(|segment| _ = receive(&mut intake, 900 + segment).unwrap());
-    assert_eq!(intake.horizon_at(hurried, 16, 0), 90);
 }
 
 #[test]

@@ -9,7 +9,7 @@ pub(super) mod tests;
 
 use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 
-use reshuffle_plan::{Budget, Intake, Pace, SampleId, Share, SizeProfile};
+use reshuffle_plan::{Budget, Intake, SampleId, Share, SizeProfile};
 use reshuffle_store::Store;
 
 use self::{postponed::Postponed, reserve::Reserve};
@@ -100,8 +100,8 @@ impl Shelf {
         (self.lacks_more, self.has_changed) = (true, true);
     }
 
-    pub fn horizon_at(&self, pace: Pace) -> u32 {
-        self.intake.horizon_at(pace, self.members, self.postponed.bytes)
+    pub fn horizon(&self) -> u32 {
+        self.intake.horizon(self.postponed.bytes)
     }
 
     fn fit_to_budget(&mut self, now: Time) {

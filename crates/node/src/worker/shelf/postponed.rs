@@ -94,7 +94,7 @@ impl Shelf {
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_plan::{Arrival, Budget, Holding, Pace, SEGMENTS, SampleId, Share, SizeProfile};
+    use reshuffle_plan::{Arrival, Budget, Holding, SEGMENTS, SampleId, Share, SizeProfile};
     use reshuffle_store::MemoryDisk;
 
     use super::{
@@ -173,7 +173,7 @@ mod tests {
             assert_eq!(shelf.intake.held(), held);
             shelf.intake.pin(0);
             shelf.intake.set_forced_limit(Some(6 * SIZE as u64));
-            assert_eq!(shelf.horizon_at(Pace::UNKNOWN), SEGMENTS - 1);
+            assert_eq!(shelf.horizon(), SEGMENTS - 1);
         }
     }
 
