@@ -1,14 +1,11 @@
 //! One worker's disk with no bytes on it, run by the worker's own policy.
 //!
-//! The stream brings a worker all that it says it needs, so each disk can be followed apart from the rest,
-//! but for how far the stream runs ahead of trainers.
+//! The stream brings a worker all that it says it needs, so each disk can be followed apart from the rest.
 
-use std::collections::VecDeque;
-
-use reshuffle_plan::{Arrival, Budget, Intake, Needs, SEGMENTS, SampleId, Share, Stream};
+use reshuffle_plan::{Arrival, Budget, Intake, Needs, SampleId, Share, Stream};
 use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
-use crate::{DiskTooSmall, Job, Trainers};
+use crate::{DiskTooSmall, Job};
 
 #[derive(Default)]
 pub(crate) struct Disk {
@@ -32,7 +29,7 @@ pub(crate) struct Turn {
 }
 
 impl Disk {
-    pub fn begin_turn<'a>(&'a mut self, job: &'a Job, share: Share) -> Result<Turning<'a>, DiskTooSmall> {
+    pub fn turn(&mut self, job: &Job, share: Share) -> Result<Turn, DiskTooSmall> {
         let layout: Vec<_> = share.holdings.iter().map(|holding| holding.sample).collect();
         let mut slice: Vec<_> = share.slice().collect();
         slice.sort_unstable();
@@ -43,15 +40,19 @@ impl Disk {
         let moved = slice.iter().filter(|sample| self.slice.binary_search(sample).is_err());
         let moved_bytes = moved.map(|&sample| job.size(sample)).sum();
 
-        let arrivals = in_stream_order(&share).into();
+        let arrivals = in_stream_order(&share);
         let budget = Budget::new(job.disk, &job.spec, job.members.count());
         let held = self.held.iter().map(|&sample| (sample, job.size(sample)));
-        let pinned = self.slice.iter().copied().filter(|_| job.trainers == Trainers::Holding);
-        let mut intake = Intake::new(share, &job.spec.sizes, budget, held, pinned, self.slice_bytes);
-        intake.hurry();
-        let (needs, peak_bytes) = (intake.needs(), intake.used_bytes());
-        *self = Self { held: layout, slice, slice_bytes };
-        Ok(Turning { job, disk: self, intake, needs, arrivals, missed: 0, peak_bytes, moved_bytes })
+        let intake = Intake::new(share, &job.spec.sizes, budget, held, [], self.slice_bytes);
+        let mut turning = Turning { job, needs: intake.needs(), peak_bytes: intake.used_bytes(), intake };
+        let missed = turning.hear(arrivals);
+        let fetched = turning.fetch();
+        let Turning { intake, needs, peak_bytes, .. } = turning;
+        let exceptions = missed + needs.lacks.len() + fetched.len();
+
+        let held = layout.into_iter().filter(|&sample| intake.holds(sample)).collect();
+        *self = Self { held, slice, slice_bytes };
+        Ok(Turn { needs, fetched, exceptions, peak_bytes, slice_bytes, moved_bytes })
     }
 }
 
@@ -67,45 +68,23 @@ fn in_stream_order(share: &Share) -> Vec<Arrival> {
 }
 
 /// A disk in the middle of a stream.
-pub(crate) struct Turning<'a> {
+struct Turning<'a> {
     job: &'a Job<'a>,
-    /// As it will be if nothing is missed.
-    disk: &'a mut Disk,
     intake: Intake,
     needs: Needs,
-    /// Those still to come.
-    arrivals: VecDeque<Arrival>,
-    /// How many of the samples on offer the worker did not take.
-    missed: usize,
     peak_bytes: u64,
-    moved_bytes: u64,
 }
 
 impl Turning<'_> {
-    pub fn horizon(&self) -> u32 {
-        self.intake.horizon(0)
-    }
-
-    /// Trainers let go, and the rest of the stream comes.
-    pub fn finish(mut self) -> Turn {
-        self.intake.pinned().into_iter().for_each(|sample| self.intake.unpin(sample));
-        self.hear_until(SEGMENTS);
-        let fetched = self.fetch();
-        let Self { disk, intake, needs, missed, peak_bytes, moved_bytes, .. } = self;
-        disk.held.retain(|&sample| intake.holds(sample));
-        let exceptions = missed + needs.lacks.len() + fetched.len();
-        Turn { needs, fetched, exceptions, peak_bytes, slice_bytes: disk.slice_bytes, moved_bytes }
-    }
-
-    pub fn hear_until(&mut self, horizon: u32) {
+    /// Returns how many of the samples on offer the worker did not take.
+    fn hear(&mut self, arrivals: Vec<Arrival>) -> usize {
         self.intake.take_spent();
         self.intake.shed_excess();
-        while let Some(mut arrival) = self.arrivals.pop_front_if(|arrival| arrival.segment < horizon) {
-            arrival.want_lost_keepsake(|sample| self.needs.lacks.binary_search(&sample).is_err());
-            let Arrival { mut wants, uses, .. } = arrival;
+        let mut missed = 0;
+        for Arrival { mut wants, uses, .. } in arrivals {
             let offered = wants.len();
             wants.retain(|&mut sample| self.needs.wants(sample));
-            self.missed += offered - wants.len();
+            missed += offered - wants.len();
             // Side information can make way for what it yields, unless that comes stripe by stripe.
             let fits_block =
                 |&sample: &SampleId| self.job.size(sample) * wants.len() as u64 <= MAX_PAYLOAD_BYTES;
@@ -118,13 +97,14 @@ impl Turning<'_> {
             decodes &= !is_striped || self.can_decode(&uses);
             for (sample, stored) in wants.into_iter().zip(stored) {
                 if !(stored && decodes) {
-                    self.missed += 1;
+                    missed += 1;
                     self.intake.removed(sample);
                 }
                 self.intake.stop_awaiting(sample);
             }
             self.intake.take_spent();
         }
+        missed
     }
 
     /// Senders make up for what the worker lacked at the start, but never hear of what it gave up since.

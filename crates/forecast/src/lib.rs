@@ -22,16 +22,7 @@ pub use self::{
     warning::{Warning, warnings},
 };
 
-/// How trainers treat their slices.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Trainers {
-    /// They take no time, so they have let go of the old slice before the stream starts.
-    Instant,
-    /// They hold all of the old slice until the stream has run as far ahead as the disks allow.
-    Holding,
-}
-
-/// A job without faults.
+/// A job without faults, whose trainers take no time.
 #[derive(Clone)]
 pub struct Job<'a> {
     /// Must be [valid](JobSpec::is_valid).
@@ -45,7 +36,6 @@ pub struct Job<'a> {
     pub bits_per_second: u64,
     /// The share of frames that each receiver loses, from 0 to under 1.
     pub loss: f64,
-    pub trainers: Trainers,
 }
 
 impl Job<'_> {

@@ -3,10 +3,10 @@
 use rayon::prelude::*;
 use reshuffle_plan::{Budget, Epoch, Needs, SEGMENTS, SchemeKind, Share, StorageMap, Stream, WorkerIx};
 
-use crate::disk::{Disk, Turn, Turning};
+use crate::disk::{Disk, Turn};
 use crate::link::{Scales, Traffic, orders};
 use crate::planners::Planners;
-use crate::{DiskTooSmall, Figures, Forecast, Job, Trainers};
+use crate::{DiskTooSmall, Figures, Forecast, Job};
 
 /// Following a disk costs several times as much as planning its stream. So only the disks of about this
 /// many samples are followed at first, and of at least this many workers.
@@ -87,21 +87,12 @@ impl Run<'_> {
     fn turn_disks(&mut self, epoch: Epoch) -> Result<Vec<Turn>, DiskTooSmall> {
         let (job, planners, stream) = (self.job, self.planners, self.stream(epoch));
         let (workers, samples) = (job.members.count(), job.spec.sizes.samples());
-        let begun = self.disks.par_iter_mut().map(|(worker, disk)| {
+        let turns = self.disks.par_iter_mut().map(|(worker, disk)| {
             let share =
                 planners.with(*worker, workers, |scheme| Share::new(scheme, stream, epoch, *worker, samples));
-            disk.begin_turn(job, share)
+            disk.turn(job, share)
         });
-        if job.trainers == Trainers::Instant {
-            return begun.map(|turning| Ok(turning?.finish())).collect();
-        }
-        let mut turnings: Vec<_> = begun.collect::<Result<_, _>>()?;
-        let mut heard = 0;
-        while let Some(horizon) = turnings.par_iter().map(Turning::horizon).min().filter(|&it| it > heard) {
-            turnings.par_iter_mut().for_each(|turning| turning.hear_until(horizon));
-            heard = horizon;
-        }
-        Ok(turnings.into_par_iter().map(Turning::finish).collect())
+        turns.collect()
     }
 
     fn traffic(&self, epoch: Epoch, turns: &[Turn]) -> Option<Traffic> {

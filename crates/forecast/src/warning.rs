@@ -3,7 +3,7 @@
 use reshuffle_plan::{Budget, JobSpec, Membership, SchemeKind, excess_returns};
 
 use crate::{
-    Caveat, Job, KeyBytes, Trainers, caveat,
+    Caveat, Job, KeyBytes, caveat,
     link::{Scales, orders},
 };
 
@@ -56,7 +56,6 @@ fn jump_passes(spec: &JobSpec, key_bytes: KeyBytes, members: &Membership, disk: 
         disk,
         bits_per_second: 1,
         loss: 0.0,
-        trainers: Trainers::Instant,
     };
     let copies = match spec.scheme {
         _ if Budget::holds_whole_corpus(disk, spec, workers) => workers.into(),

@@ -2,8 +2,7 @@
 
 use reshuffle_corpus::Synthetic;
 use reshuffle_forecast::{
-    Caveat, DiskTooSmall, Forecast, Job, KeyBytes, Trainers, Warning, caveat, forecast, least_passes,
-    warnings,
+    Caveat, DiskTooSmall, Forecast, Job, KeyBytes, Warning, caveat, forecast, least_passes, warnings,
 };
 use reshuffle_plan::{JobSpec, Membership, SchemeKind};
 
@@ -18,7 +17,6 @@ struct Case {
     spare: f64,
     disk_slices: Option<f64>,
     loss: f64,
-    trainers: Trainers,
 }
 
 const USUAL: Case = Case {
@@ -31,7 +29,6 @@ const USUAL: Case = Case {
     spare: 2.0,
     disk_slices: None,
     loss: 0.0,
-    trainers: Trainers::Instant,
 };
 
 impl Case {
@@ -60,7 +57,6 @@ impl Case {
             disk: self.disk_slices.map(|slices| (slices * slice_bytes) as u64),
             bits_per_second: 800_000_000,
             loss: self.loss,
-            trainers: self.trainers,
         };
         forecast(&job, epochs)
     }
@@ -115,25 +111,17 @@ fn a_smaller_disk_costs_more_and_is_never_exceeded() {
 }
 
 #[test]
-fn few_workers_put_the_room_of_repeated_samples_to_use() {
-    for (workers, least_gain) in [(4, 8.5), (8, 6.7), (16, 6.15)] {
+fn few_workers_gain_less_only_because_fewer_samples_move() {
+    for (workers, least_gain) in [(4, 4.6), (8, 5.4), (16, 5.8)] {
         let Forecast { steady, worst_epoch, .. } = Case { workers, samples_each: 1_000, ..USUAL }.plan();
         assert!(worst_epoch.gain() > least_gain && steady.repair_bytes == 0, "{workers}: {worst_epoch:?}");
     }
 }
 
 #[test]
-fn a_disk_without_room_for_keepsakes_loses_only_their_saving() {
+fn few_workers_need_less_disk_because_a_sample_owned_twice_is_stored_once() {
     let case = Case { workers: 8, samples_each: 1_000, disk_slices: Some(2.65), ..USUAL };
     assert!(case.plan().steady.gain() > 5.4);
-}
-
-#[test]
-fn trainers_that_hold_their_slices_cost_keepsakes_only_where_room_is_short() {
-    let eight = Case { workers: 8, samples_each: 1_000, trainers: Trainers::Holding, ..USUAL };
-    assert!((5.5..5.9).contains(&eight.plan().steady.gain()), "{:?}", eight.plan());
-    assert!(Case { disk_slices: Some(4.0), ..eight }.plan().steady.gain() > 7.0);
-    assert!(Case { workers: 4, ..eight }.plan().steady.gain() > 9.0);
 }
 
 #[test]

@@ -33,7 +33,7 @@ fn main() {
     }
     timed(|| {
         let held = planner.as_mut().map_or(0, |planner| planner.holdings(first + 1, 0).len());
-        format!("all that it holds then, keepsakes included: {held} samples")
+        format!("all that it holds then: {held} samples")
     });
 
     // Long enough for every lane to start a period, and then to go on from there.

@@ -48,11 +48,6 @@ pub fn scheme(spec: &JobSpec, members: &Membership) -> Box<dyn Scheme> {
     }
 }
 
-/// Whether the job's workers may keep samples that only make later steps cheaper.
-pub fn has_keepsakes(spec: &JobSpec, members: &Membership) -> bool {
-    spec.scheme == SchemeKind::Ring && ring::RingScheme::has_keepsakes(spec, members)
-}
-
 /// For each of `ring`'s lanes, the epoch that ends its first era, and whose step sends it plain.
 pub fn first_restarts(spec: &JobSpec) -> Vec<Epoch> {
     if spec.scheme == SchemeKind::Ring { ring::RingScheme::first_restarts(spec) } else { Vec::new() }

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::{Epoch, Group, Mask, Receiver, SEGMENTS, SampleId, Scheme, SizeProfile, WorkerIx, scheme::chain};
+use crate::{Epoch, Group, Mask, Receiver, SEGMENTS, SampleId, Scheme, SizeProfile, WorkerIx};
 
 /// What the senders broadcast to bring the workers to an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,11 +52,10 @@ impl Needs {
         let keep = |mask, test: &dyn Fn(SampleId) -> bool| {
             bits(mask).filter(|&bit| test(samples[bit])).fold(0, |kept, bit| kept | 1 << bit)
         };
-        let holds = keep(receiver.holds, &|sample| self.lacks.binary_search(&sample).is_err());
         Receiver {
             worker: receiver.worker,
-            holds,
-            wants: keep(receiver.wants & !holds, &|sample| self.wants(sample)),
+            holds: keep(receiver.holds, &|sample| self.lacks.binary_search(&sample).is_err()),
+            wants: keep(receiver.wants, &|sample| self.wants(sample)),
         }
     }
 }
@@ -130,9 +129,7 @@ impl StorageMap {
             return None;
         }
         let workers = receivers.iter().map(|receiver| receiver.worker).collect();
-        let on_layout =
-            |&receiver: &Receiver| Receiver { wants: receiver.wants & !receiver.holds, ..receiver };
-        if receivers.iter().copied().eq(group.receivers.iter().map(on_layout)) {
+        if receivers == group.receivers {
             let (samples, packets) = (group.samples.clone(), group.packets.clone());
             return Some(Broadcast { samples, packets, receivers: workers });
         }
@@ -143,12 +140,9 @@ impl StorageMap {
             let longest = |&packet| bits(packet).map(|bit| group.samples[bit]).max().unwrap_or(0);
             packets.iter().map(|packet| self.sizes.estimate(longest(packet))).sum()
         };
-        let coded = mend(group, group.packets.clone(), &receivers);
-        // Fewer packets than a chain ask more of the receivers, and may cost more to mend than it does.
-        let is_dense = group.packets.len() + 1 < group.samples.len();
-        let chained = is_dense.then(|| mend(group, chain(group.samples.len()).collect(), &receivers));
+        let coded = mend(group, &receivers);
         // On a tie plain wins: it depends on nobody's disk.
-        let packets = [plain, coded].into_iter().chain(chained).min_by_key(cost).expect("there are choices");
+        let packets = std::cmp::min_by_key(plain, coded, cost);
 
         let used = packets.iter().fold(0, |all, packet| all | packet);
         let renumber =
@@ -162,7 +156,8 @@ impl StorageMap {
 }
 
 /// Adds plain packets until everybody can decode, then drops those that nobody relies on.
-fn mend(group: &Group, mut packets: SmallVec<[Mask; 4]>, receivers: &[Receiver]) -> SmallVec<[Mask; 4]> {
+fn mend(group: &Group, receivers: &[Receiver]) -> SmallVec<[Mask; 4]> {
+    let mut packets = group.packets.clone();
     let unreached =
         |receiver: &Receiver, packets: &[Mask]| receiver.wants & !peel(receiver.holds, packets, |_, _| {});
     for receiver in receivers {
@@ -236,18 +231,6 @@ mod tests {
         map.set(3, Needs { wanted: Wanted::Only(vec![12]), lacks: vec![] });
         let plain = Broadcast { samples: smallvec![12], packets: smallvec![1], receivers: smallvec![3] };
         assert_eq!(map.adapt(&ring()), Some(plain));
-    }
-
-    #[test]
-    fn lost_keepsakes_are_sent_again_at_the_price_of_a_chain() {
-        let mut ring = Group { packets: smallvec![0b111], ..ring() };
-        ring.receivers.iter_mut().for_each(|receiver| receiver.holds |= 1 << ((receiver.worker + 1) % 3));
-        let mut map = map(Needs::NO_EXCEPTIONS);
-        assert_eq!(map.adapt(&ring).unwrap().packets[..], [0b111]);
-        for worker in 0..3 {
-            map.set(worker, Needs { lacks: vec![10 + (worker + 1) % 3], ..Needs::NO_EXCEPTIONS });
-        }
-        assert_eq!(map.adapt(&ring).unwrap().packets[..], [0b011, 0b110]);
     }
 
     #[test]

@@ -41,7 +41,7 @@ pub trait Scheme: Send {
     fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx]));
 
     /// Of what `stream` brings for `epoch`, the samples that a later step will decode with and then free.
-    /// Only the speed of the worker's disk depends on it. Of two entries for one sample, the later holds.
+    /// Only the speed of the worker's disk depends on it.
     fn last_uses(&mut self, _stream: Stream, _epoch: Epoch, _worker: WorkerIx) -> Vec<LastUse> {
         Vec::new()
     }
@@ -61,11 +61,6 @@ pub struct Holding {
     /// Epochs until the worker next needs it, to train on or to decode with; 0 means that it is in the
     /// slice. `None` is a copy kept indefinitely, which no later step would replace if it were lost.
     pub due: Option<u32>,
-}
-
-impl Holding {
-    /// The `due` of a copy that only makes a step cheaper. It is later than any other, so it goes first.
-    pub const DISPENSABLE: u32 = u32::MAX - 1;
 }
 
 /// Keeps each sample once, with its earliest need.
@@ -100,19 +95,12 @@ pub struct Arrival {
     pub wants: SmallVec<[SampleId; 4]>,
     /// The side information that decodes them.
     pub uses: SmallVec<[SampleId; 4]>,
-    /// One of `uses` that the coming layout needs too, and that the group brings again if it was lost.
-    pub keepsake: Option<SampleId>,
 }
 
 impl Arrival {
     /// One sample, sent uncoded.
     pub fn plain(segment: u32, sample: SampleId) -> Self {
-        Self { segment, wants: smallvec![sample], uses: smallvec![], keepsake: None }
-    }
-
-    /// Adds the keepsake to the wants, unless the worker still `holds` it.
-    pub fn want_lost_keepsake(&mut self, holds: impl FnOnce(SampleId) -> bool) {
-        self.wants.extend(self.keepsake.and_then(|sample| (!holds(sample)).then_some(sample)));
+        Self { segment, wants: smallvec![sample], uses: smallvec![] }
     }
 }
 
@@ -139,6 +127,5 @@ pub struct Receiver {
     pub worker: WorkerIx,
     /// From these it reaches all it wants by peeling: a packet with one unknown sample yields it.
     pub holds: Mask,
-    /// A keepsake is in both masks: it is wanted only if it has been lost.
     pub wants: Mask,
 }

@@ -75,16 +75,11 @@ impl Job {
             let workers: BTreeSet<_> = group.receivers.iter().map(|receiver| receiver.worker).collect();
             assert!(!workers.is_empty() && workers.len() == group.receivers.len());
             for receiver in &group.receivers {
-                assert!(
-                    receiver.wants & !receiver.holds != 0
-                        && receiver.wants & !peel(&group, receiver.holds) == 0
-                );
-                let (wants, uses) =
-                    (pick(&group, receiver.wants & !receiver.holds), pick(&group, receiver.holds));
-                let kept = pick(&group, receiver.wants & receiver.holds);
-                assert!(kept.is_subset(&after[receiver.worker as usize]));
+                assert!(receiver.wants != 0 && receiver.wants & receiver.holds == 0);
+                assert!(receiver.wants & !peel(&group, receiver.holds) == 0);
+                let (wants, uses) = (pick(&group, receiver.wants), pick(&group, receiver.holds));
                 assert!(uses.is_subset(&before[receiver.worker as usize]), "decodes with what it lacks");
-                heard[receiver.worker as usize].push((segment, wants, uses, kept));
+                heard[receiver.worker as usize].push((segment, wants, uses));
             }
         }
         for (worker, mut heard) in heard.into_iter().enumerate() {
@@ -102,10 +97,9 @@ impl Job {
         holdings
     }
 
-    fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<(u32, Disk, Disk, Disk)> {
-        let as_sets = |Arrival { segment, wants, uses, keepsake }| {
-            (segment, Disk::from_iter(wants), Disk::from_iter(uses), Disk::from_iter(keepsake))
-        };
+    fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<(u32, Disk, Disk)> {
+        let as_sets =
+            |Arrival { segment, wants, uses }| (segment, Disk::from_iter(wants), Disk::from_iter(uses));
         let mut arrivals: Vec<_> = self.scheme.arrivals(epoch, worker).into_iter().map(as_sets).collect();
         arrivals.sort();
         arrivals

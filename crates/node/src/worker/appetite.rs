@@ -9,15 +9,12 @@ use crate::{Time, machine::ms};
 
 /// Frames sent before a relay knows us would be missed, so needs wait for the relays, but not for ever.
 const WAIT_FOR_RELAYS: Duration = ms(500);
-/// Trainers that still hold their slice this long after a goal is set will be a while yet.
-const HURRY_AFTER: Duration = ms(2000);
 
 #[derive(Default)]
 pub struct Appetite {
     /// When the needs for the present goal must be sent at the latest.
     needs_due: Option<Time>,
     pub needs_sent_for: Option<GoalId>,
-    hurry_due: Option<Time>,
     pub horizon: u32,
     /// Working it out takes a pass over all samples, so it is not done again before this.
     horizon_stands_until: Time,
@@ -33,7 +30,6 @@ impl Appetite {
     pub fn begin(&mut self, now: Time, course: &Course, shelf: &mut Shelf) {
         self.needs_due = course.goal.filter(|_| course.is_member()).map(|_| now + WAIT_FOR_RELAYS);
         (self.horizon, self.horizon_stands_until, shelf.has_changed) = (0, now, true);
-        self.hurry_due = Some(now + HURRY_AFTER);
     }
 
     /// Once for each directive, and only of what is durable.
@@ -52,10 +48,6 @@ impl Appetite {
     }
 
     pub fn move_horizon(&mut self, now: Time, shelf: &mut Shelf) {
-        if self.hurry_due.take_if(|due| now >= *due).is_some() {
-            shelf.intake.hurry();
-            shelf.has_changed = true;
-        }
         if shelf.has_changed && (now >= self.horizon_stands_until || shelf.intake.is_unhindered()) {
             self.horizon = shelf.horizon();
             self.horizon_stands_until = now + shelf.pause_between_passes();
@@ -65,6 +57,6 @@ impl Appetite {
 
     /// When the horizon may next move with nothing having arrived.
     pub fn horizon_due(&self, shelf: &Shelf) -> Option<Time> {
-        self.hurry_due.into_iter().chain(shelf.has_changed.then_some(self.horizon_stands_until)).min()
+        shelf.has_changed.then_some(self.horizon_stands_until)
     }
 }

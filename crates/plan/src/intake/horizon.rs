@@ -1,7 +1,7 @@
 //! How far the broadcast may run ahead of trainers that still read the old slice.
 
 use super::{Intake, Place};
-use crate::{Holding, SEGMENTS, Stream};
+use crate::{SEGMENTS, Stream};
 
 impl Intake {
     /// Trainers are in nobody's way, so waiting for them would gain nothing.
@@ -9,13 +9,7 @@ impl Intake {
         self.lingering == 0 || self.awaited == 0
     }
 
-    /// Trainers are taking their time. If they free nothing as they read, the link is idle, and what is
-    /// fetched now shortens their wait by more than the dispensable copies in its way would.
-    pub fn hurry(&mut self) {
-        self.is_hurried = !self.trainers_discard();
-    }
-
-    /// They have let go of some of their slice, as those do that discard samples as they read.
+    /// Trainers have let go of some of their slice, as those do that discard samples as they read.
     pub(super) fn trainers_discard(&self) -> bool {
         self.pinned_bytes < self.outgoing_bytes
     }
@@ -28,10 +22,8 @@ impl Intake {
         }
         let most = |sample| self.sizes.bounds(sample).1 as i128;
         let mut room = i128::from(self.limit()) - i128::from(self.used_bytes + postponed_bytes);
-        let makes_way =
-            |worth| worth == Place::None || (self.is_hurried && worth == Place::DueIn(Holding::DISPENSABLE));
         for (sample, entry) in self.entries.iter() {
-            if entry.held && makes_way(entry.worth()) {
+            if entry.held && entry.worth() == Place::None {
                 room += i128::from(entry.size);
             } else if entry.is_fetched() || (entry.awaited && self.stream != Stream::Step) {
                 room -= most(sample);

@@ -62,8 +62,6 @@ pub struct Intake {
     pushed_out: u32,
     /// See [`Self::make_headroom`].
     syncs_for_room: u32,
-    /// Whether the stream may run ahead into the room of dispensable copies.
-    is_hurried: bool,
 }
 
 impl Intake {
@@ -123,7 +121,6 @@ impl Intake {
             victims: [None, None],
             pushed_out: 0,
             syncs_for_room: 0,
-            is_hurried: false,
             entries,
         };
         intake.choose_wants(share.arrivals);

@@ -10,8 +10,8 @@ fn intake(budget_samples: u64, held: &[SampleId]) -> Intake {
     let holdings =
         [(10, 0), (11, 1), (12, 0), (13, 2)].map(|(sample, due)| Holding { sample, due: Some(due) });
     let arrivals = vec![
-        Arrival { segment: 700, wants: smallvec![12, 13], uses: smallvec![2], keepsake: None },
-        Arrival { segment: 300, wants: smallvec![10, 11], uses: smallvec![1], keepsake: None },
+        Arrival { segment: 700, wants: smallvec![12, 13], uses: smallvec![2] },
+        Arrival { segment: 300, wants: smallvec![10, 11], uses: smallvec![1] },
     ];
     let share = Share { holdings: holdings.into(), arrivals, ..Share::NONE };
     let (sizes, budget) = (SizeProfile::of(20, |_| SIZE), Budget::Fixed(budget_samples * SIZE));
@@ -59,25 +59,6 @@ fn the_horizon_grows_with_the_disk_and_as_trainers_let_go() {
 }
 
 #[test]
-fn dispensable_copies_make_way_only_for_slow_trainers_that_free_nothing() {
-    let with_keepsake = || {
-        let mut intake = intake(5, &[0, 1, 2, 7]);
-        intake.update(7, |entry| entry.place = Place::DueIn(Holding::DISPENSABLE));
-        intake
-    };
-    let mut slow = with_keepsake();
-    assert_eq!(slow.horizon(0), 300);
-    slow.hurry();
-    assert_eq!(slow.horizon(0), 700);
-    assert_eq!([10, 11].map(|sample| receive(&mut slow, sample).unwrap()), [vec![], vec![7]]);
-
-    let mut discarding = with_keepsake();
-    discarding.unpin(1);
-    discarding.hurry();
-    assert_eq!(discarding.horizon(0), 700);
-}
-
-#[test]
 fn side_information_is_freed_after_its_last_use_and_never_under_a_trainer() {
     let mut intake = intake(9, &[0, 1, 2, 5]);
     assert_eq!(intake.take_spent(), [5]);
@@ -116,7 +97,7 @@ fn a_disk_that_is_too_small_for_the_layout_does_not_sync_for_every_sample() {
     const RINGS: u32 = 5000;
     let holding = |sample| Holding { sample, due: Some(u32::from(sample >= 3 * RINGS)) };
     let wants = |ring| smallvec![RINGS + 2 * ring, RINGS + 2 * ring + 1];
-    let arrival = |ring| Arrival { segment: 0, wants: wants(ring), uses: smallvec![ring], keepsake: None };
+    let arrival = |ring| Arrival { segment: 0, wants: wants(ring), uses: smallvec![ring] };
     let (holdings, arrivals) = ((RINGS..5 * RINGS).map(holding).collect(), (0..RINGS).map(arrival).collect());
     let held = (0..RINGS).chain(3 * RINGS..5 * RINGS).map(|sample| (sample, SIZE));
     let (sizes, budget) = (SizeProfile::of(5 * RINGS, |_| SIZE), Budget::Fixed(u64::from(3 * RINGS) * SIZE));

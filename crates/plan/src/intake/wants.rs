@@ -7,7 +7,6 @@ impl Intake {
     /// Takes all that comes at no cost to the link, and of the rest what will fit.
     pub(super) fn choose_wants(&mut self, mut arrivals: Vec<Arrival>) {
         arrivals.sort_by_cached_key(|arrival| arrival.segment);
-        arrivals.iter_mut().for_each(|arrival| arrival.want_lost_keepsake(|sample| self.holds(sample)));
         for (index, arrival) in arrivals.iter().enumerate() {
             let costs_nothing = !arrival.uses.is_empty() && arrival.uses.iter().all(|&used| self.holds(used));
             for &sample in &arrival.wants {

@@ -2,10 +2,7 @@
 
 use std::ops::Range;
 
-use super::{
-    keepsakes,
-    shape::{Shape, Step},
-};
+use super::shape::{Shape, Step};
 use crate::{Epoch, Key, Permutation, SampleId, seats::Seat};
 
 /// The number of a sample, or of a seat, within its lane.
@@ -33,8 +30,9 @@ pub(super) fn era_periods(corpus_samples: u32) -> u64 {
     (ERA_WORK / u64::from(corpus_samples)).clamp(LEAST_ERA_PERIODS, MOST_ERA_PERIODS)
 }
 
-/// A job starts with this much of a past, so that its first broadcast can hand out keepsakes too.
-const FIRST_PERIOD: u64 = keepsakes::MOST_PERIODS;
+/// The number of a lane's first period. Any would do, but rings are drawn by it, so to change it would
+/// change every job's slices.
+const FIRST_PERIOD: u64 = 3;
 
 /// `len` consecutive seats, and the samples with the same numbers unless a `mix` draws others.
 #[derive(Clone, Copy)]
@@ -87,7 +85,7 @@ impl Lane<'_> {
     /// The period that `epoch` falls in, and its step within that.
     pub fn clock(&self, epoch: Epoch) -> (u64, u32) {
         let period = u64::from(self.shape.period());
-        // Rings of two have no keepsakes, and with a period of one epoch no room in the count for a past.
+        // Rings of two may have a period of one epoch, whose count would overflow if it started above 0.
         let first = if self.shape.ring_len == 2 { 0 } else { FIRST_PERIOD };
         let step = epoch % period + u64::from(self.phase);
         (first + epoch / period + step / period, (step % period) as u32)

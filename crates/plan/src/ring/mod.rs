@@ -9,7 +9,6 @@
 mod bands;
 mod cache;
 mod cursor;
-mod keepsakes;
 mod lane;
 mod lanes;
 mod returns;
@@ -21,7 +20,6 @@ mod worker;
 pub(crate) use self::returns::excess_returns;
 use self::{
     cache::Cache,
-    keepsakes::{Keepsakes, kept_by},
     lanes::{Lanes, Steps},
     sender::LaneCursor,
     worker::OwnSeats,
@@ -33,7 +31,7 @@ use crate::{
     segments::Segments,
 };
 
-/// For each of the two views, and for keepsakes. Past it a job still runs, but replays some lanes from the start of their era.
+/// For each of the two views. Past it a job still runs, but replays some lanes from the start of their era.
 const CACHE_BYTES: usize = 256 << 20;
 
 pub(crate) struct RingScheme {
@@ -44,14 +42,9 @@ pub(crate) struct RingScheme {
     workers: Cache<WorkerIx, Vec<OwnSeats>>,
     /// By the lane's first seat.
     seatings: Cache<Seat, LaneCursor>,
-    keepsakes: Keepsakes,
 }
 
 impl RingScheme {
-    pub fn has_keepsakes(spec: &JobSpec, members: &Membership) -> bool {
-        Keepsakes::are_worthwhile(&spec.sizes, members.count())
-    }
-
     pub fn first_restarts(spec: &JobSpec) -> Vec<Epoch> {
         Lanes::new(spec).within(0..spec.sizes.samples()).map(|lane| lane.first_restart()).collect()
     }
@@ -64,7 +57,6 @@ impl RingScheme {
             layout_segments: lanes.layout_segments(),
             workers: Cache::new(CACHE_BYTES),
             seatings: Cache::new(CACHE_BYTES),
-            keepsakes: Keepsakes::new(&spec.sizes, members.count(), CACHE_BYTES),
             lanes,
         }
     }
@@ -82,11 +74,7 @@ impl Scheme for RingScheme {
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
         let mut holdings = Vec::new();
         for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
-            let lane = self.lanes.of(own.lane_first);
-            own.holdings(&lane, epoch, &mut holdings);
-            let kept = self.keepsakes.held(&lane, &self.seats, epoch, 0..lane.len);
-            let holding = |sample| Holding { sample: lane.sample(sample), due: Some(Holding::DISPENSABLE) };
-            holdings.extend(kept_by(&kept, worker).map(holding));
+            own.holdings(&self.lanes.of(own.lane_first), epoch, &mut holdings);
         }
         merge_holdings(holdings)
     }
@@ -97,9 +85,7 @@ impl Scheme for RingScheme {
         for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
             let lane = self.lanes.of(own.lane_first);
             if let Some(period) = lane.period_started_by(epoch) {
-                let kept: Vec<_> =
-                    kept_by(self.keepsakes.used_in(&lane, &self.seats, period), worker).collect();
-                own.arrivals(&lane, segments, period, &kept, &mut arrivals);
+                own.arrivals(&lane, segments, period, &mut arrivals);
             }
         }
         arrivals
@@ -110,8 +96,7 @@ impl Scheme for RingScheme {
         for lane in self.lanes.within(numbers.clone()) {
             if let Some(period) = lane.period_started_by(epoch) {
                 let cursor = self.seatings.get(lane.first, || LaneCursor::new(&lane));
-                let kept = self.keepsakes.used_in(&lane, &self.seats, period);
-                cursor.groups(&lane, &self.seats, period, numbers.clone(), kept, emit);
+                cursor.groups(&lane, &self.seats, period, numbers.clone(), emit);
             }
         }
     }
@@ -124,11 +109,6 @@ impl Scheme for RingScheme {
                 continue;
             }
             own.last_uses(&self.lanes, &mut self.steps, epoch, &mut uses);
-            // Keepsakes outlast the samples that they come with, so they are set apart from those.
-            let last_epoch = epoch.saturating_add((lane.shape.period() - 1 - lane.clock(epoch).1).into());
-            let kept = self.keepsakes.held(&lane, &self.seats, last_epoch, 0..lane.len);
-            let far_off = |sample| LastUse { sample: lane.sample(sample), epochs: u32::MAX, segment: 0 };
-            uses.extend(kept_by(&kept, worker).map(far_off));
         }
         uses
     }
@@ -137,8 +117,7 @@ impl Scheme for RingScheme {
         let numbers = self.layout_segments.samples(segment);
         for lane in self.lanes.within(numbers.clone()) {
             let cursor = self.seatings.get(lane.first, || LaneCursor::new(&lane));
-            let kept = self.keepsakes.held(&lane, &self.seats, epoch, lane.slots(numbers.clone()));
-            cursor.holders(&lane, &self.seats, epoch, numbers.clone(), &kept, emit);
+            cursor.holders(&lane, &self.seats, epoch, numbers.clone(), emit);
         }
     }
 }

@@ -6,7 +6,6 @@ use smallvec::SmallVec;
 
 use super::{
     cursor::{Cursor, Seating},
-    keepsakes::{Keepsake, keepers},
     lane::{Lane, Ring, Rings, Slot, round},
 };
 use crate::{
@@ -36,7 +35,6 @@ impl LaneCursor {
         seats: &Seats,
         period: u64,
         numbers: Range<Seat>,
-        keepsakes: &[Keepsake],
         emit: &mut dyn FnMut(&Group),
     ) {
         if lane.era_start(period) != period {
@@ -47,7 +45,7 @@ impl LaneCursor {
         let view = View { lane, seats, rings: lane.rings(period), seating: self.current.seek(lane, period) };
         for ring in view.rings.starting_in(lane.slots(numbers)) {
             match &self.before_restart {
-                None => view.coded_group(&ring, keepsakes, emit),
+                None => view.coded_group(&ring, emit),
                 Some((_, held)) => view.plain_groups(&ring, held, emit),
             }
         }
@@ -59,7 +57,6 @@ impl LaneCursor {
         seats: &Seats,
         epoch: Epoch,
         numbers: Range<Seat>,
-        keepsakes: &[Keepsake],
         emit: &mut dyn FnMut(SampleId, &[WorkerIx]),
     ) {
         let (period, now) = lane.clock(epoch);
@@ -67,7 +64,7 @@ impl LaneCursor {
         for sample in lane.slots(numbers).map(|slot| slot as Slot) {
             let times = (now..lane.shape.period()).chain(lane.shape.first_holder(now)..now);
             let owners = view.owners(view.rings.position(sample), times);
-            emit(lane.sample(sample), &distinct(owners.into_iter().chain(keepers(keepsakes, sample))));
+            emit(lane.sample(sample), &owners);
         }
     }
 }
@@ -98,9 +95,8 @@ impl View<'_> {
         }))
     }
 
-    /// One XOR of the whole ring if no receiver lacks more than one sample, or else a chain. That runs in
-    /// order of size, so that the largest sample pads only one packet.
-    fn coded_group(&self, ring: &Ring, keepsakes: &[Keepsake], emit: &mut dyn FnMut(&Group)) {
+    /// The ring's chain of packets. It runs in order of size, so that the largest sample pads only one.
+    fn coded_group(&self, ring: &Ring, emit: &mut dyn FnMut(&Group)) {
         let members: SmallVec<[Slot; 8]> = ring.clone().map(|position| self.rings.sample(position)).collect();
         let samples: SmallVec<[SampleId; 4]> =
             members.iter().map(|&member| self.lane.sample(member)).collect();
@@ -126,21 +122,10 @@ impl View<'_> {
             receiver.wants &= !receiver.holds;
             receiver.wants != 0
         });
-        for (position, &member) in ring.clone().zip(&members) {
-            for keeper in keepers(keepsakes, member) {
-                let receiver = group.receivers.iter_mut().find(|receiver| receiver.worker == keeper);
-                receiver.expect("only receivers keep samples").holds |= bit(position);
-            }
-        }
         if !group.receivers.is_empty() {
             group.samples = samples;
             group.samples.sort_unstable();
-            let all = Mask::MAX >> (Mask::BITS as usize - members.len());
-            if group.receivers.iter().all(|receiver| (all ^ receiver.holds).is_power_of_two()) {
-                group.packets.push(all);
-            } else {
-                group.packets.extend(chain(members.len()));
-            }
+            group.packets.extend(chain(members.len()));
             emit(&group);
         }
     }

@@ -81,15 +81,8 @@ impl OwnSeats {
         owned
     }
 
-    /// What starts `period`, for a worker that has `kept` some samples besides its sources. They are sorted.
-    pub fn arrivals(
-        &mut self,
-        lane: &Lane,
-        segments: &Segments,
-        period: u64,
-        kept: &[Slot],
-        arrivals: &mut Vec<Arrival>,
-    ) {
+    /// This worker's part in the groups that start `period`.
+    pub fn arrivals(&mut self, lane: &Lane, segments: &Segments, period: u64, arrivals: &mut Vec<Arrival>) {
         let restarts = lane.era_start(period) == period;
         let held = if restarts { self.held_at_end(lane, period - 1) } else { Vec::new() };
 
@@ -110,15 +103,9 @@ impl OwnSeats {
                 let wanted = heirs.map(id).filter(|sample| held.binary_search(sample).is_err());
                 arrivals.extend(wanted.map(|sample| Arrival::plain(segment, sample)));
             } else {
-                let is_kept =
-                    |position: &u32| !kept.is_empty() && kept.binary_search(&rings.sample(*position)).is_ok();
-                let keepsake = ring.clone().find(is_kept);
-                let held = || own.iter().copied().chain(keepsake);
-                let wants: SmallVec<_> =
-                    heirs.filter(|&heir| held().all(|held| held != heir)).map(id).collect();
+                let wants: SmallVec<_> = heirs.filter(|heir| !own.contains(heir)).map(id).collect();
                 if !wants.is_empty() {
-                    let (uses, keepsake) = (held().map(id).collect(), keepsake.map(id));
-                    arrivals.push(Arrival { segment, wants, uses, keepsake });
+                    arrivals.push(Arrival { segment, wants, uses: own.iter().copied().map(id).collect() });
                 }
             }
         }

@@ -80,7 +80,6 @@ impl Scheme for Structured {
                         segment,
                         wants: pick(receiver.wants),
                         uses: pick(receiver.holds),
-                        keepsake: None,
                     }));
                 }
             }

@@ -13,10 +13,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Location;
 use reshuffle_forecast::{
-    Figures, Forecast, Job, KeyBytes, Trainers, caveat, forecast, least_passes, least_spare, usual_epochs,
-    warnings,
+    Forecast, Job, KeyBytes, caveat, forecast, least_passes, least_spare, usual_epochs, warnings,
 };
-use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile, has_keepsakes};
+use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
 use reshuffle_wire::repair::RepairMode;
 use serde::Serialize;
 
@@ -28,9 +27,6 @@ use crate::{
 
 /// Without `--rate` a job has no cap, but a forecast needs some rate to turn bytes into time.
 const ASSUMED_BITS_PER_SECOND: u64 = 10_000_000_000;
-
-/// Training that adds less than this share to the link bytes is not worth a word.
-const LEAST_COST_TOLD: f64 = 0.005;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -71,8 +67,6 @@ struct Report {
     limit_period_s: f64,
     /// Why the job may send more than half the bytes of uncoded delivery.
     caveat: Option<String>,
-    /// A steady epoch of trainers that take their time and discard nothing. Null if that costs no more.
-    while_training: Option<Figures>,
     /// Null if no spare that was searched is enough.
     #[serde(skip_serializing_if = "Option::is_none")]
     spare_for_target: Option<Option<f64>>,
@@ -109,7 +103,6 @@ pub fn run(args: Args) -> Result<()> {
         disk: args.disk,
         bits_per_second: flags.rate.unwrap_or(ASSUMED_BITS_PER_SECOND),
         loss: flags.loss,
-        trainers: Trainers::Instant,
     };
     let caveat = caveat(&job.spec, job.key_bytes, job.members.count(), job.disk);
     for warning in warnings(&job.spec, job.key_bytes, &job.members, job.disk) {
@@ -126,7 +119,6 @@ pub fn run(args: Args) -> Result<()> {
         anyhow::Ok(Row { scheme, forecast })
     };
     let chosen = plan(flags.scheme)?;
-    let while_training = args.while_training(&job, &chosen.forecast.steady)?;
     let all_schemes = SchemeKind::ALL.into_iter().rev();
     let rows =
         all_schemes.map(|scheme| if scheme == flags.scheme { Ok(chosen.clone()) } else { plan(scheme) });
@@ -137,7 +129,6 @@ pub fn run(args: Args) -> Result<()> {
             pass_s: job.pass_s(),
             limit_period_s: limit_period_s(&job),
             caveat: caveat.map(|caveat| caveat.to_string()),
-            while_training,
             spare_for_target: args.target_period.map(|target| args.spare_for(&job, target)).transpose()?,
             schemes: if args.compare { rows.collect::<Result<_>>()? } else { Vec::new() },
             chosen: chosen.clone(),
@@ -146,9 +137,6 @@ pub fn run(args: Args) -> Result<()> {
     } else {
         table::write_job(out, &job, flags.rate.is_none())?;
         table::write_schemes(out, &job, rows)?;
-        if let Some(figures) = &while_training {
-            table::write_while_training(out, figures)?;
-        }
         table::write_disk_advice(out, &job)?;
         if let Some(target) = args.target_period {
             table::write_target(out, &job, target, args.spare_for(&job, target)?)?;
@@ -169,16 +157,6 @@ impl Args {
         let forecast = forecast(job, self.epochs.unwrap_or_else(|| usual_epochs(job)));
         spinner.finish_and_clear();
         Ok(forecast?)
-    }
-
-    /// Keepsakes are all that a worker gives up to fetch ahead, so no other job is planned twice.
-    fn while_training(&self, job: &Job, instant: &Figures) -> Result<Option<Figures>> {
-        if !has_keepsakes(&job.spec, &job.members) {
-            return Ok(None);
-        }
-        let holding = self.forecast(&Job { trainers: Trainers::Holding, ..job.clone() })?.steady;
-        Ok((holding.link_bytes as f64 > instant.link_bytes as f64 * (1.0 + LEAST_COST_TOLD))
-            .then_some(holding))
     }
 
     /// The spare with which even the worst epoch is on time, on disks that grow with it.

@@ -3,7 +3,7 @@
 use std::{io::Write, time::Duration};
 
 use anyhow::Result;
-use reshuffle_forecast::{Figures, Job, MAX_SPARE_SEARCHED};
+use reshuffle_forecast::{Job, MAX_SPARE_SEARCHED};
 
 use super::{Row, limit_period_s};
 use crate::units::{show_bytes, show_gain, show_rate};
@@ -54,16 +54,6 @@ pub fn write_schemes(out: &mut impl Write, job: &Job, rows: impl Iterator<Item =
         "\n* is this job's. Times are what the bytes need on the link. The limit is for any scheme that"
     )?;
     Ok(writeln!(out, "stores whole samples on many workers; with a few workers a scheme can pass it.")?)
-}
-
-pub fn write_while_training(out: &mut impl Write, figures: &Figures) -> Result<()> {
-    let (bytes, gain) = (show_bytes(figures.link_bytes), show_gain(figures.gain()));
-    Ok(writeln!(
-        out,
-        "\nIf training takes over 2 s an epoch, ring sends {bytes} instead, a gain of {gain}: workers give up\n\
-         old samples that would have saved bytes, to fetch the next epoch while you train. To keep the\n\
-         table's gain, discard samples as you read them (discard=True), or give --disk another slice."
-    )?)
 }
 
 /// A layout that the disks cannot hold costs more than a leaner one that they can.
