@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 use crate::{CorpusError, shard};
 
@@ -55,9 +55,19 @@ impl Format {
             _ if self == Self::Files => Ok(()),
             [b'P', b'A', b'R', b'1', 0x15, ..] => Err(holds_many_samples(name(), "Parquet")),
             [b'A', b'R', b'R', b'O', b'W', b'1', 0, 0, ..] => Err(holds_many_samples(name(), "Arrow")),
+            _ if is_json_lines(start) => Err(holds_many_samples(name(), "JSONL")),
             _ => Ok(()),
         }
     }
+}
+
+/// Whether a line with a whole JSON object is followed by another object, which no JSON document allows.
+/// Spark and `datasets` write such files under the name `.json`.
+fn is_json_lines(start: &[u8]) -> bool {
+    let mut lines = start.split(|&byte| byte == b'\n');
+    start.starts_with(b"{")
+        && lines.next().is_some_and(|line| serde_json::from_slice::<IgnoredAny>(line).is_ok())
+        && lines.next().is_some_and(|line| line.starts_with(b"{"))
 }
 
 /// What a file is, if its name says that it is a collection of samples other than a plain shard.

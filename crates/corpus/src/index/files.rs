@@ -18,6 +18,8 @@ use crate::{
 
 /// Hundreds of threads can each hold a file of this size.
 const SMALL_FILE_BYTES: u64 = 256 << 10;
+/// How much of a file is searched for signs that it holds many samples.
+const SNIFFED_BYTES: u64 = 256 << 10;
 
 /// One sample's part of a file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -228,7 +230,7 @@ fn hash(source: &dyn Source, format: Format, file: File, meter: &Meter) -> Resul
     } else {
         let (size, mut hasher) = (file.stamp.bytes, blake3::Hasher::new());
         let mut start = Vec::new();
-        scan.read(size.min(8), |piece| start.extend(piece))?;
+        scan.read(size.min(SNIFFED_BYTES), |piece| start.extend(piece))?;
         format.check_start(&start, || source.name(&file.path))?;
         hasher.update(&start);
         scan.read(scan.remaining(), |piece| _ = hasher.update(piece))?;

@@ -192,7 +192,7 @@ fn a_manifest_serves_only_the_selection_that_it_was_made_under(corpus: Fixture) 
 fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
     let in_format =
         |format| IndexOptions { refresh: true, selection: Selection { format, ..Default::default() } };
-    corpus.put("plain.json", "{}");
+    corpus.put("plain.json", "{\"a\":\n{\"b\": 1}\n}\n");
     for (path, start, what) in [
         ("a.parquet", "", "Parquet"),
         ("a.snappy.PARQUET", "", "Parquet"),
@@ -200,6 +200,7 @@ fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
         ("data-00000-of-00001.arrow", "", "Arrow"),
         ("table", "ARROW1\0\0", "Arrow"),
         ("a.jsonl", "", "JSONL"),
+        ("part-00000.json", "{\"a\": 1}\n{\"a\": 2}\n", "JSONL"),
         ("a.jsonl.zst", "", "JSONL"),
         ("c4-train.json.gz", "", "JSONL"),
         ("shard.00000.mds", "", "MDS"),
