@@ -6,7 +6,7 @@ payload, and nodes are placed by schedulers, so nobody knows their host names in
 **One certificate for all.** A certificate for each node would allow roles and revocation, but needs a signing step for every
 machine that joins, and an authority's key lying about. A shared password under a handshake of our own would be our own
 cryptography. So `reshuffle credentials` makes an authority, signs one certificate for a fixed name and forgets the
-authority's key. rustls's stock verifiers do the rest. The price: every holder is trusted in full.
+authority's key. rustls's stock verifiers do the rest. The price: every holder is trusted in full. [Roles came later](roles-in-certificates.md).
 
 **Where it sits.** TLS is a stream under `Connection`, so state machines and the simulation know nothing of it, and no byte
 of a stranger's reaches a parser of ours. An edge-triggered poll reports only the socket, and TLS has buffers on both sides.
@@ -41,5 +41,5 @@ pays most, since it did little but copy, and under a coded scheme it encrypts a 
 40 MB, the master's from 13 to 43 MB, and starting up from 1.3 to 1.5 s. Not tried: rustls's unbuffered interface, or kernel TLS.
 The cipher and its library have [changed since](a-cheap-data-path.md).
 
-**Can the tests fail?** Each attack in `crates/cli/tests/strangers.rs` is also made with the right credentials, and must
+**Can the tests fail?** Each attack in `crates/cli/tests/security/strangers.rs` is also made with the right credentials, and must
 work. With the check of client certificates taken out, all four attacks succeeded and their tests failed.

@@ -140,7 +140,7 @@ def test_beyond_loopback_prometheus_scrapes_with_the_jobs_credentials(up, promet
     subprocess.run(["reshuffle", "credentials", credentials], check=True)
     up(2, "--credentials", credentials, "--metrics", address.replace("127.0.0.1", "0.0.0.0"))
     files = {"ca_file": "ca.pem", "cert_file": "node.pem", "key_file": "node.key"}
-    tls = {key: str(credentials / name) for key, name in files.items()}
+    tls = {key: str(credentials / "monitor" / name) for key, name in files.items()}
     query = prometheus([address], scheme="https", tls_config={**tls, "server_name": "node.reshuffle.invalid"})
     wait_until(lambda: query("reshuffle_members") == {"job": 2}, "Prometheus has scraped over TLS")
 

@@ -1,4 +1,4 @@
-"""Credentials as an operator meets them. Attacks on the protocol are in crates/cli/tests/strangers.rs.
+"""Credentials as an operator meets them. Attacks on the protocol are in crates/cli/tests/security.
 
 0.0.0.0 serves as an address beyond loopback: the program treats it so, and no packet leaves the machine.
 """
@@ -7,6 +7,7 @@ import contextlib
 import http.client
 import json
 import os
+import shutil
 import socket
 import ssl
 import stat
@@ -16,6 +17,8 @@ from pathlib import Path
 import pytest
 
 from cluster import PATIENCE_S, free_port, wait_until
+
+ROLES = ["master", "sender", "relay", "worker", "operator", "monitor"]
 
 
 def reshuffle(*arguments):
@@ -74,16 +77,19 @@ def commands(corpus, tmp_path):
 
 
 def test_credentials_are_private_and_never_overwritten(ours, theirs):
-    files = {path: path.read_bytes() for path in ours.iterdir()}
-    assert (mode(ours), {mode(path) for path in files}) == (0o700, {0o600})
+    files = {path: path.read_bytes() for path in ours.glob("*/*")}
+    assert sorted(part.name for part in ours.iterdir()) == sorted(ROLES)
+    assert {mode(path) for path in [ours, *ours.iterdir()]} == {0o700}
+    assert {mode(path) for path in files} == {0o600}
+    assert len({files[ours / role / "node.key"] for role in ROLES}) == len(ROLES)
     assert "already holds" in refusal("credentials", ours)
-    assert files == {path: path.read_bytes() for path in ours.iterdir()}
+    assert files == {path: path.read_bytes() for path in ours.glob("*/*")}
 
     relay = ("relay", "--master", "127.0.0.1:1", "--credentials")
     assert "`reshuffle credentials`" in refusal(*relay, ours / "missing")
-    (theirs / "ca.pem").write_bytes(files[ours / "ca.pem"])
+    (theirs / "relay/ca.pem").write_bytes(files[ours / "relay/ca.pem"])
     assert "do not belong together" in refusal(*relay, theirs)
-    (ours / "node.key").chmod(0o644)
+    (ours / "relay/node.key").chmod(0o644)
     assert "chmod 600" in refusal(*relay, ours)
 
 
@@ -99,10 +105,33 @@ def test_a_job_with_credentials_outlives_restarts_and_writes_its_key_nowhere(up,
     assert "give --credentials" in refusal("status", cluster.run)
 
     cluster.stop()  # running nodes replace their files
-    key = (ours / "node.key").read_bytes().splitlines()[2]
+    keys = [(ours / role / "node.key").read_bytes().splitlines()[2] for role in ROLES]
     written = [cluster.log, *(path for path in cluster.run.rglob("*") if path.is_file())]
     assert cluster.run / "cluster.json" in written
-    assert not [path for path in written if key in path.read_bytes()]
+    assert not [path for path in written for key in keys if key in path.read_bytes()]
+
+
+def test_each_command_takes_its_own_part_and_says_so_if_given_another(up, commands, ours, tmp_path):
+    cluster = up(2, "--credentials", ours)
+    for node in cluster.nodes.values():
+        assert node["argv"][node["argv"].index("--credentials") + 1] == str(ours / node["role"])
+
+    master = cluster.nodes["m0"]["address"]
+    needed = ["worker", "sender", "relay", "monitor", "operator", "monitor"]
+    for command, role in zip(commands(master), needed, strict=True):
+        other = "relay" if role == "worker" else "worker"
+        line = refusal(*command, "--credentials", ours / other)
+        assert f"holds the {other}'s credentials, and this needs the {role}'s" in line
+
+    some_parts = tmp_path / "some-parts"
+    for role in ("worker", "monitor"):
+        shutil.copytree(ours / role, some_parts / role)
+    for credentials in (some_parts, ours / "monitor", ours / "operator", ours / "master"):
+        assert json.loads(cluster.command("status", "--json", "--credentials", credentials))["next"]
+    removal = ("members", master, "remove", "w1", "--credentials")
+    assert "no part for the operator" in refusal(*removal, some_parts)
+    assert "needs the operator's" in refusal(*removal, ours / "monitor")
+    assert reshuffle(*removal, ours / "operator").stdout == "w0\n"
 
 
 def test_wrong_or_missing_credentials_get_one_line(up, commands, ours, theirs):
@@ -149,7 +178,7 @@ def test_metrics_beyond_loopback_need_the_credentials_too(up, ours, theirs):
     def scrape(credentials):
         link = socket.create_connection(("127.0.0.1", port), PATIENCE_S)
         if credentials:
-            context = ssl.create_default_context(cafile=ours / "ca.pem")
+            context = ssl.create_default_context(cafile=ours / "monitor/ca.pem")
             context.load_cert_chain(credentials / "node.pem", credentials / "node.key")
             link = context.wrap_socket(link, server_hostname="node.reshuffle.invalid")
         with link:
@@ -158,8 +187,9 @@ def test_metrics_beyond_loopback_need_the_credentials_too(up, ours, theirs):
             response.begin()
             return response.read()
 
-    assert b"reshuffle_" in scrape(ours)
-    for stranger in (None, theirs):
+    for reader in ("monitor", "operator", "master"):
+        assert b"reshuffle_" in scrape(ours / reader)
+    for stranger in (None, theirs / "monitor", ours / "worker", ours / "sender", ours / "relay"):
         with pytest.raises((OSError, http.client.HTTPException)):
             scrape(stranger)
 
@@ -169,7 +199,7 @@ def test_a_stranger_on_a_dead_masters_port_is_not_obeyed_and_stops_nobody(up, co
     assert delivered(cluster, 0) == sorted(corpus.items())
     cluster.kill("m0")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(theirs / "node.pem", theirs / "node.key")
+    context.load_cert_chain(theirs / "master/node.pem", theirs / "master/node.key")
     host, port = cluster.nodes["m0"]["address"].split(":")
     logs = [cluster.run / "logs" / f"{name}.log" for name in ("r0", "s0", "w0", "w1")]
     with socket.create_server((host, int(port))) as impostor:
@@ -183,6 +213,15 @@ def test_a_stranger_on_a_dead_masters_port_is_not_obeyed_and_stops_nobody(up, co
     cluster.restart("m0")
     assert delivered(cluster, 1) == sorted(corpus.items())
     assert [log.read_text().count("other credentials") for log in logs] == [1] * 4
+
+
+def test_a_relay_that_may_not_be_dialled_stops_nobody(up, corpus):
+    cluster = up(2)
+    logs = [cluster.run / "logs" / f"{name}.log" for name in ("s0", "w0", "w1")]
+    master = cluster.nodes["m0"]["address"]
+    with running("relay", "--name", "r1", "--master", master, "--advertise", "0.0.0.0", "--insecure"):
+        wait_until(lambda: all("beyond loopback" in log.read_text() for log in logs), "all have refused it")
+        assert delivered(cluster, 0) == sorted(corpus.items())
 
 
 def test_a_workers_folder_is_closed_to_other_users_unless_opened_to_its_group(up):

@@ -14,7 +14,7 @@ use reshuffle_shell::{
     EncoderThreads, Network, operator,
     security::{Credentials, Security},
 };
-use reshuffle_wire::{control::ToMaster, status::Status};
+use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
 
 use crate::{
     job::Job,
@@ -33,11 +33,13 @@ pub struct Nodes {
 
 impl Nodes {
     pub fn start(job: &Job, credentials: &Path) -> Result<Self> {
-        let security = Security::Mutual(Credentials::load(credentials).map_err(|line| anyhow!(line))?);
+        let security = |role| {
+            Credentials::load(credentials, &[role]).map(Security::Mutual).map_err(|line| anyhow!(line))
+        };
         let observer = Observer::default();
         let (address_known, address) = std::sync::mpsc::channel();
         let master = thread::spawn({
-            let (job, security, observer) = (job.clone(), security.clone(), observer.clone());
+            let (job, security, observer) = (job.clone(), security(Role::Master)?, observer.clone());
             move || {
                 let mut network = Network::new(security)?;
                 address_known.send(network.listen("127.0.0.1:0")?.to_string())?;
@@ -46,10 +48,10 @@ impl Nodes {
         });
         let master_address = address.recv().context("the master cannot listen on loopback")?;
         let sender = thread::spawn({
-            let (job, security, address) = (job.clone(), security.clone(), master_address.clone());
+            let (job, security, address) = (job.clone(), security(Role::Sender)?, master_address.clone());
             move || run_sender(Network::new(security)?, job, address)
         });
-        Ok(Self { master_address, observer, security, threads: [master, sender] })
+        Ok(Self { master_address, observer, security: security(Role::Monitor)?, threads: [master, sender] })
     }
 
     pub fn have_ended(&self) -> bool {

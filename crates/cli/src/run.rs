@@ -10,7 +10,7 @@ use reshuffle_shell::{
     ledger::FileLedger,
     operator::{self, OperatorError},
 };
-use reshuffle_wire::{control::ToMaster, status::Status};
+use reshuffle_wire::{access::needed_at_master, control::ToMaster, status::Status};
 
 use crate::{cluster::RunFolder, flags, security::SecurityFlags};
 
@@ -33,7 +33,8 @@ impl Run {
 
     /// The inner error is that no master answers.
     fn try_to_ask(&self, request: &ToMaster) -> Result<Result<Status>> {
-        match operator::ask(&self.addresses()?, request, &self.security.load()?, ANSWER_WITHIN) {
+        let security = self.security.load(needed_at_master(request).roles)?;
+        match operator::ask(&self.addresses()?, request, &security, ANSWER_WITHIN) {
             Ok(status) => Ok(Ok(status)),
             Err(OperatorError::Refused(line)) => Err(anyhow!(line)),
             Err(OperatorError::Unreachable(cause)) => {

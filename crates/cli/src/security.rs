@@ -4,12 +4,14 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
 use reshuffle_shell::security::{Credentials, Security};
+use reshuffle_wire::access::Role;
 
 use crate::host::path_text;
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct SecurityFlags {
-    /// The job's credentials, made by `reshuffle credentials`. Every connection is then mutual TLS
+    /// The job's credentials, made by `reshuffle credentials`: the whole folder, or just the part for this
+    /// role. Every connection is then mutual TLS
     #[arg(long, value_name = "DIR", help_heading = "Security")]
     credentials: Option<PathBuf>,
     /// Go beyond loopback without credentials: anyone who can reach the job can read and change it
@@ -18,19 +20,23 @@ pub struct SecurityFlags {
 }
 
 impl SecurityFlags {
-    pub fn load(&self) -> Result<Security> {
+    /// Loads the credentials of the first of `roles` that the folder has.
+    pub fn load(&self, roles: &[Role]) -> Result<Security> {
         match &self.credentials {
-            Some(dir) => Credentials::load(dir).map(Security::Mutual).map_err(|line| anyhow!(line)),
+            Some(dir) => Credentials::load(dir, roles).map(Security::Mutual).map_err(|line| anyhow!(line)),
             None if self.insecure => Ok(Security::Insecure),
             None => Ok(Security::Loopback),
         }
     }
 
-    /// The same flags again, for a node's command line.
-    pub fn to_args(&self) -> Result<Vec<String>> {
-        let Some(dir) = &self.credentials else {
-            return Ok(self.insecure.then(|| "--insecure".to_owned()).into_iter().collect());
-        };
-        Ok(vec!["--credentials".into(), path_text(&std::path::absolute(dir)?)?])
+    /// The flags for the command line of a node, which is given only its own role's part.
+    pub fn to_args(&self, role: Role) -> Result<Vec<String>> {
+        Ok(match self.load(&[role])? {
+            Security::Mutual(credentials) => {
+                vec!["--credentials".into(), path_text(&std::path::absolute(credentials.part())?)?]
+            }
+            Security::Insecure => vec!["--insecure".into()],
+            Security::Loopback => Vec::new(),
+        })
     }
 }

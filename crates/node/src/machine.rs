@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use reshuffle_wire::{frame::Incarnation, message};
+use reshuffle_wire::{access::Role, frame::Incarnation, message};
 use serde::Serialize;
 use smallvec::SmallVec;
 
@@ -45,6 +45,8 @@ pub enum Action {
     Dial {
         link: LinkId,
         address: String,
+        /// In a job with credentials, the link fails unless the other end proves to have this role.
+        peer: Role,
     },
     /// One message, length included, in pieces so that payload is shared and never copied.
     Send {
@@ -79,9 +81,17 @@ impl Outbox {
         LinkId(self.links_made)
     }
 
-    pub(crate) fn dial(&mut self, address: &str) -> LinkId {
+    pub fn dial_master(&mut self, address: &str) -> LinkId {
+        self.dial(Role::Master, address)
+    }
+
+    pub fn dial_relay(&mut self, address: &str) -> LinkId {
+        self.dial(Role::Relay, address)
+    }
+
+    fn dial(&mut self, peer: Role, address: &str) -> LinkId {
         let link = self.new_link();
-        self.actions.push(Action::Dial { link, address: address.to_owned() });
+        self.actions.push(Action::Dial { link, address: address.to_owned(), peer });
         link
     }
 

@@ -77,7 +77,7 @@ impl MasterLink {
         if self.will_dial(now) {
             let next = self.next_address(now);
             self.drop_link(now, out);
-            let link = out.dial(&self.addresses[next]);
+            let link = out.dial_master(&self.addresses[next]);
             let Identity { name, incarnation } = self.identity.clone();
             let (version, term_seen, role) = (PROTOCOL_VERSION, self.term, Box::new(role()));
             out.send(link, &ToMaster::Hello { version, term_seen, name, incarnation, role });

@@ -94,7 +94,7 @@ impl<S: Default> RelayLinks<S> {
         for relay in &mut self.relays {
             match &mut relay.link {
                 None if now >= relay.dial_at => {
-                    let id = out.dial(&relay.listed.address);
+                    let id = out.dial_relay(&relay.listed.address);
                     out.send(id, &hello());
                     let state = S::default();
                     relay.link =

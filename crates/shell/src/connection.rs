@@ -24,6 +24,8 @@ const MAX_UNSENT_BYTES: usize = 256 << 20;
 
 pub struct Connection {
     pub stream: Box<dyn Stream>,
+    /// We opened it, rather than the peer.
+    pub is_dialled: bool,
     incoming: Incoming,
     unsent: VecDeque<Bytes>,
     /// Goes after all of `unsent`.
@@ -44,6 +46,7 @@ impl Connection {
         let (unsent, gathered) = Default::default();
         Self {
             stream,
+            is_dialled: false,
             incoming: Incoming::default(),
             unsent,
             gathered,

@@ -7,6 +7,7 @@ pub mod ledger;
 mod network;
 pub mod operator;
 pub mod probe;
+mod resolver;
 pub mod security;
 mod socket;
 mod unfinished;

@@ -14,15 +14,16 @@ use bytes::Bytes;
 use indexmap::IndexSet;
 use mio::{Events, Interest, Poll, Token, Waker};
 use reshuffle_node::{Action, Exit, LinkId, Machine, Memory, Outbox, Time};
-use reshuffle_wire::message;
+use reshuffle_wire::{access::Forbidden, message};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
     connection::Connection,
     incoming::Buffers,
     probe::{Probe, Reading, Traffic},
-    security::{Distrust, Handshakes, Security},
-    socket::{self, Listener, Stream},
+    resolver::{Dial, Resolver},
+    security::{Distrust, Handshakes, Security, refusal},
+    socket::{self, Listener, Stream, Unresolved},
     unfinished::{RECOUNT_AFTER_BYTES, Unfinished, beyond_bounds},
     unsent::UnsentBound,
 };
@@ -41,6 +42,10 @@ pub struct Network {
     has_callers: bool,
     security: Security,
     handshakes: Handshakes,
+    /// Some peer has accepted this node's flags and credentials. From then on no peer that is refused ends
+    /// the run, or whoever took over a dead node's port could stop the job.
+    has_met_job: bool,
+    resolver: Resolver,
     connections: FxHashMap<LinkId, Connection>,
     readable: BTreeSet<LinkId>,
     /// In the order in which they were first written to, which a machine may use to say what is urgent.
@@ -66,12 +71,14 @@ impl Network {
         let (probe, traffic) = (Probe::new(waker.clone()), Traffic::default());
         Ok(Self {
             poll,
+            resolver: Resolver::new(waker.clone()),
             waker,
             listener: None,
             has_callers: false,
             verdict: None,
             security,
             handshakes: Handshakes::default(),
+            has_met_job: false,
             connections,
             readable,
             unflushed,
@@ -127,10 +134,12 @@ impl Network {
         let mut wake = Time::ZERO;
         self.probe.set_running(true);
         loop {
+            wake = wake.min(self.resolver.next_deadline());
             let is_idle = self.readable.is_empty() && self.broken.is_empty() && !self.has_callers;
             self.wait(&mut events, if is_idle { wake.saturating_sub(self.now()) } else { Duration::ZERO })?;
             // The time from before the reads: if they take long, that is not the peers' silence.
             let now = self.now();
+            self.connect_resolved(now);
             let exit = self.take_in(machine, now, &mut buffers).or_else(|| {
                 wake = machine.poll(now, &mut self.out).min(self.handshakes.next_deadline());
                 self.carry_out(now)
@@ -198,7 +207,10 @@ impl Network {
                     if stream.is_handshaking() {
                         self.handshakes.accept(link, self.now());
                     }
-                    self.adopt(link, Ok(stream));
+                    match self.register(link, stream) {
+                        Ok(stream) => drop(self.connections.insert(link, Connection::new(stream))),
+                        Err(error) => self.break_link(link, &error),
+                    }
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
@@ -215,13 +227,39 @@ impl Network {
         true
     }
 
-    fn adopt(&mut self, link: LinkId, stream: io::Result<Box<dyn Stream>>) {
+    fn register(&self, link: LinkId, mut stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
         let (token, interest) = (Token(link.0 as usize), Interest::READABLE | Interest::WRITABLE);
-        match stream.and_then(|mut stream| {
-            self.poll.registry().register(stream.source(), token, interest).map(|()| stream)
-        }) {
-            Ok(stream) => drop(self.connections.insert(link, Connection::new(stream))),
-            Err(error) => self.break_link(link, &error),
+        self.poll.registry().register(stream.source(), token, interest)?;
+        Ok(stream)
+    }
+
+    /// Makes the link at once, so that messages can be queued on it, and connects it once it has an address.
+    fn dial(&mut self, now: Time, dial: Dial) {
+        let link = dial.link;
+        let mut connection = Connection::new(Box::new(Unresolved));
+        connection.is_dialled = true;
+        self.connections.insert(link, connection);
+        if let Ok(numeric) = dial.address.parse() {
+            self.connect(&dial, Ok(numeric));
+        } else if let Err(error) = self.resolver.start(now, dial) {
+            self.break_link(link, &error);
+        }
+    }
+
+    fn connect_resolved(&mut self, now: Time) {
+        self.resolver.retain(|link| self.connections.contains_key(&link));
+        for (dial, address) in self.resolver.take_resolved(now) {
+            self.connect(&dial, address);
+        }
+    }
+
+    fn connect(&mut self, dial: &Dial, address: io::Result<SocketAddr>) {
+        let stream = address
+            .and_then(|address| socket::connect(dial, address, &self.security))
+            .and_then(|stream| self.register(dial.link, stream));
+        match stream {
+            Ok(stream) => self.connections.get_mut(&dial.link).expect("the link is open").stream = stream,
+            Err(error) => self.break_link(dial.link, &error),
         }
     }
 
@@ -236,9 +274,11 @@ impl Network {
                 connection.blocked = false;
                 self.unflushed.insert(link);
                 if !connection.stream.is_handshaking() {
-                    self.handshakes.finish(link);
+                    self.handshakes.forget(link);
+                    self.has_met_job = true;
                 }
             }
+            self.has_met_job |= !messages.is_empty() && connection.is_dialled;
             connection.has_spoken |= !messages.is_empty();
             if was_between_messages || !messages.is_empty() {
                 connection.message_began = now;
@@ -246,8 +286,11 @@ impl Network {
             }
             for body in messages.drain(..) {
                 self.traffic.received_bytes += (message::LENGTH_BYTES + body.len()) as u64;
-                if self.connections.contains_key(&link) {
-                    machine.receive(now, link, body, &mut self.out);
+                if let Some(connection) = self.connections.get(&link) {
+                    match self.security.check(&*connection.stream, &body) {
+                        Ok(()) => machine.receive(now, link, body, &mut self.out),
+                        Err(forbidden) => self.refuse(now, link, forbidden),
+                    }
                 }
                 if let Some(exit) = self.carry_out(now) {
                     return Some(exit);
@@ -267,6 +310,14 @@ impl Network {
             machine.closed(now, link, &mut self.out);
         }
         None
+    }
+
+    /// Tells a caller that its role may not do what it tried, and hangs up.
+    fn refuse(&mut self, now: Time, link: LinkId, forbidden: Forbidden) {
+        if let Some(connection) = self.connections.get_mut(&link) {
+            _ = connection.queue(now, refusal(forbidden.to_string())).and_then(|()| connection.flush(now));
+        }
+        self.break_link(link, &Distrust::Forbidden(forbidden).into());
     }
 
     fn bound_unfinished(&mut self) {
@@ -289,7 +340,7 @@ impl Network {
         let (mut actions, mut exit) = (std::mem::take(&mut self.out.actions), None);
         for action in actions.drain(..) {
             match action {
-                Action::Dial { link, address } => self.adopt(link, socket::dial(&address, &self.security)),
+                Action::Dial { link, address, peer } => self.dial(now, Dial { link, address, peer }),
                 Action::Send { link, head, tail } => self.send(now, link, std::iter::once(head).chain(tail)),
                 Action::Close(link) => {
                     self.broken.retain(|&broken| broken != link);
@@ -340,10 +391,10 @@ impl Network {
     fn break_link(&mut self, link: LinkId, error: &io::Error) {
         tracing::debug!(%error, link = link.0, "link closed");
         match Distrust::within(error) {
-            Some(line) if self.handshakes.is_our_fault() => {
-                self.verdict = Some(Exit::Fatal(line.to_string()))
+            Some(distrust) if distrust.may_be_our_mistake() && !self.has_met_job => {
+                self.verdict = Some(Exit::Fatal(distrust.to_string()))
             }
-            Some(line) if self.handshakes.may_warn(self.now()) => tracing::warn!("{line}"),
+            Some(distrust) if self.handshakes.may_warn(self.now()) => tracing::warn!("{distrust}"),
             _ => {}
         }
         self.handshakes.forget(link);

@@ -9,15 +9,19 @@ use std::{
 };
 
 use reshuffle_wire::{
+    access::Role,
     control::{FromMaster, Order, ToMaster},
     message,
     status::Status,
 };
 
 use crate::{
+    resolver::resolve_within,
     security::{Distrust, Security},
-    socket::resolve,
 };
+
+/// Long enough for the system to give up on two name servers and ask a third.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Debug)]
 pub enum OperatorError {
@@ -88,12 +92,12 @@ fn ask_one(
 }
 
 fn exchange(master: &str, request: &ToMaster, security: &Security, timeout: Duration) -> io::Result<Order> {
-    let address = resolve(master)?;
+    let address = resolve_within(master, LOOKUP_TIMEOUT)?;
     security.permit(address)?;
     let socket = TcpStream::connect_timeout(&address, timeout)?;
     socket.set_read_timeout(Some(timeout))?;
     socket.set_nodelay(true)?;
-    let mut stream = security.dialled_blocking(socket, master)?;
+    let mut stream = security.dialled_blocking(socket, master, Role::Master)?;
     stream.write_all(&message::encode(request))?;
     stream.flush()?;
     let mut prefix = [0; message::LENGTH_BYTES];

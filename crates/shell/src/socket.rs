@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{self, Read, Write},
-    net::{SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
     os::fd::AsRawFd,
     path::Path,
     time::Duration,
@@ -14,9 +14,13 @@ use mio::{
     net::{TcpListener, TcpStream, UnixListener, UnixStream},
 };
 use reshuffle_folder::Folder;
+use reshuffle_wire::access::Role;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
-use crate::security::Security;
+use crate::{
+    resolver::{Dial, resolve},
+    security::Security,
+};
 
 /// A thousand workers may find a new master at the same instant.
 const BACKLOG: i32 = 4096;
@@ -29,6 +33,11 @@ pub trait Stream: Read + Write {
     /// Until this is over nothing can be written, and it is reading that moves it on.
     fn is_handshaking(&self) -> bool {
         false
+    }
+
+    /// The role that the peer has proved, if it was the peer that dialled. Plain links prove nothing.
+    fn caller(&self) -> Option<Role> {
+        None
     }
 
     /// Lets the poll stay silent until this many bytes can be read, or the stream ends. With 0, any will do.
@@ -63,6 +72,31 @@ impl Stream for TcpStream {
 impl Stream for UnixStream {
     fn source(&mut self) -> &mut dyn Source {
         self
+    }
+}
+
+/// Stands in for a socket while its name is looked up. It is never ready, so messages wait behind it.
+pub struct Unresolved;
+
+impl Read for Unresolved {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
+}
+
+impl Write for Unresolved {
+    fn write(&mut self, _: &[u8]) -> io::Result<usize> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Stream for Unresolved {
+    fn source(&mut self) -> &mut dyn Source {
+        unreachable!("it is replaced by a socket, and never registered with a poll")
     }
 }
 
@@ -106,16 +140,10 @@ impl Listener {
     }
 }
 
-pub fn dial(peer: &str, security: &Security) -> io::Result<Box<dyn Stream>> {
-    let address = resolve(peer)?;
+/// Starts to connect to `address`, which is what the dial's name resolved to.
+pub fn connect(dial: &Dial, address: SocketAddr, security: &Security) -> io::Result<Box<dyn Stream>> {
     security.permit(address)?;
-    security.dialled(tuned(TcpStream::connect(address)?)?, peer)
-}
-
-/// Prefers IPv4, so that `localhost` means the same to a listener and to those who dial it.
-pub fn resolve(address: &str) -> io::Result<SocketAddr> {
-    let found = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
-    found.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "the name has no address"))
+    security.dialled(tuned(TcpStream::connect(address)?)?, dial)
 }
 
 fn tuned(stream: TcpStream) -> io::Result<TcpStream> {

@@ -9,6 +9,7 @@ use reshuffle_shell::{
     Network,
     security::{Credentials, Security},
 };
+use reshuffle_wire::access::Role;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -60,8 +61,7 @@ impl Machine for Caller {
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         assert!(now < self.deadline, "stuck with {} messages to go", self.messages.len());
         if let Some(address) = self.address.take() {
-            let link = out.new_link();
-            out.actions.push(Action::Dial { link, address });
+            let link = out.dial_relay(&address);
             send(link, self.messages[0].clone(), out);
         }
         self.deadline
@@ -72,9 +72,9 @@ impl Machine for Caller {
 fn messages_of_every_size_come_back_with_nothing_sent_after_them() {
     let dir = tempfile::tempdir().unwrap();
     Credentials::create(dir.path()).unwrap();
-    let security = Security::Mutual(Credentials::load(dir.path()).unwrap());
+    let security = |role| Security::Mutual(Credentials::load(dir.path(), &[role]).unwrap());
     let (listening, address) = std::sync::mpsc::channel();
-    let for_echo = security.clone();
+    let for_echo = security(Role::Relay);
     let echo = thread::spawn(move || {
         let mut network = Network::new(for_echo).unwrap();
         listening.send(network.listen("127.0.0.1:0").unwrap().to_string()).unwrap();
@@ -84,7 +84,7 @@ fn messages_of_every_size_come_back_with_nothing_sent_after_them() {
     let around_powers = (2..=24).flat_map(|power| [(1 << power) - 4, (1 << power) + 1]);
     let sizes = [20_000_000].into_iter().chain(around_powers);
     let messages = sizes.map(|size: usize| (0..size).map(|at| (at % 251) as u8).collect()).collect();
-    let mut network = Network::new(security).unwrap();
+    let mut network = Network::new(security(Role::Sender)).unwrap();
     let mut caller = Caller { address: address.recv().ok(), messages, deadline: network.now() + PATIENCE };
     assert_eq!(network.run(&mut caller).unwrap().to_string(), "all came back");
     assert_eq!(echo.join().unwrap().to_string(), "closed");

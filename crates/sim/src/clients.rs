@@ -202,9 +202,8 @@ impl Machine for Operator {
 }
 
 fn dial(address: &str, out: &mut Outbox) -> LinkId {
-    let link = out.new_link();
-    out.actions.push(Action::Dial { link, address: address.into() });
-    link
+    // The simulated network has no credentials, and so ignores whom a link expects.
+    out.dial_master(address)
 }
 
 fn send(link: LinkId, value: &impl Serialize, out: &mut Outbox) {

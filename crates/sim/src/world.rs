@@ -229,7 +229,7 @@ impl World {
         let mut exit = None;
         for action in actions {
             match action {
-                Action::Dial { link, address } => self.dial(host, link, &address),
+                Action::Dial { link, address, .. } => self.dial(host, link, &address),
                 Action::Send { link, head, tail } => self.send(host, link, head, &tail)?,
                 Action::Close(link) => {
                     if let Some(&end) = self.processes[&host].ends.get(&link) {

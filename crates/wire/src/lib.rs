@@ -5,6 +5,7 @@
 //! [`frame`]s, and frames that were lost are made good by [`repair`]. The other modules hold the
 //! messages of each kind of link.
 
+pub mod access;
 mod address;
 pub mod block;
 pub mod control;

@@ -6,6 +6,7 @@ mod process;
 mod shared_disk;
 
 use std::{
+    collections::BTreeMap,
     fs,
     net::TcpStream,
     path::Path,
@@ -23,6 +24,7 @@ use reshuffle_forecast::{KeyBytes, warnings};
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_store::FolderDisk;
 use reshuffle_wire::{
+    access::Role,
     control::ToMaster,
     status::{Presence, Status},
 };
@@ -47,7 +49,8 @@ pub struct Cluster {
     pub manifest: Manifest,
     masters: Vec<String>,
     security: Security,
-    security_args: Vec<String>,
+    /// For each role's nodes.
+    security_args: BTreeMap<&'static str, Vec<String>>,
     interrupted: Arc<AtomicBool>,
 }
 
@@ -55,7 +58,11 @@ impl Cluster {
     /// Returns once every node has reached the master, and `cluster.json` is written.
     pub fn start(dir: &Path, corpus: &CorpusSpec, job: &JobFlags, nodes: &NodeFlags) -> Result<Self> {
         host::allow_many_files();
-        let (security, security_args) = (nodes.security.load()?, nodes.security.to_args()?);
+        let security = nodes.security.load(&[Role::Operator])?;
+        let mut security_args = BTreeMap::new();
+        for role in [Role::Master, Role::Sender, Role::Relay, Role::Worker] {
+            security_args.insert(role.name(), nodes.security.to_args(role)?);
+        }
         masters::check_election(nodes)?;
         let folder = RunFolder::claim(dir)?;
         let manifest = folder.index(corpus)?;
@@ -145,7 +152,7 @@ impl Cluster {
         let value_of = |flag| args.iter().skip_while(|arg| *arg != flag).nth(1).cloned();
         let (address, metrics) = (value_of("--listen"), value_of("--metrics"));
         argv.extend(args.into_iter().chain(logging::to_args()).chain([settings::FLAGS_ONLY.into()]));
-        argv.extend_from_slice(&self.security_args);
+        argv.extend_from_slice(&self.security_args[role]);
         let socket = dir.as_ref().filter(|_| role == "worker").map(|dir| dir.join(FolderDisk::SOCKET));
         let description = Description {
             role,

@@ -15,6 +15,7 @@ use reshuffle_shell::{
         etcd::{Candidate, Etcd, Victory, WhileLeading},
     },
 };
+use reshuffle_wire::access::Role;
 
 use super::node;
 use crate::{
@@ -62,7 +63,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (_, mut network) = node::begin(args.name.clone(), &args.security)?;
+    let (_, mut network) = node::begin(Role::Master, args.name.clone(), &args.security)?;
     let etcd_urls = args.etcd.urls()?;
     let address = node::listen(&mut network, &args.listen)?;
     let ledger = FileLedger::lock(&args.dir).map_err(|line| anyhow!(line))?;

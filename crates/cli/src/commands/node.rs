@@ -6,6 +6,7 @@ use anyhow::{Result, anyhow};
 use reshuffle_corpus::Location;
 use reshuffle_node::{Identity, Machine};
 use reshuffle_shell::{Network, security::Distrust};
+use reshuffle_wire::access::Role;
 
 use crate::{
     corpus::{CorpusSpec, SelectionFlags},
@@ -29,11 +30,11 @@ pub struct FollowerFlags {
 
 impl FollowerFlags {
     /// As [`begin`], and returns the masters' addresses too.
-    pub fn begin(self, role: &'static str, name: String) -> Result<(Identity, Network, Vec<String>)> {
-        let (identity, network) = begin(name, &self.security)?;
+    pub fn begin(self, role: Role, name: String) -> Result<(Identity, Network, Vec<String>)> {
+        let (identity, network) = begin(role, name, &self.security)?;
         // A standby that may not be dialled is better found now than when it is needed.
         self.masters.iter().try_for_each(|master| network.security().permit_later(master))?;
-        self.metrics.serve(role, &identity.name, &network)?;
+        self.metrics.serve(role.name(), &identity.name, &network)?;
         Ok((identity, network, self.masters))
     }
 }
@@ -60,13 +61,13 @@ impl CorpusFlags {
 }
 
 /// Sets up logging and the process's limits.
-pub fn begin(name: String, security: &SecurityFlags) -> Result<(Identity, Network)> {
+pub fn begin(role: Role, name: String, security: &SecurityFlags) -> Result<(Identity, Network)> {
     logging::sign(&name);
     host::allow_many_files();
     host::keep_freed_memory();
     // By default a write beyond `ulimit -f` kills. With a handler it fails, as on any full disk.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default())?;
-    let network = Network::new(security.load()?)?.within(host::memory());
+    let network = Network::new(security.load(&[role])?)?.within(host::memory());
     Ok((Identity { name, incarnation: host::random() as u32 }, network))
 }
 

@@ -1,5 +1,6 @@
 use anyhow::{Result, bail};
 use reshuffle_node::relay::{Relay, RelayConfig};
+use reshuffle_wire::access::Role;
 
 use super::node;
 use crate::{flags, host};
@@ -20,7 +21,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (identity, mut network, masters) = args.node.begin("relay", args.name)?;
+    let (identity, mut network, masters) = args.node.begin(Role::Relay, args.name)?;
     let bound = node::listen(&mut network, &args.listen)?;
     let address = match args.advertise {
         Some(host) => format!("{host}:{}", bound.port()),

@@ -4,6 +4,7 @@ use anyhow::Result;
 use reshuffle_corpus::Manifest;
 use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::EncoderThreads;
+use reshuffle_wire::access::Role;
 
 use super::node;
 use crate::{flags, host, indexing};
@@ -23,7 +24,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (identity, network, masters) = args.node.begin("sender", args.name)?;
+    let (identity, network, masters) = args.node.begin(Role::Sender, args.name)?;
     let (corpus, manifest) = args.corpus.resolve()?;
     // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
     let manifest = Manifest::open(&manifest)

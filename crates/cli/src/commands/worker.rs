@@ -9,7 +9,10 @@ use std::{
 use anyhow::{Context, Result};
 use reshuffle_node::worker::{Counter, Worker, WorkerConfig};
 use reshuffle_store::{FolderDisk, OpenError};
-use reshuffle_wire::local::{Lease, NO_LEASE};
+use reshuffle_wire::{
+    access::Role,
+    local::{Lease, NO_LEASE},
+};
 use rustix::{fs::Mode, process::umask};
 
 use super::{node, worker_folder::Watched};
@@ -38,7 +41,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (identity, mut network, masters) = args.node.begin("worker", args.name)?;
+    let (identity, mut network, masters) = args.node.begin(Role::Worker, args.name)?;
     umask(Mode::from_raw_mode(if args.allow_group { 0o027 } else { 0o077 }));
     let disk = await_room(|| {
         let is_busy = |error: &OpenError| matches!(error, OpenError::InUse(_));

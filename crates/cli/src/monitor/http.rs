@@ -9,6 +9,7 @@ use std::{
 };
 
 use reshuffle_shell::security::Security;
+use reshuffle_wire::access::READ_METRICS;
 
 const MAX_CLIENTS: usize = 16;
 const MAX_REQUEST_BYTES: usize = 8 << 10;
@@ -38,8 +39,9 @@ pub fn serve(
         match stream {
             Ok(stream) if Arc::strong_count(&respond) <= MAX_CLIENTS => {
                 let (respond, security) = (respond.clone(), security.clone());
-                _ = thread::Builder::new()
-                    .spawn(move || exchange(security.accepted_blocking(Hurried::new(stream))?, &*respond));
+                _ = thread::Builder::new().spawn(move || {
+                    exchange(security.accepted_blocking(Hurried::new(stream), READ_METRICS)?, &*respond)
+                });
             }
             Ok(_) => {}
             Err(_) => thread::sleep(Duration::from_millis(100)),

@@ -187,7 +187,7 @@ fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
     relay.senders.insert(SENDER, Feeder::new(2, Time::ZERO));
     let (sender_out, out) = (&mut Outbox::default(), &mut Outbox::default());
     // The relay's own dials must not be given the sender's link.
-    (0..2).for_each(|_| _ = out.dial("m0"));
+    (0..2).for_each(|_| _ = out.dial_master("m0"));
     for step in 0..100 {
         let now = ms(100 * step);
         links.poll(now, sender_out, || ToRelay::Ping, |()| true);

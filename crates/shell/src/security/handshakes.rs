@@ -13,18 +13,12 @@ const WARN_EVERY: Duration = Duration::from_secs(60);
 pub struct Handshakes {
     /// With their deadlines, which rise with the ids. Machines time their own dials.
     accepted: BTreeMap<LinkId, Time>,
-    has_met_job: bool,
     warn_at: Time,
 }
 
 impl Handshakes {
     pub fn accept(&mut self, link: LinkId, now: Time) {
         self.accepted.insert(link, now + PROVE_WITHIN);
-    }
-
-    pub fn finish(&mut self, link: LinkId) {
-        self.forget(link);
-        self.has_met_job = true;
     }
 
     pub fn forget(&mut self, link: LinkId) {
@@ -42,12 +36,6 @@ impl Handshakes {
 
     pub fn pop_oldest(&mut self) -> Option<LinkId> {
         self.accepted.pop_first().map(|(link, _)| link)
-    }
-
-    /// Whether a peer with other credentials means that ours are wrong. Once they have worked it does
-    /// not: a stranger who takes over a dead node's port must not be able to stop the job.
-    pub fn is_our_fault(&self) -> bool {
-        !self.has_met_job
     }
 
     /// Strangers must not fill the log either.
@@ -68,7 +56,7 @@ mod tests {
     fn a_crowd_of_strangers_loses_its_oldest_and_never_a_peer_that_is_known() {
         let mut handshakes = Handshakes::default();
         (0..MAX_STRANGERS as u64 + 3).for_each(|link| handshakes.accept(LinkId(link), Time::ZERO));
-        handshakes.finish(LinkId(0));
+        handshakes.forget(LinkId(0));
         let mut overdue = |now| std::iter::from_fn(|| handshakes.pop_overdue(now)).collect::<Vec<_>>();
         assert_eq!(overdue(Time::ZERO), [LinkId(1), LinkId(2)]);
         assert_eq!(overdue(PROVE_WITHIN).len(), MAX_STRANGERS);

@@ -4,13 +4,14 @@
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 
 use mio::{event::Source, net::TcpStream};
-use reshuffle_wire::{
-    control::{FromMaster, Order},
-    message,
-};
-use rustls::{AlertDescription, ClientConnection, Connection, ServerConnection};
+use reshuffle_wire::access::Role;
+use rustls::{AlertDescription, CertificateError, ClientConnection, Connection, ServerConnection};
 
-use super::{Credentials, Distrust, credentials::NODE_NAME};
+use super::{
+    Credentials, Distrust,
+    credentials::{role_in, server_name},
+    refusal,
+};
 use crate::socket::Stream;
 
 /// All that a peer may send before it is known. Ours send about a fifth of it.
@@ -26,27 +27,33 @@ const MAX_RECORD_BYTES: usize = 16 << 10;
 pub struct Tls<S> {
     socket: S,
     session: Connection,
-    /// The address that we dialled, if it was we who did.
-    peer: Option<String>,
+    peer: Peer,
     handshake_bytes: usize,
     /// Empty until the handshake is over.
     read_ahead: Vec<u8>,
     unread: std::ops::Range<usize>,
 }
 
+enum Peer {
+    /// We dialled this address, and the handshake fails unless the peer has this role.
+    Dialled { address: String, role: Role },
+    /// The peer dialled us. Its role is known once the handshake is over.
+    Caller(Option<Role>),
+}
+
 impl<S: Read + Write> Tls<S> {
     pub fn accept(socket: S, credentials: &Credentials) -> io::Result<Self> {
         let session = ServerConnection::new(credentials.server.clone()).map_err(io::Error::other)?;
-        Ok(Self::new(socket, session.into(), None))
+        Ok(Self::new(socket, session.into(), Peer::Caller(None)))
     }
 
-    pub fn dial(socket: S, credentials: &Credentials, peer: &str) -> io::Result<Self> {
-        let name = NODE_NAME.try_into().expect("it is a valid name");
-        let session = ClientConnection::new(credentials.client.clone(), name).map_err(io::Error::other)?;
-        Ok(Self::new(socket, session.into(), Some(peer.to_owned())))
+    pub fn dial(socket: S, credentials: &Credentials, address: &str, role: Role) -> io::Result<Self> {
+        let session =
+            ClientConnection::new(credentials.client.clone(), server_name(role)).map_err(io::Error::other)?;
+        Ok(Self::new(socket, session.into(), Peer::Dialled { address: address.to_owned(), role }))
     }
 
-    fn new(socket: S, mut session: Connection, peer: Option<String>) -> Self {
+    fn new(socket: S, mut session: Connection, peer: Peer) -> Self {
         session.set_buffer_limit(Some(WRITE_AHEAD_BYTES));
         Self { socket, session, peer, handshake_bytes: 0, read_ahead: Vec::new(), unread: 0..0 }
     }
@@ -67,26 +74,40 @@ impl<S: Read + Write> Tls<S> {
                 return Err(self.explain(error));
             }
         }
+        if let Peer::Caller(role @ None) = &mut self.peer {
+            let certificate = self.session.peer_certificates().and_then(<[_]>::first);
+            let proven = certificate.and_then(role_in);
+            *role = Some(proven.ok_or_else(|| io::Error::other("the caller's certificate names no role"))?);
+        }
         Ok(())
+    }
+
+    pub fn caller(&self) -> Option<Role> {
+        match self.peer {
+            Peer::Caller(role) => role,
+            Peer::Dialled { .. } => None,
+        }
     }
 
     /// Tells both ends why the handshake failed, each in a way that it understands.
     fn explain(&mut self, error: rustls::Error) -> io::Error {
         use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage};
-        if let (None, InvalidMessage(_)) = (&self.peer, &error) {
-            let order = Order::Refused("this job needs its credentials; give --credentials DIR".into());
-            _ = self.socket.write(&message::encode(&FromMaster { term: 0, order }));
+        if let (Peer::Caller(_), InvalidMessage(_)) = (&self.peer, &error) {
+            _ = self.socket.write(&refusal("this job needs its credentials; give --credentials DIR".into()));
         } else {
             _ = self.flush();
         }
-        match (&self.peer, error) {
-            (Some(peer), InvalidCertificate(_)) => Distrust::error(format!(
-                "{peer} has other credentials than these; give every node a copy of the same --credentials"
-            )),
-            (Some(peer), AlertReceived(AlertDescription::ProtocolVersion)) => Distrust::error(format!(
-                "{peer} runs without credentials; give --credentials to every node, or to none"
-            )),
-            (_, error) => io::Error::other(error),
+        let Peer::Dialled { address, role } = &self.peer else { return io::Error::other(error) };
+        match error {
+            // The name is checked last, so this certificate is one of our own job's.
+            InvalidCertificate(
+                CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. },
+            ) => Distrust::WrongRole { address: address.clone(), expected: *role }.into(),
+            InvalidCertificate(_) => Distrust::OtherCredentials(address.clone()).into(),
+            AlertReceived(AlertDescription::ProtocolVersion) => {
+                Distrust::NoCredentials(address.clone()).into()
+            }
+            error => io::Error::other(error),
         }
     }
 
@@ -152,6 +173,10 @@ impl Stream for Tls<TcpStream> {
 
     fn is_handshaking(&self) -> bool {
         self.session.is_handshaking()
+    }
+
+    fn caller(&self) -> Option<Role> {
+        Tls::caller(self)
     }
 
     /// Some of those bytes may have left the socket already, in a record that is not yet whole.

@@ -1,0 +1,126 @@
+//! Which role may send which message.
+//!
+//! Credentials prove a role. Whoever dials a link names the role that it expects, and the handshake fails
+//! unless the peer has it, so all that comes back is that role's to say. Whoever accepts a link can be
+//! called by any role, and applies [`check`] to each message before its state machine sees it.
+//! `docs/security.md` says what this does and does not prevent.
+
+use std::fmt;
+
+use crate::{
+    control::{self, ToMaster},
+    message::decode_head,
+    relay::ToRelay,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Master,
+    Sender,
+    Relay,
+    Worker,
+    /// Reads the status and the metrics, and changes the membership.
+    Operator,
+    /// Only reads the status and the metrics.
+    Monitor,
+}
+
+impl Role {
+    pub const ALL: [Self; 6] =
+        [Self::Master, Self::Sender, Self::Relay, Self::Worker, Self::Operator, Self::Monitor];
+    /// Those that may read the status and the metrics, the least powerful first.
+    pub const READERS: &[Self] = &[Self::Monitor, Self::Operator, Self::Master];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Master => "master",
+            Self::Sender => "sender",
+            Self::Relay => "relay",
+            Self::Worker => "worker",
+            Self::Operator => "operator",
+            Self::Monitor => "monitor",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+/// An act, and the roles that may do it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Permission {
+    /// Completes "may not ...".
+    pub act: &'static str,
+    pub roles: &'static [Role],
+}
+
+const ACT_AS_WORKER: Permission = Permission { act: "act as a worker", roles: &[Role::Worker] };
+const ACT_AS_SENDER: Permission = Permission { act: "act as a sender", roles: &[Role::Sender] };
+const ACT_AS_RELAY: Permission = Permission { act: "act as a relay", roles: &[Role::Relay] };
+const USE_RELAY: Permission = Permission { act: "use a relay", roles: &[Role::Worker, Role::Sender] };
+const CHANGE_MEMBERS: Permission = Permission { act: "change the membership", roles: &[Role::Operator] };
+const READ_STATUS: Permission = Permission { act: "read the status", roles: Role::READERS };
+pub const READ_METRICS: Permission = Permission { act: "read the metrics", roles: Role::READERS };
+const CALL_OTHERS: Permission = Permission { act: "call a node that is no master or relay", roles: &[] };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the {caller}'s credentials may not {act}")]
+pub struct Forbidden {
+    caller: Role,
+    act: &'static str,
+}
+
+impl Permission {
+    pub fn check(self, caller: Role) -> Result<(), Forbidden> {
+        if self.roles.contains(&caller) { Ok(()) } else { Err(Forbidden { caller, act: self.act }) }
+    }
+}
+
+/// Checks that `caller` may send this message to `listener`.
+///
+/// A malformed message passes: the listener cannot read it either, and knows best how to answer it.
+pub fn check(caller: Role, listener: Role, body: &[u8]) -> Result<(), Forbidden> {
+    let needed = match listener {
+        Role::Master => decode_head(body).map(|(message, _)| needed_at_master(&message)),
+        Role::Relay => decode_head(body).map(|(message, _)| needed_at_relay(&message)),
+        Role::Sender | Role::Worker | Role::Operator | Role::Monitor => Ok(CALL_OTHERS),
+    };
+    needed.map_or(Ok(()), |permission| permission.check(caller))
+}
+
+// Neither table has a catch-all arm, so a new message does not compile until it is given its roles.
+
+pub fn needed_at_master(message: &ToMaster) -> Permission {
+    match message {
+        ToMaster::Hello { role, .. } => match **role {
+            control::Role::Worker { .. } => ACT_AS_WORKER,
+            control::Role::Sender { .. } => ACT_AS_SENDER,
+            control::Role::Relay { .. } => ACT_AS_RELAY,
+        },
+        ToMaster::Worker(_) | ToMaster::Needs { .. } | ToMaster::Present { .. } => ACT_AS_WORKER,
+        ToMaster::Sender(_) | ToMaster::Sent { .. } => ACT_AS_SENDER,
+        ToMaster::Tallies(_) | ToMaster::Hindered => ACT_AS_RELAY,
+        ToMaster::AskStatus => READ_STATUS,
+        ToMaster::ChangeMembers { .. } => CHANGE_MEMBERS,
+    }
+}
+
+fn needed_at_relay(message: &ToRelay) -> Permission {
+    match message {
+        ToRelay::HelloSender { .. }
+        | ToRelay::Burst(_)
+        | ToRelay::Fetched { .. }
+        | ToRelay::Withdraw
+        | ToRelay::Repaired { .. }
+        | ToRelay::Towards { .. } => ACT_AS_SENDER,
+        ToRelay::HelloWorker { .. }
+        | ToRelay::Consumed { .. }
+        | ToRelay::Probe { .. }
+        | ToRelay::Repair(_)
+        | ToRelay::Fetch { .. } => ACT_AS_WORKER,
+        ToRelay::Ping => USE_RELAY,
+    }
+}
