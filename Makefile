@@ -96,7 +96,8 @@ develop: $(TOOLS_READY)
 	cargo build --workspace
 	$(call light-venv,$(VENV))
 	install $(TARGET)/debug/libreshuffle_native.so python/reshuffle/_native.abi3.so
-	install $(addprefix $(TARGET)/debug/,reshuffle reshuffle-bench-worker libreshuffle_test_disk.so) $(VENV)/bin
+	install $(addprefix $(TARGET)/debug/,reshuffle reshuffle-bench-worker libreshuffle_test_disk.so \
+		libreshuffle_test_names.so) $(VENV)/bin
 
 format: $(TOOLS_READY)
 	cargo fmt --all

@@ -5,7 +5,7 @@ use std::{
     error::Error,
     fs,
     sync::{
-        Mutex,
+        Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -14,6 +14,8 @@ use std::{
 use base64::{Engine, engine::general_purpose::STANDARD};
 use reqwest::{Certificate, Identity, StatusCode, Url, blocking::Client, header::AUTHORIZATION};
 use serde_json::{Value, json};
+
+use super::resolver::MemberResolver;
 
 const CONNECT_WITHIN: Duration = Duration::from_millis(700);
 
@@ -136,7 +138,10 @@ impl Gateway {
 
 fn http_client(uses_tls: bool) -> Result<Client, Box<dyn Error>> {
     let file = |variable| env::var_os(variable).map(fs::read).transpose();
-    let mut builder = Client::builder().no_proxy().connect_timeout(CONNECT_WITHIN);
+    let mut builder = Client::builder()
+        .no_proxy()
+        .connect_timeout(CONNECT_WITHIN)
+        .dns_resolver(Arc::new(MemberResolver::default()));
     match file("ETCDCTL_CACERT")? {
         Some(pem) => builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem)?),
         // A machine with no root certificates can still speak plain HTTP.

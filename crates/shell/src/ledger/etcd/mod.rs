@@ -9,6 +9,7 @@ mod election;
 mod gateway;
 mod lease;
 mod parts;
+mod resolver;
 
 use std::{sync::Arc, time::Duration};
 
