@@ -13,7 +13,7 @@ pub fn is_contained(key: &[u8]) -> bool {
 
 /// Orders samples of one size, so that neighbours in path order are not neighbours in id.
 pub fn tie_break(key: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(key)
+    twox_hash::XxHash3_64::oneshot(key)
 }
 
 /// Any name on one line, with nothing in it that a terminal would act on.

@@ -10,7 +10,7 @@ use reshuffle_wire::{
     relay::{FromRelay, ToRelay},
 };
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use crate::{
     fuzz::{Pieces, Step, body_of},
@@ -50,7 +50,7 @@ impl Trace {
     }
 
     pub fn received(&mut self, now: Time, at: End, body: &[u8]) {
-        self.fingerprint = xxh3_64_with_seed(body, self.fingerprint ^ now.as_nanos() as u64);
+        self.fingerprint = XxHash3_64::oneshot_with_seed(self.fingerprint ^ now.as_nanos() as u64, body);
         self.message(now, at, "", body);
     }
 

@@ -11,7 +11,7 @@ use reshuffle_plan::{
     Budget, Cohort, Intake, JobSpec, Membership, SEGMENTS, SchemeKind, Share, SizeProfile, Stream,
 };
 use reshuffle_store::{File, Label, MemoryDisk, Store};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 const WORKERS: u32 = 240;
 const EPOCHS: u64 = 200;
@@ -92,8 +92,9 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
 }
 
 fn log_normal(sample: u32, sigma: f64) -> u64 {
-    let uniform =
-        |stream: u8| (xxh3_64(&[&sample.to_le_bytes()[..], &[stream]].concat()) as f64 + 1.0) / 2f64.powi(64);
+    let uniform = |stream: u8| {
+        (XxHash3_64::oneshot(&[&sample.to_le_bytes()[..], &[stream]].concat()) as f64 + 1.0) / 2f64.powi(64)
+    };
     let normal = (-2.0 * uniform(0).ln()).sqrt() * (TAU * uniform(1)).cos();
     (MEAN_BYTES * (sigma * normal - sigma * sigma / 2.0).exp()) as u64
 }

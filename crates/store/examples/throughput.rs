@@ -10,7 +10,7 @@ use std::{path::Path, sync::Barrier, thread, time::Instant};
 
 use reshuffle_plan::{Cohort, Departure, JobId};
 use reshuffle_store::{FolderDisk, Label, Store};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 const EPOCHS: u32 = 6;
 
@@ -62,7 +62,9 @@ fn run(dir: &Path, load: Load, barrier: &Barrier, reports: bool) {
         let first = epoch * load.slice_samples;
         let mut leaving: Vec<_> = store.samples().map(|(sample, _)| sample).collect();
         leaving.retain(|sample| sample + 2 * load.slice_samples < first);
-        leaving.sort_by_key(|&sample| (load.cohort_of(sample).departure, xxh3_64(&sample.to_le_bytes())));
+        leaving.sort_by_key(|&sample| {
+            (load.cohort_of(sample).departure, XxHash3_64::oneshot(&sample.to_le_bytes()))
+        });
         barrier.wait();
         let (start, mut last_sync_s) = (Instant::now(), 0.0);
         for done in 1..=load.slice_samples {

@@ -4,7 +4,7 @@ use std::io;
 
 use reshuffle_plan::JobId;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::Disk;
 
@@ -27,7 +27,7 @@ impl Header {
 
     pub fn write(&self, disk: &mut dyn Disk) -> io::Result<()> {
         let fields = postcard::to_stdvec(self).map_err(io::Error::other)?;
-        let bytes = [MAGIC, &xxh3_64(&fields).to_le_bytes(), &fields].concat();
+        let bytes = [MAGIC, &XxHash3_64::oneshot(&fields).to_le_bytes(), &fields].concat();
         if bytes.len() > MAX_BYTES {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the store's note is over 4 MiB"));
         }
@@ -36,6 +36,7 @@ impl Header {
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (checksum, fields) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
-        (u64::from_le_bytes(*checksum) == xxh3_64(fields)).then(|| postcard::from_bytes(fields).ok())?
+        (u64::from_le_bytes(*checksum) == XxHash3_64::oneshot(fields))
+            .then(|| postcard::from_bytes(fields).ok())?
     }
 }

@@ -13,7 +13,7 @@ use std::io;
 
 use reshuffle_plan::{JobId, Label, SampleId};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use crate::Extents;
 
@@ -70,7 +70,7 @@ impl Slot {
     }
 
     fn first_word(self) -> u32 {
-        let guard = xxh3_64_with_seed(&self.cells.to_le_bytes(), self.start.into()) as u32;
+        let guard = XxHash3_64::oneshot_with_seed(self.start.into(), &self.cells.to_le_bytes()) as u32;
         (guard << LEN_BITS) | self.cells
     }
 }
@@ -89,7 +89,7 @@ impl Unsealed {
     }
 
     pub fn seal(mut self, slot: Slot) -> Vec<u8> {
-        let checksum = xxh3_64_with_seed(&self.0[PREFIX_BYTES..], slot.start.into());
+        let checksum = XxHash3_64::oneshot_with_seed(slot.start.into(), &self.0[PREFIX_BYTES..]);
         self.0[..4].copy_from_slice(&slot.first_word().to_le_bytes());
         self.0[4..PREFIX_BYTES].copy_from_slice(&checksum.to_le_bytes());
         self.0
@@ -117,7 +117,7 @@ impl Record {
         let (word, rest) = bytes.split_first_chunk()?;
         let (checksum, fields) = rest.split_first_chunk()?;
         if u32::from_le_bytes(*word) != slot.first_word()
-            || u64::from_le_bytes(*checksum) != xxh3_64_with_seed(fields, slot.start.into())
+            || u64::from_le_bytes(*checksum) != XxHash3_64::oneshot_with_seed(slot.start.into(), fields)
         {
             return None;
         }

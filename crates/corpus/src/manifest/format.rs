@@ -9,7 +9,7 @@
 
 use reshuffle_plan::{Label, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use crate::{
     Selection, Synthetic, key,
@@ -107,7 +107,7 @@ pub fn seal(value: &impl Serialize, seed: u64) -> Vec<u8> {
     let mut sealed = Vec::with_capacity(128);
     sealed.extend([0; CHECKSUM_BYTES]);
     let mut sealed = postcard::to_extend(value, sealed).expect("these types always encode");
-    let checksum = xxh3_64_with_seed(&sealed[CHECKSUM_BYTES..], seed);
+    let checksum = XxHash3_64::oneshot_with_seed(seed, &sealed[CHECKSUM_BYTES..]);
     sealed[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
     sealed
 }
@@ -116,5 +116,6 @@ pub fn seal(value: &impl Serialize, seed: u64) -> Vec<u8> {
 pub fn unseal<T: DeserializeOwned>(sealed: &[u8], seed: u64) -> Option<T> {
     let (checksum, body) = sealed.split_first_chunk::<CHECKSUM_BYTES>()?;
     let (value, padding) = postcard::take_from_bytes(body).ok()?;
-    (xxh3_64_with_seed(&body[..body.len() - padding.len()], seed).to_le_bytes() == *checksum).then_some(value)
+    (XxHash3_64::oneshot_with_seed(seed, &body[..body.len() - padding.len()]).to_le_bytes() == *checksum)
+        .then_some(value)
 }

@@ -57,7 +57,7 @@ impl Draft<'_> {
         let table = Table {
             file: fs::File::create(path)?,
             slot_bytes,
-            salt: xxhash_rust::xxh3::xxh3_64(&seal(&self.origin, 0)),
+            salt: twox_hash::XxHash3_64::oneshot(&seal(&self.origin, 0)),
             end: slot_offset(samples, slot_bytes).into(),
         };
         table.file.write_all_at(MAGIC, 0)?;

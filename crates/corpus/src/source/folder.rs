@@ -95,7 +95,7 @@ impl Folder {
 /// The change time is there because tools that edit a file often put its modification time back.
 fn stamp(metadata: &fs::Metadata) -> Stamp {
     let times = [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
-    let version = xxhash_rust::xxh3::xxh3_64(times.map(i64::to_le_bytes).as_flattened());
+    let version = twox_hash::XxHash3_64::oneshot(times.map(i64::to_le_bytes).as_flattened());
     Stamp { bytes: metadata.len(), version: version.to_le_bytes().into() }
 }
 

@@ -39,7 +39,7 @@ impl Stamp {
 
 impl File {
     pub fn fingerprint(&self) -> u128 {
-        xxhash_rust::xxh3::xxh3_128(&crate::manifest::seal(self, 0))
+        twox_hash::XxHash3_128::oneshot(&crate::manifest::seal(self, 0))
     }
 }
 

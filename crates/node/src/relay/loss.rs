@@ -9,7 +9,7 @@ use reshuffle_wire::{
     message::{LENGTH_BYTES, decode_head},
     relay::{FromRelay, frames_head},
 };
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use crate::machine::Pieces;
 
@@ -60,8 +60,8 @@ impl LossyPath {
 
     fn loses_next(&mut self) -> bool {
         self.draws += 1;
-        let draw =
-            (xxh3_64_with_seed(&self.draws.to_le_bytes(), self.seed) >> 11) as f64 / (1u64 << 53) as f64;
+        let draw = (XxHash3_64::oneshot_with_seed(self.seed, &self.draws.to_le_bytes()) >> 11) as f64
+            / (1u64 << 53) as f64;
         self.last_was_lost =
             draw < if self.last_was_lost { self.chance_after_loss } else { self.chance_after_delivery };
         self.last_was_lost

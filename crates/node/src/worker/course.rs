@@ -5,7 +5,7 @@ use reshuffle_wire::{
     control::{Directive, Goal, JobState, Release},
     local::{Lease, NO_LEASE},
 };
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::{leg::Bearing, shelf::Shelf};
 use crate::{Memory, Time};
@@ -170,7 +170,7 @@ impl Course {
         let named =
             postcard::to_stdvec(&(spec.id(), &release, &self.name)).expect("writing to a Vec cannot fail");
         Some(Readable {
-            lease: xxh3_64(&named).max(NO_LEASE + 1),
+            lease: XxHash3_64::oneshot(&named).max(NO_LEASE + 1),
             bytes: samples.iter().map(|&sample| self.least_size(sample, shelf)).sum(),
             release,
             samples,

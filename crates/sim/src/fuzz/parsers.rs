@@ -16,7 +16,7 @@ use reshuffle_wire::{
     repair::{Assembler, RepairMode, SentBlock},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::{
     Pieces, Step, body_of,
@@ -127,7 +127,8 @@ pub fn feed_manifest(pieces: &Pieces) {
     let [magic, slots @ .., summary] = &pieces[..] else { return };
     let head = decode_head::<SummaryHead>(summary).map(|((_, _, slot_bytes, salt), _)| (slot_bytes, salt));
     let (slot_bytes, salt) = head.unwrap_or_default();
-    let sealed = |body: &[u8], seed| [&xxh3_64_with_seed(body, seed).to_le_bytes(), body].concat();
+    let sealed =
+        |body: &[u8], seed| [&XxHash3_64::oneshot_with_seed(seed, body).to_le_bytes(), body].concat();
     let mut bytes = magic.clone();
     for (sample, slot) in (0..).zip(slots) {
         let padding = decode_head::<ManifestSlot>(slot).map_or(0, |(_, padding)| padding.len());
@@ -187,9 +188,9 @@ pub fn feed_store(pieces: &Pieces) {
         );
         let (start, cells) =
             ((index.len() / CELL_BYTES) as u64, ((RECORD_PREFIX_BYTES + fields.len()) / CELL_BYTES) as u32);
-        let guard = xxh3_64_with_seed(&cells.to_le_bytes(), start) as u32;
+        let guard = XxHash3_64::oneshot_with_seed(start, &cells.to_le_bytes()) as u32;
         index.extend((guard << 20 | cells).to_le_bytes());
-        index.extend(xxh3_64_with_seed(&fields, start).to_le_bytes());
+        index.extend(XxHash3_64::oneshot_with_seed(start, &fields).to_le_bytes());
         index.extend(fields);
     }
     let disk = MemoryDisk::new();

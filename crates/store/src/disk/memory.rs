@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::{Disk, File};
 
@@ -55,7 +55,7 @@ struct Dice(u64);
 
 impl Dice {
     fn below(&mut self, bound: usize) -> usize {
-        self.0 = xxh3_64_with_seed(b"roll", self.0);
+        self.0 = XxHash3_64::oneshot_with_seed(self.0, b"roll");
         (self.0 % bound as u64) as usize
     }
 }
