@@ -27,13 +27,13 @@ DRILLS = {}
 """{name: a function of the run's arguments and a folder, which returns a checker}"""
 
 
-def drill(roomy=True, standby=False, rate="120Mbit", loss=0):
+def drill(roomy=True, standby=False, rate="120Mbit", loss=0, senders=1):
     def register(function):
         def run(args, folder):
             corpus = folder / "corpus"
             corpus_bytes = sum(map(len, write_corpus(corpus, SAMPLES, SAMPLE_BYTES).values()))
             disk = ROOMY_SLICES * corpus_bytes // WORKERS if roomy else None
-            flags = ["--seed", args.seed, "--rate", rate, "--loss", loss]
+            flags = ["--seed", args.seed, "--rate", rate, "--loss", loss, "--senders", senders]
             settings = {"scheme": args.scheme, "spare": SPARE, "disk": disk}
             with (
                 recorded_job(folder, corpus, WORKERS, flags, standby or args.standby, **settings) as job,
@@ -210,6 +210,18 @@ def new_masters(drill):
     with drill.recovery("a change of master"):
         drill.replace_master()
     drill.train(2)
+
+
+@drill(rate="30Mbit", senders=6)
+def new_master_of_many_senders(drill):
+    """Each sender has bursts on their way when the master dies. The limit is the same as for one sender."""
+    asking = threading.Thread(target=drill.ask, args=[0, drill.workers[:-1]])
+    asking.start()
+    drill.job.await_status(lambda status: status["next"]["sent"] >= 0.2, "the stream is under way")
+    drill.replace_master()
+    asking.join()
+    drill.job.record.write("fill", replaced_masters=1, link_bytes=drill.await_rest())
+    drill.train(0)
 
 
 @drill()

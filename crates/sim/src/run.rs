@@ -23,12 +23,8 @@ use crate::{
 const EPOCHS_TO_FINISH: u64 = 2;
 const EPOCH_DEADLINE: Duration = Duration::from_secs(120);
 
-/// What may be sent twice when a master dies, because it was on its way when the workers told the next
-/// what they lack: each relay's window and one more burst, and what the link carries until the sender has
-/// found that master too (a redial and a round trip, 140 ms at 4 Mbit/s).
-fn in_flight_bytes(relays: usize) -> u64 {
-    relays as u64 * ((64 << 10) + 6000) + 70_000
-}
+/// What a master's crash may cause to be sent twice, however many senders and relays there are.
+const RESENT_BYTES_A_CRASH: u64 = 96 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
@@ -121,7 +117,7 @@ fn check_nothing_was_resent(stormy: &World, seed: u64) -> Verdict {
     let mut totals = stormy.judge.link.payload_by_release.iter().zip(&peaceful.judge.link.payload_by_release);
     let (&sent, &needed) = totals.next_back().ok_or("no epoch was released")?;
     ensure!(
-        sent <= needed + crashes * in_flight_bytes(stormy.scenario.relays),
+        sent <= needed + crashes * RESENT_BYTES_A_CRASH,
         "promise 4: {sent} bytes were sent with {crashes} master crashes, and {needed} with none"
     );
     Ok(())

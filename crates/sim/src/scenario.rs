@@ -116,7 +116,7 @@ impl Scenario {
         let mut scenario = Self::plain(MemoryCorpus::new(vec![6000; 200], u32::MAX), 6, dice);
         scenario.spec.scheme = dice.pick(&SchemeKind::ALL);
         scenario.link.bits_per_second = Some(4_000_000);
-        (scenario.masters, scenario.senders) = (dice.pick(&[1, 2]), 1);
+        scenario.masters = dice.pick(&[1, 2]);
         // A worker that is held up by a sync is slow to dial, so it shows if one hangs up on a live relay.
         (scenario.disks_lag, scenario.relays) = dice.pick(&[(false, 1), (false, 1), (true, 1), (true, 3)]);
         let (weather, faults) = (Weather::MasterCrashes, vec![Fault::KillMaster]);

@@ -35,7 +35,8 @@ pub enum ToRelay {
     Consumed {
         bytes: u64,
     },
-    /// From a worker: answered behind all frames that are queued for it.
+    /// From a worker: answered once no burst of the stream is left waiting at the relay, and behind all
+    /// frames that are queued for this worker.
     Probe {
         number: u64,
     },

@@ -80,6 +80,10 @@ impl Audience {
         self.relays = relays.max(1).into();
     }
 
+    pub fn relays(&self) -> u64 {
+        self.relays
+    }
+
     pub fn set_loss(&mut self, loss: Loss) {
         self.loss = loss;
         self.workers.values_mut().for_each(|worker| worker.path.configure(&self.loss, &worker.name));

@@ -50,6 +50,8 @@ pub struct Relay {
     /// By ticket.
     fetches: BTreeMap<u64, Fetch>,
     tickets: u64,
+    /// Each worker's latest probe, until no burst of the stream is left waiting.
+    probes: BTreeMap<LinkId, u64>,
     expected_workers: usize,
     /// Counts from the first sender's hello.
     gather_until: Option<Time>,
@@ -88,6 +90,7 @@ impl Relay {
             wire: Wire::default(),
             fetches: BTreeMap::new(),
             tickets: 0,
+            probes: BTreeMap::new(),
             expected_workers: 0,
             gather_until: None,
             tally_at: Time::ZERO,
@@ -200,7 +203,7 @@ impl Relay {
         match message {
             ToRelay::Consumed { bytes } => self.audience.consumed(now, link, bytes),
             ToRelay::Ping => self.tell_worker(link, &FromRelay::Probed { number: 0 }, out),
-            ToRelay::Probe { number } => self.tell_worker(link, &FromRelay::Probed { number }, out),
+            ToRelay::Probe { number } => _ = self.probes.insert(link, number),
             ToRelay::Repair(request) => {
                 let origin =
                     self.senders.iter().find(|(_, feeder)| feeder.incarnation == request.block.sender);
@@ -251,6 +254,7 @@ impl Relay {
 
     fn forget(&mut self, link: LinkId, out: &mut Outbox) {
         self.audience.detach(link);
+        self.probes.remove(&link);
         if let Some(feeder) = self.senders.remove(&link) {
             self.wire.unload(link);
             for worker in self.audience.links() {
@@ -285,6 +289,11 @@ impl Relay {
                         self.tell_worker(worker, &FromRelay::Fetched { number }, out);
                     }
                 }
+            }
+        }
+        if !self.probes.is_empty() && !self.wire.has_stream_waiting() {
+            for (link, number) in std::mem::take(&mut self.probes) {
+                self.tell_worker(link, &FromRelay::Probed { number }, out);
             }
         }
         self.wire.next_crossing().map(|at| if held { now + ms(2) } else { at })
@@ -324,15 +333,10 @@ impl Machine for Relay {
             self.hang_up(link, out);
         }
         let next_crossing = self.forward(now, out);
+        let window_bytes = self.wire.window_bytes(self.senders.len() as u64, self.audience.relays());
         for (&link, feeder) in &mut self.senders {
             if std::mem::take(&mut feeder.ack_is_due) {
-                out.send(
-                    link,
-                    &FromRelay::Forwarded {
-                        bytes: feeder.forwarded_bytes,
-                        window_bytes: self.wire.window_bytes(),
-                    },
-                );
+                out.send(link, &FromRelay::Forwarded { bytes: feeder.forwarded_bytes, window_bytes });
             }
         }
 

@@ -105,12 +105,14 @@ impl Wire {
         self.charged > 0
     }
 
-    pub fn window_bytes(&self) -> u64 {
+    /// How much each sender should have waiting here. All senders and relays share one link's worth of queue,
+    /// so the time that it takes to drain does not grow with their number.
+    pub fn window_bytes(&self, senders: u64, relays: u64) -> u64 {
         if !self.knows_its_cap() {
             return 0;
         }
         let bytes = self.bits_per_second.map_or(u64::MAX, |rate| (rate as f64 / 8.0 * WINDOW_SECONDS) as u64);
-        bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+        (bytes.max(MIN_WINDOW_BYTES / relays) / senders.max(1)).clamp(1, MAX_WINDOW_BYTES)
     }
 
     /// Hands back what there is no room for.
@@ -149,6 +151,12 @@ impl Wire {
             _ => true,
         });
         bytes
+    }
+
+    pub fn has_stream_waiting(&self) -> bool {
+        self.parcels.iter().any(|parcel| {
+            matches!(parcel.cargo, Cargo::Burst { envelope: Envelope { purpose: Purpose::Stream, .. }, .. })
+        })
     }
 
     pub fn next_crossing(&self) -> Option<Time> {

@@ -7,7 +7,8 @@ use reshuffle_wire::control::{GoalId, ToMaster};
 use super::{course::Course, inlet::Inlet, shelf::Shelf};
 use crate::{Time, machine::ms};
 
-/// Frames sent before a relay knows us would be missed, so needs wait for the relays, but not for ever.
+/// Frames sent before a relay knows us would be missed, and those that it still holds would be sent twice. So
+/// needs wait for the relays, but not for ever.
 const WAIT_FOR_RELAYS: Duration = ms(500);
 
 #[derive(Default)]
@@ -38,10 +39,10 @@ impl Appetite {
         now: Time,
         course: &Course,
         shelf: &mut Shelf,
-        inlet: &Inlet,
+        inlet: &mut Inlet,
     ) -> Option<ToMaster> {
         let goal = course.goal?;
-        self.needs_due.take_if(|due| now >= *due || inlet.hears_all_relays())?;
+        self.needs_due.take_if(|due| now >= *due || inlet.hears_all_relays() && !inlet.is_probing())?;
         shelf.sync(now);
         self.needs_sent_for = Some(goal.id);
         Some(ToMaster::Needs { goal: goal.id, needs: shelf.intake.needs() })

@@ -123,6 +123,10 @@ impl Worker {
                 // Goal ids are this master's own, and what the last one was told it has not been.
                 self.course.iter_mut().for_each(|course| course.goal = None);
                 self.appetite.forget_needs();
+                // Let the last master's stream arrive first, or this one would be asked to send it again.
+                if self.shelf.as_ref().is_some_and(|shelf| shelf.intake.awaits_stream()) {
+                    self.inlet.probe(now, out);
+                }
                 self.join(&spec).unwrap_or_else(|error| out.fail(error));
             }
             Order::Relays(relays) => self.inlet.list(now, relays, out),
@@ -194,7 +198,7 @@ impl Worker {
         let wake = self.inlet.poll(now, hello, shelf, out);
         shelf.poll(now);
 
-        if let Some(needs) = self.appetite.needs(now, course, shelf, &self.inlet) {
+        if let Some(needs) = self.appetite.needs(now, course, shelf, &mut self.inlet) {
             self.master.send(&needs, out);
         }
         self.appetite.move_horizon(now, shelf);

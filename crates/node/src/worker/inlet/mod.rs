@@ -108,6 +108,19 @@ impl Inlet {
         self.relays.all_confirmed()
     }
 
+    /// Asks every relay to say when all of the stream that it holds has arrived here.
+    pub fn probe(&mut self, now: Time, out: &mut Outbox) {
+        self.questions += 1;
+        for link in self.relays.confirmed() {
+            link.state.probe = Some(Question::new(self.questions, now));
+            out.send(link.id, &ToRelay::Probe { number: self.questions });
+        }
+    }
+
+    pub fn is_probing(&mut self) -> bool {
+        self.relays.confirmed().any(|link| link.state.probe.is_some())
+    }
+
     pub fn closed(&mut self, now: Time, link: LinkId) -> bool {
         self.relays.closed(now, link)
     }
@@ -181,15 +194,11 @@ impl Inlet {
         // The stream may be queued right behind a relay's answer to our hello.
         if self.end_of_stream == EndOfStream::Announced && !self.relays.is_greeting(now) {
             self.end_of_stream = EndOfStream::Probing;
-            self.questions += 1;
-            for link in self.relays.confirmed().filter(|_| shelf.intake.awaits_stream()) {
-                link.state.probe = Some(Question::new(self.questions, now));
-                out.send(link.id, &ToRelay::Probe { number: self.questions });
+            if shelf.intake.awaits_stream() {
+                self.probe(now, out);
             }
         }
-        if self.end_of_stream == EndOfStream::Probing
-            && self.relays.confirmed().all(|link| link.state.probe.is_none())
-        {
+        if self.end_of_stream == EndOfStream::Probing && !self.is_probing() {
             self.end_of_stream =
                 if shelf.intake.awaits_much() { EndOfStream::MissedMuch } else { EndOfStream::Final };
         }
