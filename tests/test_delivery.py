@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import json
 import os
 import random
@@ -217,6 +218,29 @@ def test_the_link_rests_once_a_trainer_asks_for_a_jump(up, larger):
     at_rest(cluster, lambda status: len(status["nodes"]) == 2)
     assert_whole(cluster.epoch(9), corpus)
     assert figures(cluster, "link_bytes")[-1] <= 1.05 * corpus_bytes
+
+
+@pytest.mark.parametrize("mbit", [20, 100])
+def test_the_first_request_for_a_jump_stops_a_sender_in_the_middle_of_its_work(up, larger, mbit):
+    """The jump is counted from the first trainer's request, though the others ask only much later."""
+    folder, corpus, corpus_bytes = larger
+    cluster = up(12, "--scheme", "uncoded", "--rate", f"{mbit}Mbit", corpus=folder)
+    epochs = itertools.count(10, 10)
+    cluster.epoch(0)
+
+    def jump_stops_a_stream():
+        epoch = next(epochs)
+        wait_until(lambda: cluster.status()["next"]["sent"] > 0, "the stream is under way")
+        with pytest.raises(reshuffle.Timeout):
+            cluster.connect("w0").epoch(epoch, 0)
+        wait_until(lambda: cluster.worker_status("w0")["asking"] == epoch, "the master knows")
+        at_the_request = cluster.status()["next"]
+        at_rest(cluster, bool)
+        assert_whole(cluster.epoch(epoch), corpus)
+        assert figures(cluster, "link_bytes")[-1] - at_the_request["link_bytes"] <= 1.05 * corpus_bytes
+        return at_the_request["link_bytes"] < corpus_bytes / 2
+
+    wait_until(jump_stops_a_stream, "a request comes early in a stream")
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,7 @@ use super::{
     Master, Record,
     peers::{NodeKind, Told, WorkerSlot},
 };
-use crate::{Outbox, Time, machine::ms};
+use crate::{LinkId, Outbox, Time, machine::ms};
 
 /// Whoever is left out of the stream must later be sent its slice plain. For a few workers that is cheaper
 /// than keeping the rest waiting; for many it is not, so they are given longer.
@@ -54,7 +54,11 @@ impl Master {
     }
 
     pub(super) fn drive_stream(&mut self, now: Time, out: &mut Outbox) {
-        let Some(goal) = self.goal().filter(|goal| !self.is_in_doubt(goal.epoch)) else { return };
+        let Some(goal) = self.goal() else { return };
+        if self.is_in_doubt(goal.epoch) {
+            // Handing out no more is not enough to rest the link, as senders have seconds of work in hand.
+            return self.take_work_back(|_| true);
+        }
         let horizon = self.horizon(now, goal.id);
         let nothing_is_wanted = self.members().all(|(_, slot)| slot.needs == Some(Needs::NOTHING));
         let Some(pursuit) = self.pursuit.as_mut().filter(|pursuit| pursuit.over_at.is_none()) else { return };
@@ -72,15 +76,21 @@ impl Master {
                 _ => {}
             }
         }
-        // Only where another can do better is a struggling sender's work taken away; it is told to drop it.
-        let struggling = pursuit.sweep.senders().filter(|link| !able.is_empty() && !able.contains(link));
-        for link in struggling.collect::<Vec<_>>() {
+        // Only where another can do better is a struggling sender's work taken away.
+        self.take_work_back(|link| !able.is_empty() && !able.contains(link));
+        let Some(pursuit) = &mut self.pursuit else { return };
+        for (link, segments) in pursuit.sweep.hand_out(&able, horizon) {
+            self.order(link, Order::Send { segments }, out);
+        }
+    }
+
+    /// Takes back the unsent segments of the chosen senders, which drop them on being told the goal again.
+    fn take_work_back(&mut self, is_chosen: impl Fn(&LinkId) -> bool) {
+        let Some(pursuit) = &mut self.pursuit else { return };
+        for link in pursuit.sweep.senders().filter(is_chosen).collect::<Vec<_>>() {
             pursuit.sweep.take_back(link);
             self.nodes.entry(link).and_modify(|node| node.told.directive = None);
             self.has_news = true;
-        }
-        for (link, segments) in pursuit.sweep.hand_out(&able, horizon) {
-            self.order(link, Order::Send { segments }, out);
         }
     }
 

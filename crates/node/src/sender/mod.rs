@@ -119,7 +119,9 @@ impl Sender {
                     return out.fail(format!("this sender {line}"));
                 }
                 // What is on its way to the same epoch is still of use, under whichever goal it was sent.
-                let has_turned = last.as_ref().is_some_and(|last| last.goal.epoch != goal.epoch);
+                // Segments that the master takes back are sent again in full, so their bursts are not.
+                let is_of_no_use = |last: &Share| last.goal.epoch != goal.epoch || last.is_recalled_by(goal);
+                let has_turned = last.as_ref().is_some_and(is_of_no_use);
                 self.share = Some(Share::new(goal, members, spec, last.take()));
                 self.serial = serial;
                 self.abandon_stream();

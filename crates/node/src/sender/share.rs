@@ -102,6 +102,11 @@ impl Share {
         Some(batches)
     }
 
+    /// Whether being told `goal` means that the master has taken unfinished chunks back.
+    pub fn is_recalled_by(&self, goal: Goal) -> bool {
+        self.goal.id == goal.id && !self.chunks.is_empty()
+    }
+
     pub fn has(&self, chunk: u64) -> bool {
         self.chunks.contains_key(&chunk)
     }
