@@ -100,6 +100,21 @@ def ask_again_in_vain(lines):
     again(lines, "error", t=28.9, **TIMEOUT)
 
 
+def expire(lines, worker, epoch, t):
+    """The slice expires after its first sample."""
+    read = line(lines, "read", worker, epoch)
+    read.update(t=t, hashes=read["hashes"][:1], stopped_by="SliceExpired")
+    lines.append({**read, "kind": "error", "error": "SliceExpired", "message": ""})
+
+
+def expire_before_the_other_rank_asks(lines):
+    asks = [it for it in lines if it["kind"] == "ask" and it["worker"] == "w1"]
+    for ask in asks:
+        ask["ranks"] = 2
+        lines.append({**ask, "rank": 1, "t": ask["t"] + 1})
+    expire(lines, "w1", 2, t=30.5)
+
+
 def release_without_a_rank(lines):
     for it in lines:
         if it["kind"] == "ask" and it["worker"] == "w1":
@@ -132,6 +147,8 @@ DOCTORED = {
     "300000 in all": lambda lines: lines[2].update(total_bytes=300_000),
     "budget of 500": lambda lines: lines[0].update(disk=500),
     "read 1 of its 2": lambda lines: line(lines, "read")["hashes"].pop(),
+    "w2 read 1 of its 2": lambda lines: expire(lines, "w2", 2, t=23),
+    "w1 read 1 of its 2": expire_before_the_other_rank_asks,
     "read 3 of its 2": lambda lines: line(lines, "read")["hashes"].append("more"),
     "with no timeout set": lambda lines: again(lines, "error", **TIMEOUT),
     "after 0.500 of 1 s": lambda lines: line(lines, "error").update(t=20.5),
@@ -159,6 +176,13 @@ def judge(lines):
 
 def test_the_checker_passes_an_honest_record():
     assert judge(honest_record()) == []
+
+
+@pytest.mark.parametrize(("worker", "epoch", "t"), [("w1", 2, 31), ("w2", 4, 51)])
+def test_a_slice_may_expire_once_its_worker_or_the_job_has_moved_on(worker, epoch, t):
+    lines = honest_record()
+    expire(lines, worker, epoch, t)
+    assert judge(lines) == []
 
 
 @pytest.mark.parametrize("breach", DOCTORED)

@@ -168,8 +168,8 @@ class Checker:
             for read in checker.lines["read"]:
                 release = checker.releases[read["epoch"], tuple(read["members"])]
                 keys, count = release.slices[read["worker"]], len(read["hashes"])
-                # Whether the slice was entitled to expire is for `check_errors` to say.
-                if count > len(keys) or (count < len(keys) and read.get("stopped_by") != "SliceExpired"):
+                expired = read.get("stopped_by") == "SliceExpired" and checker._may_have_expired(read)
+                if count > len(keys) or (count < len(keys) and not expired):
                     yield f"{release}: {read['worker']} read {count} of its {len(keys)} samples"
                 for key, digest in zip(keys, read["hashes"], strict=False):
                     if hashes.setdefault(key, digest) != digest:
@@ -208,10 +208,7 @@ class Checker:
             could_be_out = not self.job or False in self._may_be_member(
                 worker, self.first_asks[worker, line["rank"], epoch], line["t"]
             )
-            # This rank's dead predecessor may have asked for the next epoch, which gives up the slice.
-            moved_on = self.first_asks.get((worker, line["rank"], epoch + 1), math.inf) < line["t"]
-            left_out = any(later > epoch and worker not in members for later, members in self.releases)
-            excuses = {"Removed": could_be_out, "SliceExpired": moved_on or left_out}
+            excuses = {"Removed": could_be_out, "SliceExpired": self._may_have_expired(line)}
             if line["error"] != "Timeout" and not excuses.get(line["error"]):
                 yield f"{worker} in epoch {epoch}: {line['error']}: {line['message']}"
 
@@ -323,6 +320,18 @@ class Checker:
             if release.epoch == wanted
         )
         return sum(self.corpus.get(key, [0])[0] for _, key in after - before)
+
+    def _may_have_expired(self, line):
+        """Whether a trainer's slice could rightly be gone by the time that it wrote this line."""
+        worker, epoch = line["worker"], line["epoch"]
+        # A rank's dead predecessor may have asked for the next epoch. Once all have, the slice is given up.
+        if self._all_ranks_asked_at(worker, epoch + 1) < line["t"]:
+            return True
+        return any(
+            all(self._all_ranks_asked_at(member, later) < line["t"] + self.skew_s for member in members)
+            for later, members in self.releases
+            if later > epoch and worker not in members
+        )
 
     def _was_passed_over(self, worker, epoch, asked_at):
         later = next((release for release in self.releases.values() if release.epoch > epoch), None)
