@@ -3,11 +3,13 @@
 import errno
 import itertools
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from cluster import assert_whole, wait_until, write_corpus
+import reshuffle
+from cluster import PATIENCE_S, assert_whole, wait_until, write_corpus
 
 
 @pytest.fixture
@@ -53,6 +55,35 @@ def test_side_information_makes_way_for_the_slice_of_another_worker(up, disks, l
         wait_until(Path(cluster.socket("w1")).exists, "w1 has room for its folder")
         for epoch in range(3):
             assert_whole(cluster.epoch(epoch), large_corpus)
+
+
+def test_a_wipe_during_a_join_needs_room_for_the_old_slice_beside_the_new_ones(
+    up, disks, large_corpus, tmp_path
+):
+    """The wiped worker's half and the others' thirds are 1.17 corpora. With less, the job says what to do."""
+    corpus_bytes = sum(map(len, large_corpus.values()))
+    with up(3, corpus=tmp_path / "large", environment=disks.environment) as cluster:
+        cluster.command("members", "remove", "w2")
+        keys = cluster.epoch(0, ["w0", "w1"])["w1"].keys
+        disks.set_capacity(cluster.run.resolve(), corpus_bytes * 107 // 100)
+        cluster.kill("w1")
+        shutil.rmtree(folder_of(cluster, "w1"))
+        cluster.command("members", "add", "w2")
+        cluster.restart("w1")
+        for name in ["w0", "w2"]:
+            with pytest.raises(reshuffle.Timeout):
+                cluster.connect(name).epoch(1, 0.5)
+        wait_until(lambda: all(cluster.worker_status(it)["ready"] for it in ["w0", "w2"]), "two are ready")
+
+        with ThreadPoolExecutor() as threads:
+            read = threads.submit(lambda: list(cluster.connect("w1").epoch(0, PATIENCE_S)))
+            wait_until(
+                lambda: read.done() or "make room" in (cluster.worker_status("w1")["problem"] or ""),
+                "w1 has its slice, or says why not",
+            )
+            disks.set_capacity(cluster.run.resolve(), corpus_bytes * 122 // 100)
+            assert read.result() == [large_corpus[key] for key in keys]
+        assert_whole(cluster.epoch(1), large_corpus)
 
 
 def test_copies_of_the_job_record_stay_fresh_on_disks_with_no_block_free(up, disks, corpus):
