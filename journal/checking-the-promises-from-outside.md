@@ -172,4 +172,4 @@ Eleven more runs at `2136071` found no wrong byte or slice. One stalled, with [r
 At `9b70aa8` another rig made 820 runs of up to 64 workers, with 21,000 faults and 21 million reads hashed, and saw no wrong answer and no stall. On the way there it had found
 [a stall under runs of lost frames](parity-against-resending.md#a-run-of-lost-frames-stalled-the-barrier), and that `members add` could return while the worker still told trainers that it was removed.
 Both are mended. Four kinds of small job went over a limit on bytes with no warning of it, and now get one: three workers with tiny samples, a few heavy samples among light ones,
-light samples on a disk just short of the layout, and jumps with huge samples. It also saw that what a master's crash sends twice grows with the senders, by about a window each. The simulation bounds that only for one.
+light samples on a disk just short of the layout, and jumps with huge samples. It also saw that what a master's crash sends twice grows with the senders, by about a window each. That is [mended](checks-that-had-been-loosened.md).

@@ -111,3 +111,4 @@ listed, and a worker that is in a sync dials it a quarter of a second later. Wit
 
 Senders still hang up at once. That makes the relay drop their queue, which keeps the cap, and a sender that is slow to dial again misses nothing.
 A quarter of the jobs in which only masters crash now have three relays. Their bound allows a window for each; with one relay it is as it was.
+The bound has since [gone back to 96 KiB](checks-that-had-been-loosened.md), for any number of senders and relays.
