@@ -12,7 +12,7 @@ none of that arises.
 **Reaching persistent loader processes.** They hold an old copy of the dataset and never see `set_epoch`.
 - A sampler of ours could send the lease with every index, but every DataLoader would have to be given it.
 - They could ask the worker for its current slice, but that does not say where a resume starts.
-- Chosen: sixteen bytes in a shared tensor, the lease and the start. It has no name, so a crash leaves nothing.
+- Chosen: the lease and the start in a shared tensor. It has no name, so a crash leaves nothing.
 
 **Who is local.** `LOCAL_RANK` is absent or misleading under some launchers. With a process group, each rank tells the
 others its worker's name. That one exchange gives the local ranks, the equal number of steps, and the set to hold

@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 import torch.distributed as dist
 import torch.multiprocessing
-from torch.utils.data import DataLoader, DistributedSampler
+from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
@@ -15,9 +15,6 @@ from cluster import PATIENCE_S, in_parallel
 from reshuffle.torch import Dataset
 
 BATCH = 8
-
-# No proper use of a loader may be taken for a sampler.
-pytestmark = pytest.mark.filterwarnings("error:this dataset is already shuffled")
 
 
 def dataset_on(cluster, worker="w0", tail="uneven", **options):
@@ -143,23 +140,6 @@ def test_a_state_from_another_job_is_refused(up):
 def test_a_forgotten_set_epoch_is_an_error(up):
     with pytest.raises(reshuffle.Error, match="call set_epoch"):
         next(iter(DataLoader(dataset_on(up(1), tail="drop"))))
-
-
-@pytest.mark.parametrize(
-    "options",
-    [
-        {"batch_size": 1, "sampler": DistributedSampler(range(101), 2, 0, shuffle=False)},
-        {"batch_size": 101, "shuffle": True},
-        {"batch_sampler": [[0, 1], [4, 5]]},
-        {"batch_sampler": [[0, 1], [4, 5], [8, 9]], "num_workers": 2},
-    ],
-    ids=["every other sample", "shuffled", "every other batch", "in loader processes"],
-)
-def test_a_sampler_that_was_left_in_is_not_silent(up, options):
-    dataset = dataset_on(up(1), tail="drop")
-    dataset.set_epoch(0)
-    with pytest.raises(UserWarning, match="no sampler"):
-        list(DataLoader(dataset, **options))
 
 
 def test_a_subclass_may_override_getitem(up):

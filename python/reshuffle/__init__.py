@@ -14,6 +14,8 @@ from reshuffle._slice import Slice
 from reshuffle._webdataset import fields
 from reshuffle._worker import Job, Worker, connect
 from reshuffle.errors import (
+    DividedTwice,
+    EpochRepeated,
     Error,
     MembershipMismatch,
     Refused,
@@ -26,6 +28,8 @@ from reshuffle.errors import (
 )
 
 __all__ = [
+    "DividedTwice",
+    "EpochRepeated",
     "Error",
     "Job",
     "MembershipMismatch",

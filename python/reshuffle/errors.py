@@ -35,3 +35,11 @@ class MembershipMismatch(Error):
 
 class StateMismatch(Error):
     """A saved position belongs to another job, membership or rank."""
+
+
+class DividedTwice(Error):
+    """A sampler or a framework divides a dataset that is already divided. The message names the fix."""
+
+
+class EpochRepeated(Error):
+    """A dataset is read a second time with no new `set_epoch`. The message names the fix."""

@@ -6,16 +6,16 @@ import sys
 import time
 import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Any, TypeVar, cast, get_args
+from typing import Any, NamedTuple, TypeVar, cast, get_args
 
 import torch.distributed as dist
 import torch.utils.data
 
 from reshuffle import Error, Job, Slice, StateMismatch, Timeout, Worker, connect
-from reshuffle.torch._cursor import Cursor, SharedCursor
-from reshuffle.torch._order import OrderWatch
+from reshuffle.torch._checks import ReadChecks
 from reshuffle.torch._ranks import MembershipWatch, Ranks
 from reshuffle.torch._share import Share, Tail, equal_length
+from reshuffle.torch._shared import Shared
 
 T = TypeVar("T")
 
@@ -24,11 +24,22 @@ log = logging.getLogger("reshuffle")
 STARTUP_TIMEOUT_S = 60.0
 
 
+class Cursor(NamedTuple):
+    """Where reading starts. It is shared, so that `set_epoch` reaches persistent loader processes."""
+
+    lease: int
+    """Names the slice; 0 before the first epoch."""
+    start: int
+    """How many of this rank's samples were trained on before a resume."""
+    serial: int
+    """Goes up with each `set_epoch` and resume, either of which allows one more pass."""
+
+
 class Dataset(torch.utils.data.Dataset[T]):
     """This rank's samples for the epoch last given to `set_epoch`, already shuffled and already divided.
 
-    Give it to a DataLoader with no sampler and no `shuffle`. If a process group exists, making a dataset
-    is a collective call.
+    Give it to a DataLoader with no sampler. If a process group exists, making a dataset is a collective
+    call.
 
     Args:
         socket: This machine's worker; by default $RESHUFFLE_SOCKET.
@@ -40,6 +51,8 @@ class Dataset(torch.utils.data.Dataset[T]):
         timeout: Seconds that `set_epoch` waits before raising `reshuffle.Timeout`.
         group: The ranks that share the corpus, if not the default process group.
         local: `(local_rank, local_ranks)`, to set them by hand and ignore any process group.
+        check_reads: Raises `DividedTwice` if a sampler or a framework divides the dataset again, and
+            `EpochRepeated` on a second pass with no new `set_epoch`. Turn it off if you mean to do either.
     """
 
     def __init__(
@@ -52,6 +65,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         timeout: float | None = None,
         group: "dist.ProcessGroup | None" = None,
         local: tuple[int, int] | None = None,
+        check_reads: bool = True,
     ) -> None:
         if tail not in get_args(Tail):
             raise ValueError(f'tail is "drop", "pad" or "uneven", not {tail!r}')
@@ -62,8 +76,8 @@ class Dataset(torch.utils.data.Dataset[T]):
         self._socket = connect(socket, timeout=STARTUP_TIMEOUT_S).socket
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
         self._awaits_group = local is None
-        self._cursor = SharedCursor()
-        self._order = OrderWatch()
+        self._cursor = Shared(Cursor(0, 0, 0))
+        self._checks = ReadChecks() if check_reads else None
         self._opened: Slice | None = None
         self._saved: dict[str, Any] | None = None
         self._join(group)
@@ -95,7 +109,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         self._saved = None
         self._announce_tail(part)
         self._opened = part
-        self._cursor.set(Cursor(part.lease, start))
+        self._start_at(part, start)
 
     @property
     def group_workers(self) -> list[str]:
@@ -134,7 +148,6 @@ class Dataset(torch.utils.data.Dataset[T]):
         return self._read([index])[0]
 
     def __getitems__(self, indices: Sequence[int]) -> list[T]:
-        self._order.see(indices)
         # DataLoader prefers this method, which would bypass a subclass's own __getitem__.
         if type(self).__getitem__ is not Dataset.__getitem__:
             return [self[index] for index in indices]
@@ -161,8 +174,10 @@ class Dataset(torch.utils.data.Dataset[T]):
         part, start = self._current()
         if consumed is not None and consumed < 0:
             raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
-        # Steps times batch size overshoots after a short last batch.
         length = len(self._share(part))
+        if self._checks and consumed:
+            self._checks.check_resumable(consumed, length - start, self._cursor.get().serial)
+        # Steps times batch size overshoots after a short last batch.
         start = min(start + (consumed or 0), length)
         # All ranks must ask for the same epoch, and under "uneven" one's end says nothing of another's.
         is_over = start == length and self._tail != "uneven"
@@ -174,9 +189,8 @@ class Dataset(torch.utils.data.Dataset[T]):
         Never changes the epoch itself: StatefulDataLoader also loads the state of an epoch that is over.
         """
         self._saved = dict(state)
-        self._order = OrderWatch()
         if state and self._cursor.get().lease and (part := self.part).epoch == state["epoch"]:
-            self._cursor.set(Cursor(part.lease, self._start_of(state, part)))
+            self._start_at(part, self._start_of(state, part))
 
     def __getstate__(self) -> dict[str, Any]:
         return self.__dict__ | {"_opened": None}
@@ -199,8 +213,11 @@ class Dataset(torch.utils.data.Dataset[T]):
             time.sleep(0.05)
         return job
 
+    def _start_at(self, part: Slice, start: int) -> None:
+        self._cursor.set(Cursor(part.lease, start, self._cursor.get().serial + 1))
+
     def _current(self) -> tuple[Slice, int]:
-        lease, start = self._cursor.get()
+        lease, start, _ = self._cursor.get()
         if not lease:
             epoch = self._saved["epoch"] if self._saved else "epoch"
             raise Error(f"this dataset has no epoch yet; call set_epoch({epoch}) first")
@@ -215,10 +232,15 @@ class Dataset(torch.utils.data.Dataset[T]):
         return Share(ranks.local_rank, ranks.local_ranks, len(part), length)
 
     def _read(self, indices: Sequence[int]) -> list[T]:
+        # Before the check for an epoch, since a framework that divides may not have set one.
+        if self._checks:
+            self._checks.check_division(indices)
         part, start = self._current()
         share, keys = self._share(part), part.keys
         remaining = range(start, len(share))
         positions = [share.position(remaining[index]) for index in indices]
+        if self._checks:
+            self._checks.check_repeat(indices, part.epoch, len(remaining), self._cursor.get().serial)
         samples = [(keys[position], part[position]) for position in positions]
         if self._discard:
             part.discard(position for position in positions if share.is_read_once(position))

@@ -1,0 +1,106 @@
+"""Real training frameworks under torchrun: stock use raises, and the fixes that the errors name are right."""
+
+import json
+import os
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from cluster import PATIENCE_S, free_port, write_corpus
+
+SAMPLES = 100
+FIXED = ("--fix-division", "--fix-epochs")
+
+
+@dataclass
+class Run:
+    exit_code: int
+    log: str
+    steps: list[list[dict]]
+    """Each rank's training steps."""
+
+    def trained_on(self, epoch):
+        """The numbers of the samples that reached a training step, on any rank."""
+        steps = (step for rank in self.steps for step in rank if step["epoch"] == epoch)
+        return sorted(number for step in steps for number in step["numbers"])
+
+    def error(self, name):
+        """The lines that show that exception, which must have ended the run."""
+        assert self.exit_code != 0
+        return "\n".join(line for line in self.log.splitlines() if f"reshuffle.errors.{name}: " in line)
+
+
+@pytest.fixture
+def train(up, tmp_path):
+    """`train("lightning", *flags)` runs train_with.py on two workers."""
+    write_corpus(tmp_path / "corpus", SAMPLES)
+    cluster = up(2, corpus=tmp_path / "corpus")
+
+    def run(framework, *flags, ranks=2):
+        torchrun = f"-m torch.distributed.run --nproc-per-node {ranks} --master-port {free_port()}".split()
+        script = [Path(__file__).with_name("train_with.py"), framework, tmp_path]
+        argv = [sys.executable, *torchrun, *script, *map(cluster.socket, cluster.workers), *flags]
+        variables = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
+        with subprocess.Popen(argv, env=variables, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as agent:
+            try:
+                log = agent.communicate(timeout=2 * PATIENCE_S)[0].decode()
+            finally:
+                agent.terminate()  # a kill would leave its ranks running
+        print(log)
+        steps = []
+        for record in sorted(tmp_path.glob("rank*.jsonl")):
+            steps.append([json.loads(line) for line in record.read_text().splitlines()])
+            record.unlink()
+        return Run(agent.returncode, log, steps)
+
+    return run
+
+
+@pytest.mark.parametrize(
+    ("framework", "fix"),
+    [
+        ("pytorch", "no sampler"),
+        ("accelerate", "leave the DataLoader out of accelerator.prepare()"),
+        ("accelerate-dispatch", "leave the DataLoader out of accelerator.prepare()"),
+        ("accelerate-iterable", "leave the DataLoader out of accelerator.prepare()"),
+        ("fabric", "setup_dataloaders(loader, use_distributed_sampler=False)"),
+        ("lightning", "Trainer(use_distributed_sampler=False)"),
+        ("transformers", "override Trainer.get_train_dataloader()"),
+    ],
+)
+def test_stock_use_raises_before_the_first_step(train, framework, fix):
+    run = train(framework)
+    assert run.steps == []
+    assert fix in run.error("DividedTwice")
+
+
+@pytest.mark.parametrize(
+    ("framework", "fix"),
+    [
+        ("pytorch", "call dataset.set_epoch(epoch) before each pass"),
+        ("lightning", "Trainer(reload_dataloaders_every_n_epochs=1)"),
+        ("transformers", "dataset.set_epoch(int(state.epoch)) in a TrainerCallback's on_epoch_begin()"),
+    ],
+)
+def test_a_second_pass_over_an_epoch_raises_within_a_few_steps(train, framework, fix):
+    run = train(framework, "--fix-division")
+    assert SAMPLES <= len(run.trained_on(0)) < 1.5 * SAMPLES
+    assert fix in run.error("EpochRepeated")
+
+
+@pytest.mark.parametrize("framework", ["pytorch", "accelerate", "fabric", "lightning", "transformers"])
+def test_with_the_fixes_every_sample_is_trained_on_once_an_epoch(train, framework):
+    run = train(framework, *FIXED, ranks=4)
+    assert run.exit_code == 0
+    assert [run.trained_on(epoch) for epoch in range(3)] == [list(range(SAMPLES))] * 3
+
+
+def test_with_the_fixes_the_hugging_face_trainer_resumes_mid_epoch(train, tmp_path):
+    whole = train("transformers", *FIXED)
+    resumed = train("transformers", *FIXED, "--resume-from", tmp_path / "checkpoint-20")
+    assert (whole.exit_code, resumed.exit_code) == (0, 0)
+    assert whole.steps[0][19]["epoch"] == whole.steps[0][20]["epoch"] == 1
+    assert resumed.steps == [steps[20:] for steps in whole.steps]
