@@ -137,6 +137,18 @@ def test_a_state_from_another_job_is_refused(up):
         second.set_epoch(0)
 
 
+def test_a_state_of_an_unknown_version_is_refused(up):
+    dataset = dataset_on(up(1))
+    dataset.set_epoch(0)
+    state = dataset.state_dict(consumed=5)
+    with pytest.raises(reshuffle.StateMismatch, match=r"has version 2, and .* only version 1"):
+        dataset.load_state_dict({"version": state["version"] + 1})
+
+    del state["version"]
+    dataset.load_state_dict(state)
+    assert len(dataset) == 96
+
+
 def test_a_forgotten_set_epoch_is_an_error(up):
     with pytest.raises(reshuffle.Error, match="call set_epoch"):
         next(iter(DataLoader(dataset_on(up(1), tail="drop"))))

@@ -34,7 +34,7 @@ class MembershipMismatch(Error):
 
 
 class StateMismatch(Error):
-    """A saved position belongs to another job, membership or rank."""
+    """A saved position belongs to another job, membership, rank or version of reshuffle."""
 
 
 class DividedTwice(Error):

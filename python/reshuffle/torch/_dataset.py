@@ -22,6 +22,7 @@ T = TypeVar("T")
 log = logging.getLogger("reshuffle")
 
 STARTUP_TIMEOUT_S = 60.0
+STATE_VERSION = 1
 
 
 class Cursor(NamedTuple):
@@ -181,13 +182,24 @@ class Dataset(torch.utils.data.Dataset[T]):
         start = min(start + (consumed or 0), length)
         # All ranks must ask for the same epoch, and under "uneven" one's end says nothing of another's.
         is_over = start == length and self._tail != "uneven"
-        return self._identity(part) | {"start": start, "resume_at": part.epoch + is_over}
+        return {
+            "version": STATE_VERSION,
+            **self._identity(part),
+            "start": start,
+            "resume_at": part.epoch + is_over,
+        }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
 
         Never changes the epoch itself: StatefulDataLoader also loads the state of an epoch that is over.
         """
+        # The first states had no version, and otherwise the same fields.
+        if (version := state.get("version", 1)) != STATE_VERSION:
+            raise StateMismatch(
+                f"the state has version {version}, and this reshuffle reads only version {STATE_VERSION}; "
+                "install the reshuffle that saved it, or skip load_state_dict() to redo its epoch"
+            )
         self._saved = dict(state)
         if state and self._cursor.get().lease and (part := self.part).epoch == state["epoch"]:
             self._start_at(part, self._start_of(state, part))
