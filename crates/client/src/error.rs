@@ -1,6 +1,6 @@
 use std::{io, path::PathBuf, time::Duration};
 
-use reshuffle_wire::local::Refusal;
+use reshuffle_wire::{local::Refusal, version::OtherVersion};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -16,6 +16,8 @@ pub enum ClientError {
     Unreadable { key: String, file: PathBuf, cause: io::Error },
     #[error("position {position} is outside this slice of {len} samples")]
     OutOfRange { position: usize, len: usize },
-    #[error("{} did not answer as a worker does; check the path, and that both run one version", socket.display())]
+    #[error("{} did not answer as a worker does; check the path", socket.display())]
     Protocol { socket: PathBuf },
+    #[error("cannot use the worker at {}: {other}", socket.display())]
+    OtherVersion { socket: PathBuf, other: OtherVersion },
 }

@@ -10,7 +10,7 @@ use std::{
 use reshuffle_folder::Folder;
 use reshuffle_wire::{
     local::{Entry, Progress, Request, Response, SliceHeader},
-    message::{self, LENGTH_BYTES},
+    message::{self, DecodeError, LENGTH_BYTES},
 };
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -158,7 +158,12 @@ impl<'a> Exchange<'a> {
         self.fill(stream, &mut prefix)?;
         let mut body = vec![0; message::body_length(prefix).map_err(|_| self.protocol_error())?];
         self.fill(stream, &mut body)?;
-        Ok(message::decode(&body).map_err(|_| self.protocol_error())?)
+        message::decode(&body).map_err(|error| match error {
+            DecodeError::OtherVersion(other) => {
+                ClientError::OtherVersion { socket: self.socket.into(), other }.into()
+            }
+            DecodeError::Malformed(_) => self.protocol_error().into(),
+        })
     }
 
     fn fill(&mut self, mut stream: &Socket, mut buffer: &mut [u8]) -> Result<(), Failure> {

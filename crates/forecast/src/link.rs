@@ -2,9 +2,10 @@
 
 use std::{iter::Sum, ops::Add};
 
-use reshuffle_plan::{Broadcast, Epoch, Label, Mask, SampleId};
+use reshuffle_plan::{Broadcast, Epoch, Label, Mask, SampleId, Stream};
 use reshuffle_wire::{
     block::Header,
+    control::{Directive, FromMaster, Goal, Order, Roster},
     frame::Cut,
     key, message,
     relay::{Address, AddressBook, Envelope, Purpose, Receivers, frames_head},
@@ -66,13 +67,19 @@ impl Sum for Traffic {
     }
 }
 
-/// The master's orders to one worker in an epoch that is over before any heartbeat.
-const LEAST_ORDER_BYTES: usize = 24;
-
-/// Before the first epoch each worker is also told of the job and of every member.
+/// The master's orders in an epoch that is over before any heartbeat. Before the first epoch each worker is
+/// also told of the job and of every member.
 pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
-    let welcome = || message::encode(&job.spec).len() + message::encode(&job.members).len();
-    let each = LEAST_ORDER_BYTES + if epoch == 0 { welcome() } else { 0 };
+    let goal = Some(Goal { id: 1, epoch, stream: Stream::Step });
+    let mut directive = Directive { roster: None, release: Some((1, epoch, None)), goal };
+    let mut orders = vec![Order::StreamOver { goal: 1 }];
+    if epoch == 0 {
+        directive.roster = Some(Roster { version: 1, members: job.members.clone(), removed: Vec::new() });
+        orders.push(Order::Welcome { spec: job.spec.clone().into(), link: Default::default() });
+    }
+    orders.push(Order::Direct(directive.into()));
+    let each: usize =
+        orders.into_iter().map(|order| message::encode(&FromMaster { term: 1, order }).len()).sum();
     Traffic { link: each as f64 * f64::from(job.members.count()), ..Traffic::default() }
 }
 

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use reshuffle_wire::{access::Role, frame::Incarnation, message};
-use serde::Serialize;
+use reshuffle_wire::{
+    access::Role,
+    frame::Incarnation,
+    message::{self, Message},
+};
 use smallvec::SmallVec;
 
 use crate::Vitals;
@@ -96,7 +99,7 @@ impl Outbox {
     }
 
     /// Returns how many bytes that was.
-    pub(crate) fn send(&mut self, link: LinkId, value: &impl Serialize) -> u64 {
+    pub(crate) fn send(&mut self, link: LinkId, value: &impl Message) -> u64 {
         let message = message::encode(value);
         let bytes = message.len() as u64;
         self.send_parts(link, message, []);

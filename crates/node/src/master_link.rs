@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use reshuffle_wire::{
-    control::{FromMaster, Order, PROTOCOL_VERSION, Role, Term, ToMaster},
-    message,
+    control::{FromMaster, Order, Role, Term, ToMaster},
+    message::{self, DecodeError},
+    version::OtherVersion,
 };
 
 use crate::{Follower, Identity, LinkId, Outbox, Time, machine::ms};
@@ -29,6 +30,8 @@ pub(crate) struct MasterLink {
     heartbeat_at: Time,
     /// The address last given up for its silence, and until when others are preferred.
     avoided: Option<(usize, Time)>,
+    /// The last that was logged.
+    other_version: Option<OtherVersion>,
 }
 
 impl MasterLink {
@@ -45,6 +48,7 @@ impl MasterLink {
             deadline,
             heartbeat_at,
             avoided: None,
+            other_version: None,
         }
     }
 
@@ -79,8 +83,8 @@ impl MasterLink {
             self.drop_link(now, out);
             let link = out.dial_master(&self.addresses[next]);
             let Identity { name, incarnation } = self.identity.clone();
-            let (version, term_seen, role) = (PROTOCOL_VERSION, self.term, Box::new(role()));
-            out.send(link, &ToMaster::Hello { version, term_seen, name, incarnation, role });
+            let (term_seen, role) = (self.term, Box::new(role()));
+            out.send(link, &ToMaster::Hello { term_seen, name, incarnation, role });
             (self.link, self.deadline, self.heartbeat_at) = (Some(link), now + GIVE_UP_AFTER, now);
         }
         if self.link.is_some() {
@@ -103,9 +107,17 @@ impl MasterLink {
 
     /// Returns the order if it is one to act on.
     pub fn receive(&mut self, now: Time, body: &[u8], out: &mut Outbox) -> Option<Order> {
-        let Ok(FromMaster { term, order }) = message::decode(body) else {
-            self.drop_link(now, out);
-            return None;
+        let FromMaster { term, order } = match message::decode(body) {
+            Ok(message) => message,
+            Err(error) => {
+                if let DecodeError::OtherVersion(other) = error
+                    && self.other_version.replace(other) != Some(other)
+                {
+                    tracing::warn!("waiting for a master of this version: {other}");
+                }
+                self.drop_link(now, out);
+                return None;
+            }
         };
         let acceptable = match &order {
             // Terms of different jobs say nothing about each other, and a refusal orders nothing.

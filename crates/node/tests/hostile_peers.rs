@@ -17,10 +17,9 @@ use reshuffle_plan::{JobSpec, Label, Membership, Needs, SampleId, SchemeKind, Si
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
     control::{Directive, FromMaster, Goal, Order, RelayAddress, Roster},
-    message::{self, LENGTH_BYTES},
+    message::{self, LENGTH_BYTES, Message},
     relay::{FromRelay, MAX_FETCH_SAMPLES, Wanted},
 };
-use serde::Serialize;
 
 const MEMORY: Memory = Memory { bytes: 256 << 20 };
 const MASTER: LinkId = LinkId(1);
@@ -98,7 +97,7 @@ impl Victim {
         Self::welcomed(Box::new(Sender::new(config, Box::new(encoders))), spec)
     }
 
-    fn hear(&mut self, link: LinkId, message: &impl Serialize) {
+    fn hear(&mut self, link: LinkId, message: &impl Message) {
         self.machine.receive(Time::ZERO, link, message::encode(message).slice(LENGTH_BYTES..), &mut self.out);
         self.machine.poll(Time::ZERO, &mut self.out);
         for action in self.out.actions.drain(..) {

@@ -25,11 +25,10 @@ use reshuffle_wire::{
     block::Block,
     control::{FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress},
     frame::{BlockId, frames},
-    message::{self, LENGTH_BYTES},
+    message::{self, LENGTH_BYTES, Message},
     relay::{FromRelay, ToRelay, Wanted},
     repair::{Assembler, RepairRequest},
 };
-use serde::Serialize;
 
 const MASTER: LinkId = LinkId(1);
 const RELAY: LinkId = LinkId(2);
@@ -141,7 +140,7 @@ impl Rig {
         rig
     }
 
-    fn tell(&mut self, link: LinkId, value: &impl Serialize) {
+    fn tell(&mut self, link: LinkId, value: &impl Message) {
         self.sender.receive(self.now, link, message::encode(value).slice(LENGTH_BYTES..), &mut self.out);
         self.sender.poll(self.now, &mut self.out);
         while !self.finished.borrow().is_empty() {
@@ -154,7 +153,7 @@ impl Rig {
         self.replies(MASTER, &FromMaster { term: 1, order })
     }
 
-    fn replies(&mut self, link: LinkId, value: &impl Serialize) -> Vec<ToRelay> {
+    fn replies(&mut self, link: LinkId, value: &impl Message) -> Vec<ToRelay> {
         self.tell(link, value);
         let to_relay = |action| match action {
             Action::Send { link: RELAY, head, .. } => {
@@ -166,7 +165,7 @@ impl Rig {
     }
 
     /// Returns the frames of each burst that comes of it.
-    fn say(&mut self, link: LinkId, value: &impl Serialize) -> Vec<Bytes> {
+    fn say(&mut self, link: LinkId, value: &impl Message) -> Vec<Bytes> {
         self.tell(link, value);
         let burst = |action| match action {
             Action::Send { link: RELAY, mut tail, .. } => tail.pop().filter(|burst| !burst.is_empty()),

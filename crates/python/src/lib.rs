@@ -174,7 +174,9 @@ fn exception(error: ClientError) -> PyErr {
         ClientError::Refused(_) => Refused::new_err(message),
         ClientError::Unreadable { .. } => Unreadable::new_err(message),
         ClientError::OutOfRange { .. } => PyIndexError::new_err(message),
-        ClientError::Interrupted | ClientError::Protocol { .. } => Error::new_err(message),
+        ClientError::Interrupted | ClientError::Protocol { .. } | ClientError::OtherVersion { .. } => {
+            Error::new_err(message)
+        }
     }
 }
 

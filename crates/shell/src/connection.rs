@@ -145,7 +145,7 @@ impl Connection {
 #[cfg(test)]
 mod tests {
     use mio::net::UnixStream;
-    use reshuffle_wire::message::{LENGTH_BYTES, encode};
+    use reshuffle_wire::message::LENGTH_BYTES;
 
     use super::*;
 
@@ -158,7 +158,9 @@ mod tests {
     fn messages_of_every_size_arrive_whole_and_in_order() {
         let (mut left, mut right) = pair();
         let sizes = [0, 1, 5000, 3, 70_000, 2047, 3_000_000, 300_000, 2];
-        let sent: Vec<_> = sizes.iter().map(|&size| encode(&vec![size as u8; size])).collect();
+        let sent = sizes.map(|size: u32| {
+            Bytes::from([&size.to_le_bytes()[..], &vec![size as u8; size as usize]].concat())
+        });
         sent.iter().for_each(|message| left.queue(Time::ZERO, message.clone()).unwrap());
         let (mut received, mut buffers) = (Vec::new(), Buffers::default());
         while received.len() < sent.len() {

@@ -11,7 +11,7 @@ use std::{
 use reshuffle_wire::{
     access::Role,
     control::{FromMaster, Order, ToMaster},
-    message,
+    message::{self, DecodeError},
     status::Status,
 };
 
@@ -75,9 +75,12 @@ fn ask_one(
     security: &Security,
     timeout: Duration,
 ) -> Result<Status, OperatorError> {
-    let cause = match exchange(master, request, security, timeout) {
-        Ok(Order::Status(status)) => return Ok(*status),
-        Ok(Order::Refused(line)) => return Err(OperatorError::Refused(line)),
+    let cause = match exchange(master, request, security, timeout).map(|body| message::decode(&body)) {
+        Ok(Ok(FromMaster { order: Order::Status(status), .. })) => return Ok(*status),
+        Ok(Ok(FromMaster { order: Order::Refused(line), .. })) => return Err(OperatorError::Refused(line)),
+        Ok(Err(DecodeError::OtherVersion(other))) => {
+            return Err(OperatorError::Refused(format!("cannot ask {master}: {other}")));
+        }
         Ok(_) => "it is not a master".into(),
         Err(error) if Distrust::within(&error).is_some() => {
             return Err(OperatorError::Refused(error.to_string()));
@@ -91,7 +94,8 @@ fn ask_one(
     Err(OperatorError::Unreachable(format!("{master}: {cause}")))
 }
 
-fn exchange(master: &str, request: &ToMaster, security: &Security, timeout: Duration) -> io::Result<Order> {
+/// Sends the request, and returns the body of the answer.
+fn exchange(master: &str, request: &ToMaster, security: &Security, timeout: Duration) -> io::Result<Vec<u8>> {
     let address = resolve_within(master, LOOKUP_TIMEOUT)?;
     security.permit(address)?;
     let socket = TcpStream::connect_timeout(&address, timeout)?;
@@ -104,5 +108,5 @@ fn exchange(master: &str, request: &ToMaster, security: &Security, timeout: Dura
     stream.read_exact(&mut prefix)?;
     let mut body = vec![0; message::body_length(prefix).map_err(io::Error::other)?];
     stream.read_exact(&mut body)?;
-    Ok(message::decode::<FromMaster>(&body).map_err(io::Error::other)?.order)
+    Ok(body)
 }

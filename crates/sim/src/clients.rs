@@ -14,7 +14,6 @@ use reshuffle_wire::{
     local::{Entry, Lease, LocalRank, Request, Response, SliceHeader},
     message,
 };
-use serde::Serialize;
 
 use crate::{dice::Dice, launcher::Launcher, network::Host};
 
@@ -206,6 +205,6 @@ fn dial(address: &str, out: &mut Outbox) -> LinkId {
     out.dial_master(address)
 }
 
-fn send(link: LinkId, value: &impl Serialize, out: &mut Outbox) {
+fn send(link: LinkId, value: &impl message::Message, out: &mut Outbox) {
     out.actions.push(Action::Send { link, head: message::encode(value), tail: Default::default() });
 }

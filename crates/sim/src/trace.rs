@@ -9,11 +9,10 @@ use reshuffle_wire::{
     message,
     relay::{FromRelay, ToRelay},
 };
-use serde::de::DeserializeOwned;
 use twox_hash::XxHash3_64;
 
 use crate::{
-    fuzz::{Pieces, Step, body_of},
+    fuzz::{Pieces, Step, compact},
     network::{End, Host},
 };
 
@@ -39,7 +38,7 @@ impl Trace {
     pub fn record(&mut self, now: Time, host: Host, step: Step, body: &[u8]) {
         if let Some((_, last)) = self.recording.as_mut().filter(|(recorded, _)| *recorded == host) {
             let micros = (now - last.replace(now).unwrap_or(now)).as_micros() as u32;
-            self.recorded.push([&body_of(&(micros, step)), body].concat());
+            self.recorded.push([&compact(&(micros, step)), body].concat());
         }
     }
 
@@ -79,7 +78,7 @@ impl Trace {
     }
 }
 
-fn shown<T: DeserializeOwned + Debug>(body: &[u8]) -> String {
+fn shown<T: message::Message + Debug>(body: &[u8]) -> String {
     match message::decode_head::<T>(body) {
         Ok((value, [])) => format!("{value:?}"),
         Ok((value, tail)) => format!("{value:?} and {} bytes", tail.len()),

@@ -10,7 +10,7 @@ use std::fmt;
 use crate::{
     control::{self, ToMaster},
     message::decode_head,
-    relay::ToRelay,
+    relay::{Caller, ToRelay},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,7 +81,7 @@ impl Permission {
 
 /// Checks that `caller` may send this message to `listener`.
 ///
-/// A malformed message passes: the listener cannot read it either, and knows best how to answer it.
+/// A message that cannot be decoded passes: the listener cannot read it either, and knows best how to answer it.
 pub fn check(caller: Role, listener: Role, body: &[u8]) -> Result<(), Forbidden> {
     let needed = match listener {
         Role::Master => decode_head(body).map(|(message, _)| needed_at_master(&message)),
@@ -110,13 +110,13 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
 
 fn needed_at_relay(message: &ToRelay) -> Permission {
     match message {
-        ToRelay::HelloSender { .. }
+        ToRelay::Hello { caller: Caller::Sender { .. }, .. }
         | ToRelay::Burst(_)
         | ToRelay::Fetched { .. }
         | ToRelay::Withdraw
         | ToRelay::Repaired { .. }
         | ToRelay::Towards { .. } => ACT_AS_SENDER,
-        ToRelay::HelloWorker { .. }
+        ToRelay::Hello { caller: Caller::Worker { .. }, .. }
         | ToRelay::Consumed { .. }
         | ToRelay::Probe { .. }
         | ToRelay::Repair(_)

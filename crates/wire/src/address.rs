@@ -79,7 +79,7 @@ mod tests {
 
     #[test]
     fn addresses_are_charged_what_they_take() {
-        let taken = |to: &Receivers| crate::message::encode(to).len();
+        let taken = |to: &Receivers| postcard::to_stdvec(to).unwrap().len();
         for address in [0, 127, 128, (1 << 14) - 1, 1 << 14, 1 << 21, Address::MAX] {
             let to = Receivers::These([address][..].into());
             assert_eq!(to.link_bytes(), taken(&to) - taken(&Receivers::These(SmallVec::new())));

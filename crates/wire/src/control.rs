@@ -1,15 +1,23 @@
 //! The links that end at the master. Both sides send state, not changes of state, so a link that breaks
 //! and is made again needs no memory of the old one.
+//!
+//! Fields travel under their names, and a reader skips those that it does not know. So to add one, make it an
+//! `Option` or mark it `#[serde(default)]`, and nodes with and without it still work together. Renaming or
+//! removing a field, adding a variant, or adding a field that a reader must not miss needs a new
+//! [version](crate::version::NODES).
 
 use std::{ops::Range, time::Duration};
 
 use reshuffle_plan::{Epoch, JobSpec, Membership, Needs, Stream, WorkerIx};
 use serde::{Deserialize, Serialize};
 
-use crate::{frame::Incarnation, repair::RepairMode, status::Status};
-
-/// Raised whenever any message changes shape, or may be sent where it could not before.
-pub const PROTOCOL_VERSION: u32 = 12;
+use crate::{
+    frame::Incarnation,
+    message::{DecodeError, Message, read_named, write_named},
+    repair::RepairMode,
+    status::Status,
+    version,
+};
 
 /// Each master that takes over has a higher one. Orders of an older term are refused.
 pub type Term = u64;
@@ -122,9 +130,8 @@ pub struct RelayAddress {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToMaster {
-    /// The first message of every node. Its first two fields never change shape.
+    /// The first message of every node.
     Hello {
-        version: u32,
         term_seen: Term,
         name: String,
         incarnation: Incarnation,
@@ -188,7 +195,7 @@ pub struct WorkerReport {
     pub is_blocked: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GoalProgress {
     pub goal: GoalId,
     /// It has room for the segments before this one.
@@ -315,4 +322,26 @@ pub struct Directive {
     /// Serial, epoch, and the members if they are not the roster's.
     pub release: Option<(u64, Epoch, Option<Membership>)>,
     pub goal: Option<Goal>,
+}
+
+impl Message for ToMaster {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend(version::NODES.header());
+        write_named(self, out);
+    }
+
+    fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        read_named(version::NODES.strip_header(body)?)
+    }
+}
+
+impl Message for FromMaster {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend(version::NODES.header());
+        write_named(self, out);
+    }
+
+    fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        read_named(version::NODES.strip_header(body)?)
+    }
 }

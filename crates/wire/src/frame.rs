@@ -1,24 +1,30 @@
 //! Frames: what the link carries and may lose. Each stands alone, as a datagram would.
 //!
 //! ```text
-//! checksum u32 | shard u16 | sender u32 | block number u32 | block bytes u32 | the shard's bytes
-//! checksum u32 | 0x8000 + block bytes, u16 | the block
+//! version u8 | checksum u32 | shard u16 | sender u32 | block number u32 | block bytes u32 | the shard's bytes
+//! version u8 | checksum u32 | 0x8000 + block bytes, u16 | the block
 //! ```
 //!
 //! The second form is for a block of one frame. Nobody assembles or asks about that, so it needs no id.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
+use bytes::Buf;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{block::MAX_BLOCK_BYTES, message::Malformed};
+use crate::{
+    block::MAX_BLOCK_BYTES,
+    message::{DecodeError, Malformed},
+    version,
+};
 
 pub const MAX_FRAME_BYTES: usize = 9000;
-const HEADER_BYTES: usize = 18;
-const LONE_HEADER_BYTES: usize = 6;
+const HEADER_BYTES: usize = 19;
+const LONE_HEADER_BYTES: usize = 7;
 const LONE: u16 = 0x8000;
-const CHECKSUM_BYTES: usize = 4;
+/// Where the checksum lies. It covers all that follows it.
+const CHECKSUM: Range<usize> = 1..5;
 /// Parity is worked out in pieces of this size.
 pub(crate) const SHARD_UNIT_BYTES: usize = 64;
 const MAX_SHARD_BYTES: usize = (MAX_FRAME_BYTES - HEADER_BYTES) / SHARD_UNIT_BYTES * SHARD_UNIT_BYTES;
@@ -87,7 +93,8 @@ pub struct Frame<'a> {
 impl<'a> Frame<'a> {
     pub fn write(out: &mut Vec<u8>, block: BlockId, cut: Cut, shard: u16, content: &[u8]) {
         let start = out.len();
-        out.extend([0; CHECKSUM_BYTES]);
+        out.push(version::FRAMES.version);
+        out.resize(start + CHECKSUM.end, 0);
         if cut.originals == 1 {
             out.extend((LONE + cut.block_bytes as u16).to_le_bytes());
         } else {
@@ -97,16 +104,23 @@ impl<'a> Frame<'a> {
             );
         }
         out.extend_from_slice(content);
-        let (checksum, rest) = out[start..].split_at_mut(CHECKSUM_BYTES);
-        checksum.copy_from_slice(&(XxHash3_64::oneshot(rest) as u32).to_le_bytes());
+        let frame = &mut out[start..];
+        let checksum = checksum_of(frame);
+        frame[CHECKSUM].copy_from_slice(&checksum);
     }
 
-    fn read(bytes: &'a [u8]) -> Option<Self> {
-        let lead = u16::from_le_bytes(*bytes.get(CHECKSUM_BYTES..)?.first_chunk()?);
-        let word = |at: usize| Some(u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
+    fn read(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        version::FRAMES.check(*bytes.first().ok_or(Malformed("frame"))?)?;
+        Ok(Self::read_fields(bytes).ok_or(Malformed("frame"))?)
+    }
+
+    fn read_fields(bytes: &'a [u8]) -> Option<Self> {
+        let mut fields = bytes.get(CHECKSUM.end..)?;
+        let lead = fields.try_get_u16_le().ok()?;
+        let mut word = || fields.try_get_u32_le().ok();
         let (block, block_bytes, shard) = match lead.checked_sub(LONE) {
             Some(block_bytes) => (BlockId::default(), block_bytes.into(), 0),
-            None => (BlockId { sender: word(6)?, number: word(10)? }, word(14)? as usize, lead),
+            None => (BlockId { sender: word()?, number: word()? }, word()? as usize, lead),
         };
         let cut = (1..=MAX_BLOCK_BYTES).contains(&block_bytes).then(|| Cut::of(block_bytes))?;
         if (cut.originals == 1) != (lead >= LONE) || shard >= cut.originals + cut.parities() {
@@ -120,20 +134,23 @@ impl<'a> Frame<'a> {
     }
 
     pub fn is_intact(&self) -> bool {
-        let (checksum, rest) = self.bytes.split_at(CHECKSUM_BYTES);
-        checksum == (XxHash3_64::oneshot(rest) as u32).to_le_bytes()
+        self.bytes[CHECKSUM] == checksum_of(self.bytes)
     }
 }
 
+fn checksum_of(frame: &[u8]) -> [u8; 4] {
+    (XxHash3_64::oneshot(&frame[CHECKSUM.end..]) as u32).to_le_bytes()
+}
+
 /// Splits frames that lie end to end. Checksums are the receiver's business.
-pub fn frames(mut bytes: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malformed>> {
+pub fn frames(mut bytes: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, DecodeError>> {
     std::iter::from_fn(move || {
         if bytes.is_empty() {
             return None;
         }
         let frame = Frame::read(bytes);
         bytes = frame.map_or(&[], |frame| &bytes[frame.bytes.len()..]);
-        Some(frame.ok_or(Malformed("frame")))
+        Some(frame)
     })
 }
 
@@ -143,7 +160,7 @@ mod tests {
 
     #[test]
     fn a_frame_of_either_form_reads_back_and_shows_any_flipped_bit() {
-        for (block_bytes, header_bytes) in [(1, 6), (MAX_SHARD_BYTES, 6), (MAX_SHARD_BYTES + 1, 18)] {
+        for (block_bytes, header_bytes) in [(1, 7), (MAX_SHARD_BYTES, 7), (MAX_SHARD_BYTES + 1, 19)] {
             let (cut, mut bytes) = (Cut::of(block_bytes), Vec::new());
             let content = vec![9; cut.bytes_of(0)];
             Frame::write(&mut bytes, BlockId { sender: 1, number: 2 }, cut, 0, &content);
@@ -153,7 +170,7 @@ mod tests {
             for bit in 0..(header_bytes + 1) * 8 {
                 let mut damaged = bytes.clone();
                 damaged[bit / 8] ^= 1 << (bit % 8);
-                assert!(Frame::read(&damaged).is_none_or(|frame| !frame.is_intact()));
+                assert!(!Frame::read(&damaged).is_ok_and(|frame| frame.is_intact()));
             }
         }
     }

@@ -17,3 +17,4 @@ pub mod pool;
 pub mod relay;
 pub mod repair;
 pub mod status;
+pub mod version;

@@ -2,12 +2,19 @@
 //!
 //! Sample bytes do not pass through the socket. The worker says where they lie in its data file, and
 //! the trainer reads and hashes them itself, so a stale or damaged location is noticed, never believed.
+//!
+//! Any change to these messages or to the lease file needs a new [version](crate::version::TRAINERS).
 
 use std::{path::PathBuf, time::Duration};
 
 use reshuffle_plan::{Epoch, JobId, Membership};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use crate::{
+    message::{DecodeError, Message, read_compact, write_compact},
+    version,
+};
 
 /// Names one readable slice. The lease file holds the current one as eight little-endian bytes, or
 /// [`NO_LEASE`], so a reader learns without a round trip that its slice has been given up. A lease
@@ -108,4 +115,26 @@ pub enum Refusal {
     Removed(String),
     #[error("{0}")]
     Invalid(String),
+}
+
+impl Message for Request {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend(version::TRAINERS.header());
+        write_compact(self, out);
+    }
+
+    fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        read_compact(version::TRAINERS.strip_header(body)?)
+    }
+}
+
+impl Message for Response {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend(version::TRAINERS.header());
+        write_compact(self, out);
+    }
+
+    fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        read_compact(version::TRAINERS.strip_header(body)?)
+    }
 }

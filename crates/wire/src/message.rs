@@ -1,48 +1,97 @@
-//! Every link carries messages: a length of four little-endian bytes, then that many bytes.
+//! Encodes and decodes messages. On every link, a message is a length of four little-endian bytes and then a
+//! body of that length.
+//!
+//! | link | body |
+//! |---|---|
+//! | to and from the master | a [version](crate::version), then MessagePack with named fields, which can gain fields |
+//! | to and from a relay | postcard, since every burst pays for these bytes. Only the hello has a version |
+//! | between trainer and worker | a version, then postcard |
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::version::OtherVersion;
+
 pub const LENGTH_BYTES: usize = 4;
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+/// Bounds the stack that skipping an unknown field takes. Our own messages nest less than half as deep.
+const MAX_NESTING: usize = 32;
 
+/// What a peer sent breaks the protocol. Names the part that does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed {0}")]
 pub struct Malformed(pub &'static str);
 
-/// A whole message, length included.
-pub fn encode(value: &impl Serialize) -> Bytes {
-    encode_head(value, 0).into()
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error(transparent)]
+    OtherVersion(#[from] OtherVersion),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
 }
 
-/// The start of a message whose last `tail_bytes` are raw, so that payload is never serialised.
-pub fn encode_head(value: &impl Serialize, tail_bytes: usize) -> Vec<u8> {
+/// All that can be sent in one direction of one kind of link. Use it through [`encode`] and [`decode`].
+pub trait Message: Sized {
+    fn write(&self, out: &mut Vec<u8>);
+
+    /// Also returns the raw tail that follows the message, if any.
+    fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError>;
+}
+
+/// Encodes a whole message, length included.
+pub fn encode(message: &impl Message) -> Bytes {
+    encode_head(message, 0).into()
+}
+
+/// Encodes the start of a message whose last `tail_bytes` are raw, so that payload is never serialised.
+pub fn encode_head(message: &impl Message, tail_bytes: usize) -> Vec<u8> {
     let mut head = Vec::with_capacity(64);
     head.extend([0; LENGTH_BYTES]);
-    let mut head = postcard::to_extend(value, head).expect("writing to a Vec cannot fail");
+    message.write(&mut head);
     let length = (head.len() - LENGTH_BYTES + tail_bytes) as u32;
     head[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     head
 }
 
-/// Reads a message's body, which is what follows its length.
-pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Malformed> {
-    match decode_head(body)? {
-        (value, []) => Ok(value),
-        _ => Err(Malformed("message")),
+/// Decodes a message's body, which is what follows its length.
+pub fn decode<M: Message>(body: &[u8]) -> Result<M, DecodeError> {
+    match M::read(body)? {
+        (message, []) => Ok(message),
+        _ => Err(Malformed("message").into()),
     }
 }
 
-/// Reads a body that may end in a raw tail, and returns that too.
-pub fn decode_head<T: DeserializeOwned>(body: &[u8]) -> Result<(T, &[u8]), Malformed> {
-    postcard::take_from_bytes(body).map_err(|_| Malformed("message"))
+/// Decodes a body that may end in a raw tail, and returns that too.
+pub fn decode_head<M: Message>(body: &[u8]) -> Result<(M, &[u8]), DecodeError> {
+    M::read(body)
 }
 
+/// Reads the length in front of a body, and refuses one that is too long.
 pub fn body_length(prefix: [u8; LENGTH_BYTES]) -> Result<usize, Malformed> {
     Some(u32::from_le_bytes(prefix) as usize).filter(|&n| n <= MAX_MESSAGE_BYTES).ok_or(Malformed("length"))
 }
 
-/// A number as messages hold it: seven bits a byte, the lowest first.
+pub(crate) fn write_named(value: &impl Serialize, out: &mut Vec<u8>) {
+    rmp_serde::encode::write_named(out, value).expect("writing to a Vec cannot fail");
+}
+
+/// Skips the fields that `T` does not have.
+pub(crate) fn read_named<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+    let mut decoder = rmp_serde::Deserializer::new(&mut bytes);
+    decoder.set_max_depth(MAX_NESTING);
+    let value = T::deserialize(&mut decoder).map_err(|_| Malformed("message"))?;
+    Ok((value, bytes))
+}
+
+pub(crate) fn write_compact(value: &impl Serialize, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("writing to a Vec cannot fail");
+}
+
+pub(crate) fn read_compact<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+    Ok(postcard::take_from_bytes(bytes).map_err(|_| Malformed("message"))?)
+}
+
+/// Writes a number as postcard does: seven bits a byte, the lowest first.
 pub(crate) fn put_varint(mut number: u64, out: &mut Vec<u8>) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 pub use crate::address::{Address, AddressBook, Receivers, address_of, aliases};
 use crate::{
     frame::{BlockId, Incarnation},
-    message::{LENGTH_BYTES, at_most, encode_head},
+    message::{DecodeError, LENGTH_BYTES, Message, at_most, encode_head, read_compact, write_compact},
     repair::RepairRequest,
+    version::{self, HEADER_MARK},
 };
 
 pub const MAX_FETCH_SAMPLES: usize = 1024;
@@ -18,52 +19,63 @@ pub const MAX_UNCONFIRMED_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToRelay {
+    /// The first message on a link, and the only one with a version. It must stay the first variant, with
+    /// `version` as its first field: that makes its first two bytes the usual [header](crate::version).
+    Hello { version: u8, job: JobId, caller: Caller },
     /// From a sender. Its tail is one whole [`FromRelay::Frames`] message, to be passed on as it is.
     Burst(Envelope),
     /// From a sender: all the bursts for this fetch have gone before.
-    Fetched {
-        ticket: u64,
-    },
+    Fetched { ticket: u64 },
     /// Answered like a hello: to a sender by `Forwarded`, to a worker by `Probed` with number 0.
     Ping,
-    HelloSender {
-        job: JobId,
-        incarnation: Incarnation,
-    },
 
     /// From a worker: how many bytes of frames it has dealt with so far.
-    Consumed {
-        bytes: u64,
-    },
+    Consumed { bytes: u64 },
     /// From a worker: answered once no burst of the stream is left waiting at the relay, and behind all
     /// frames that are queued for this worker.
-    Probe {
-        number: u64,
-    },
+    Probe { number: u64 },
     /// From a worker. Always answered by `Repaired` or `SenderGone`, whether or not frames came.
     Repair(RepairRequest),
     /// From a worker: send these plain. Always answered by `Fetched`, whether or not they came.
-    Fetch {
-        number: u64,
-        wanted: Wanted,
-    },
-    HelloWorker {
-        job: JobId,
-        name: String,
-    },
+    Fetch { number: u64, wanted: Wanted },
 
     /// From a sender: its stream bursts so far are for a goal that was abandoned, and need not cross.
     Withdraw,
     /// From a sender: all the frames that this worker's request called for have gone before.
-    Repaired {
-        asker: Address,
-        block: BlockId,
-    },
+    Repaired { asker: Address, block: BlockId },
     /// From a sender: what follows leads up to the release with this serial. The master says so too, but
     /// the next stream can overtake its word.
-    Towards {
-        serial: u64,
-    },
+    Towards { serial: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Caller {
+    Sender { incarnation: Incarnation },
+    Worker { name: String },
+}
+
+impl ToRelay {
+    pub fn hello_sender(job: JobId, incarnation: Incarnation) -> Self {
+        Self::Hello { version: version::NODES.version, job, caller: Caller::Sender { incarnation } }
+    }
+
+    pub fn hello_worker(job: JobId, name: String) -> Self {
+        Self::Hello { version: version::NODES.version, job, caller: Caller::Worker { name } }
+    }
+}
+
+impl Message for ToRelay {
+    fn write(&self, out: &mut Vec<u8>) {
+        write_compact(self, out);
+    }
+
+    fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        let is_hello = body.first() == Some(&HEADER_MARK);
+        if is_hello {
+            version::NODES.strip_header(body)?;
+        }
+        read_compact(body)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,6 +147,16 @@ pub enum FromRelay {
     SenderGone {
         sender: Incarnation,
     },
+}
+
+impl Message for FromRelay {
+    fn write(&self, out: &mut Vec<u8>) {
+        write_compact(self, out);
+    }
+
+    fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        read_compact(body)
+    }
 }
 
 /// The start of a [`FromRelay::Frames`] message.

@@ -6,7 +6,7 @@ use reshuffle_wire::{
     access::Role,
     control::{self, Order, ToMaster},
     message,
-    relay::ToRelay,
+    relay::{Caller, ToRelay},
 };
 
 use crate::support::{Job, Link, burst, fetch_a_sample, holds, insider};
@@ -83,7 +83,7 @@ fn only_an_operator_changes_the_membership() {
 fn only_a_worker_is_sent_samples() {
     let job = Job::start();
     let (relay, id) = (job.relay(), job.status().spec.id());
-    let hello = ToRelay::HelloWorker { job: id, name: "guest".into() };
+    let hello = ToRelay::hello_worker(id, "guest".into());
     job.read_a_sample(&relay, &hello);
     for role in all_but(&[Role::Worker]) {
         let mut link = job.dial(insider(role), &relay);
@@ -97,8 +97,8 @@ fn only_a_worker_is_sent_samples() {
 fn a_relay_passes_on_only_a_senders_frames() {
     let job = Job::start();
     let (relay, id) = (job.relay(), job.status().spec.id());
-    let as_worker = |name: &str| ToRelay::HelloWorker { job: id, name: name.into() };
-    let as_sender = ToRelay::HelloSender { job: id, incarnation: 1 };
+    let as_worker = |name: &str| ToRelay::hello_worker(id, name.into());
+    let as_sender = ToRelay::hello_sender(id, 1);
     let mut victim = job.attach(Role::Worker, &relay, &as_worker("victim"));
 
     let hello_and_burst = [&message::encode(&as_sender)[..], &burst(b"forged")].concat();
@@ -165,8 +165,8 @@ fn workers_and_senders_speak_only_to_a_relay_at_a_relays_address() {
     let (mut worker_has_called, mut sender_has_called) = (false, false);
     while !(worker_has_called && sender_has_called) {
         match next_hello(Role::Relay).map(|hello| message::decode(&hello).unwrap()) {
-            Some(ToRelay::HelloWorker { .. }) => worker_has_called = true,
-            Some(ToRelay::HelloSender { .. }) => sender_has_called = true,
+            Some(ToRelay::Hello { caller: Caller::Worker { .. }, .. }) => worker_has_called = true,
+            Some(ToRelay::Hello { caller: Caller::Sender { .. }, .. }) => sender_has_called = true,
             _ => {}
         }
     }

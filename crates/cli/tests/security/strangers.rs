@@ -57,8 +57,7 @@ fn a_stranger_cannot_change_the_membership() {
 #[test]
 fn a_stranger_cannot_read_samples() {
     let job = Job::start();
-    let (relay, hello) =
-        (job.relay(), ToRelay::HelloWorker { job: job.status().spec.id(), name: "guest".into() });
+    let (relay, hello) = (job.relay(), ToRelay::hello_worker(job.status().spec.id(), "guest".into()));
     job.read_a_sample(&relay, &hello);
     for stranger in strangers(Role::Worker) {
         assert!(
@@ -72,9 +71,8 @@ fn a_stranger_cannot_read_samples() {
 fn a_stranger_cannot_inject_frames() {
     let job = Job::start();
     let (relay, id) = (job.relay(), job.status().spec.id());
-    let mut victim =
-        job.attach(Role::Worker, &relay, &ToRelay::HelloWorker { job: id, name: "victim".into() });
-    let hello = ToRelay::HelloSender { job: id, incarnation: 1 };
+    let mut victim = job.attach(Role::Worker, &relay, &ToRelay::hello_worker(id, "victim".into()));
+    let hello = ToRelay::hello_sender(id, 1);
     for stranger in strangers(Role::Sender) {
         assert!(
             job.dial(stranger, &relay).say(&hello).send(&burst(b"forged")).learns_nothing(),

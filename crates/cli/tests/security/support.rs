@@ -13,7 +13,7 @@ use std::{
 
 use reshuffle_wire::{
     access::Role,
-    control::{self, FromMaster, Order, PROTOCOL_VERSION, ToMaster},
+    control::{self, FromMaster, Order, ToMaster},
     frame::{BlockId, Cut, Frame},
     message,
     relay::{Envelope, FromRelay, Purpose, Receivers, ToRelay, Wanted, burst_head, frames_head},
@@ -55,7 +55,7 @@ impl Link {
         self
     }
 
-    pub fn say(&mut self, value: &impl serde::Serialize) -> &mut Self {
+    pub fn say(&mut self, value: &impl message::Message) -> &mut Self {
         self.send(&message::encode(value))
     }
 
@@ -180,9 +180,9 @@ impl Job {
     }
 
     pub fn join(&self, caller: Caller, role: control::Role) -> Link {
-        let (version, name, role) = (PROTOCOL_VERSION, "guest".into(), Box::new(role));
+        let (name, role) = ("guest".into(), Box::new(role));
         let mut link = self.dial(caller, &self.master);
-        link.say(&ToMaster::Hello { version, term_seen: 0, name, incarnation: 1, role });
+        link.say(&ToMaster::Hello { term_seen: 0, name, incarnation: 1, role });
         link
     }
 

@@ -2,9 +2,9 @@
 
 use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_wire::{
-    control::{JobState, Order, PROTOCOL_VERSION, Role, SenderReport, Term, ToMaster},
+    control::{JobState, Order, Role, SenderReport, Term, ToMaster},
     frame::Incarnation,
-    message,
+    message::DecodeError,
     status::EventKind,
 };
 
@@ -27,12 +27,9 @@ pub struct Applicant {
 impl Master {
     pub(super) fn hear_stranger(&mut self, now: Time, link: LinkId, message: ToMaster, out: &mut Outbox) {
         let outcome = match message {
-            ToMaster::Hello { version, term_seen, name, incarnation, role }
-                if version == PROTOCOL_VERSION =>
-            {
+            ToMaster::Hello { term_seen, name, incarnation, role } => {
                 self.hear_hello(now, link, term_seen, name, incarnation, *role, out)
             }
-            ToMaster::Hello { version, .. } => Err(other_version(version)),
             request @ ToMaster::ChangeMembers { .. } if self.gathering_until.is_some() => {
                 self.deferred.retain(|(asker, _)| *asker != link);
                 return self.deferred.push((link, request));
@@ -48,13 +45,17 @@ impl Master {
         }
     }
 
-    /// A node of another version may not even say hello as we expect, but it is owed a reason.
-    pub(super) fn turn_away_garbage(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
-        match message::decode_head::<(u32, u32)>(body) {
-            Ok(((0, version), _)) if version != PROTOCOL_VERSION => {
-                self.refuse(now, link, other_version(version), out)
-            }
-            _ => self.hang_up(now, link, out),
+    /// A node of another version gets an answer, since it can read our version from any message.
+    pub(super) fn turn_away_garbage(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        error: DecodeError,
+        out: &mut Outbox,
+    ) {
+        match error {
+            DecodeError::OtherVersion(other) => self.refuse(now, link, other.to_string(), out),
+            DecodeError::Malformed(_) => self.hang_up(now, link, out),
         }
     }
 
@@ -208,12 +209,6 @@ impl Master {
             }
         }
     }
-}
-
-fn other_version(version: u32) -> String {
-    format!(
-        "this node speaks protocol {version} and the master {PROTOCOL_VERSION}; install one version everywhere"
-    )
 }
 
 /// How a job that was found differs from the one that is wanted.

@@ -216,7 +216,7 @@ impl Machine for Master {
             (Ok(message), Some(Peer::Worker(name))) => self.hear_worker(now, &name.clone(), message, out),
             (Ok(message), Some(Peer::Node)) => self.hear_node(now, link, message, out),
             (Ok(_), Some(Peer::Challenger(_))) => {}
-            (Err(_), _) => self.turn_away_garbage(now, link, &body, out),
+            (Err(error), _) => self.turn_away_garbage(now, link, error, out),
         }
     }
 

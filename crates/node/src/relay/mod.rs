@@ -14,8 +14,9 @@ use reshuffle_plan::JobId;
 use reshuffle_wire::{
     control::{Charge, Order, Role, ToMaster},
     frame::{BlockId, Incarnation},
-    message::{self, Malformed},
-    relay::{Address, Envelope, FromRelay, MAX_UNCONFIRMED_BYTES, Purpose, ToRelay, Wanted},
+    message::{self, DecodeError, Malformed},
+    relay::{Address, Caller, Envelope, FromRelay, MAX_UNCONFIRMED_BYTES, Purpose, ToRelay, Wanted},
+    version::OtherVersion,
 };
 
 use self::{
@@ -57,6 +58,8 @@ pub struct Relay {
     gather_until: Option<Time>,
     tally_at: Time,
     complain_at: Time,
+    /// The last that was logged, since such a caller keeps calling.
+    other_version: Option<OtherVersion>,
 }
 
 struct Feeder {
@@ -95,6 +98,7 @@ impl Relay {
             gather_until: None,
             tally_at: Time::ZERO,
             complain_at: Time::ZERO,
+            other_version: None,
         }
     }
 
@@ -129,11 +133,11 @@ impl Relay {
         out: &mut Outbox,
     ) -> Result<(), Malformed> {
         match hello {
-            ToRelay::HelloSender { job, incarnation } if Some(job) == self.job => {
+            ToRelay::Hello { job, caller: Caller::Sender { incarnation }, .. } if Some(job) == self.job => {
                 self.gather_until.get_or_insert(now + GATHER_FOR);
                 self.senders.insert(link, Feeder::new(incarnation, now));
             }
-            ToRelay::HelloWorker { job, name } if Some(job) == self.job => {
+            ToRelay::Hello { job, caller: Caller::Worker { name }, .. } if Some(job) == self.job => {
                 if let Some(old) = self.audience.link_of(&name) {
                     self.hang_up(old, out);
                 }
@@ -309,16 +313,22 @@ impl Machine for Relay {
             return;
         }
         let heard = message::decode_head(&body).and_then(|(message, tail)| {
-            if self.senders.contains_key(&link) {
+            let heard = if self.senders.contains_key(&link) {
                 self.hear_sender(now, link, message, body.slice_ref(tail), out)
             } else if let Some(address) = self.audience.address_of(link) {
                 self.hear_worker(now, link, address, message, out)
             } else {
                 self.hear_stranger(now, link, message, out)
-            }
+            };
+            Ok(heard?)
         });
         if let Err(error) = heard {
-            tracing::debug!(%error, "hung up on a peer");
+            match error {
+                DecodeError::OtherVersion(other) if self.other_version.replace(other) != Some(other) => {
+                    tracing::warn!("hung up on a caller: {other}");
+                }
+                _ => tracing::debug!(%error, "hung up on a peer"),
+            }
             self.hang_up(link, out);
         }
     }

@@ -173,7 +173,7 @@ impl Machine for Sender {
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         let wake = self.master.poll(now, out, || Role::Sender { corpus: self.corpus });
         if let Some(spec) = &self.spec {
-            let hello = || ToRelay::HelloSender { job: spec.id(), incarnation: self.incarnation };
+            let hello = || ToRelay::hello_sender(spec.id(), self.incarnation);
             self.relays.poll(now, out, hello, |_| true);
         }
         self.requeue_lost();

@@ -20,7 +20,7 @@ use reshuffle_plan::JobSpec;
 use reshuffle_store::{Disk, OpenError};
 use reshuffle_wire::{
     control::{GoalId, JobState, Order, Role, WorkerReport},
-    local::{JobSummary, Request, Response},
+    local::{JobSummary, Refusal, Request, Response},
     message,
     relay::ToRelay,
 };
@@ -177,7 +177,9 @@ impl Worker {
                 }
             }
             Ok(request) => self.desk.take(now, link, request, out),
-            Err(_) => {
+            Err(error) => {
+                // A trainer of another version reads ours from any answer.
+                out.send(link, &Response::Refused(Refusal::Invalid(error.to_string())));
                 out.close(link);
                 self.desk.hung_up(link);
             }
@@ -194,7 +196,7 @@ impl Worker {
         }
         shelf.fit_to_disk(now);
         self.desk.serve(now, course, shelf, out);
-        let hello = || ToRelay::HelloWorker { job: course.state.spec.id(), name: self.name.clone() };
+        let hello = || ToRelay::hello_worker(course.state.spec.id(), self.name.clone());
         let wake = self.inlet.poll(now, hello, shelf, out);
         shelf.poll(now);
 

@@ -8,7 +8,7 @@ use reshuffle_node::{
 };
 use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
 use reshuffle_wire::{
-    control::{FromMaster, LinkSettings, Order, PROTOCOL_VERSION, Role, ToMaster},
+    control::{FromMaster, LinkSettings, Order, Role, ToMaster},
     message::{self, LENGTH_BYTES},
 };
 
@@ -43,8 +43,8 @@ impl Stage {
     }
 
     pub fn greet(&mut self, link: LinkId, name: &str, role: Role) {
-        let (version, name, incarnation, role) = (PROTOCOL_VERSION, name.into(), link.0 as u32, role.into());
-        self.say(link, &ToMaster::Hello { version, term_seen: 0, name, incarnation, role });
+        let (name, incarnation, role) = (name.into(), link.0 as u32, role.into());
+        self.say(link, &ToMaster::Hello { term_seen: 0, name, incarnation, role });
     }
 
     pub fn say(&mut self, link: LinkId, message: &ToMaster) {

@@ -63,7 +63,9 @@ pub fn feed(host: Host, pieces: &Pieces) {
     let job = &JOBS[usize::from(job.first().copied().unwrap_or(0)) % JOBS.len()];
     let mut now = Time::from_secs(1000);
     let (mut machine, mut out, mut open) = (start(host, job, now), Outbox::default(), Vec::<LinkId>::new());
-    for ((micros, step), body) in steps.iter().flat_map(|piece| message::decode_head::<(u32, Step)>(piece)) {
+    for ((micros, step), body) in
+        steps.iter().flat_map(|piece| postcard::take_from_bytes::<(u32, Step)>(piece))
+    {
         now += Duration::from_micros(micros.into());
         match step {
             Step::Poll => drop(machine.poll(now, &mut out)),

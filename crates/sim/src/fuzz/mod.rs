@@ -8,6 +8,8 @@ mod machines;
 mod mutate;
 mod parsers;
 
+use reshuffle_wire::message::{self, Message};
+
 pub(crate) use self::machines::Step;
 pub use self::mutate::mutate;
 use crate::network::Host;
@@ -78,6 +80,11 @@ fn join(pieces: &Pieces) -> Vec<u8> {
 }
 
 /// A message without its length.
-pub(crate) fn body_of(value: &impl serde::Serialize) -> Vec<u8> {
-    reshuffle_wire::message::encode(value)[reshuffle_wire::message::LENGTH_BYTES..].to_vec()
+fn body_of(message: &impl Message) -> Vec<u8> {
+    message::encode(message)[message::LENGTH_BYTES..].to_vec()
+}
+
+/// A value in postcard's encoding, which steps, files and a relay's messages use.
+pub(crate) fn compact(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("writing to a Vec cannot fail")
 }

@@ -1,10 +1,15 @@
 //! Changes that know how numbers are encoded, so that a message mostly still parses and then lies.
 
-use super::{body_of, join, split};
+use reshuffle_wire::version::{self, HEADER_BYTES};
+use rmpv::Value;
+
+use super::{compact, join, split};
 use crate::dice::Dice;
 
 /// Beyond this, a piece is mostly payload.
 const FIELD_BYTES: usize = 160;
+/// Of the time and the [`Step`](super::Step) that may come before a message.
+const MAX_STEP_BYTES: usize = 7;
 
 pub fn mutate(input: &[u8], seed: u64) -> Vec<u8> {
     let (mut pieces, dice) = (split(input), &mut Dice::new(seed, "mutate"));
@@ -28,19 +33,74 @@ pub fn mutate(input: &[u8], seed: u64) -> Vec<u8> {
 }
 
 fn change(piece: &mut Vec<u8>, dice: &mut Dice) {
+    match control_message_in(piece) {
+        Some((start, mut message)) if !dice.one_in(6) => {
+            change_value(&mut message, dice);
+            piece.truncate(start);
+            rmpv::encode::write_value(piece, &message).expect("writing to a Vec cannot fail");
+        }
+        _ => change_bytes(piece, dice),
+    }
+}
+
+/// The MessagePack of the control message that ends the piece, if one does, and where that starts.
+fn control_message_in(piece: &[u8]) -> Option<(usize, Value)> {
+    (HEADER_BYTES..=MAX_STEP_BYTES + HEADER_BYTES).find_map(|start| {
+        let (before, mut rest) = piece.split_at_checked(start)?;
+        let has_header = before.ends_with(&version::NODES.header());
+        let message = has_header.then(|| rmpv::decode::read_value(&mut rest))?.ok()?;
+        rest.is_empty().then_some((start, message))
+    })
+}
+
+/// Changes one number, text or list somewhere inside the value.
+fn change_value(value: &mut Value, dice: &mut Dice) {
+    match value {
+        Value::Map(fields) if !fields.is_empty() => {
+            let at = dice.below(fields.len());
+            change_value(&mut fields[at].1, dice);
+        }
+        Value::Array(items) if !items.is_empty() => {
+            let at = dice.below(items.len());
+            match dice.below(8) {
+                0 => items.truncate(at),
+                1 => items.push(items[at].clone()),
+                _ => change_value(&mut items[at], dice),
+            }
+        }
+        Value::Array(items) => items.push(odd_integer(dice).into()),
+        Value::Boolean(flag) => *flag = !*flag,
+        Value::F64(number) => *number = odd_float(dice),
+        Value::String(_) => {
+            *value = dice.pick(&["", "w0", "w1", "guest", "Step", "Fill", "Everything"]).into()
+        }
+        _ if dice.one_in(12) => *value = Value::Nil,
+        _ => *value = odd_integer(dice).into(),
+    }
+}
+
+fn change_bytes(piece: &mut Vec<u8>, dice: &mut Dice) {
     let reach = if dice.one_in(8) { piece.len() } else { piece.len().min(FIELD_BYTES) };
     let at = dice.below(reach + 1);
     let number_bytes = piece[at..].iter().take_while(|&&byte| byte >= 0x80).count() + 1;
     let (old_bytes, new) = match dice.below(12) {
         0 => (1, vec![dice.any() as u8]),
         1 => (dice.below(8), Vec::new()),
-        2 => (8, body_of(&dice.pick(&[f64::NAN, f64::INFINITY, -1.0, 0.0, 1.0, 1e-300, 1e6, 1e300]))),
-        3..6 => (number_bytes, body_of(&dice.below(8))),
-        _ => {
-            let edge =
-                1_u64.checked_shl(dice.pick(&[5, 7, 10, 16, 31, 32, 32, 42, 62, 63, 64, 64])).unwrap_or(0);
-            (number_bytes, body_of(&edge.wrapping_sub(dice.within(0..3))))
-        }
+        2 => (8, compact(&odd_float(dice))),
+        _ => (number_bytes, compact(&odd_integer(dice))),
     };
     piece.splice(at..piece.len().min(at + old_bytes), new);
+}
+
+/// Small, or at the edge of a power of two.
+fn odd_integer(dice: &mut Dice) -> u64 {
+    if dice.one_in(3) {
+        return dice.within(0..8);
+    }
+    let edge = 1_u64.checked_shl(dice.pick(&[5, 7, 10, 16, 31, 32, 32, 42, 62, 63, 64, 64])).unwrap_or(0);
+    edge.wrapping_sub(dice.within(0..3))
+}
+
+fn odd_float(dice: &mut Dice) -> f64 {
+    dice.pick(&[f64::NAN, f64::INFINITY, -1.0, 0.0, 1.0, 1e-300, 1e6, 1e300])
 }

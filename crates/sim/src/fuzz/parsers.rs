@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
+use postcard::take_from_bytes;
 use reshuffle_corpus::{IndexOptions, Location, Manifest, Synthetic};
 use reshuffle_plan::{JobId, Label, Mask, SizeProfile};
 use reshuffle_store::{MemoryDisk, Snapshot, Store};
@@ -10,12 +11,12 @@ use reshuffle_wire::{
     control::{FromMaster, ToMaster},
     frame::{BlockId, frames},
     local::{Request, Response},
-    message::{decode, decode_head},
+    message::{Message, decode, decode_head},
     pool::Pool,
     relay::{FromRelay, ToRelay},
     repair::{Assembler, RepairMode, SentBlock},
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::Deserialize;
 use twox_hash::XxHash3_64;
 
 use super::{
@@ -27,7 +28,7 @@ use crate::network::Host;
 fn messages_to(host: Host) -> Pieces {
     let steps = machines::examples(host).concat();
     let bodies =
-        steps.iter().flat_map(|step| decode_head::<(u32, Step)>(step)).map(|(_, body)| body.to_vec());
+        steps.iter().flat_map(|step| take_from_bytes::<(u32, Step)>(step)).map(|(_, body)| body.to_vec());
     bodies.filter(|body| !body.is_empty()).collect()
 }
 
@@ -38,7 +39,7 @@ pub fn message_examples() -> Vec<Pieces> {
 }
 
 pub fn feed_message(body: &[u8]) {
-    fn survives_a_round_trip<T: Serialize + DeserializeOwned>(body: &[u8]) {
+    fn survives_a_round_trip<T: Message>(body: &[u8]) {
         let Ok((value, _)) = decode_head::<T>(body) else { return };
         let again = body_of(&value);
         assert_eq!(body_of(&decode::<T>(&again).expect("what we write, we can read")), again);
@@ -116,7 +117,7 @@ pub fn manifest_examples() -> Vec<Pieces> {
         let (rest, summary) = rest.split_at(rest.len() - u64::from_le_bytes(*length) as usize);
         let (magic, slots) = rest.split_at(MANIFEST_MAGIC_BYTES);
         let ((_, _, slot_bytes, _), _) =
-            decode_head::<SummaryHead>(&summary[CHECKSUM_BYTES..]).expect("a summary");
+            take_from_bytes::<SummaryHead>(&summary[CHECKSUM_BYTES..]).expect("a summary");
         let parts = slots.chunks(slot_bytes).chain([summary]).map(|part| part[CHECKSUM_BYTES..].to_vec());
         std::iter::once(magic.to_vec()).chain(parts).collect()
     };
@@ -125,13 +126,14 @@ pub fn manifest_examples() -> Vec<Pieces> {
 
 pub fn feed_manifest(pieces: &Pieces) {
     let [magic, slots @ .., summary] = &pieces[..] else { return };
-    let head = decode_head::<SummaryHead>(summary).map(|((_, _, slot_bytes, salt), _)| (slot_bytes, salt));
+    let head =
+        take_from_bytes::<SummaryHead>(summary).map(|((_, _, slot_bytes, salt), _)| (slot_bytes, salt));
     let (slot_bytes, salt) = head.unwrap_or_default();
     let sealed =
         |body: &[u8], seed| [&XxHash3_64::oneshot_with_seed(seed, body).to_le_bytes(), body].concat();
     let mut bytes = magic.clone();
     for (sample, slot) in (0..).zip(slots) {
-        let padding = decode_head::<ManifestSlot>(slot).map_or(0, |(_, padding)| padding.len());
+        let padding = take_from_bytes::<ManifestSlot>(slot).map_or(0, |(_, padding)| padding.len());
         let mut slot = sealed(&slot[..slot.len() - padding], salt.wrapping_add(sample));
         slot.resize(slot_bytes.min(1 << 14), 0);
         bytes.extend(slot);

@@ -14,7 +14,6 @@ use reshuffle_wire::{
     control::{FromMaster, JobState, Term, ToMaster},
     message,
 };
-use serde::de::DeserializeOwned;
 
 pub use self::link::LinkWatch;
 use self::{fence::Fence, master::MasterWatch, slices::Slices, worker::WorkerWatch};
@@ -159,6 +158,6 @@ impl Judge {
     }
 }
 
-fn read<T: DeserializeOwned>(body: &[u8]) -> T {
+fn read<T: message::Message>(body: &[u8]) -> T {
     message::decode(body).expect("nodes send only well-formed messages")
 }

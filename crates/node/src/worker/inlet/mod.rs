@@ -14,7 +14,7 @@ use reshuffle_plan::SampleId;
 use reshuffle_wire::{
     control::RelayAddress,
     frame::{BlockId, frames},
-    message::{self, Malformed},
+    message::{self, DecodeError, Malformed},
     relay::{FromRelay, MAX_FETCH_SAMPLES, ToRelay, Wanted},
     repair::Assembler,
 };
@@ -289,7 +289,7 @@ impl Inlet {
 }
 
 impl Feed {
-    fn receive(&mut self, now: Time, body: &[u8], shelf: &mut Shelf) -> Result<(), Malformed> {
+    fn receive(&mut self, now: Time, body: &[u8], shelf: &mut Shelf) -> Result<(), DecodeError> {
         let (question, number) = match message::decode_head(body)? {
             (FromRelay::Frames, tail) => {
                 self.consumed_bytes += body.len() as u64;
@@ -317,7 +317,7 @@ impl Feed {
                     .find(|question| question.number == number),
                 number,
             ),
-            _ => return Err(Malformed("message from a relay")),
+            _ => return Err(Malformed("message from a relay").into()),
         };
         if let Some(question) = question.filter(|question| question.number == number) {
             question.answered_at = Some(now);

@@ -1,0 +1,71 @@
+//! Prints the bytes and the CPU time of the commonest control messages of a job with 1,000 workers, beside
+//! those of postcard, which cannot gain fields.
+//!
+//! ```sh
+//! cargo run --release -p reshuffle-wire --example control_cost
+//! ```
+
+use std::{
+    hint::black_box,
+    time::{Duration, Instant},
+};
+
+use reshuffle_plan::{JobSpec, Membership, Needs, SchemeKind, SizeProfile, Stream};
+use reshuffle_wire::{
+    control::{Directive, FromMaster, Goal, GoalProgress, Order, Roster, ToMaster, WorkerReport},
+    message::{self, LENGTH_BYTES, Message},
+};
+use serde::{Serialize, de::DeserializeOwned};
+
+const SAMPLES: u32 = 18_000_000;
+
+fn main() {
+    let order = |order| FromMaster { term: 3, order };
+    let goal = Some(Goal { id: 400, epoch: 400, stream: Stream::Step });
+    let directive =
+        |roster| order(Order::Direct(Directive { roster, release: Some((400, 399, None)), goal }.into()));
+    let roster = Roster { version: 1, members: Membership::numbered(1000).unwrap(), removed: Vec::new() };
+    // Sizes from 10 kB to 10 MB.
+    let sizes = SizeProfile::of(1000, |sample| (1e4 * 1000_f64.powf(f64::from(sample) / 1000.0)) as u64);
+    let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [200; 32] };
+    let progress = GoalProgress { goal: 400, horizon: 1024, slice_samples: 18_000, ..Default::default() };
+    let report = WorkerReport { progress: Some(progress), store_identity: u64::MAX, ..Default::default() };
+    let wiped = Needs { lacks: (0..SAMPLES).step_by(500).collect(), ..Needs::NO_EXCEPTIONS };
+
+    println!("| message | bytes: postcard | ours | µs to encode and decode: postcard | ours |");
+    println!("|---|---|---|---|---|");
+    row("heartbeat to a worker", &order(Order::Alive));
+    row("release and next goal", &directive(None));
+    row("the same with 1,000 names", &directive(Some(roster)));
+    row("welcome, uneven sizes", &order(Order::Welcome { spec: spec.into(), link: Default::default() }));
+    row("a worker's report", &ToMaster::Worker(report));
+    row("a wiped worker's needs", &ToMaster::Needs { goal: 400, needs: wiped });
+}
+
+fn row<M: Message + Serialize + DeserializeOwned>(name: &str, message: &M) {
+    let postcard = || postcard::to_stdvec(black_box(message)).unwrap();
+    let ours = || message::encode(black_box(message));
+    println!(
+        "| {name} | {} | {} | {:.2} | {:.2} |",
+        LENGTH_BYTES + postcard().len(),
+        ours().len(),
+        microseconds(|| postcard::from_bytes::<M>(&postcard()).unwrap()),
+        microseconds(|| message::decode::<M>(&ours()[LENGTH_BYTES..]).unwrap()),
+    );
+}
+
+/// The median of three means.
+fn microseconds<T>(work: impl Fn() -> T) -> f64 {
+    let mut means = [(); 3].map(|()| {
+        let (started, mut rounds) = (Instant::now(), 0);
+        while started.elapsed() < Duration::from_millis(200) {
+            for _ in 0..100 {
+                black_box(work());
+            }
+            rounds += 100;
+        }
+        started.elapsed().as_secs_f64() * 1e6 / f64::from(rounds)
+    });
+    means.sort_by(f64::total_cmp);
+    means[1]
+}

@@ -1,0 +1,115 @@
+//! What a reader makes of messages from other releases.
+
+use reshuffle_plan::{JobId, Stream};
+use reshuffle_wire::{
+    control::{Directive, FromMaster, Goal, GoalProgress, Order, Role, ToMaster, WorkerReport},
+    frame::{BlockId, Cut, Frame, frames},
+    local::{Request, Response},
+    message::{self, DecodeError, LENGTH_BYTES, Malformed, Message},
+    relay::ToRelay,
+    version::{self, HEADER_BYTES, OtherVersion, Protocol},
+};
+use rmpv::Value;
+
+fn body_of(message: &impl Message) -> Vec<u8> {
+    message::encode(message)[LENGTH_BYTES..].to_vec()
+}
+
+/// The body of the message, after `change` has seen the fields of each of our structs in it.
+fn rewritten(message: &impl Message, change: &impl Fn(&mut Vec<(Value, Value)>)) -> Vec<u8> {
+    fn visit(value: &mut Value, change: &impl Fn(&mut Vec<(Value, Value)>)) {
+        match value {
+            Value::Array(items) => items.iter_mut().for_each(|item| visit(item, change)),
+            Value::Map(fields) => {
+                fields.iter_mut().for_each(|(_, field)| visit(field, change));
+                let first = fields[0].0.as_str().unwrap();
+                let (is_variant, is_duration) = (first.starts_with(char::is_uppercase), first == "secs");
+                if !is_variant && !is_duration {
+                    change(fields);
+                }
+            }
+            _ => {}
+        }
+    }
+    let mut body = body_of(message);
+    let mut value = rmpv::decode::read_value(&mut &body.split_off(HEADER_BYTES)[..]).unwrap();
+    visit(&mut value, change);
+    rmpv::encode::write_value(&mut body, &value).unwrap();
+    body
+}
+
+fn hello() -> ToMaster {
+    let role = Role::Relay { address: "head:1".into() }.into();
+    ToMaster::Hello { term_seen: 3, name: "r0".into(), incarnation: 7, role }
+}
+
+fn report() -> WorkerReport {
+    let progress = Some(GoalProgress { goal: 9, held_samples: 5, ..Default::default() });
+    WorkerReport { asking: Some(4), progress, ..Default::default() }
+}
+
+fn directive() -> FromMaster {
+    let goal = Some(Goal { id: 2, epoch: 3, stream: Stream::Fill });
+    FromMaster { term: 1, order: Order::Direct(Directive { roster: None, release: None, goal }.into()) }
+}
+
+#[test]
+fn a_reader_skips_the_fields_that_a_later_release_adds_at_any_depth() {
+    let add_fields = |fields: &mut Vec<(Value, Value)>| {
+        let list = Value::Array(vec![1.5.into(), Value::Nil, Value::Binary(vec![1, 2])]);
+        fields.insert(0, ("added_first".into(), Value::Map(vec![("list".into(), list)])));
+        fields.push(("added_last".into(), "text".into()));
+    };
+    for message in [hello(), ToMaster::Worker(report())] {
+        assert_eq!(message::decode(&rewritten(&message, &add_fields)), Ok(message));
+    }
+    assert_eq!(message::decode(&rewritten(&directive(), &add_fields)), Ok(directive()));
+}
+
+#[test]
+fn a_reader_does_without_an_optional_field_that_an_earlier_release_lacks() {
+    let without = |name: &str| {
+        let message = ToMaster::Worker(report());
+        message::decode(&rewritten(&message, &|fields| fields.retain(|(key, _)| key.as_str() != Some(name))))
+    };
+    assert_eq!(without("asking"), Ok(ToMaster::Worker(WorkerReport { asking: None, ..report() })));
+    assert_eq!(without("release_serial"), Err(Malformed("message").into()));
+}
+
+#[test]
+fn an_unknown_field_cannot_exhaust_the_stack() {
+    // A map of one field, `x`, which holds a million lists or maps inside each other.
+    for opening in [&b"\x91"[..], b"\x81\x00"] {
+        let body = [&version::NODES.header()[..], b"\x81\xa1x", &opening.repeat(1_000_000), &[0]].concat();
+        assert_eq!(message::decode::<FromMaster>(&body), Err(Malformed("message").into()));
+    }
+}
+
+#[test]
+fn another_version_is_recognised_whatever_follows_it() {
+    fn check<M: Message + PartialEq + std::fmt::Debug>(message: M, ours: Protocol) {
+        let mut body = body_of(&message);
+        assert_eq!(body[..HEADER_BYTES], [0, ours.version]);
+        assert_eq!(message::decode(&body), Ok(message));
+        body[1] += 1;
+        let other = OtherVersion { ours, theirs: Some(ours.version + 1) };
+        for body in [&body[..], &body[..HEADER_BYTES]] {
+            assert_eq!(message::decode::<M>(body), Err(other.into()));
+        }
+    }
+    check(hello(), version::NODES);
+    check(directive(), version::NODES);
+    check(ToRelay::hello_worker(JobId([1; 16]), "w0".into()), version::NODES);
+    check(ToRelay::hello_sender(JobId([1; 16]), 7), version::NODES);
+    check(Request::Identify, version::TRAINERS);
+    check(Response::Entries(Vec::new()), version::TRAINERS);
+}
+
+#[test]
+fn a_frame_of_another_version_is_not_taken_for_a_damaged_one() {
+    let mut bytes = Vec::new();
+    Frame::write(&mut bytes, BlockId::default(), Cut::of(3), 0, b"abc");
+    bytes[0] += 1;
+    let outcomes: Vec<_> = frames(&bytes).collect();
+    assert!(matches!(outcomes[..], [Err(DecodeError::OtherVersion(other))] if other.ours == version::FRAMES));
+}
