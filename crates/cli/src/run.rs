@@ -1,11 +1,12 @@
 //! The `RUN` argument: the folder of `reshuffle up`, a master's own folder, or masters' addresses.
 
 use std::{
+    io::ErrorKind,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use reshuffle_shell::{
     ledger::FileLedger,
     operator::{self, OperatorError},
@@ -45,7 +46,7 @@ impl Run {
 
     /// From the master if it answers, and else from the record that it left.
     pub fn status(&self) -> Result<Status> {
-        let recorded = self.recorded_status();
+        let recorded = self.recorded_status()?;
         // The port of a job that has stopped may since have gone to another.
         let is_ours = |live: &Status| recorded.as_ref().is_none_or(|recorded| recorded.spec == live.spec);
         match self.try_to_ask(&ToMaster::AskStatus)? {
@@ -54,11 +55,21 @@ impl Run {
         }
     }
 
-    pub fn recorded_status(&self) -> Option<Status> {
-        let records = self.master_dirs().into_iter().filter_map(|dir| FileLedger::read(&dir).ok()?);
-        records
-            .max_by_key(|record| (record.state.serial(), record.state.roster.version, record.term))
-            .map(|record| record.status())
+    /// From the newest record that a master has left. Fails only on a record of another version.
+    pub fn recorded_status(&self) -> Result<Option<Status>> {
+        let mut records = Vec::new();
+        for dir in self.master_dirs() {
+            match FileLedger::read(&dir) {
+                Err(error) if error.kind() == ErrorKind::Unsupported => {
+                    bail!("cannot use the job record in {}: {error}", dir.display());
+                }
+                outcome => records.extend(outcome.ok().flatten()),
+            }
+        }
+        let newest = records
+            .iter()
+            .max_by_key(|record| (record.state.serial(), record.state.roster.version, record.term));
+        Ok(newest.map(|record| record.status()))
     }
 
     fn master_dirs(&self) -> Vec<PathBuf> {

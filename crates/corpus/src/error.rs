@@ -8,7 +8,7 @@ use std::{
 
 use reshuffle_plan::SampleId;
 
-use crate::key::printable;
+use crate::{key::printable, manifest::VERSION};
 
 /// `name` is always the full, printable path or URL of a file or object.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +35,14 @@ pub enum CorpusError {
 
     #[error("manifest {} {problem}; delete it and run `reshuffle index` on the corpus", shown(path))]
     BadManifest { path: PathBuf, problem: String },
+
+    /// A manifest or a checkpoint. It may stand for days of hashing, so it is never replaced unasked.
+    #[error(
+        "{} has version {} of its format, and this program reads version {}; install the version of \
+         reshuffle that wrote it, or delete it to index the corpus again",
+        shown(path), found.escape_ascii(), VERSION.escape_ascii()
+    )]
+    OtherVersion { path: PathBuf, found: u8 },
 
     /// The selections are given as flags.
     #[error(

@@ -54,10 +54,13 @@ impl Location {
 }
 
 /// Where `reshuffle index` leaves a corpus's manifest, and where a job looks for it. Each selection has
-/// its own, so that jobs with different ones can share a cache.
+/// its own, and so has each version of the format, so that jobs with different ones can share a cache.
 pub fn default_manifest_path(location: &Location, selection: &Selection) -> PathBuf {
     let mut hasher = blake3::Hasher::new();
-    hasher.update(location.absolute().to_string().as_bytes()).update(&selection.identity());
+    hasher
+        .update(location.absolute().to_string().as_bytes())
+        .update(&selection.identity())
+        .update(&[crate::manifest::VERSION]);
     if let Location::S3(_) = location {
         // Two stores may each have a bucket of this name.
         for variable in ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"] {

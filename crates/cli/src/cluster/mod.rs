@@ -39,6 +39,8 @@ use crate::{
     logging, settings,
 };
 
+/// Of `cluster.json`. It rises when a field is removed or changes its meaning.
+const DESCRIPTION_VERSION: u64 = 1;
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 const ASK_IF_BLOCKED_EVERY: Duration = Duration::from_secs(2);
 const ASK_WITHIN: Duration = Duration::from_secs(5);
@@ -65,6 +67,7 @@ impl Cluster {
         }
         masters::check_election(nodes)?;
         let folder = RunFolder::claim(dir)?;
+        let workers_before = workers_of_last_run(&folder)?;
         let manifest = folder.index(corpus)?;
         check_disk(&manifest, nodes)?;
         let key_bytes = KeyBytes::of(&manifest.some_keys()?);
@@ -88,7 +91,6 @@ impl Cluster {
         if !host::ignores_signal(SIGHUP) {
             signal_hook::flag::register(SIGHUP, cluster.interrupted.clone())?;
         }
-        let workers_before = cluster.workers_of_last_run();
         let description_before = fs::read(cluster.folder.description());
         _ = fs::remove_file(cluster.folder.description());
 
@@ -223,18 +225,28 @@ impl Cluster {
 
     /// Written whole under another name first, so that whoever polls for it never reads half.
     fn describe(&self) -> Result<()> {
-        let description = serde_json::json!({ "nodes": self.nodes().collect::<Vec<_>>() });
+        let description =
+            serde_json::json!({ "version": DESCRIPTION_VERSION, "nodes": self.nodes().collect::<Vec<_>>() });
         let (path, next) = (self.folder.description(), self.folder.description().with_extension("next"));
         fs::write(&next, serde_json::to_vec_pretty(&description)?)
             .and_then(|()| fs::rename(&next, &path))
             .with_context(|| format!("cannot write {}", path.display()))
     }
+}
 
-    fn workers_of_last_run(&self) -> Option<usize> {
-        let last: serde_json::Value =
-            serde_json::from_slice(&fs::read(self.folder.description()).ok()?).ok()?;
-        Some(last["nodes"].as_array()?.iter().filter(|node| node["role"] == "worker").count())
+/// From the folder's `cluster.json`, if it has a readable one. Fails if another version of the program wrote it.
+fn workers_of_last_run(folder: &RunFolder) -> Result<Option<usize>> {
+    let path = folder.description();
+    let json = fs::read(&path).unwrap_or_default();
+    let last: serde_json::Value = serde_json::from_slice(&json).unwrap_or_default();
+    if let Some(version) = last["version"].as_u64().filter(|&version| version != DESCRIPTION_VERSION) {
+        bail!(
+            "{} has version {version}, and this program reads version {DESCRIPTION_VERSION}; \
+             install the version of reshuffle that wrote it, or give another --dir",
+            path.display()
+        );
     }
+    Ok(last["nodes"].as_array().map(|nodes| nodes.iter().filter(|node| node["role"] == "worker").count()))
 }
 
 impl Drop for Cluster {

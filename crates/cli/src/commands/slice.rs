@@ -28,7 +28,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let status = args.run.recorded_status().map_or_else(|| args.run.status(), Ok)?;
+    let status = args.run.recorded_status()?.map_or_else(|| args.run.status(), Ok)?;
     let path = args.manifest.unwrap_or_else(|| status.corpus.manifest.into());
     let manifest = Manifest::open(&path)?;
     ensure!(

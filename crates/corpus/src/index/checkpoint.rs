@@ -1,6 +1,7 @@
 //! A log of the files hashed so far, from which an interrupted run resumes.
 //!
-//! Each record is a length and a sealed [`Hashed`]. It is never synced: a lost or torn tail is hashed again.
+//! After a magic line and the version, each record is a length and a sealed [`Hashed`]. The log is never
+//! synced: a lost or torn tail is hashed again.
 
 use std::{
     fs,
@@ -11,8 +12,10 @@ use std::{
 use super::files::Hashed;
 use crate::{
     CorpusError,
-    manifest::{beside, seal, unseal},
+    manifest::{VERSION, beside, seal, unseal},
 };
+
+const MAGIC: &[u8; 21] = b"reshuffle checkpoint\n";
 
 pub struct Checkpoint {
     path: PathBuf,
@@ -25,7 +28,19 @@ impl Checkpoint {
         let path = beside(manifest_path, ".checkpoint");
         let file = fs::File::options().read(true).append(true).create(true).open(&path);
         let file = file.map_err(CorpusError::writing(&path))?;
-        let (mut reader, mut good_bytes) = (BufReader::new(&file), 0);
+        let mut reader = BufReader::new(&file);
+        match read_version(&mut reader) {
+            Some(VERSION) => {}
+            Some(found) => return Err(CorpusError::OtherVersion { path, found }),
+            None => {
+                let header = [&MAGIC[..], &[VERSION]].concat();
+                file.set_len(0)
+                    .and_then(|()| (&file).write_all(&header))
+                    .map_err(CorpusError::writing(&path))?;
+                return Ok(Self { path, file });
+            }
+        }
+        let mut good_bytes = MAGIC.len() as u64 + 1;
         while let Some((hashed, bytes)) = read_record(&mut reader) {
             logged(hashed);
             good_bytes += bytes;
@@ -45,6 +60,13 @@ impl Checkpoint {
         // A log left behind is harmless: a record is only used while its file's stamp still matches.
         let _ = fs::remove_file(self.path);
     }
+}
+
+/// Returns nothing if the log is empty, or its start is torn.
+fn read_version(reader: &mut impl Read) -> Option<u8> {
+    let mut header = [0; MAGIC.len() + 1];
+    reader.read_exact(&mut header).ok()?;
+    header.strip_prefix(MAGIC).map(|version| version[0])
 }
 
 fn read_record(reader: &mut impl Read) -> Option<(Hashed, u64)> {

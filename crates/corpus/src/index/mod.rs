@@ -63,7 +63,8 @@ pub fn index(
     }
 }
 
-/// A damaged manifest counts as none, since all of it can be made again. Someone else's file does not.
+/// A damaged manifest counts as none, since all of it can be made again. Someone else's file does not,
+/// nor does one of another version.
 fn existing(path: &Path) -> Result<Option<Manifest>, CorpusError> {
     match path.exists().then(|| Manifest::open(path)).transpose() {
         Err(CorpusError::BadManifest { problem, .. }) => {

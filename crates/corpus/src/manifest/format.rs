@@ -16,8 +16,10 @@ use crate::{
     source::{File, Stamp},
 };
 
-/// The last byte is the format's version.
+/// The last byte is the format's version, as a digit.
 pub const MAGIC: &[u8; 20] = b"reshuffle manifest\n2";
+/// Of the manifest and of the checkpoint, which holds the same entries.
+pub const VERSION: u8 = MAGIC[MAGIC.len() - 1];
 pub const MAX_SUMMARY_BYTES: u64 = 64 << 20;
 pub const MAX_ENTRY_BYTES: usize = 2 * Label::MAX_KEY_BYTES;
 /// Room for a sealed [`Slot::Spilled`].

@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-pub(crate) use format::{Entry, Origin, Place, seal, unseal};
+pub(crate) use format::{Entry, Origin, Place, VERSION, seal, unseal};
 use format::{
     MAGIC, MAX_ENTRY_BYTES, MAX_SUMMARY_BYTES, MIN_SLOT_BYTES, Slot, Summary, slot_offset, slot_seed,
 };
@@ -53,7 +53,7 @@ impl Manifest {
         }
         let bad = |problem: &str| CorpusError::BadManifest { path: path.into(), problem: problem.into() };
         if magic != *MAGIC {
-            return Err(bad("was written by another version of reshuffle"));
+            return Err(CorpusError::OtherVersion { path: path.into(), found: magic[version] });
         }
         let summary = read_summary(&file).ok_or_else(|| bad("is damaged or cut short"))?;
         Ok(Self(Arc::new(Opened { path: path.into(), file, summary })))

@@ -11,7 +11,10 @@ use std::{
 use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_node::master::{Ledger, Record};
 
-use super::twins::{self, Twins};
+use super::{
+    format::{self, RecordError},
+    twins::{self, Twins},
+};
 
 const RECORD: &str = "job.json";
 const NEXT_RECORD: &str = "job.json.next";
@@ -56,19 +59,17 @@ impl FileLedger {
         }
     }
 
-    /// Takes no lock.
+    /// Reads the record without taking the lock. The error's kind is `InvalidData` if the record is damaged,
+    /// and `Unsupported` if it has another version.
     pub fn read(dir: &Path) -> io::Result<Option<Record>> {
         let text = match twins::read(&dir.join(RECORD)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
-        let invalid = |cause: String| io::Error::new(io::ErrorKind::InvalidData, cause);
-        let record: Record = serde_json::from_slice(&text).map_err(|error| invalid(error.to_string()))?;
-        if record.state.spec.is_valid() {
-            Ok(Some(record))
-        } else {
-            Err(invalid("its settings are impossible".into()))
-        }
+        format::decode(&text).map(Some).map_err(|error| match error {
+            RecordError::Damaged(_) => io::Error::new(io::ErrorKind::InvalidData, error),
+            RecordError::OtherVersion(_) => io::Error::new(io::ErrorKind::Unsupported, error),
+        })
     }
 
     /// Lets commands that are given the folder find its master.
@@ -92,7 +93,7 @@ impl FileLedger {
         if !self.files.folder.is_at(&self.dir)? {
             return Err(io::Error::other("the folder was replaced under this master"));
         }
-        self.files.replace(&serde_json::to_vec(record)?)
+        self.files.replace(&format::encode(record))
     }
 }
 

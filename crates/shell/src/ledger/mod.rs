@@ -2,6 +2,7 @@
 
 pub mod etcd;
 mod file;
+mod format;
 mod twins;
 
 pub use file::FileLedger;

@@ -12,7 +12,8 @@ use reshuffle_plan::JobSpec;
 use super::{
     ANSWER_WITHIN, Etcd, EtcdLedger, FileLedger,
     lease::{LEASE, Lease},
-    mirror, parts,
+    mirror,
+    parts::{self, Parts},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -40,7 +41,7 @@ impl Candidate {
         Self { etcd, name, spec, folder, led_last: false, vacant_since: None, mirrored_at: None }
     }
 
-    /// Waits for as long as it takes, etcd's outages included. Fails only on another job's record.
+    /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another job or version.
     pub fn win(&mut self) -> Result<Victory, Exit> {
         self.newest(None)?;
         let mut logged = String::new();
@@ -79,7 +80,7 @@ impl Candidate {
         }
         lease.renew_soon();
         let stored = self.etcd.read().map_err(Exit::Deposed)?;
-        let found = self.newest(parts::join(&stored))?;
+        let found = self.newest(self.join(&stored)?)?;
         let (etcd, mirror) = (self.etcd.clone(), self.folder.clone());
         Ok(Some(Victory { ledger: EtcdLedger { etcd, lease: lease.clone(), stored, mirror }, lease, found }))
     }
@@ -102,7 +103,13 @@ impl Candidate {
     }
 
     fn shared(&self) -> Result<Option<Record>, Exit> {
-        self.etcd.read().map(|stored| parts::join(&stored)).map_err(Exit::Deposed)
+        self.join(&self.etcd.read().map_err(Exit::Deposed)?)
+    }
+
+    fn join(&self, stored: &Parts) -> Result<Option<Record>, Exit> {
+        let keys = &self.etcd.record_prefix;
+        parts::join(stored)
+            .map_err(|error| Exit::Fatal(format!("cannot use the job record in etcd at {keys}: {error}")))
     }
 
     fn own(&self) -> Option<Record> {

@@ -8,6 +8,9 @@ use reshuffle_plan::Epoch;
 use reshuffle_wire::{control::Release, status::JobEvent};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::ledger::format::{self, RecordError};
+
+/// The rest of the record, and the version of all its keys.
 const JOB: &str = "job";
 const RELEASE: &str = "release";
 const RELEASED_MEMBERS: &str = "released-members";
@@ -36,7 +39,7 @@ pub fn split(record: &Record) -> Parts {
     let (numbers, members) = job.state.release.take().map(apart).unzip();
     parts.insert(RELEASE.into(), json(&numbers));
     parts.insert(RELEASED_MEMBERS.into(), json(&members));
-    parts.insert(JOB.into(), json(&job));
+    parts.insert(JOB.into(), format::encode(&job));
     parts
 }
 
@@ -44,9 +47,17 @@ fn json(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("a record is plain data")
 }
 
-/// A damaged record counts as lost, since the masters' copies and the workers can restore it.
-pub fn join(parts: &Parts) -> Option<Record> {
-    let mut record: Record = serde_json::from_slice(parts.get(JOB)?).ok()?;
+/// Puts the record together again. A damaged one counts as lost, since the masters' copies and the workers
+/// can restore it. Fails only on a record of another version.
+pub fn join(parts: &Parts) -> Result<Option<Record>, RecordError> {
+    match parts.get(JOB).map(|job| format::decode(job)) {
+        Some(Ok(job)) => Ok(with_other_parts(job, parts)),
+        Some(Err(other @ RecordError::OtherVersion(_))) => Err(other),
+        Some(Err(RecordError::Damaged(_))) | None => Ok(None),
+    }
+}
+
+fn with_other_parts(mut record: Record, parts: &Parts) -> Option<Record> {
     if let Some(Numbers { serial, epoch }) = serde_json::from_slice(parts.get(RELEASE)?).ok()? {
         let members = serde_json::from_slice(parts.get(RELEASED_MEMBERS)?).ok()?;
         record.state.release = Some(Release { serial, epoch, members });
@@ -55,7 +66,7 @@ pub fn join(parts: &Parts) -> Option<Record> {
     record.epochs = series(parts, EPOCHS).collect();
     // A long save that was cut short may have left the figures of a release that never was.
     record.epochs.retain(|figures| figures.serial <= record.state.serial());
-    record.state.spec.is_valid().then_some(record)
+    Some(record)
 }
 
 fn series<T: DeserializeOwned>(parts: &Parts, prefix: &str) -> impl Iterator<Item = T> {
@@ -104,7 +115,7 @@ mod tests {
         let mut jumping = record_at(3);
         jumping.state.turn_to(90);
         for record in [record_at(0), record_at(1), record_at(550), jumping] {
-            assert_eq!(join(&split(&record)), Some(record));
+            assert_eq!(join(&split(&record)), Ok(Some(record)));
         }
     }
 

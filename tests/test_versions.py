@@ -1,0 +1,139 @@
+"""What another release wrote or says gets one clear line, and is never taken for damage."""
+
+import json
+import socket
+import struct
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import reshuffle
+from cluster import PATIENCE_S, assert_whole, wait_until
+from etcd_server import Etcd
+
+# A message of version 99, whose rest no present release can decode.
+FROM_THE_FUTURE = struct.pack("<I", 5) + bytes([0, 99, 0xC1, 0xC1, 0xC1])
+
+
+def refusal(*argv):
+    done = subprocess.run(list(map(str, argv)), capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 2, done.stderr
+    return done.stderr.splitlines()[-1]
+
+
+def answer_from_the_future(listener):
+    listener.settimeout(PATIENCE_S)
+    with listener.accept()[0] as link:
+        # A caller that only checks that somebody listens says nothing.
+        if link.recv(1 << 16):
+            link.sendall(FROM_THE_FUTURE)
+            return True
+    return False
+
+
+def call_from_the_future(link):
+    """Returns all that comes back until the other end hangs up."""
+    with link:
+        link.settimeout(PATIENCE_S)
+        link.sendall(FROM_THE_FUTURE)
+        return b"".join(iter(lambda: link.recv(1 << 16), b""))
+
+
+def host_and_port(address):
+    host, port = address.split(":")
+    return host, int(port)
+
+
+def log_of(cluster, name):
+    return (cluster.run / "logs" / f"{name}.log").read_text()
+
+
+def test_nodes_say_that_a_master_has_another_version_and_wait_for_theirs(up, corpus):
+    cluster = up(2)
+    cluster.epoch(0)
+    cluster.kill("m0")
+    with socket.create_server(host_and_port(cluster.nodes["m0"]["address"])) as master:
+
+        def all_have_said_so():
+            answer_from_the_future(master)
+            return all("version 99" in log_of(cluster, name) for name in ("r0", "s0", "w0", "w1"))
+
+        wait_until(all_have_said_so, "every node has named the version")
+    cluster.restart("m0")
+    assert_whole(cluster.epoch(1), corpus)
+
+
+def test_status_says_that_a_master_has_another_version():
+    with socket.create_server(("127.0.0.1", 0)) as master, ThreadPoolExecutor() as threads:
+        threads.submit(answer_from_the_future, master)
+        line = refusal("reshuffle", "status", f"127.0.0.1:{master.getsockname()[1]}")
+    assert "version 99 of the nodes' protocol" in line
+
+
+def test_callers_of_another_version_are_told_ours_and_disturb_nobody(up, corpus):
+    cluster = up(2)
+    master = socket.create_connection(host_and_port(cluster.nodes["m0"]["address"]))
+    assert b"version 99 of the nodes' protocol" in call_from_the_future(master)
+    worker = socket.socket(socket.AF_UNIX)
+    worker.connect(cluster.socket("w0"))
+    assert b"version 99 of the trainers' protocol" in call_from_the_future(worker)
+    assert_whole(cluster.epoch(0), corpus)
+
+
+def test_a_trainer_says_that_its_worker_has_another_version(tmp_path):
+    path = str(tmp_path / "worker.sock")
+    with socket.create_server(path, family=socket.AF_UNIX) as worker, ThreadPoolExecutor() as threads:
+        threads.submit(wait_until, lambda: answer_from_the_future(worker), "the trainer has asked")
+        with pytest.raises(reshuffle.Error, match="version 99 of the trainers' protocol"):
+            reshuffle.connect(path).epoch(0, PATIENCE_S)
+
+
+@pytest.mark.parametrize("version", [99, None])
+def test_a_job_record_of_another_version_is_refused_and_left_as_it_is(up, version):
+    cluster = up(2)
+    cluster.epoch(0)
+    cluster.stop()
+    path = cluster.run / "masters/m0/job.json"
+    record = json.loads(path.read_text())
+    assert record.pop("version") == 1
+    text = json.dumps({"version": version, "shape": "new"} if version else record)
+    path.write_text(text)
+    for argv in (cluster.nodes["m0"]["argv"], ["reshuffle", "status", cluster.run]):
+        assert f"has version {version or 0} of the record's format" in refusal(*argv)
+    assert path.read_text() == text
+
+
+def test_a_job_record_of_another_version_in_etcd_is_refused_and_left_as_it_is(up, tmp_path):
+    etcd = Etcd(tmp_path / "etcd")
+    try:
+        cluster = up(2, "--etcd", etcd.url)
+        cluster.epoch(0)
+        cluster.stop()
+        assert json.loads(etcd.value("/record/job"))["version"] == 1
+        (key,) = (key for key in etcd.list_keys() if key.endswith("/record/job"))
+        etcd.ctl("put", key, '{"version": 99}')
+        assert "has version 99 of the record's format" in refusal(*cluster.nodes["m0"]["argv"])
+        assert etcd.value("/record/job") == '{"version": 99}'
+    finally:
+        etcd.kill()
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("cluster.json", b'{"version": 9}'),
+        ("manifest", b"reshuffle manifest\n9 and so on"),
+        ("manifest.checkpoint", b"reshuffle checkpoint\n9 and so on"),
+    ],
+)
+def test_up_refuses_a_file_of_another_version_and_leaves_it_as_it_is(up, tmp_path, name, content):
+    cluster = up(2)
+    cluster.stop()
+    assert json.loads((cluster.run / "cluster.json").read_text())["version"] == 1
+    (cluster.run / "manifest").unlink()
+    path = cluster.run / name
+    path.write_bytes(content)
+    line = refusal("reshuffle", "up", "--corpus", tmp_path / "corpus", "--dir", cluster.run, "--workers", 2)
+    assert f"{path} has version 9" in line
+    assert path.read_bytes() == content
