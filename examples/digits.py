@@ -13,7 +13,7 @@ from sklearn.datasets import load_digits
 HOLD_OUT_EVERY = 6
 
 
-def add(shard, name, data):
+def add_entry(shard, name, data):
     entry = tarfile.TarInfo(name)
     entry.size = len(data)
     shard.addfile(entry, io.BytesIO(data))
@@ -27,8 +27,8 @@ def main(folder):
         with tarfile.open(folder / f"train/{digit}.tar", "w") as shard:
             for number, (image, label) in enumerate(zip(images, labels, strict=True)):
                 if label == digit and number % HOLD_OUT_EVERY:
-                    add(shard, f"{number}.pixels", image.tobytes())
-                    add(shard, f"{number}.cls", str(label).encode())
+                    add_entry(shard, f"{number}.pixels", image.tobytes())
+                    add_entry(shard, f"{number}.cls", str(label).encode())
     held_out = zip(images[::HOLD_OUT_EVERY], labels[::HOLD_OUT_EVERY], strict=True)
     (folder / "held-out.txt").write_text(
         "".join(f"{label} {image.tobytes().hex()}\n" for image, label in held_out)

@@ -1,4 +1,4 @@
-"""DDP on the digits, through reshuffle. Resumes mid-epoch, and with --elastic outlives a machine.
+"""DDP on the digits, through reshuffle. Resumes mid-epoch, and with --elastic survives a lost machine.
 
 Run it under torchrun, with $RESHUFFLE_SOCKET naming each machine's worker; docs/pytorch.md has the commands.
 The lines that reshuffle needs are marked.
@@ -35,18 +35,19 @@ def accuracy(model, held_out):
     return (guesses == torch.tensor([int(label) for label, _ in rows])).float().mean().item()
 
 
-def report(line):
+def log(line):
     if dist.get_rank() == 0:
         print(line, flush=True)
 
 
 def save(path, model, optimizer, data_state):
+    """Writes a temporary file and renames it, so that a kill never leaves half a checkpoint."""
     if dist.get_rank() == 0:
-        unfinished = path.with_suffix(".new")
+        temporary = path.with_suffix(".new")
         torch.save(
-            {"model": model.state_dict(), "optimizer": optimizer.state_dict(), "data": data_state}, unfinished
+            {"model": model.state_dict(), "optimizer": optimizer.state_dict(), "data": data_state}, temporary
         )
-        unfinished.replace(path)
+        temporary.replace(path)
 
 
 def train(options):
@@ -64,19 +65,19 @@ def train(options):
         dataset.load_state_dict(saved["data"])  # reshuffle
         first_epoch = saved["data"]["resume_at"]
 
-    parallel = nn.parallel.DistributedDataParallel(model)
+    ddp_model = nn.parallel.DistributedDataParallel(model)
     for epoch in range(first_epoch, options.epochs):
         dataset.set_epoch(epoch, members=dataset.group_workers if options.elastic else None)  # reshuffle
-        report(f"epoch {epoch}: {len(dataset)} samples a rank, on {' '.join(dataset.part.members)}")
+        log(f"epoch {epoch}: {len(dataset)} samples a rank, on {' '.join(dataset.part.members)}")
         for step, (images, labels) in enumerate(loader, 1):
             optimizer.zero_grad()
-            nn.functional.cross_entropy(parallel(images), labels).backward()
+            nn.functional.cross_entropy(ddp_model(images), labels).backward()
             optimizer.step()
             time.sleep(options.step_s)
             if step % SAVE_EVERY_STEPS == 0 or step == len(loader):
                 save(options.checkpoint, model, optimizer, dataset.state_dict(step * BATCH))  # reshuffle
-                report(f"epoch {epoch}: saved after step {step}")
-    report(f"accuracy {accuracy(model, options.digits / 'held-out.txt'):.3f}")
+                log(f"epoch {epoch}: saved after step {step}")
+    log(f"accuracy {accuracy(model, options.digits / 'held-out.txt'):.3f}")
 
 
 def main():

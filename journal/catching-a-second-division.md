@@ -39,7 +39,7 @@ half every other time.
 So we count passes. PyTorch makes a new fetcher for each, also in persistent processes, and that object names the pass.
 The first loader process can tell from its own count how many batches the trainer has taken. Up to three are a peek, and
 are not counted. A longer pass raises if earlier ones read over half of the epoch. That takes one shared number with one
-writer. The number carries the serial of the `set_epoch` that it belongs to, because a persistent process may still be
+writer. The number carries the generation of the `set_epoch` that it belongs to, because a persistent process may still be
 reading for an abandoned pass when the next epoch begins.
 
 Reads with no loader have no fetcher. They count as one pass for each length of the dataset, of which half is a peek.

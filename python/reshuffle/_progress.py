@@ -1,4 +1,4 @@
-"""Telling the user why a trainer waits."""
+"""Shows the user what a trainer is waiting for."""
 
 import logging
 import shutil
@@ -8,13 +8,13 @@ from dataclasses import dataclass
 
 log = logging.getLogger("reshuffle")
 
-QUIET_S = 1.0
+SHOW_AFTER_S = 1.0
 LOG_EVERY_S = 30.0
 
 
 @dataclass(frozen=True)
 class Progress:
-    """How a wait for an epoch stands."""
+    """How far a wait for an epoch has come."""
 
     epoch: int
     waited_s: float
@@ -28,17 +28,17 @@ class Progress:
         return f"epoch {self.epoch}: {held}waiting {self.waited_s:.0f} s for {self.waiting_for}"
 
 
-class Display:
-    """One line, redrawn, on a terminal. Elsewhere a log record now and then, so that no stall is silent."""
+class ProgressDisplay:
+    """Redraws one line on a terminal, and elsewhere logs now and then, so that no stall is silent."""
 
     def __init__(self) -> None:
-        self._terminal = sys.stderr is not None and sys.stderr.isatty()
+        self._is_terminal = sys.stderr is not None and sys.stderr.isatty()
         self._line = ""
         self._logged_at = time.monotonic()
 
     def show(self, progress: Progress) -> None:
-        if self._terminal:
-            if progress.waited_s >= QUIET_S:
+        if self._is_terminal:
+            if progress.waited_s >= SHOW_AFTER_S:
                 self._draw(f"reshuffle: {progress}"[: shutil.get_terminal_size().columns - 1])
         elif time.monotonic() - self._logged_at >= LOG_EVERY_S:
             self._logged_at = time.monotonic()

@@ -11,19 +11,22 @@ from reshuffle import _native
 
 T = TypeVar("T")
 
-_live: weakref.WeakSet[_native.Slice] = weakref.WeakSet()
+_open_slices: weakref.WeakSet[_native.Slice] = weakref.WeakSet()
 
 
 def _close_inherited_files() -> None:
-    """Or an idle child would keep the room of a wiped worker's data file, which the worker then needs."""
-    for native in list(_live):
+    """Closes the worker's data file in a forked child, which reopens it if it reads.
+
+    An idle child would otherwise keep a deleted file's disk space, which a wiped worker then needs.
+    """
+    for native in list(_open_slices):
         native.close_files()
 
 
 os.register_at_fork(after_in_child=_close_inherited_files)
 
 
-class _ByPosition(Sequence[T]):
+class _LazySequence(Sequence[T]):
     """Indexes as a list does, but fetches each item only when asked."""
 
     def __init__(self, native: _native.Slice) -> None:
@@ -54,7 +57,7 @@ class _ByPosition(Sequence[T]):
         return self._fetch(self._position(index))
 
 
-class Keys(_ByPosition[str]):
+class Keys(_LazySequence[str]):
     """A slice's keys. Compares equal to a list of the same keys, and pickles as one."""
 
     def _fetch(self, position: int) -> str:
@@ -70,7 +73,7 @@ class Keys(_ByPosition[str]):
         return repr(list(self))
 
 
-class Slice(_ByPosition[bytes]):
+class Slice(_LazySequence[bytes]):
     """One epoch's samples in training order. `part[i]` is a sample's bytes, checked against its hash.
 
     A slice can be shared between threads, inherited by a fork, or pickled to another process on this
@@ -80,7 +83,7 @@ class Slice(_ByPosition[bytes]):
     def __init__(self, socket: str, native: _native.Slice) -> None:
         super().__init__(native)
         self._socket = socket
-        _live.add(native)
+        _open_slices.add(native)
 
     @classmethod
     def reopen(cls, socket: str, lease: int) -> "Slice":
@@ -120,7 +123,7 @@ class Slice(_ByPosition[bytes]):
         return self._native.lease
 
     def discard(self, *positions: SupportsIndex | Iterable[SupportsIndex]) -> None:
-        """Lets the worker use these samples' room to fetch the next epoch early.
+        """Lets the worker use these samples' disk space to fetch the next epoch early.
 
         Takes positions or iterables of them: `part.discard(7)`, `part.discard(range(100))`. Discard only
         what no local rank will read again in this epoch, since it would have to cross the link anew.

@@ -1,4 +1,4 @@
-"""A sample from a WebDataset shard is its run of tar entries, headers included."""
+"""Unpacks a sample from a WebDataset shard, which is its run of tar entries, headers included."""
 
 import io
 import posixpath

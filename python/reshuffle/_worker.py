@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from reshuffle import _native
-from reshuffle._progress import Display, Progress
+from reshuffle._progress import Progress, ProgressDisplay
 from reshuffle._slice import Slice
 
 SOCKET_VARIABLE = "RESHUFFLE_SOCKET"
@@ -30,7 +30,10 @@ class Job:
 
 
 class Worker:
-    """Made by `connect`. Blocking calls give up the GIL, obey Ctrl-C and ride out the worker's restart."""
+    """A handle on the local worker, made by `connect`.
+
+    Blocking calls give up the GIL, obey Ctrl-C, and wait for a worker that is restarting.
+    """
 
     def __init__(self, socket: str, local_rank: int, local_ranks: int) -> None:
         if not 0 <= local_rank < local_ranks <= MAX_LOCAL_RANKS:
@@ -54,7 +57,7 @@ class Worker:
 
         Args:
             timeout: Seconds after which to raise `Timeout`, which names whom the epoch waits for.
-                Learning that can stretch a very short timeout to a second and a half.
+                Finding that out can stretch a very short timeout to a second and a half.
             members: Redoes the epoch under this membership. Every one of them must ask the same.
             progress: Whether to show a long wait, on a terminal or else in the `reshuffle` log.
             on_wait: Called many times a second while waiting. What it raises ends the wait.
@@ -64,7 +67,7 @@ class Worker:
             raise ValueError(f"epochs run from 0 to {MAX_EPOCH}, not {epoch}")
         if isinstance(members, str):
             raise TypeError(f"members is a list of worker names, such as [{members!r}]")
-        started, display = time.monotonic(), Display()
+        started, display = time.monotonic(), ProgressDisplay()
 
         def observe(held_samples: int, slice_samples: int, waiting_for: str) -> None:
             now = Progress(epoch, time.monotonic() - started, held_samples, slice_samples, waiting_for)
@@ -75,17 +78,17 @@ class Worker:
 
         names = None if members is None else list(members)
         try:
-            return Slice(self.socket, self._open().epoch(epoch, names, timeout, observe))
+            return Slice(self.socket, self._native_worker().epoch(epoch, names, timeout, observe))
         finally:
             display.clear()
 
     def name(self, timeout: float | None = None) -> str:
         """The worker's name in the job."""
-        return self._open().identify(timeout)[0]
+        return self._native_worker().identify(timeout)[0]
 
     def job(self, timeout: float | None = None) -> Job | None:
         """The job as it stands, or None if the worker has not yet heard from a master."""
-        job = self._open().identify(timeout)[1]
+        job = self._native_worker().identify(timeout)[1]
         return Job(*job) if job else None
 
     def close(self) -> None:
@@ -98,7 +101,7 @@ class Worker:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _open(self) -> _native.Worker:
+    def _native_worker(self) -> _native.Worker:
         if self._closed:
             raise ValueError("this connection is closed; call reshuffle.connect() again")
         return _native.Worker(self.socket, *self._rank)
@@ -122,7 +125,7 @@ def connect(
     socket = socket or os.environ.get(SOCKET_VARIABLE)
     if not socket:
         raise ValueError(f"no worker's socket was named; pass its path or set {SOCKET_VARIABLE}")
-    # The trainer may change directory later.
+    # Make the path absolute, since the trainer may change directory later.
     worker = Worker(os.path.join(os.getcwd(), socket), local_rank, local_ranks)
-    worker._open().reach(timeout)
+    worker._native_worker().reach(timeout)
     return worker

@@ -1,5 +1,5 @@
-//! `reshuffle._native`: the client's calls, which give up the GIL while they block. python/reshuffle is the
-//! public face.
+//! `reshuffle._native`: the client's calls, which give up the GIL while they block. python/reshuffle wraps
+//! them in the public API.
 
 use std::{ops::ControlFlow, path::PathBuf, time::Duration};
 
@@ -39,6 +39,7 @@ impl Worker {
         Self(client::Worker::at(socket).with_rank(LocalRank { index, of }))
     }
 
+    /// Waits until the worker listens on its socket.
     fn reach(&self, py: Python, timeout: Option<f64>) -> PyResult<()> {
         let timeout = duration(timeout)?;
         blocking(py, None, |on_wait| {
@@ -164,6 +165,7 @@ fn observe(py: Python, observer: Option<&Py<PyAny>>, progress: &Progress) -> PyR
     Ok(())
 }
 
+/// The Python exception for an error of the client.
 fn exception(error: ClientError) -> PyErr {
     let message = error.to_string();
     match error {
@@ -180,7 +182,7 @@ fn exception(error: ClientError) -> PyErr {
     }
 }
 
-/// A timeout too long to represent, such as infinity, is none.
+/// Converts a timeout in seconds. One too long to represent, such as infinity, means no timeout.
 fn duration(seconds: Option<f64>) -> PyResult<Option<Duration>> {
     match seconds {
         Some(seconds) if seconds.is_nan() || seconds < 0.0 => {

@@ -1,6 +1,6 @@
 """A dataset for PyTorch's DataLoader. Needs the `torch` extra."""
 
 from reshuffle.torch._dataset import Dataset
-from reshuffle.torch._share import Tail
+from reshuffle.torch._positions import Tail
 
 __all__ = ["Dataset", "Tail"]

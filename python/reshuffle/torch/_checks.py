@@ -17,11 +17,11 @@ OPT_OUT = "If this is what you want, pass Dataset(check_reads=False)."
 
 class Count(NamedTuple):
     number: int
-    serial: int
-    """The cursor's serial at the time. A write that was under way during `set_epoch` is thus ignored."""
+    generation: int
+    """The cursor's, when the number was written. A write that `set_epoch` overtook is thus ignored."""
 
-    def at(self, serial: int) -> int:
-        return self.number if serial == self.serial else 0
+    def at(self, generation: int) -> int:
+        return self.number if generation == self.generation else 0
 
 
 @dataclass
@@ -29,7 +29,7 @@ class Pass:
     """One iteration of a loader, as its first process sees it, or a dataset's length of direct reads."""
 
     loader: Loader | None
-    serial: int
+    generation: int
     earlier_samples: int | None = None
     """What earlier passes read of the epoch, not counting peeks. None while this one may be a peek."""
     samples: int = 0
@@ -51,7 +51,7 @@ class Pass:
         # A loader asks for one more batch each time that the trainer takes one.
         latest_batch = (self.samples - 1) // self.batch_size * self.loader.processes
         taken = latest_batch + 1 - self.loader.batches_ahead
-        # A short epoch leaves room for only a shorter peek, or no pass would ever count.
+        # Shorten the peek in a short epoch, where otherwise no pass would ever count.
         room = (length // self.batch_size - self.loader.batches_ahead) // 2
         return taken <= max(min(PEEK_BATCHES, room), 1)
 
@@ -74,7 +74,7 @@ class ReadChecks:
             return
         if loader.divider:
             problem = f"a {loader.divider} divides it again"
-        # A selection of only the first samples is a way to stop early.
+        # Allow a selection of only the first samples, which is a way to stop early.
         elif loader.selected is not None and any(index >= loader.selected for index in indices):
             problem = f"its loader selects only {loader.selected} of this rank's samples"
         else:
@@ -84,19 +84,19 @@ class ReadChecks:
             f"trained on. To fix it, {loader.framework.to_stop_dividing}. {OPT_OUT}"
         )
 
-    def check_repeat(self, indices: Sequence[int], epoch: int, length: int, serial: int) -> None:
+    def check_repeat(self, indices: Sequence[int], epoch: int, length: int, generation: int) -> None:
         """Counts a read. Raises if it goes beyond a peek, and earlier passes read over half of the epoch."""
-        # Loader processes take turns, so the first can count for all, and the counts need no lock.
+        # Count only in the first loader process. They take turns, so it can stand for all, with no lock.
         if (process := get_worker_info()) and process.id > 0:
             return
-        current = self._pass(length, serial)
+        current = self._pass(length, generation)
         current.add(indices)
         if current.loader:
-            self._shuffled_batch_size.set(Count(current.batch_size if current.is_shuffled else 0, serial))
+            self._shuffled_batch_size.set(Count(current.batch_size if current.is_shuffled else 0, generation))
         if current.is_peek(length):
             return
         if current.earlier_samples is None:
-            current.earlier_samples = self._samples_read.get().at(serial)
+            current.earlier_samples = self._samples_read.get().at(generation)
         if 2 * current.earlier_samples > length:
             framework = current.loader.framework if current.loader else current_framework()
             raise EpochRepeated(
@@ -104,12 +104,12 @@ class ReadChecks:
                 f"same samples again. To fix it, {framework.to_set_epoch}. {OPT_OUT}"
             )
         processes = current.loader.processes if current.loader else 1
-        self._samples_read.set(Count(current.earlier_samples + current.samples * processes, serial))
+        self._samples_read.set(Count(current.earlier_samples + current.samples * processes, generation))
 
-    def check_resumable(self, consumed: int, length: int, serial: int) -> None:
+    def check_resumable(self, consumed: int, length: int, generation: int) -> None:
         """Raises if a loader shuffles, since a count then does not say which samples remain."""
-        batch_size = self._shuffled_batch_size.get().at(serial)
-        # Less than a batch remains at the end of a pass with drop_last.
+        batch_size = self._shuffled_batch_size.get().at(generation)
+        # Allow a count in the last batch, since that is where a pass with drop_last ends.
         if batch_size and 0 < consumed <= length - batch_size:
             raise Error(
                 "the DataLoader reads this dataset out of order, so a count of samples would resume at the "
@@ -132,11 +132,15 @@ class ReadChecks:
             self._loaders[fetcher] = current_loader() or self._spawned_by
         return self._loaders[fetcher]
 
-    def _pass(self, length: int, serial: int) -> Pass:
+    def _pass(self, length: int, generation: int) -> Pass:
         """The pass that the caller's read belongs to."""
         fetcher = current_fetcher()
         reader = fetcher or self
         current = self._passes.get(reader)
-        if current is None or current.serial != serial or (fetcher is None and current.samples >= length):
-            current = self._passes[reader] = Pass(self._loader(fetcher), serial)
+        if (
+            current is None
+            or current.generation != generation
+            or (fetcher is None and current.samples >= length)
+        ):
+            current = self._passes[reader] = Pass(self._loader(fetcher), generation)
         return current

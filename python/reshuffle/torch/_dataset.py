@@ -1,4 +1,4 @@
-"""One rank's share of its machine's slice, as a map-style dataset."""
+"""One rank's samples of its machine's slice, as a map-style dataset."""
 
 import logging
 import os
@@ -13,8 +13,8 @@ import torch.utils.data
 
 from reshuffle import Error, Job, Slice, StateMismatch, Timeout, Worker, connect
 from reshuffle.torch._checks import ReadChecks
+from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, Ranks
-from reshuffle.torch._share import Share, Tail, equal_length
 from reshuffle.torch._shared import Shared
 
 T = TypeVar("T")
@@ -32,8 +32,12 @@ class Cursor(NamedTuple):
     """Names the slice; 0 before the first epoch."""
     start: int
     """How many of this rank's samples were trained on before a resume."""
-    serial: int
+    generation: int
     """Goes up with each `set_epoch` and resume, either of which allows one more pass."""
+
+    @property
+    def has_epoch(self) -> bool:
+        return self.lease != 0
 
 
 class Dataset(torch.utils.data.Dataset[T]):
@@ -48,9 +52,9 @@ class Dataset(torch.utils.data.Dataset[T]):
             samples out and "pad" repeats a few, so that all ranks take the same number of steps;
             `dropped_keys` and `repeated_keys` say which. "uneven" reads every sample exactly once.
         transform: Turns `(key, sample_bytes)` into an item. Without one, the item is that pair.
-        discard: Gives up each sample as it is read, which makes room to fetch the next epoch meanwhile.
+        discard: Gives up each sample as it is read, which frees disk space for the next epoch.
         timeout: Seconds that `set_epoch` waits before raising `reshuffle.Timeout`.
-        group: The ranks that share the corpus, if not the default process group.
+        group: The ranks that divide the corpus, if not the default process group.
         local: `(local_rank, local_ranks)`, to set them by hand and ignore any process group.
         check_reads: Raises `DividedTwice` if a sampler or a framework divides the dataset again, and
             `EpochRepeated` on a second pass with no new `set_epoch`. Turn it off if you mean to do either.
@@ -76,12 +80,12 @@ class Dataset(torch.utils.data.Dataset[T]):
         self._timeout = timeout
         self._socket = connect(socket, timeout=STARTUP_TIMEOUT_S).socket
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
-        self._awaits_group = local is None
+        self._needs_group = local is None
         self._cursor = Shared(Cursor(0, 0, 0))
         self._checks = ReadChecks() if check_reads else None
-        self._opened: Slice | None = None
-        self._saved: dict[str, Any] | None = None
-        self._join(group)
+        self._slice: Slice | None = None
+        self._loaded_state: dict[str, Any] | None = None
+        self._learn_ranks(group)
 
     def set_epoch(self, epoch: int, *, members: Iterable[str] | None = None) -> None:
         """Waits until every machine holds its slice of this epoch. Every rank calls it before iterating.
@@ -92,24 +96,24 @@ class Dataset(torch.utils.data.Dataset[T]):
             members: The workers to divide the epoch among, usually `group_workers`. Waits until that is
                 the job's membership. An epoch begun under another membership starts anew.
         """
-        self._join(None)
+        self._learn_ranks(None)
         ranks = self._ranks
         if members is not None:
             members = sorted(members)
-            ranks.check(epoch, members)
+            ranks.check_membership(epoch, members)
         worker = self._worker()
         watch = MembershipWatch(worker, ranks) if members is None else None
         part = worker.epoch(
             epoch, self._timeout, members=members, progress=ranks.local_rank == 0, on_wait=watch
         )
-        ranks.check(epoch, part.members)
+        ranks.check_membership(epoch, part.members)
 
         start = 0
-        if (saved := self._saved) and saved["epoch"] == epoch and members in (None, saved["members"]):
-            start = self._start_of(saved, part)
-        self._saved = None
-        self._announce_tail(part)
-        self._opened = part
+        if (state := self._loaded_state) and state["epoch"] == epoch and members in (None, state["members"]):
+            start = self._resume_index(state, part)
+        self._loaded_state = None
+        self._report_tail(part)
+        self._slice = part
         self._start_at(part, start)
 
     @property
@@ -128,28 +132,28 @@ class Dataset(torch.utils.data.Dataset[T]):
     def dropped_keys(self) -> list[str]:
         """The samples that this rank leaves out of this epoch."""
         part = self.part
-        return [part.keys[position] for position in self._share(part).dropped()]
+        return [part.keys[position] for position in self._positions(part).dropped()]
 
     @property
     def repeated_keys(self) -> list[str]:
         """The samples that this rank reads as padding, at the end of this epoch."""
         part = self.part
-        return [part.keys[position] for position in self._share(part).repeated()]
+        return [part.keys[position] for position in self._positions(part).repeated()]
 
     def __len__(self) -> int:
         """This rank's samples in the epoch, less those before the point where it was resumed."""
-        if not self._cursor.get().lease and self._tail != "uneven":
+        if not self._cursor.get().has_epoch and self._tail != "uneven":
             job = self._await_job()
             members = self._ranks.by_worker or job.members
-            return equal_length(self._tail, job.corpus_samples, len(members), self._ranks.counts)
+            return samples_per_rank(self._tail, job.corpus_samples, len(members), self._ranks.per_worker)
         part, start = self._current()
-        return len(self._share(part)) - start
+        return len(self._positions(part)) - start
 
     def __getitem__(self, index: int) -> T:
         return self._read([index])[0]
 
     def __getitems__(self, indices: Sequence[int]) -> list[T]:
-        # DataLoader prefers this method, which would bypass a subclass's own __getitem__.
+        # Call a subclass's own __getitem__, which DataLoader would bypass since it prefers this method.
         if type(self).__getitem__ is not Dataset.__getitem__:
             return [self[index] for index in indices]
         return self._read(indices)
@@ -170,21 +174,21 @@ class Dataset(torch.utils.data.Dataset[T]):
                 "with the number of samples that this rank has trained on since",
                 stacklevel=2,
             )
-        if not self._cursor.get().lease:
-            return dict(self._saved or {})
+        if not self._cursor.get().has_epoch:
+            return dict(self._loaded_state or {})
         part, start = self._current()
         if consumed is not None and consumed < 0:
             raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
-        length = len(self._share(part))
+        length = len(self._positions(part))
         if self._checks and consumed:
-            self._checks.check_resumable(consumed, length - start, self._cursor.get().serial)
-        # Steps times batch size overshoots after a short last batch.
+            self._checks.check_resumable(consumed, length - start, self._cursor.get().generation)
+        # Stop at the end, since steps times batch size overshoots after a short last batch.
         start = min(start + (consumed or 0), length)
-        # All ranks must ask for the same epoch, and under "uneven" one's end says nothing of another's.
+        # Never move on under "uneven": another rank may have samples left, and all must ask for one epoch.
         is_over = start == length and self._tail != "uneven"
         return {
             "version": STATE_VERSION,
-            **self._identity(part),
+            **self._slice_identity(part),
             "start": start,
             "resume_at": part.epoch + is_over,
         }
@@ -200,20 +204,22 @@ class Dataset(torch.utils.data.Dataset[T]):
                 f"the state has version {version}, and this reshuffle reads only version {STATE_VERSION}; "
                 "install the reshuffle that saved it, or skip load_state_dict() to redo its epoch"
             )
-        self._saved = dict(state)
-        if state and self._cursor.get().lease and (part := self.part).epoch == state["epoch"]:
-            self._start_at(part, self._start_of(state, part))
+        self._loaded_state = dict(state)
+        if state and self._cursor.get().has_epoch and (part := self.part).epoch == state["epoch"]:
+            self._start_at(part, self._resume_index(state, part))
 
     def __getstate__(self) -> dict[str, Any]:
-        return self.__dict__ | {"_opened": None}
+        """Leaves out the open slice, which the copy reopens when it first reads."""
+        return self.__dict__ | {"_slice": None}
 
     def _worker(self) -> Worker:
         return Worker(self._socket, self._ranks.local_rank, self._ranks.local_ranks)
 
-    def _join(self, group: "dist.ProcessGroup | None") -> None:
-        if self._awaits_group and dist.is_available() and dist.is_initialized():
+    def _learn_ranks(self, group: "dist.ProcessGroup | None") -> None:
+        """Learns the ranks from the process group, the first time that one exists. A collective call."""
+        if self._needs_group and dist.is_available() and dist.is_initialized():
             self._ranks = Ranks.from_group(self._worker().name(STARTUP_TIMEOUT_S), group)
-            self._awaits_group = False
+            self._needs_group = False
 
     def _await_job(self) -> Job:
         worker, deadline = self._worker(), time.monotonic() + STARTUP_TIMEOUT_S
@@ -226,66 +232,69 @@ class Dataset(torch.utils.data.Dataset[T]):
         return job
 
     def _start_at(self, part: Slice, start: int) -> None:
-        self._cursor.set(Cursor(part.lease, start, self._cursor.get().serial + 1))
+        self._cursor.set(Cursor(part.lease, start, self._cursor.get().generation + 1))
 
     def _current(self) -> tuple[Slice, int]:
-        lease, start, _ = self._cursor.get()
-        if not lease:
-            epoch = self._saved["epoch"] if self._saved else "epoch"
+        """This epoch's slice, and how many of the rank's samples a resume skips."""
+        cursor = self._cursor.get()
+        if not cursor.has_epoch:
+            epoch = self._loaded_state["epoch"] if self._loaded_state else "epoch"
             raise Error(f"this dataset has no epoch yet; call set_epoch({epoch}) first")
-        if self._opened is None or self._opened.lease != lease:
-            self._opened = Slice.reopen(self._socket, lease)
-        return self._opened, start
+        if self._slice is None or self._slice.lease != cursor.lease:
+            self._slice = Slice.reopen(self._socket, cursor.lease)
+        return self._slice, cursor.start
 
-    def _share(self, part: Slice) -> Share:
+    def _positions(self, part: Slice) -> RankPositions:
         ranks, length = self._ranks, None
         if self._tail != "uneven":
-            length = equal_length(self._tail, part.corpus_samples, len(part.members), ranks.counts)
-        return Share(ranks.local_rank, ranks.local_ranks, len(part), length)
+            length = samples_per_rank(self._tail, part.corpus_samples, len(part.members), ranks.per_worker)
+        return RankPositions(ranks.local_rank, ranks.local_ranks, len(part), length)
 
     def _read(self, indices: Sequence[int]) -> list[T]:
-        # Before the check for an epoch, since a framework that divides may not have set one.
+        # Check this before whether there is an epoch, since a framework that divides may not have set one.
         if self._checks:
             self._checks.check_division(indices)
         part, start = self._current()
-        share, keys = self._share(part), part.keys
-        remaining = range(start, len(share))
-        positions = [share.position(remaining[index]) for index in indices]
+        own, keys = self._positions(part), part.keys
+        remaining = range(start, len(own))
+        positions = [own.position(remaining[index]) for index in indices]
         if self._checks:
-            self._checks.check_repeat(indices, part.epoch, len(remaining), self._cursor.get().serial)
+            self._checks.check_repeat(indices, part.epoch, len(remaining), self._cursor.get().generation)
         samples = [(keys[position], part[position]) for position in positions]
         if self._discard:
-            part.discard(position for position in positions if share.is_read_once(position))
+            part.discard(position for position in positions if own.is_read_once(position))
         if self.transform is None:
             return cast(list[T], samples)
         return [self.transform(key, sample) for key, sample in samples]
 
-    def _identity(self, part: Slice) -> dict[str, Any]:
-        """All that fixes which sample a saved count stands for."""
+    def _slice_identity(self, part: Slice) -> dict[str, Any]:
+        """The fields of a state that must match, since they fix which sample its count stands for."""
         return {
             "job": part.job,
             "epoch": part.epoch,
             "members": list(part.members),
-            "local_ranks": self._ranks.counts,
+            "local_ranks": self._ranks.per_worker,
             "tail": self._tail,
         }
 
-    def _start_of(self, state: Mapping[str, Any], part: Slice) -> int:
-        for name, value in self._identity(part).items():
+    def _resume_index(self, state: Mapping[str, Any], part: Slice) -> int:
+        """The index at which a saved state resumes. Raises if it was saved for another slice."""
+        for name, value in self._slice_identity(part).items():
             if state[name] != value:
                 raise StateMismatch(
                     f"the state was saved with {name} {state[name]}, not {value}, so its position means "
                     f"nothing here; skip load_state_dict() to redo epoch {part.epoch} from its start"
                 )
-        return min(int(state["start"]), len(self._share(part)))
+        return min(int(state["start"]), len(self._positions(part)))
 
-    def _announce_tail(self, part: Slice) -> None:
-        share = self._share(part)
-        if len(share) and not len(part):
+    def _report_tail(self, part: Slice) -> None:
+        """Logs what this rank drops or repeats, and warns if that is more than one sample."""
+        own = self._positions(part)
+        if len(own) and not len(part):
             raise Error('the corpus has fewer samples than the job has workers; use tail="uneven"')
-        if dropped := len(share.dropped()):
+        if dropped := len(own.dropped()):
             log.info("epoch %d: this rank drops %d of its samples", part.epoch, dropped)
-        if repeated := len(share.repeated()):
+        if repeated := len(own.repeated()):
             log.info("epoch %d: this rank repeats %d samples as padding", part.epoch, repeated)
         if max(dropped, repeated) > 1:
             warnings.warn(

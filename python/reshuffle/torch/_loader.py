@@ -55,7 +55,7 @@ def current_loader() -> Loader | None:
     There is while a loader reads in the trainer's process, in any process that it forked, which inherits the
     stack, and while it pickles the dataset for a process that it spawns.
     """
-    # Reading a frame's locals keeps them alive, so the trainer's own frames are left alone.
+    # Look only at the loaders' frames, since reading a frame's locals keeps them alive.
     owners = [frame.f_locals.get("self") for frame in _stack() if _module(frame).startswith(LOADER_MODULES)]
     iterator = next((owner for owner in owners if isinstance(owner, _BaseDataLoaderIter)), None)
     if iterator is None:

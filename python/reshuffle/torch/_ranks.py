@@ -9,13 +9,15 @@ import torch.distributed as dist
 
 from reshuffle import MembershipMismatch, Progress, Timeout, Worker
 
-# A worker hears of a change of membership a moment after it is made, so a brief mismatch means nothing.
+# How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
 POLL_S = 1.0
 
 
 @dataclass(frozen=True)
 class Ranks:
+    """This rank's place among its machine's ranks, and how many the other machines have."""
+
     local_rank: int
     local_ranks: int
     by_worker: dict[str, int] | None = None
@@ -23,8 +25,11 @@ class Ranks:
 
     @classmethod
     def from_group(cls, worker_name: str, group: "dist.ProcessGroup | None") -> "Ranks":
-        """A collective call. Ranks are local to each other if they reach the same worker, which holds
-        under any launcher, whatever variables it sets."""
+        """Exchanges workers' names with the other ranks, in a collective call.
+
+        Ranks are local to each other if they reach the same worker, which holds under any launcher, whatever
+        variables it sets.
+        """
         names = [""] * dist.get_world_size(group)
         dist.all_gather_object(names, worker_name, group)
         return cls(names[: dist.get_rank(group)].count(worker_name), names.count(worker_name), Counter(names))
@@ -36,36 +41,39 @@ class Ranks:
         return cls(int(os.environ.get("LOCAL_RANK", "0")), int(os.environ["LOCAL_WORLD_SIZE"]))
 
     @property
-    def counts(self) -> list[int]:
-        """The ranks on each machine. Without a process group we take all machines to be like this one."""
+    def per_worker(self) -> list[int]:
+        """How many ranks each worker has. Without a process group, all are taken to be like this one."""
         return (
             [count for _, count in sorted(self.by_worker.items())] if self.by_worker else [self.local_ranks]
         )
 
-    def check(self, epoch: int, members: Collection[str]) -> None:
+    def check_membership(self, epoch: int, members: Collection[str]) -> None:
         """Raises unless the process group reads from exactly these workers."""
         if self.by_worker is None:
             return
-        faults = []
+        problems = []
         if unread := sorted(set(members) - set(self.by_worker)):
-            faults.append(
+            problems.append(
                 f"no rank reads from {', '.join(unread)} "
                 f"(start trainers there, or run `reshuffle members RUN remove {' '.join(unread)}`)"
             )
         if outside := sorted(set(self.by_worker) - set(members)):
-            faults.append(
+            problems.append(
                 f"some ranks read from {', '.join(outside)}, which the membership lacks "
                 f"(run `reshuffle members RUN add {' '.join(outside)}`)"
             )
-        if faults:
+        if problems:
             raise MembershipMismatch(
-                f"epoch {epoch}'s membership does not match the process group: {'; '.join(faults)}; "
+                f"epoch {epoch}'s membership does not match the process group: {'; '.join(problems)}; "
                 "to redo an epoch after such a change, call set_epoch(epoch, members=dataset.group_workers)"
             )
 
 
 class MembershipWatch:
-    """Ends a wait that could never end, because the job counts on a worker that no rank will ask."""
+    """An `on_wait` callback that raises if the membership differs from the process group's workers.
+
+    The wait would otherwise never end, since the job counts on a worker that no rank will ask.
+    """
 
     def __init__(self, worker: Worker, ranks: Ranks) -> None:
         self._worker = worker
@@ -81,8 +89,8 @@ class MembershipWatch:
             job = self._worker.job(timeout=0)
         except Timeout:
             job = None
-        # An epoch already released keeps its membership, whatever the next one's will be.
+        # Accept an epoch already released: it keeps its membership, whatever the next one's will be.
         if job is None or job.epoch == progress.epoch or set(job.members) == set(self._ranks.by_worker):
             self._matched_s = progress.waited_s
         elif progress.waited_s >= self._matched_s + MISMATCH_GRACE_S:
-            self._ranks.check(progress.epoch, job.members)
+            self._ranks.check_membership(progress.epoch, job.members)
