@@ -55,20 +55,20 @@ take turns at the process's memory map. With `--workers 1000 --samples 120000 --
 eight epochs each, the slowest trainer read its megabyte in 0.25 to 0.59 s with a thread for each slice, and in 0.03 to 0.19 s with one for all.
 
 **A wiped slice is fetched ahead of its reader.** A reader asks for one lost sample at a time, and each waited for the worker's next list of
-what it lacks, and for a sync. In `make faults ARGS='--only storm --seed 1 --samples 20000 --sample-size 300'`, an epoch with a wipe took
+what it lacks, and for a sync. In `make faults ARGS='--only random_faults --seed 1 --samples 20000 --sample-size 300'`, an epoch with a wipe took
 a minute, some 60 samples a second. Now a miss also fetches what is missing of the next 4,096 samples or 64 MiB. Fetching the whole
 slice would be simpler, but would cost all of it for a trainer that had nearly finished.
 
-**So is a damaged one.** Storms with tiny samples still had epochs of 10 to 40 s among others of a second or two. In each, all waited for one
+**So is a damaged one.** Runs of random faults with tiny samples still had epochs of 10 to 40 s among others of a second or two. In each, all waited for one
 trainer, and its worker's log showed one damaged sample every 22 ms: the same round of fetching, for each sample in turn. It was neither a
 tight disk nor a timer. One bad stretch holds hundreds of tiny samples, and there were three ways into that loop:
 
 - Bad bytes were found only as the trainer got to them. Now finding one has the worker hash the same window ahead.
 - Handing a slice over stopped at the first bad record, because a lazy iterator was collected into an `Option`.
-- With `--discard`, each of the storm's two local ranks discards what the other has yet to read. That is a misuse, and discarded samples
+- With `--discard`, each of that run's two local ranks discards what the other has yet to read. That is a misuse, and discarded samples
   were left out of the window. Now a read of one brings those in the next 256 KiB, which is cheaper than a round.
 
-The longest epochs, one run each on a busy 32-core VM, with `make faults ARGS='--only storm --samples 20000 ...'`:
+The longest epochs, one run each on a busy 32-core VM, with `make faults ARGS='--only random_faults --samples 20000 ...'`:
 
 | | before | the first mended | all three |
 |---|---|---|---|

@@ -22,7 +22,7 @@ failure at the round that caused it, and they adapt the run to a slow machine wi
 ## Seeing what the job heals
 
 The first fault run caught 5 of the 12 planted bugs, where the simulation caught all. It had no power cuts, one master and no byte
-counts. But adding those to the storm was not enough. With power cuts, failing syncs and a standby in it, the storm catches the same five,
+counts. But adding those to the random faults (the storm, below) was not enough. With power cuts, failing syncs and a standby in it, the storm catches the same five,
 the unsaved release, and in two runs of three the ignored term. The rest stay hidden because the job heals: a worker that lost what it
 had acknowledged fetches it again, and nobody can say what a storm should cost.
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import reshuffle
 
-# Only bounds a hang. No test passes or fails by its speed.
+# The longest that any wait may take. It only bounds a hang: no test passes or fails by its speed.
 PATIENCE_S = 120
 
 
@@ -27,14 +27,14 @@ def wait_until(condition, what):
 
 
 def in_parallel(call, items):
-    """Calls that meet at a barrier must all be in flight together."""
+    """Like `map`, with a thread for each item, since calls that meet at a barrier must run together."""
     items = list(items)
     with ThreadPoolExecutor(len(items)) as threads:
         return list(threads.map(call, items))
 
 
 def free_port():
-    """Chosen and claimed as `up` does, so that it stays free until it is used, and across a restart."""
+    """A port that is claimed as `up` claims its own, so it stays free until used, and across a restart."""
     while True:
         port = random.SystemRandom().randrange(10_000, 32_000)
         with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as claim:
@@ -60,7 +60,7 @@ def write_corpus(folder, samples, sample_bytes=2000):
 
 
 def assert_whole(parts, corpus):
-    """The slices in {worker: slice} hold each sample of {key: bytes} once, in even shares."""
+    """The slices in {worker: slice} hold each sample of {key: bytes} once, and are of even lengths."""
     assert sorted(pair for part in parts.values() for pair in zip(part.keys, part, strict=True)) == sorted(
         corpus.items()
     )
@@ -72,7 +72,10 @@ def peak_memory_bytes(pid):
 
 
 def is_running(pid):
-    """A process shows as a zombie once its first thread ends, but holds its ports until its last does."""
+    """Whether any thread of the process runs.
+
+    It shows as a zombie once its first thread ends, but holds its ports until its last does.
+    """
     try:
         state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
         return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
@@ -81,7 +84,7 @@ def is_running(pid):
 
 
 class Cluster:
-    """Nodes are named as in cluster.json: workers are w0, w1 and so on."""
+    """A running `reshuffle up`. Nodes are named as in cluster.json: workers are w0, w1 and so on."""
 
     def __init__(self, corpus, run, workers, *flags, program="reshuffle", environment=None):
         """`environment` adds to that of the nodes."""
@@ -131,7 +134,7 @@ class Cluster:
         return json.loads(self.command("status", "--json"))
 
     def worker_status(self, name):
-        """Empty while no master knows of the worker."""
+        """The worker's entry in `status`. Empty while no master knows of it."""
         return next((worker for worker in self.status()["workers"] if worker["name"] == name), {})
 
     def signal(self, name, number):
@@ -147,7 +150,7 @@ class Cluster:
         self.nodes[name]["pid"] = self._restarted[-1].pid
 
     def exit_status(self, name):
-        """Of a node that was restarted; minus the signal, if one ended it. `up` logs those of its own."""
+        """How a restarted node ended: its exit code, or minus the signal. `up` logs those of its own."""
         pid = self.nodes[name]["pid"]
         return next((process.poll() for process in reversed(self._restarted) if process.pid == pid), None)
 

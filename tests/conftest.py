@@ -10,7 +10,10 @@ from faults.power import Disks
 
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers():
-    """One more than the cores that we may use, since tests often wait. Past 12, the longest sets the time."""
+    """How many tests run at once: one more than the cores that we may use, since tests often wait.
+
+    More than 12 gain nothing, as the longest test then sets the time.
+    """
     return min(len(os.sched_getaffinity(0)) + 1, 12)
 
 

@@ -117,7 +117,7 @@ def simulate(tree, seeds):
     return re.findall(r"^seed \d+: .*", swept.stdout, re.MULTILINE)
 
 
-def set_aside(tree, folder):
+def copy_build(tree, folder):
     """Copies what a fault run needs, so that the next bug can be built while it runs."""
     shutil.copytree(tree / "python/reshuffle", folder / "reshuffle")
     shutil.copy(tree / "target/sim/libreshuffle_native.so", folder / "reshuffle/_native.abi3.so")
@@ -189,7 +189,7 @@ def main():
                 build(tree, "reshuffle-sim", *(FAULT_RUN_PACKAGES if args.fault_runs else []))
             folder = Path(scratch) / str(number)
             if args.fault_runs:
-                set_aside(tree, folder)
+                copy_build(tree, folder)
             runs = [pool.submit(run_faults, folder, seed + 1) for seed in range(args.fault_runs)]
             outcomes[name] = simulate(tree, args.seeds), runs
         for name, (failed_seeds, pending) in outcomes.items():

@@ -8,13 +8,13 @@ import planted_bugs
 from faults import run
 from faults.checker import Checker
 from faults.drills import DRILLS
-from faults.harm import FAULTS
+from faults.inject import FAULTS
 
 
 @pytest.mark.parametrize(("seed", "scheme"), list(enumerate(run.SCHEMES, start=1)))
 def test_the_promises_hold_under_every_fault(tmp_path, seed, scheme):
     standby = ["--standby"] if scheme == "ring" else []
-    checker = run.storm(run.parse(["--scheme", scheme, "--seed", str(seed), *standby]), tmp_path)
+    checker = run.random_faults(run.parse(["--scheme", scheme, "--seed", str(seed), *standby]), tmp_path)
     assert checker.breaches() == []
     need_etcd = [roles for _, roles in FAULTS if "etcd" in roles or roles.count("master") > 1]
     assert len(checker.lines["fault"]) == len(FAULTS) - (0 if standby else len(need_etcd))

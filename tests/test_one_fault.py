@@ -89,7 +89,7 @@ def test_a_disk_that_fails_as_the_store_opens_is_named_and_outlived(up, corpus, 
         cluster.kill("w1")
         folder = Path(cluster.nodes["w1"]["dir"]).resolve()
         if failing == "syncs":
-            fault = disks.meddling(folder, lambda: errno.EIO)
+            fault = disks.intercepting_syncs(folder, lambda: errno.EIO)
         else:
             (folder / "reshuffle.header").unlink()  # or opening would write nothing
             fault = disks.failing_writes(folder, errno.ENOSPC)

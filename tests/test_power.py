@@ -65,7 +65,7 @@ def test_a_folder_whose_parent_was_not_synced_is_lost(disks, folder):
 
 def test_a_sync_covers_nothing_that_is_written_while_it_runs(disks, folder):
     run(disks, folder, "")
-    with disks.meddling(folder, lambda: (folder / "file").write_text("late") and 0):
+    with disks.intercepting_syncs(folder, lambda: (folder / "file").write_text("late") and 0):
         run(disks, folder, "import os; os.fsync(os.open('file', os.O_RDWR))", prelude="")
     assert (folder / "file").read_text() == "late"
     assert after_a_cut(disks, folder) == {"file": b"old!"}
@@ -75,7 +75,7 @@ def test_a_sync_that_the_cut_interrupts_neither_counts_nor_returns(disks, folder
     run(disks, folder, "")
     begun, is_cut = threading.Event(), threading.Event()
     code = "import os; file = os.open('file', os.O_RDWR); os.write(file, b'new!'); os.fsync(file)"
-    with disks.meddling(folder, lambda: begun.set() or (is_cut.wait() and 0)):
+    with disks.intercepting_syncs(folder, lambda: begun.set() or (is_cut.wait() and 0)):
         process = subprocess.Popen([sys.executable, "-c", code], cwd=folder, env=disks.environment)
         assert begun.wait(PATIENCE_S)
         with disks.power_cut([folder]):
@@ -91,7 +91,7 @@ def test_a_cut_may_tear_a_write(disks, folder):
     kinds = set()
     for seed in range(20):
         (folder / "file").write_bytes(b"o" * 8192)
-        disks.settle(folder)
+        disks.make_durable(folder)
         (folder / "file").write_bytes(b"n" * 8192)
         kinds.add(frozenset(after_a_cut(disks, folder, random.Random(seed))["file"].decode()))
     assert kinds == {frozenset("o"), frozenset("n"), frozenset("no")}
@@ -101,7 +101,7 @@ def test_what_a_failed_sync_lost_is_not_saved_by_the_next(disks, folder):
     run(disks, folder, "")
     (folder / "file").write_text("new!")
     code = "import os; os.fsync(os.open('file', os.O_RDWR))"
-    with disks.meddling(folder, lambda: errno.EIO):
+    with disks.intercepting_syncs(folder, lambda: errno.EIO):
         assert b"Input/output error" in run(disks, folder, code, prelude="").stderr
     assert run(disks, folder, code, prelude="").returncode == 0
     assert after_a_cut(disks, folder) == {"file": b"old!"}

@@ -12,7 +12,7 @@ What has a `began` happened from then to `t`.
     evicted      worker                               the job evicted this worker
     status       began, epoch, term, members,         one answer of a running master, with the workers that
                  ready, reporting                     it calls ready, and those whose progress it shows
-    disk         worker, sample_bytes, total_bytes    one look at a worker's folder
+    disk         worker, sample_bytes, total_bytes    one measurement of a worker's folder
     fault        began, name, nodes                   what was done to whom
     record lost                                       the job record was destroyed
     empty        began, worker                        its disk was empty, and the master knew it to be down
@@ -42,10 +42,10 @@ from pathlib import Path
 BOOKKEEPING_BYTES_A_SAMPLE = 128
 BOOKKEEPING_BYTES = 256 * 1024
 PASSES_FOR_ANY_EPOCH = 1.05
-FOR_A_NEW_MASTER = 1.05
-HEADERS = 1.05
+NEW_MASTER_FACTOR = 1.05
+HEADER_FACTOR = 1.05
 # Greetings, heartbeats and orders.
-CHATTER_BYTES = 32 * 1024
+CONTROL_BYTES = 32 * 1024
 
 
 def read_lines(paths):
@@ -121,6 +121,7 @@ class Checker:
         return [f"{name[6:]}: {line}" for name in checks for line in getattr(self, name)()]
 
     def check_liveness(self):
+        """The job made progress, and no node died by itself."""
         if not self.releases:
             yield "no trainer got any epoch"
         yield from (line["message"] for line in self.lines["failure"])
@@ -208,8 +209,8 @@ class Checker:
             could_be_out = not self.job or False in self._may_be_member(
                 worker, self.first_asks[worker, line["rank"], epoch], line["t"]
             )
-            excuses = {"Removed": could_be_out, "SliceExpired": self._may_have_expired(line)}
-            if line["error"] != "Timeout" and not excuses.get(line["error"]):
+            is_allowed = {"Removed": could_be_out, "SliceExpired": self._may_have_expired(line)}
+            if line["error"] != "Timeout" and not is_allowed.get(line["error"]):
                 yield f"{worker} in epoch {epoch}: {line['error']}: {line['message']}"
 
     def check_timeouts(self):
@@ -226,15 +227,15 @@ class Checker:
                     yield f"{what} after {line['t'] - ask['t']:.3f} of {ask['timeout_s']} s"
                 elif not re.search(r"waiting for \S", line["message"]):
                     yield f"{what}, and was not told why: {line['message']}"
-                elif line["epoch"] not in served and self._was_passed_over(worker, line["epoch"], ask["t"]):
+                elif line["epoch"] not in served and self._was_skipped(worker, line["epoch"], ask["t"]):
                     yield f"{what}, and the job went on without ever giving it that epoch"
 
     def check_durability(self):
         """A release means that every member holds its slice, durably. So nothing more need be sent."""
-        for silence in self.lines["no senders"]:
-            released = {status["epoch"] for status in self.lines["status"] if status["t"] < silence["began"]}
+        for outage in self.lines["no senders"]:
+            released = {status["epoch"] for status in self.lines["status"] if status["t"] < outage["began"]}
             for line in self.lines["error"]:
-                if line["epoch"] in released and silence["began"] < line["t"] < silence["t"]:
+                if line["epoch"] in released and outage["began"] < line["t"] < outage["t"]:
                     yield f"epoch {line['epoch']} was released, but {line['worker']} had not saved its slice"
 
     def check_map(self):
@@ -273,44 +274,48 @@ class Checker:
                 yield f"{told['worker']} went back from epoch {got[-1]} to {told['epoch']}"
 
     def check_link(self):
+        """The bytes counted outside the job stay within the limits, and agree with `status`."""
         if not (self.job and self.corpus):
             return
         corpus_bytes = sum(size for size, _ in self.corpus.values())
         for fill in self.lines["fill"]:
             passes = fill["link_bytes"] / corpus_bytes
-            if passes > PASSES_FOR_ANY_EPOCH * FOR_A_NEW_MASTER ** fill["replaced_masters"]:
+            if passes > PASSES_FOR_ANY_EPOCH * NEW_MASTER_FACTOR ** fill["replaced_masters"]:
                 yield f"the first epoch took {passes:.2f} passes"
         # The most that an empty disk can be owed: the slice being read, the next one, and the spare.
-        refill_bytes = (2 + self.job["spare"]) * corpus_bytes / len(self.job["members"]) * HEADERS
+        refill_bytes = (2 + self.job["spare"]) * corpus_bytes / len(self.job["members"]) * HEADER_FACTOR
         for recovery in self.lines["recovery"]:
-            if (sent := recovery["link_bytes"]) > recovery["wiped"] * refill_bytes + CHATTER_BYTES:
+            if (sent := recovery["link_bytes"]) > recovery["wiped"] * refill_bytes + CONTROL_BYTES:
                 yield f"{sent} bytes were sent again after {recovery['name']}, though all were acknowledged"
         for step in self.lines["step"]:
-            epoch, sent, said = step["epoch"], step["link_bytes"], step["status_bytes"]
-            if max(sent, said) > min(sent, said) * HEADERS + CHATTER_BYTES:
-                yield f"epoch {epoch} took {sent} bytes, and status says {said}"
+            epoch, sent, reported = step["epoch"], step["link_bytes"], step["status_bytes"]
+            if max(sent, reported) > min(sent, reported) * HEADER_FACTOR + CONTROL_BYTES:
+                yield f"epoch {epoch} took {sent} bytes, and status says {reported}"
             moved = self._moved_bytes(epoch)
             if self.job["scheme"] == "ring" and self.job["spare"] >= 2 and sent > moved / 2:
                 yield f"epoch {epoch} took {sent} bytes, over half of the {moved} that changed owner"
 
     def check_budget(self):
+        """No worker's files outgrow its disk budget."""
         if not (self.job and self.corpus and self.releases):
             return
         smallest = max(min(size for size, _ in self.corpus.values()), 1)
         sizes = sorted((size for size, _ in self.corpus.values()), reverse=True)
-        # Around a change a worker may fetch for a membership that no trainer ever sees.
+        # Allow for the fewest members, since a worker may fetch for a membership that no trainer ever sees.
         fewest = self._fewest_members()
-        loose = sum(sizes[: math.ceil(len(sizes) / fewest)]) + self.job["spare"] * sum(sizes) / fewest
+        largest_budget = (
+            sum(sizes[: math.ceil(len(sizes) / fewest)]) + self.job["spare"] * sum(sizes) / fewest
+        )
         over = set()
-        for look in self.lines["disk"]:
-            worker = look["worker"]
-            budget = self.job["disk"] or self._settled_budget(worker, look["t"], sum(sizes)) or loose
+        for usage in self.lines["disk"]:
+            worker = usage["worker"]
+            budget = self.job["disk"] or self._steady_budget(worker, usage["t"], sum(sizes)) or largest_budget
             bookkeeping = BOOKKEEPING_BYTES + BOOKKEEPING_BYTES_A_SAMPLE * min(len(sizes), budget / smallest)
-            too_much = look["sample_bytes"] > budget or look["total_bytes"] > budget + bookkeeping
+            too_much = usage["sample_bytes"] > budget or usage["total_bytes"] > budget + bookkeeping
             if too_much and worker not in over:
                 over.add(worker)
-                used = f"{look['sample_bytes']} sample bytes and {look['total_bytes']} in all"
-                yield f"{worker} had {used} at {look['t']:.3f}, with a budget of {budget:.0f}"
+                used = f"{usage['sample_bytes']} sample bytes and {usage['total_bytes']} in all"
+                yield f"{worker} had {used} at {usage['t']:.3f}, with a budget of {budget:.0f}"
 
     def _moved_bytes(self, epoch):
         before, after = (
@@ -333,7 +338,7 @@ class Checker:
             if later > epoch and worker not in members
         )
 
-    def _was_passed_over(self, worker, epoch, asked_at):
+    def _was_skipped(self, worker, epoch, asked_at):
         later = next((release for release in self.releases.values() if release.epoch > epoch), None)
         was_in = any(it == epoch and worker in members for it, members in self.releases)
         if not (later and was_in):
@@ -362,7 +367,7 @@ class Checker:
         counts += [len(line["result"]) for line in self.lines["members"]]
         return min(counts + [len(members) for _, members in self.releases])
 
-    def _settled_budget(self, worker, t, corpus_bytes):
+    def _steady_budget(self, worker, t, corpus_bytes):
         """The exact budget, if the membership is steady and the disk is the worker's own.
 
         A worker learns of a release before its trainers do, and shrinks after, so `t` is placed only to
@@ -375,9 +380,11 @@ class Checker:
             return None
         if any(worker not in release.slices for release in around):
             return None
-        upsets = self.lines["members"] + [line for line in self.lines["fault"] if worker in line["nodes"]]
-        upsets += [{"began": line["t"], **line} for line in self.lines["evicted"]]
-        if any(line["began"] <= t and line["t"] >= around[0].seen_at for line in upsets):
+        disturbances = self.lines["members"] + [
+            line for line in self.lines["fault"] if worker in line["nodes"]
+        ]
+        disturbances += [{"began": line["t"], **line} for line in self.lines["evicted"]]
+        if any(line["began"] <= t and line["t"] >= around[0].seen_at for line in disturbances):
             return None
         fullest = max(sum(self.corpus.get(key, [0])[0] for key in r.slices[worker]) for r in around)
         return fullest + self.job["spare"] * corpus_bytes / len(around[0].members)

@@ -1,8 +1,8 @@
 """Drills: one fault each, on a job of its own, at the moment when a broken promise would show.
 
-A storm cannot show these. The job heals itself, so a node that acknowledges too early or resends too much
-only costs time, and nobody can say what a storm should cost. A drill takes the healing away, or counts it.
-Drills only act and record. The checker judges.
+Random faults cannot show these. The job recovers by itself, so a node that acknowledges too early or resends
+too much only costs time, and nobody can say what random faults should cost. A drill prevents the recovery, or
+counts its bytes. Drills only act and record. The checker judges.
 """
 
 import contextlib
@@ -20,19 +20,21 @@ from faults.tap import Tap
 from faults.trainer import Record, Trainer
 
 WORKERS, SAMPLES, SAMPLE_BYTES, SPARE = 8, 499, 16_000, 2
-# With this much, the next epoch arrives before anyone asks for it, and then the job comes to rest.
-ROOMY_SLICES = 5
+# A disk on which the next epoch arrives before anyone asks for it, after which the link is idle.
+PREFETCH_DISK_SLICES = 5
 
 DRILLS = {}
 """{name: a function of the run's arguments and a folder, which returns a checker}"""
 
 
-def drill(roomy=True, standby=False, rate="120Mbit", loss=0, senders=1):
+def drill(prefetch=True, standby=False, rate="120Mbit", loss=0, senders=1):
+    """Adds a function to `DRILLS`, to run on a job with these settings."""
+
     def register(function):
         def run(args, folder):
             corpus = folder / "corpus"
             corpus_bytes = sum(map(len, write_corpus(corpus, SAMPLES, SAMPLE_BYTES).values()))
-            disk = ROOMY_SLICES * corpus_bytes // WORKERS if roomy else None
+            disk = PREFETCH_DISK_SLICES * corpus_bytes // WORKERS if prefetch else None
             flags = ["--seed", args.seed, "--rate", rate, "--loss", loss, "--senders", senders]
             settings = {"scheme": args.scheme, "spare": SPARE, "disk": disk}
             with (
@@ -56,7 +58,7 @@ class Drill:
         self.workers, self.masters = self.cluster.workers, self.cluster.named("master")
         record = Record(job.records / "trainers.jsonl")
         self.trainers = {name: Trainer(self.cluster.socket(name), record) for name in self.workers}
-        # All that crosses the link enters the relay once, whoever is to hear it.
+        # Count bytes in front of the relay, since all that crosses the link enters it once.
         port = free_port()
         self._link = self.tap(("127.0.0.2", port), ("127.0.0.1", port))
         self.restart_with("r0", "--listen", f"127.0.0.1:{port}", "--advertise", "127.0.0.2")
@@ -73,7 +75,7 @@ class Drill:
         self.job.restart(node)
 
     def ask(self, epoch, workers=None):
-        in_parallel(lambda name: self.trainers[name].ask_and_leave(epoch), workers or self.workers)
+        in_parallel(lambda name: self.trainers[name].ask_without_waiting(epoch), workers or self.workers)
 
     def try_to_train(self, epoch, timeout):
         """Returns whether all have read their slices."""
@@ -83,7 +85,7 @@ class Drill:
         for epoch in epochs:
             assert self.try_to_train(epoch, PATIENCE_S), f"epoch {epoch} did not come"
 
-    def await_rest(self):
+    def await_idle(self):
         """Returns the link's bytes so far, once every worker is ready and the stream is over."""
         self.job.await_status(
             lambda status: all_are_ready(status) and status["next"]["sent"] == 1, "all is sent"
@@ -100,34 +102,36 @@ class Drill:
 
     @contextlib.contextmanager
     def recovery(self, name, before=None, wiped=0):
-        before = self.await_rest() if before is None else before
+        """Records the link's bytes from idle, over the block, until it is idle again."""
+        before = self.await_idle() if before is None else before
         yield
-        self.job.record.write("recovery", name=name, wiped=wiped, link_bytes=self.await_rest() - before)
+        self.job.record.write("recovery", name=name, wiped=wiped, link_bytes=self.await_idle() - before)
 
-    def cut_all_power_when(self, condition, what, provoke, failing_syncs=0):
-        """Disks are as slow as can be: a sync ends only once a later status shows the condition unmet.
+    def cut_all_power_when(self, condition, what, trigger, failing_syncs=0):
+        """Calls `trigger`, and cuts every node's power as soon as a status meets the condition.
 
-        The first `failing_syncs` of each worker fail, and lose what they were to save.
+        Disks are as slow as can be: a sync ends only once a later status shows the condition unmet. The first
+        `failing_syncs` of each worker fail, and lose what they were to save.
         """
         is_met, is_cut = threading.Event(), threading.Event()
 
-        def look(status):
+        def note_condition(status):
             if status and condition(status):
                 is_met.set()
             return is_met.is_set()
 
         def during_sync(errors):
-            time.sleep(0.05)  # for a word that was sent as the sync began to reach the master
-            if look(self.job.live_status()):
+            time.sleep(0.05)  # for a message that was sent as the sync began to reach the master
+            if note_condition(self.job.live_status()):
                 is_cut.wait(PATIENCE_S)
             return next(errors, 0)
 
-        with contextlib.ExitStack() as meddling:
+        with contextlib.ExitStack() as stack:
             for worker in self.workers:
                 errors = iter([errno.EIO] * failing_syncs)
-                meddling.enter_context(self.job.meddling([worker], partial(during_sync, errors)))
-            provoke()
-            self.job.await_status(look, what)
+                stack.enter_context(self.job.intercepting_syncs([worker], partial(during_sync, errors)))
+            trigger()
+            self.job.await_status(note_condition, what)
             self.job.cut_power(list(self.cluster.nodes))
             is_cut.set()
 
@@ -136,11 +140,11 @@ def all_are_ready(status):
     return sum(worker["ready"] for worker in status["workers"]) == WORKERS
 
 
-def shown(status, field):
+def by_worker(status, field):
     return {worker["name"]: worker[field] for worker in status["workers"]}
 
 
-@drill(roomy=False, loss=0.02)
+@drill(prefetch=False, loss=0.02)
 def blackout_at_a_release(drill):
     """The master must know of the release with no worker there, and workers have slices with no sender."""
     job, cluster = drill.job, drill.cluster
@@ -167,7 +171,7 @@ def blackout_at_a_release(drill):
 def blackout_at_an_acknowledgement(drill):
     """Slices and side information that were acknowledged do not cross the link again."""
     drill.train(0, 1)
-    drill.await_rest()
+    drill.await_idle()
     drill.cut_all_power_when(
         lambda status: status["epoch"] == 2 and all_are_ready(status),
         "all have acknowledged epoch 3",
@@ -180,10 +184,10 @@ def blackout_at_an_acknowledgement(drill):
 
 @drill()
 def blackout_during_a_jump(drill):
-    """What came for a jump is kept while no trainer is back to ask, and trainers may still think again."""
+    """What came for a jump is kept while no trainer is back to ask, and they may then ask for another."""
     job = drill.job
     for jump, loses_record, then in [(7, False, 7), (40, False, 40), (90, True, 41)]:
-        # Without the last worker's ask there is no release.
+        # Leave out the last worker, so that the epoch is not released.
         drill.ask(jump, drill.workers[:-1])
         job.await_status(lambda status, jump=jump: status["next"]["epoch"] == jump, "the link turns")
         with drill.recovery(f"a blackout on the way to epoch {jump}"):
@@ -198,14 +202,14 @@ def blackout_during_a_jump(drill):
 
 @drill(rate="30Mbit")
 def new_masters(drill):
-    """One comes in the middle of a stream, and one when it is over. Neither resends what was acknowledged."""
-    # Without the last worker's ask there is no release, and so no start on the next epoch.
+    """Replaces the master during a stream, and after one. Neither new one resends what was acknowledged."""
+    # Leave out the last worker, so that the epoch is not released and the next does not start.
     asking = threading.Thread(target=drill.ask, args=[0, drill.workers[:-1]])
     asking.start()
     drill.job.await_status(lambda status: status["next"]["sent"] >= 0.4, "the stream is under way")
     drill.replace_master()
     asking.join()
-    drill.job.record.write("fill", replaced_masters=1, link_bytes=drill.await_rest())
+    drill.job.record.write("fill", replaced_masters=1, link_bytes=drill.await_idle())
     drill.train(0, 1)
     with drill.recovery("a change of master"):
         drill.replace_master()
@@ -220,7 +224,7 @@ def new_master_of_many_senders(drill):
     drill.job.await_status(lambda status: status["next"]["sent"] >= 0.2, "the stream is under way")
     drill.replace_master()
     asking.join()
-    drill.job.record.write("fill", replaced_masters=1, link_bytes=drill.await_rest())
+    drill.job.record.write("fill", replaced_masters=1, link_bytes=drill.await_idle())
     drill.train(0)
 
 
@@ -231,15 +235,19 @@ def wipe_at_the_barrier(drill):
     drill.train(0, 1)
     with drill.recovery("a wipe", wiped=1):
         drill.ask(2, [victim])
-        job.await_status(lambda status: shown(status, "asking")[victim] == 2, f"{victim} has asked")
+        job.await_status(lambda status: by_worker(status, "asking")[victim] == 2, f"{victim} has asked")
         drill.cluster.kill(victim)
         shutil.rmtree(job.folder(victim))
-        job.await_status(lambda status: shown(status, "presence")[victim] == "absent", f"{victim} is missed")
+        job.await_status(
+            lambda status: by_worker(status, "presence")[victim] == "absent", f"{victim} is missed"
+        )
         began = time.time()
         job.live_status()
         drill.ask(2, others)
         job.await_status(
-            lambda status: status["epoch"] == 2 or all(shown(status, "asking")[name] == 2 for name in others),
+            lambda status: (
+                status["epoch"] == 2 or all(by_worker(status, "asking")[name] == 2 for name in others)
+            ),
             "the others have asked",
         )
         job.live_status()
@@ -252,7 +260,7 @@ def wipe_at_the_barrier(drill):
 def an_old_master_is_heard_again(drill):
     """The leader is paused past its lease, and wakes. Its lease silences it, which leaves the terms untried.
 
-    So what it once said is said again, as if by a master whose clock had stood still: to a worker that has
+    So what it once sent is replayed, as if by a master whose clock had stood still: to a worker that has
     run all along, and to one that has since lost power.
     """
     job, cluster, victims = drill.job, drill.cluster, drill.workers[:2]
@@ -264,8 +272,8 @@ def an_old_master_is_heard_again(drill):
     drill.train(0, 1)
     old = job.etcd.value("/leader")
     cluster.signal(old, signal.SIGSTOP)
-    words = {
-        victim: bytes(max((said for tap in taps[victim] for said in tap.recordings), key=len))
+    recordings = {
+        victim: bytes(max((recording for tap in taps[victim] for recording in tap.recordings), key=len))
         for victim in taps
     }
     drill.train(2, 3)
@@ -274,13 +282,13 @@ def an_old_master_is_heard_again(drill):
 
     for victim in victims:
         for tap in taps[victim]:
-            tap.replay(words[victim])
+            tap.replay(recordings[victim])
     job.cut_power(victims[1:])
     job.restart(*victims[1:])
     drill.replace_master()
     for victim in victims:
         wait_until(lambda victim=victim: any(tap.replays_ended for tap in taps[victim]), f"{victim} hangs up")
-        drill.trainers[victim].look_up()
+        drill.trainers[victim].record_last_epoch()
         for tap in taps[victim]:
             tap.replay(None)
     drill.train(5)
@@ -290,13 +298,13 @@ def an_old_master_is_heard_again(drill):
 def no_fault(drill):
     """What an epoch costs, and whether `status` tells the truth about it."""
     drill.ask(0, drill.workers[:-1])
-    counts = [drill.await_rest()]
+    counts = [drill.await_idle()]
     drill.job.record.write("fill", replaced_masters=0, link_bytes=counts[0])
     for epoch in range(6):
         drill.train(epoch)
-        counts.append(drill.await_rest())
+        counts.append(drill.await_idle())
     for figures in drill.job.await_status(bool, "a master answers")["epochs"][1:]:
-        epoch, said = figures["epoch"], figures["link_bytes"]
+        epoch, reported = figures["epoch"], figures["link_bytes"]
         drill.job.record.write(
-            "step", epoch=epoch, link_bytes=counts[epoch] - counts[epoch - 1], status_bytes=said
+            "step", epoch=epoch, link_bytes=counts[epoch] - counts[epoch - 1], status_bytes=reported
         )

@@ -17,7 +17,7 @@ from faults import trainer
 from faults.power import Disks
 
 DATA_FILE = "reshuffle.data"
-LOOK_EVERY_S = 0.05
+MEASURE_DISKS_EVERY_S = 0.05
 
 
 @contextlib.contextmanager
@@ -52,7 +52,7 @@ class RecordedJob:
         self.cluster, self.disks, self.etcd, self.records = cluster, disks, etcd, records
         self.record = trainer.Record(records / "operator.jsonl")
         self.members = set(cluster.workers)
-        self.status, self._trainer_flags, self._asking = None, [], threading.Lock()
+        self.status, self._trainer_flags, self._status_lock = None, [], threading.Lock()
         self._trainers, self._evictions = {}, set()
         self._stopping = threading.Event()
         self._watchers = [threading.Thread(target=watch) for watch in (self._watch_disks, self._watch_status)]
@@ -70,7 +70,7 @@ class RecordedJob:
             watcher.join()
 
     def start_trainers(self, flags):
-        """Processes that take part in every epoch. The first worker has two local ranks."""
+        """Starts processes that take part in every epoch. The first worker has two local ranks."""
         self._trainer_flags = flags
         for worker in self.cluster.workers:
             for rank in range(self.ranks(worker)):
@@ -83,18 +83,18 @@ class RecordedJob:
         return Path(self.cluster.nodes[node]["dir"])
 
     def folders(self, nodes):
-        """Senders and relays have none."""
+        """The nodes' folders. Senders and relays have none."""
         return [self.folder(node) for node in nodes if self.cluster.nodes[node]["dir"]]
 
     @contextlib.contextmanager
-    def meddling(self, nodes, during_sync):
+    def intercepting_syncs(self, nodes, during_sync):
         with contextlib.ExitStack() as stack:
             for folder in self.folders(nodes):
-                stack.enter_context(self.disks.meddling(folder, during_sync))
+                stack.enter_context(self.disks.intercepting_syncs(folder, during_sync))
             yield
 
     def cut_power(self, nodes, rng=None):
-        """Of all at once. Returns the trainers that went down with them."""
+        """Cuts the power of all these nodes at once. Returns the trainers that went down with them."""
         trainers = [(worker, rank) for worker, rank in list(self._trainers) if worker in nodes]
         with self.disks.power_cut(self.folders(nodes), rng):
             for node in nodes:
@@ -122,18 +122,20 @@ class RecordedJob:
         process.wait()
 
     def change_members(self, change, name):
-        """Repeats the request until a master has answered it."""
+        """Adds or removes a member, repeating the request until a master has answered it."""
         began = time.time()
-        result = wait_until(lambda: self._ask("members", change, name), f"a master does {change} {name}")
+        result = wait_until(
+            lambda: self._run_command("members", change, name), f"a master does {change} {name}"
+        )
         changes = {"add": [], "remove": [], change: [name]}
         self.record.write("members", began=began, result=result.strip().split(","), **changes)
         (self.members.add if change == "add" else self.members.discard)(name)
 
     def live_status(self):
-        """None unless a master answers. One question at a time, so that the answers have an order."""
-        with self._asking:
+        """Records and returns the status, or None unless a master answers. Calls queue, to have an order."""
+        with self._status_lock:
             began = time.time()
-            status = json.loads(self._ask("status", "--json") or "null")
+            status = json.loads(self._run_command("status", "--json") or "null")
             if not (status and status["next"]):
                 return None
             self.status = status
@@ -157,7 +159,7 @@ class RecordedJob:
         goal = released() + count
         wait_until(lambda: released() >= goal, f"epoch {goal} is released")
 
-    def _ask(self, verb, *arguments):
+    def _run_command(self, verb, *arguments):
         argv = [self.cluster.program, verb, self.cluster.run, *arguments]
         done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
         return done.stdout if done.returncode == 0 else None
@@ -184,14 +186,14 @@ class RecordedJob:
 
     def _watch_disks(self):
         with (self.records / "disks.jsonl").open("w") as file:
-            while not self._stopping.wait(LOOK_EVERY_S):
+            while not self._stopping.wait(MEASURE_DISKS_EVERY_S):
                 for worker in self.cluster.workers:
                     with contextlib.suppress(FileNotFoundError):  # a fault, or a header being replaced
                         sizes = {
                             entry.name: entry.stat().st_size for entry in os.scandir(self.folder(worker))
                         }
-                        look = {"sample_bytes": sizes.get(DATA_FILE, 0), "total_bytes": sum(sizes.values())}
+                        usage = {"sample_bytes": sizes.get(DATA_FILE, 0), "total_bytes": sum(sizes.values())}
                         print(
-                            json.dumps({"kind": "disk", "t": time.time(), "worker": worker, **look}),
+                            json.dumps({"kind": "disk", "t": time.time(), "worker": worker, **usage}),
                             file=file,
                         )

@@ -45,8 +45,8 @@ class Disks:
         name = f"reshuffle-test-disk-{uuid.uuid4()}"
         self.environment = {"LD_PRELOAD": str(library), "TEST_DISK_SOCKET": name}
         self._lock = threading.Lock()
-        self._inodes, self._meddlers, self._cuts, self._unpowered = {}, {}, Counter(), set()
-        self._server = _Server(f"\0{name}", _Request)
+        self._inodes, self._sync_hooks, self._cuts, self._unpowered = {}, {}, Counter(), set()
+        self._server = _Server(f"\0{name}", _SyncHandler)
         self._server.sync = self._sync
 
     def __enter__(self):
@@ -59,16 +59,17 @@ class Disks:
         self._inodes.clear()
 
     @contextlib.contextmanager
-    def meddling(self, folder, during_sync):
+    def intercepting_syncs(self, folder, during_sync):
         """Each sync there calls `during_sync`, which may take its time, and may return an errno."""
-        self._meddlers[folder] = during_sync
+        self._sync_hooks[folder] = during_sync
         try:
             yield
         finally:
-            del self._meddlers[folder]
+            del self._sync_hooks[folder]
 
     @contextlib.contextmanager
     def failing_writes(self, folder, errno):
+        """Every write there fails with `errno`. The preloaded library looks for the marker file."""
         marker = Path(f"{folder}.failing")
         marker.write_text(str(errno))
         try:
@@ -78,9 +79,9 @@ class Disks:
 
     def set_capacity(self, folder, capacity_bytes):
         """From now on the folder is a file system of that size, which all processes share."""
-        draft = Path(f"{folder}.capacity.next")
-        draft.write_text(str(capacity_bytes))
-        draft.rename(f"{folder}.capacity")
+        temporary = Path(f"{folder}.capacity.next")
+        temporary.write_text(str(capacity_bytes))
+        temporary.rename(f"{folder}.capacity")
 
     @contextlib.contextmanager
     def power_cut(self, folders, rng=None):
@@ -94,13 +95,13 @@ class Disks:
         yield
         with self._lock:
             for folder in folders:
-                self._recover(folder, rng)
+                self._restore_durable_state(folder, rng)
             self._unpowered.difference_update(folders)
 
-    def settle(self, folder):
+    def make_durable(self, folder):
         """Makes durable what the test itself has done to a folder."""
         with self._lock:
-            self._settle(folder)
+            self._make_durable(folder)
 
     def _sync(self, pid, descriptor):
         """Returns an errno, 0, or None for a sync that never ends."""
@@ -111,7 +112,7 @@ class Disks:
             number, cuts, content = inode.syncs_begun, self._cuts[folder], self._read(inode)
             if folder in self._unpowered:
                 return None
-        errno = self._meddlers.get(folder, lambda: 0)() or 0
+        errno = self._sync_hooks.get(folder, lambda: 0)() or 0
         with self._lock:
             if self._cuts[folder] != cuts:
                 return None
@@ -138,33 +139,37 @@ class Disks:
                     listing[path.name] = self._inode(path)
         return listing
 
-    def _recover(self, folder, rng):
-        """Names change in order, so the listing is the one last synced or else the latest."""
+    def _restore_durable_state(self, folder, rng):
+        """Rewrites a folder as a power cut leaves it.
+
+        Its listing is the one last synced or else the latest, since names reach the disk in order.
+        """
         if not folder.exists():
             return
         inode, keeps_names = self._inode(folder), rng and rng.random() < 0.5
         is_listed = keeps_names or self._inode(folder.parent).durable.get(folder.name) is inode
         listing = self._read(inode) if keeps_names else inode.durable
-        contents = {name: self._surviving(file, rng) for name, file in listing.items()}
+        contents = {name: self._surviving_bytes(file, rng) for name, file in listing.items()}
         shutil.rmtree(folder)
         if is_listed:
             folder.mkdir()
             for name, content in contents.items():
                 (folder / name).write_bytes(content)
-            self._settle(folder)
+            self._make_durable(folder)
 
-    def _surviving(self, file, rng):
+    def _surviving_bytes(self, file, rng):
+        """A file's durable bytes, with some of its unsynced sectors if there is an `rng`."""
         cached, kept = self._read(file), bytearray(file.durable)
-        share = rng.choice([0, 0.5, 0.95]) if rng else 0
+        survival_rate = rng.choice([0, 0.5, 0.95]) if rng else 0
         rng = rng or random.Random(0)
-        if rng.random() < share:
+        if rng.random() < survival_rate:
             kept = kept[: len(cached)].ljust(len(cached), b"\0")
         for sector in _differing_sectors(kept, cached[: len(kept)]):
-            if rng.random() < share:
+            if rng.random() < survival_rate:
                 kept[sector] = cached[sector]
         return kept
 
-    def _settle(self, folder):
+    def _make_durable(self, folder):
         inode, parent = self._inode(folder), self._inode(folder.parent)
         parent.durable = {**parent.durable, folder.name: inode}
         inode.durable = self._read(inode)
@@ -178,9 +183,10 @@ def _differing_sectors(old, new):
 
 
 def _forget_dirty_sectors(file, content):
-    """After a failed sync Linux takes the pages for clean, so they never reach the disk, and may be dropped.
+    """Undoes the writes that a failed sync was to save.
 
-    A sector that has been written again since the sync began is dirty anew, and stays.
+    Linux takes those pages for clean, so they never reach the disk, and may be dropped. A sector that has
+    been written again since the sync began is dirty anew, and stays.
     """
     with file.path.open("r+b", buffering=0) as cache:
         for sector in _differing_sectors(file.durable, content):
@@ -193,9 +199,9 @@ class _Server(socketserver.ThreadingUnixStreamServer):
     request_queue_size = 256
 
 
-class _Request(socketserver.StreamRequestHandler):
+class _SyncHandler(socketserver.StreamRequestHandler):
     def handle(self):
-        # Each of these means that the process was killed meanwhile.
+        # Ignore these errors, each of which means that the process was killed meanwhile.
         with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError, ConnectionError):
             if not (request := self.rfile.readline().split()):
                 return

@@ -2,9 +2,9 @@
 
     make faults ARGS='--scheme ring --seed 1 --passes 3'
 
-First come the drills, each of which aims one fault at one promise. Then comes the storm, under load: a pass
-holds every fault once, in rounds of up to four at a time. The seed fixes the schedule, though not what the
-job is doing when each fault strikes. A run that breaks a promise leaves its folder behind.
+First come the drills, each of which aims one fault at one promise. Then come random faults, under load: a
+pass holds every fault once, in rounds of up to four at a time. The seed fixes the schedule, though not what
+the job is doing when each fault strikes. A run that breaks a promise leaves its folder behind.
 """
 
 import argparse
@@ -19,7 +19,7 @@ import reshuffle
 from cluster import PATIENCE_S, in_parallel, write_corpus
 from faults.checker import Checker, list_corpus, read_lines, report
 from faults.drills import DRILLS
-from faults.harm import FAULTS
+from faults.inject import FAULTS
 from faults.job import recorded_job
 from faults.reference import record_reference
 
@@ -30,30 +30,32 @@ EVICT_AFTER_S = 5
 def draw_rounds(rng, job, passes):
     """Yields lists of (fault, victims), in which no node is a victim twice."""
     workers = job.cluster.workers
-    pools = {"member": workers, "trainer": workers[:2], "outsider": workers[-1:]}
-    pools |= {role: job.cluster.named(role) for role in ("master", "sender", "relay", "worker")}
-    pools["etcd"] = ["etcd"] if job.etcd else []
+    candidates = {"member": workers, "trainer": workers[:2], "outsider": workers[-1:]}
+    candidates |= {role: job.cluster.named(role) for role in ("master", "sender", "relay", "worker")}
+    candidates["etcd"] = ["etcd"] if job.etcd else []
     everybody = [node["role"] for node in job.cluster.nodes.values()]
     kinds = [(function, everybody if roles == ["everybody"] else roles) for function, roles in FAULTS]
     kinds = [
-        (it, roles) for it, roles in kinds if all(roles.count(role) <= len(pools[role]) for role in roles)
+        (it, roles)
+        for it, roles in kinds
+        if all(roles.count(role) <= len(candidates[role]) for role in roles)
     ]
-    deck = [fault for _ in range(passes) for fault in rng.sample(kinds, len(kinds))]
-    while deck:
+    pending = [fault for _ in range(passes) for fault in rng.sample(kinds, len(kinds))]
+    while pending:
         faults, taken = [], set()
-        for function, roles in deck[: rng.randint(2, 4)]:
+        for function, roles in pending[: rng.randint(2, 4)]:
             victims = []
             for role in roles:
-                free = [name for name in pools[role] if name not in taken and name not in victims]
+                free = [name for name in candidates[role] if name not in taken and name not in victims]
                 victims += rng.sample(free, min(len(free), 1))
             if len(victims) == len(roles):
-                deck.remove((function, roles))
+                pending.remove((function, roles))
                 faults.append((function, victims))
                 taken.update(victims)
         yield faults
 
 
-def inflict(job, function, victims, seed):
+def inject_fault(job, function, victims, seed):
     rng = random.Random(seed)
     time.sleep(rng.uniform(0, 0.3))
     began = time.time()
@@ -63,17 +65,17 @@ def inflict(job, function, victims, seed):
         job.record.write("fault", name=function.__name__, nodes=victims, began=began)
 
 
-def torment(job, rng, passes):
+def inject_rounds(job, rng, passes):
     job.await_epochs(rng.randint(0, 1))
     for faults in draw_rounds(rng, job, passes):
-        in_parallel(lambda drawn: inflict(job, *drawn), [(*fault, rng.random()) for fault in faults])
-        # With no wait, the next round strikes a job that is still recovering.
+        in_parallel(lambda drawn: inject_fault(job, *drawn), [(*fault, rng.random()) for fault in faults])
+        # Sometimes do not wait, so that the next round strikes a job that is still recovering.
         job.await_epochs(rng.choice([0, 1, 2]))
     job.await_epochs(6)
 
 
-def storm(args, folder):
-    """Returns the checker of its record. The last worker starts outside the membership."""
+def random_faults(args, folder):
+    """Runs a job under every fault, and returns its record's checker. The last worker starts as no member."""
     corpus, records = folder / "corpus", folder / "records"
     write_corpus(corpus, args.samples, args.sample_size)
     flags = ["--seed", args.seed, "--rate", args.rate, "--loss", args.loss, "--loss-burst", 1 + args.seed % 3]
@@ -82,7 +84,7 @@ def storm(args, folder):
     with recorded_job(folder, corpus, args.workers + 1, flags, args.standby, **settings) as job:
         job.change_members("remove", job.cluster.workers[-1])
         job.start_trainers(["--train-s", args.train_s, *(["--discard"] if args.discard else [])])
-        torment(job, random.Random(args.seed), args.passes)
+        inject_rounds(job, random.Random(args.seed), args.passes)
     lines = read_lines(records.iterdir())
     constants = ["--scheme", args.scheme, "--seed", args.seed, "--spare", args.spare]
     try:
@@ -92,7 +94,7 @@ def storm(args, folder):
     return Checker(lines, list_corpus(corpus), read_lines([folder / "reference.jsonl"]))
 
 
-PARTS = {**DRILLS, "storm": storm}
+PARTS = {**DRILLS, "random_faults": random_faults}
 
 
 def parse(argv=None):
@@ -106,7 +108,7 @@ def parse(argv=None):
     parser.add_argument(
         "--patience-s", type=float, default=PATIENCE_S, help="for a slice that should be there"
     )
-    group = parser.add_argument_group("the storm")
+    group = parser.add_argument_group("random_faults")
     group.add_argument("--passes", type=int, default=1, help="how often each fault strikes")
     group.add_argument("--workers", type=int, default=6, help="at the start; 5 or more")
     group.add_argument("--samples", type=int, default=499)

@@ -1,4 +1,4 @@
-"""A TCP proxy that knows no protocol. It counts bytes, and can say again what the server once said."""
+"""A TCP proxy that knows no protocol. It counts bytes, and can replay what the server once sent."""
 
 import contextlib
 import socket
@@ -7,19 +7,19 @@ import threading
 
 class Tap:
     def __init__(self, address, server, recording=False):
-        """Both are (host, port). Port 0 takes a free one."""
+        """Listens on `address`, and forwards to `server`. Both are (host, port); port 0 takes a free one."""
         self._listener, self._server = socket.create_server(address), server
         self.address = "{}:{}".format(*self._listener.getsockname())
         self.bytes_to_server = 0
         self.recordings = []
-        """What the server said on each connection, if `recording`."""
+        """What the server sent on each connection, if `recording`."""
         self.replays_ended = 0
-        self._recording, self._replay, self._lock = recording, None, threading.Lock()
+        self._is_recording, self._replay, self._lock = recording, None, threading.Lock()
         threading.Thread(target=self._accept, daemon=True).start()
 
-    def replay(self, words):
-        """New clients are told this, and the server does not hear of them. None ends that."""
-        self._replay = words
+    def replay(self, recording):
+        """Sends these bytes to each new client, instead of connecting it to the server. None ends that."""
+        self._replay = recording
 
     def close(self):
         self._listener.shutdown(socket.SHUT_RDWR)
@@ -32,20 +32,20 @@ class Tap:
 
     def _serve(self, client):
         with client, contextlib.suppress(OSError):  # the server is down
-            if words := self._replay:
-                self._impersonate(client, words)
+            if recording := self._replay:
+                self._replay_to(client, recording)
                 return
             with socket.create_connection(self._server) as server:
-                self.recordings.append(said := bytearray())
-                keep = said.extend if self._recording else len
-                answers = threading.Thread(target=_pass_on, args=[server, client, keep], daemon=True)
+                self.recordings.append(from_server := bytearray())
+                keep = from_server.extend if self._is_recording else len
+                answers = threading.Thread(target=_forward, args=[server, client, keep], daemon=True)
                 answers.start()
-                _pass_on(client, server, self._count)
+                _forward(client, server, self._count)
                 answers.join()
 
-    def _impersonate(self, client, words):
+    def _replay_to(self, client, recording):
         with contextlib.suppress(OSError):
-            client.sendall(words)
+            client.sendall(recording)
             while client.recv(1 << 16):
                 pass
         with self._lock:
@@ -56,7 +56,7 @@ class Tap:
             self.bytes_to_server += len(chunk)
 
 
-def _pass_on(source, sink, observe):
+def _forward(source, sink, observe):
     with contextlib.suppress(OSError):
         sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         while chunk := source.recv(1 << 18):

@@ -16,12 +16,12 @@ from pathlib import Path
 
 import reshuffle
 
-# A request stands after its timeout. The trainer only looks up to see whether the job has moved on.
-LOOK_UP_EVERY_S = 0.5
+# How often a waiting trainer checks whether the job has moved on. Its request stands after the timeout.
+ASK_TIMEOUT_S = 0.5
 
 
 class Record:
-    """Lines are durable when `write` returns, so that a power cut cannot hide a request that was made."""
+    """A file of JSON lines. Each is durable when `write` returns, so a power cut cannot hide a request."""
 
     def __init__(self, path):
         self.path = Path(path)
@@ -42,18 +42,18 @@ class Trainer:
         self.worker = reshuffle.connect(socket, local_rank=rank, local_ranks=ranks, timeout=None)
         self.record, self._discard = record, discard
         self.name = self.worker.name()
-        self._who = {"worker": self.name, "rank": rank, "ranks": ranks}
+        self._identity = {"worker": self.name, "rank": rank, "ranks": ranks}
         self._part = None
 
-    def note(self, kind, **fields):
-        self.record.write(kind, **self._who, **fields)
+    def record_event(self, kind, **fields):
+        self.record.write(kind, **self._identity, **fields)
 
     def train(self, epoch, seconds=0.0, timeout=None):
         """Asks for the epoch, and reads all of its slice over `seconds`."""
-        self.note("ask", epoch=epoch, timeout_s=timeout)
+        self.record_event("ask", epoch=epoch, timeout_s=timeout)
         part = self.worker.epoch(epoch, timeout, progress=False)
         release = {"epoch": part.epoch, "members": part.members}
-        self.note("got", **release, asked=epoch, samples=part.corpus_samples, keys=list(part.keys))
+        self.record_event("got", **release, asked=epoch, samples=part.corpus_samples, keys=list(part.keys))
         self._try_stale_handle(epoch)
         self._part, hashes = part, []
         try:
@@ -63,29 +63,29 @@ class Trainer:
                     part.discard(position)
                 time.sleep(seconds / len(part))
         except reshuffle.Error as error:
-            self.note("read", **release, hashes=hashes, stopped_by=type(error).__name__)
+            self.record_event("read", **release, hashes=hashes, stopped_by=type(error).__name__)
             raise
-        self.note("read", **release, hashes=hashes)
+        self.record_event("read", **release, hashes=hashes)
 
     def try_to_train(self, epoch, seconds=0.0, timeout=None):
-        """Returns whether it read the slice, and notes the error if not."""
+        """Returns whether it read the slice, and records the error if not."""
         try:
             self.train(epoch, seconds, timeout)
         except reshuffle.Error as error:
-            self.note("error", epoch=epoch, error=type(error).__name__, message=str(error))
+            self.record_event("error", epoch=epoch, error=type(error).__name__, message=str(error))
             return False
         return True
 
-    def ask_and_leave(self, epoch):
-        """The ask stands. If the slice is there at once, it is not touched."""
-        self.note("ask", epoch=epoch, timeout_s=0)
+    def ask_without_waiting(self, epoch):
+        """Makes a request, which stands. If the slice is there at once, it is not read."""
+        self.record_event("ask", epoch=epoch, timeout_s=0)
         with contextlib.suppress(reshuffle.Timeout):
             self.worker.epoch(epoch, 0, progress=False)
 
-    def look_up(self):
-        """Notes which epoch the worker takes for the last one released."""
+    def record_last_epoch(self):
+        """Records which epoch the worker takes for the last one released."""
         job = self.worker.job()
-        self.note("told", epoch=job and job.epoch)
+        self.record_event("told", epoch=job and job.epoch)
 
     def follow_job(self, first, last, seconds):
         """Takes part in every epoch up to `last` that this worker is a member of."""
@@ -101,16 +101,17 @@ class Trainer:
             else:
                 time.sleep(0.05)
                 continue
-            if self.try_to_train(epoch, seconds, LOOK_UP_EVERY_S):
+            if self.try_to_train(epoch, seconds, ASK_TIMEOUT_S):
                 done = epoch
 
     def _try_stale_handle(self, epoch):
+        """Records it if the last epoch's slice can still be read, which it must not be."""
         if self._part and self._part.epoch != epoch:
             try:
                 self._part[0]
             except reshuffle.SliceExpired:
                 return
-            self.note("stale read", epoch=self._part.epoch)
+            self.record_event("stale read", epoch=self._part.epoch)
 
 
 def main():

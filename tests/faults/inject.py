@@ -1,4 +1,4 @@
-"""The faults. Each takes the job, a random generator and its victims, and undoes itself before it returns."""
+"""Injects faults. Each takes the job, a random generator and its victims, and is over when it returns."""
 
 import contextlib
 import errno
@@ -15,6 +15,8 @@ FAULTS = []
 
 
 def fault(*roles_of_victims):
+    """Adds a function to `FAULTS`, once for each list of roles."""
+
     def register(function):
         FAULTS.extend((function, roles.split()) for roles in roles_of_victims)
         return function
@@ -23,7 +25,8 @@ def fault(*roles_of_victims):
 
 
 @contextlib.contextmanager
-def down(job, rng, *nodes):
+def killed(job, rng, *nodes):
+    """Kills the nodes, runs the block, and restarts them after a random delay."""
     for node in nodes:
         job.cluster.kill(node)
     yield
@@ -35,7 +38,7 @@ def store_files(folder):
     return sorted(folder.glob("reshuffle.*"))
 
 
-def scramble(path, rng):
+def corrupt(path, rng):
     """Overwrites a few stretches in place, as a bad disk would."""
     with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
         size = file.seek(0, 2)
@@ -46,7 +49,7 @@ def scramble(path, rng):
 
 @fault("worker", "sender", "relay", "master", "sender sender", "relay relay", "master worker worker")
 def kill(job, rng, *nodes):
-    with down(job, rng, *nodes):
+    with killed(job, rng, *nodes):
         pass
 
 
@@ -67,7 +70,7 @@ def kill_again_during_recovery(job, rng, node):
 
 @fault("master")
 def lose_record(job, rng, master):
-    with down(job, rng, master):
+    with killed(job, rng, master):
         job.record.write("record lost")
         record = job.folder(master) / "job.json"
         if rng.random() < 0.5:
@@ -78,7 +81,7 @@ def lose_record(job, rng, master):
 
 @fault("worker")
 def wipe(job, rng, worker):
-    with down(job, rng, worker):
+    with killed(job, rng, worker):
         shutil.rmtree(job.folder(worker))
 
 
@@ -98,35 +101,35 @@ def roll_back(job, rng, worker):
         with contextlib.suppress(FileNotFoundError):
             older[path] = path.read_bytes()
     time.sleep(1)
-    with down(job, rng, worker):
+    with killed(job, rng, worker):
         for path, content in older.items():
             path.write_bytes(content)
 
 
 @fault("worker worker")
 def swap_disks(job, rng, one, other):
-    with down(job, rng, one, other):
-        aside = job.folder(one).with_suffix(".aside")
-        job.folder(one).rename(aside)
+    with killed(job, rng, one, other):
+        temporary = job.folder(one).with_suffix(".aside")
+        job.folder(one).rename(temporary)
         job.folder(other).rename(job.folder(one))
-        aside.rename(job.folder(other))
+        temporary.rename(job.folder(other))
         for worker in (one, other):
-            job.disks.settle(job.folder(worker))
+            job.disks.make_durable(job.folder(worker))
 
 
 @fault("worker")
 def damage_while_down(job, rng, worker):
-    with down(job, rng, worker):
+    with killed(job, rng, worker):
         for path in store_files(job.folder(worker)):
             if rng.random() < 0.7:
-                scramble(path, rng)
+                corrupt(path, rng)
 
 
 @fault("worker")
 def damage_while_running(job, rng, worker):
     for _ in range(3):
         for path in store_files(job.folder(worker)):
-            scramble(path, rng)
+            corrupt(path, rng)
         time.sleep(rng.uniform(0, 0.3))
 
 
@@ -138,7 +141,7 @@ def truncate_while_running(job, rng, worker):
 
 @fault("worker", "master")
 def fail_writes(job, rng, node):
-    """The kernel refuses every write beyond an offset, to the node's log as well."""
+    """Has the kernel refuse every write beyond an offset, to the node's log as well."""
     pid = job.cluster.nodes[node]["pid"]
     before = resource.prlimit(pid, resource.RLIMIT_FSIZE)
     resource.prlimit(pid, resource.RLIMIT_FSIZE, (rng.choice([0, 100_000, 1_000_000]), before[1]))
@@ -149,8 +152,8 @@ def fail_writes(job, rng, node):
 
 @fault("worker", "worker", "master", "everybody")
 def cut_power(job, rng, *nodes):
-    """Syncs are slow beforehand, so that the cut often falls inside one."""
-    with job.meddling(nodes, lambda: time.sleep(rng.uniform(0, 0.1))):
+    """Cuts the nodes' power. Their syncs are slow beforehand, so that the cut often falls inside one."""
+    with job.intercepting_syncs(nodes, lambda: time.sleep(rng.uniform(0, 0.1))):
         time.sleep(rng.uniform(0.1, 0.6))
         trainers = job.cut_power(nodes, rng)
     time.sleep(rng.uniform(0, 0.5))
@@ -161,8 +164,8 @@ def cut_power(job, rng, *nodes):
 
 @fault("worker", "master")
 def fail_syncs(job, rng, node):
-    share, error = rng.choice([0.3, 1]), rng.choice([errno.EIO, errno.ENOSPC])
-    with job.meddling([node], lambda: error if rng.random() < share else 0):
+    failure_rate, error = rng.choice([0.3, 1]), rng.choice([errno.EIO, errno.ENOSPC])
+    with job.intercepting_syncs([node], lambda: error if rng.random() < failure_rate else 0):
         time.sleep(rng.uniform(0.5, 1.5))
 
 
@@ -174,13 +177,13 @@ def fail_every_write(job, rng, worker):
 
 @fault("worker")
 def slow_syncs(job, rng, worker):
-    with job.meddling([worker], lambda: time.sleep(rng.uniform(0, 0.7))):
+    with job.intercepting_syncs([worker], lambda: time.sleep(rng.uniform(0, 0.7))):
         time.sleep(rng.uniform(1, 2))
 
 
 @fault("master master")
 def pause_past_the_lease(job, rng, *masters):
-    """The old leader wakes to find another in its place, at work or just elected."""
+    """Pauses the leader until the standby leads, so that it wakes to find itself replaced."""
     leader = wait_until(lambda: job.etcd.value("/leader"), "a master leads")
     job.cluster.signal(leader, signal.SIGSTOP)
     wait_until(lambda: job.etcd.value("/leader") not in (None, leader), "the standby leads")
@@ -190,7 +193,7 @@ def pause_past_the_lease(job, rng, *masters):
 
 @fault("etcd")
 def lose_etcd(job, rng, _):
-    """For less or more than a lease."""
+    """Pauses etcd, for less or more than a lease."""
     job.etcd.process.send_signal(signal.SIGSTOP)
     time.sleep(rng.uniform(0.5, 4))
     job.etcd.process.send_signal(signal.SIGCONT)
@@ -206,7 +209,7 @@ def restart_trainer(job, rng, worker):
 
 @fault("member", "member", "outsider")
 def join_or_leave(job, rng, worker):
-    """Not undone, unless the job would get too small."""
+    """Adds or removes a member. A removal is undone at random, and if the job would get too small."""
     if worker not in job.members:
         job.change_members("add", worker)
         return
@@ -219,7 +222,7 @@ def join_or_leave(job, rng, worker):
 @fault("member")
 def evict(job, rng, worker):
     job.change_members("add", worker)
-    with down(job, rng, worker):
+    with killed(job, rng, worker):
         began = time.time()
         status = job.await_status(lambda status: worker not in status["members"], "eviction")
         job.record.write("members", began=began, add=[], remove=[worker], result=status["members"])
