@@ -21,7 +21,7 @@ At 150 ms a period took 70% longer than its bytes, and a wiped worker fetched at
    A worker with a slow disk would ask for more than a relay queues for it. Not built.
 2. **A flag for the round trip.** Nobody would know to set it. Not built.
 3. **The relay measures the round trip, and multiplies by its cap.** It takes new messages, and fails where the network is the only cap. Not built.
-4. **Whoever waits measures the path** (`node/src/pipe.rs`). It may have twice as much under way as was confirmed in the shortest round trip
+4. **Whoever waits measures the path** (`node/src/window_estimator.rs`). It may have twice as much under way as was confirmed in the shortest round trip
    that it has seen, and never less than before. One rule serves senders and fetching workers, and for the latter it covers a slow corpus too.
    Within a site it stays under the old constants, so nothing changes there.
 

@@ -11,7 +11,7 @@ use reshuffle_node::{
     sender::{Encoder, Sender, SenderConfig},
 };
 use reshuffle_shell::{
-    EncoderThreads, Network, operator,
+    Network, SenderThreads, operator,
     security::{Credentials, Security},
 };
 use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
@@ -98,8 +98,8 @@ fn run_sender(mut network: Network, job: Job, master_address: String) -> Result<
     };
     let threads = job.corpus.useful_concurrency();
     let encoder = Encoder::new(job.corpus, config.identity.incarnation);
-    let encoders = EncoderThreads::start(&encoder, threads, &network.waker());
-    let exit = network.run(&mut Sender::new(config, Box::new(encoders)))?;
+    let pool = SenderThreads::start(&encoder, threads, &network.waker());
+    let exit = network.run(&mut Sender::new(config, Box::new(pool)))?;
     eprintln!("the sender stopped: {exit}");
     Ok(())
 }

@@ -6,11 +6,11 @@ pub mod master;
 mod master_link;
 mod memory;
 mod names;
-mod pipe;
 pub mod relay;
 mod relay_links;
 pub mod sender;
 mod vitals;
+mod window_estimator;
 pub mod worker;
 
 pub use machine::{Action, Exit, Identity, LinkId, Machine, Outbox, Time};

@@ -153,6 +153,16 @@ impl<S: Default> RelayLinks<S> {
         self.relays.iter_mut().filter_map(|relay| relay.link.as_mut()).filter(|link| link.confirmed)
     }
 
+    /// Whether some link is confirmed and passes the `test`.
+    pub fn any_confirmed(&self, test: impl Fn(&RelayLink<S>) -> bool) -> bool {
+        self.relays.iter().filter_map(|relay| relay.link.as_ref()).any(|link| link.confirmed && test(link))
+    }
+
+    pub fn state_of(&self, id: LinkId) -> Option<&S> {
+        let mut links = self.relays.iter().filter_map(|relay| relay.link.as_ref());
+        Some(&links.find(|link| link.id == id)?.state)
+    }
+
     pub fn overheard(&mut self) -> impl Iterator<Item = &mut S> {
         self.overheard.iter_mut().filter_map(|(_, relay)| Some(&mut relay.link.as_mut()?.state))
     }

@@ -10,7 +10,7 @@ use std::{
 use reshuffle_corpus::{Corpus, CorpusError};
 use reshuffle_node::{
     Action, Exit, Identity, LinkId, Machine, Memory, Outbox, Time, Vitals,
-    sender::{Batch, Encoder, Encoders, Sender, SenderConfig},
+    sender::{Encoder, Sender, SenderConfig, Task, TaskPool},
     worker::{Counter, Worker, WorkerConfig},
 };
 use reshuffle_plan::{JobSpec, Label, Membership, Needs, SampleId, SchemeKind, SizeProfile, Stream};
@@ -93,8 +93,8 @@ impl Victim {
     fn sender(sizes: SizeProfile, spec: JobSpec) -> Self {
         let (identity, masters) = (Identity { name: "s0".into(), incarnation: 1 }, vec!["m0".into()]);
         let config = SenderConfig { identity, masters, corpus: [0; 32], sizes, memory: MEMORY };
-        let encoders = Inline(Encoder::new(Arc::new(Zeros), 1), VecDeque::new());
-        Self::welcomed(Box::new(Sender::new(config, Box::new(encoders))), spec)
+        let pool = Inline(Encoder::new(Arc::new(Zeros), 1), VecDeque::new());
+        Self::welcomed(Box::new(Sender::new(config, Box::new(pool))), spec)
     }
 
     fn hear(&mut self, link: LinkId, message: &impl Message) {
@@ -150,19 +150,19 @@ impl Corpus for Zeros {
     }
 }
 
-struct Inline(Encoder, VecDeque<Batch>);
+struct Inline(Encoder, VecDeque<Task>);
 
-impl Encoders for Inline {
+impl TaskPool for Inline {
     fn width(&self) -> usize {
         1
     }
 
-    fn submit(&mut self, mut batch: Batch) {
-        self.0.advance(&mut batch);
-        self.1.push_back(batch);
+    fn submit(&mut self, mut task: Task) {
+        task.run(&mut self.0);
+        self.1.push_back(task);
     }
 
-    fn finished(&mut self) -> Option<Batch> {
+    fn finished(&mut self) -> Option<Task> {
         self.1.pop_front()
     }
 }

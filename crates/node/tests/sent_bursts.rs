@@ -1,5 +1,5 @@
-//! What a sender does about bursts that have left it: it counts them against its window, repairs them long
-//! after, or withdraws them.
+//! A sender, with the test playing its master, its relay and its threads. It plans bursts, counts them against
+//! its window, repairs them long after, or withdraws them.
 
 use std::{
     cell::RefCell,
@@ -16,14 +16,14 @@ use bytes::Bytes;
 use reshuffle_corpus::{Corpus, CorpusError};
 use reshuffle_node::{
     Action, Identity, LinkId, Machine, Memory, Outbox, Time,
-    sender::{Batch, Encoder, Encoders, Sender, SenderConfig},
+    sender::{Encoder, Sender, SenderConfig, Task, TaskPool},
 };
 use reshuffle_plan::{
     JobSpec, Label, Membership, Needs, SEGMENTS, SampleId, SchemeKind, SizeProfile, Stream,
 };
 use reshuffle_wire::{
     block::Block,
-    control::{FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress},
+    control::{FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, ToMaster},
     frame::{BlockId, frames},
     message::{self, LENGTH_BYTES, Message},
     relay::{FromRelay, ToRelay, Wanted},
@@ -67,28 +67,35 @@ impl Corpus for CountingCorpus {
     }
 }
 
-struct AtOnce {
-    lead_bytes: u64,
-    encoder: Encoder,
-    finished: Rc<RefCell<VecDeque<Batch>>>,
+/// The tasks that have been run.
+#[derive(Default)]
+struct Tasks {
+    finished: VecDeque<Task>,
+    /// While this is present, plans stay here, as if they took long.
+    held_plans: Option<Vec<Task>>,
 }
 
-impl Encoders for AtOnce {
+struct AtOnce {
+    encoder: Encoder,
+    tasks: Rc<RefCell<Tasks>>,
+}
+
+impl TaskPool for AtOnce {
     fn width(&self) -> usize {
         1
     }
 
-    fn lead_bytes(&self) -> u64 {
-        self.lead_bytes
+    fn submit(&mut self, mut task: Task) {
+        task.run(&mut self.encoder);
+        let tasks = &mut *self.tasks.borrow_mut();
+        match (&task, &mut tasks.held_plans) {
+            (Task::Plan(_), Some(held)) => held.push(task),
+            _ => tasks.finished.push_back(task),
+        }
     }
 
-    fn submit(&mut self, mut batch: Batch) {
-        self.encoder.advance(&mut batch);
-        self.finished.borrow_mut().push_back(batch);
-    }
-
-    fn finished(&mut self) -> Option<Batch> {
-        self.finished.borrow_mut().pop_front()
+    fn finished(&mut self) -> Option<Task> {
+        self.tasks.borrow_mut().finished.pop_front()
     }
 }
 
@@ -97,20 +104,19 @@ struct Rig {
     out: Outbox,
     now: Time,
     corpus: Arc<CountingCorpus>,
-    finished: Rc<RefCell<VecDeque<Batch>>>,
+    tasks: Rc<RefCell<Tasks>>,
 }
 
 impl Rig {
     fn on_a_lossy_link() -> Self {
-        Self::new(0, Duration::ZERO)
+        Self::new(Duration::ZERO)
     }
 
-    fn new(lead_bytes: u64, hello_takes: Duration) -> Self {
+    fn new(hello_takes: Duration) -> Self {
         let bytes: Vec<u8> = (0..SAMPLE_BYTES).map(|at| (at % 251) as u8).collect();
         let corpus = Arc::new(CountingCorpus { label: Label::of(0, "", &bytes), bytes, reads: 0.into() });
-        let (identity, finished) = (Identity { name: "s0".into(), incarnation: 1 }, Rc::default());
-        let encoders =
-            AtOnce { lead_bytes, encoder: Encoder::new(corpus.clone(), 1), finished: Rc::clone(&finished) };
+        let (identity, tasks) = (Identity { name: "s0".into(), incarnation: 1 }, Rc::default());
+        let pool = AtOnce { encoder: Encoder::new(corpus.clone(), 1), tasks: Rc::clone(&tasks) };
         let (sizes, memory) = (SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES), Memory { bytes: u64::MAX });
         let config = SenderConfig {
             identity,
@@ -120,11 +126,11 @@ impl Rig {
             memory,
         };
         let mut rig = Self {
-            sender: Sender::new(config, Box::new(encoders)),
+            sender: Sender::new(config, Box::new(pool)),
             out: Outbox::default(),
             now: Time::ZERO,
             corpus,
-            finished,
+            tasks,
         };
         rig.sender.poll(Time::ZERO, &mut rig.out);
 
@@ -143,7 +149,7 @@ impl Rig {
     fn tell(&mut self, link: LinkId, value: &impl Message) {
         self.sender.receive(self.now, link, message::encode(value).slice(LENGTH_BYTES..), &mut self.out);
         self.sender.poll(self.now, &mut self.out);
-        while !self.finished.borrow().is_empty() {
+        while !self.tasks.borrow().finished.is_empty() {
             self.sender.poll(self.now, &mut self.out);
         }
     }
@@ -151,6 +157,15 @@ impl Rig {
     /// Returns what the relay is told as a result.
     fn order(&mut self, order: Order) -> Vec<ToRelay> {
         self.replies(MASTER, &FromMaster { term: 1, order })
+    }
+
+    fn reports_after(&mut self, order: Order) -> Vec<ToMaster> {
+        self.tell(MASTER, &FromMaster { term: 1, order });
+        let to_master = |action| match action {
+            Action::Send { link: MASTER, head, .. } => Some(message::decode(&head[LENGTH_BYTES..]).unwrap()),
+            _ => None,
+        };
+        self.out.actions.drain(..).filter_map(to_master).collect()
     }
 
     fn replies(&mut self, link: LinkId, value: &impl Message) -> Vec<ToRelay> {
@@ -219,14 +234,14 @@ fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
     }
 }
 
+fn pursue(id: u64, epoch: u64) -> Order {
+    let members = Membership::numbered(1).unwrap();
+    Order::Pursue { goal: Goal { id, epoch, stream: Stream::Fill }, members, serial: 4 }
+}
+
 #[test]
 fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch() {
-    let (mut rig, members) = (Rig::on_a_lossy_link(), Membership::numbered(1).unwrap());
-    let pursue = |id, epoch| Order::Pursue {
-        goal: Goal { id, epoch, stream: Stream::Fill },
-        members: members.clone(),
-        serial: 4,
-    };
+    let mut rig = Rig::on_a_lossy_link();
     rig.order(pursue(1, 1001));
     rig.order(Order::Map { worker: 0, needs: Needs::NO_EXCEPTIONS });
     let sent = rig.order(Order::Send { segments: 0..SEGMENTS / 8 });
@@ -235,13 +250,47 @@ fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch(
     assert!(matches!(rig.order(pursue(3, 5))[..], [ToRelay::Withdraw]));
 }
 
+#[test]
+fn bursts_are_withdrawn_when_the_master_takes_their_segments_back() {
+    let mut rig = Rig::on_a_lossy_link();
+    rig.order(pursue(1, 1001));
+    rig.order(Order::Map { worker: 0, needs: Needs::NO_EXCEPTIONS });
+    rig.order(Order::Send { segments: 0..SEGMENTS / 8 });
+    assert!(matches!(rig.order(pursue(1, 1001))[..], [ToRelay::Withdraw]));
+}
+
+#[test]
+fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
+    let mut rig = Rig::on_a_lossy_link();
+    rig.tasks.borrow_mut().held_plans = Some(Vec::new());
+    rig.order(pursue(1, 1001));
+    rig.order(Order::Map { worker: 0, needs: Needs::NO_EXCEPTIONS });
+    assert_eq!(rig.order(Order::Send { segments: 0..SEGMENTS / 8 }), []);
+
+    rig.now += Duration::from_millis(300);
+    assert!(matches!(rig.reports_after(Order::Alive)[..], [ToMaster::Sender(_)]));
+    let wanted = Wanted { samples: vec![0], span: None };
+    assert_eq!(rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted }).len(), 2);
+
+    // The worker wants one sample under the next goal. That is sent, and nothing of the last goal's plan.
+    rig.order(pursue(2, 5));
+    let needs = Needs { wanted: reshuffle_plan::Wanted::Only(vec![3]), lacks: Vec::new() };
+    rig.order(Order::Map { worker: 0, needs });
+    assert_eq!(rig.order(Order::Send { segments: 0..SEGMENTS }), []);
+    let held = rig.tasks.borrow_mut().held_plans.take().unwrap();
+    assert_eq!(held.len(), 1);
+    rig.tasks.borrow_mut().finished.extend(held);
+    let sent = rig.order(Order::Alive);
+    assert!(matches!(sent[..], [ToRelay::Towards { .. }, ToRelay::Burst(_), ToRelay::Burst(_)]), "{sent:?}");
+}
+
 fn window_bytes_of(bursts: &[Bytes]) -> impl Iterator<Item = u64> {
     bursts.iter().map(|frames| (LENGTH_BYTES + 1 + frames.len()) as u64)
 }
 
 /// A sender with 100 bursts to send, and those that fit the relay's window.
 fn busy_sender(hello_takes: Duration, window_bytes: u64) -> (Rig, Vec<Bytes>) {
-    let mut rig = Rig::new(0, hello_takes);
+    let mut rig = Rig::new(hello_takes);
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes });
     let wanted = Wanted { samples: (0..SAMPLES).cycle().take(50).collect(), span: None };
     let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });

@@ -1,7 +1,6 @@
 //! The thin shell around each node: sockets, threads, the clock and the ledger. It decides nothing.
 
 mod connection;
-mod encoders;
 mod incoming;
 pub mod ledger;
 mod network;
@@ -9,9 +8,10 @@ pub mod operator;
 pub mod probe;
 mod resolver;
 pub mod security;
+mod sender_threads;
 mod socket;
 mod unfinished;
 mod unsent;
 
-pub use encoders::EncoderThreads;
 pub use network::Network;
+pub use sender_threads::SenderThreads;

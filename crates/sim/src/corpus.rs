@@ -14,7 +14,7 @@ use bytes::Bytes;
 use reshuffle_corpus::{Change, Corpus, CorpusError};
 use reshuffle_node::{
     LinkId, Machine, Outbox, Time,
-    sender::{Batch, Encoder, Encoders, Sender, SenderConfig},
+    sender::{Encoder, Sender, SenderConfig, Task, TaskPool},
 };
 use reshuffle_plan::{Label, SampleId, SizeProfile};
 
@@ -99,45 +99,55 @@ impl Corpus for MemoryCorpus {
     }
 }
 
-/// Encodes at once, and hands batches back in any order, as threads would.
-struct InlineEncoders {
+const TASK_TAKES: Duration = Duration::from_micros(200);
+
+/// Tasks that have been run, each with when the sender may have it back.
+#[derive(Default)]
+struct Finished {
+    now: Time,
+    tasks: Vec<(Time, Task)>,
+}
+
+/// Runs tasks at once, and hands them back in any order, as threads would. Now and then a plan takes long.
+struct InlinePool {
     encoder: Encoder,
     width: usize,
-    finished: Rc<RefCell<Vec<Batch>>>,
+    finished: Rc<RefCell<Finished>>,
     dice: Dice,
 }
 
-impl Encoders for InlineEncoders {
+impl TaskPool for InlinePool {
     fn width(&self) -> usize {
         self.width
     }
 
-    fn submit(&mut self, mut batch: Batch) {
-        self.encoder.advance(&mut batch);
-        self.finished.borrow_mut().push(batch);
+    fn submit(&mut self, mut task: Task) {
+        task.run(&mut self.encoder);
+        let is_slow = matches!(task, Task::Plan(_)) && self.dice.one_in(30);
+        let mut finished = self.finished.borrow_mut();
+        let due = finished.now + if is_slow { self.dice.millis(1..4000) } else { Duration::ZERO };
+        finished.tasks.push((due, task));
     }
 
-    fn finished(&mut self) -> Option<Batch> {
-        let mut finished = self.finished.borrow_mut();
-        let any = (!finished.is_empty()).then(|| self.dice.below(finished.len()))?;
-        Some(finished.swap_remove(any))
+    fn finished(&mut self) -> Option<Task> {
+        let Finished { now, tasks } = &mut *self.finished.borrow_mut();
+        let due: Vec<_> = (0..tasks.len()).filter(|&at| tasks[at].0 <= *now).collect();
+        (!due.is_empty()).then(|| tasks.swap_remove(self.dice.pick(&due)).1)
     }
 }
 
-/// The real sender, woken when its encoders have something for it.
+/// The real sender, woken when its pool has something for it.
 pub struct InlineSender {
     sender: Sender,
-    finished: Rc<RefCell<Vec<Batch>>>,
+    finished: Rc<RefCell<Finished>>,
 }
 
 impl InlineSender {
-    const ENCODING_TAKES: Duration = Duration::from_micros(200);
-
     pub fn new(config: SenderConfig, corpus: Arc<MemoryCorpus>, mut dice: Dice) -> Self {
         let (encoder, finished) = (Encoder::new(corpus, config.identity.incarnation), Rc::default());
-        let encoders =
-            InlineEncoders { encoder, width: dice.pick(&[1, 4, 16]), finished: Rc::clone(&finished), dice };
-        Self { sender: Sender::new(config, Box::new(encoders)), finished }
+        let pool =
+            InlinePool { encoder, width: dice.pick(&[1, 4, 16]), finished: Rc::clone(&finished), dice };
+        Self { sender: Sender::new(config, Box::new(pool)), finished }
     }
 }
 
@@ -151,7 +161,9 @@ impl Machine for InlineSender {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        self.finished.borrow_mut().now = now;
         let wake = self.sender.poll(now, out);
-        if self.finished.borrow().is_empty() { wake } else { wake.min(now + Self::ENCODING_TAKES) }
+        let finished = self.finished.borrow();
+        finished.tasks.iter().map(|(due, _)| *due.max(&(now + TASK_TAKES))).fold(wake, Time::min)
     }
 }

@@ -3,7 +3,7 @@ use std::num::NonZeroU16;
 use anyhow::Result;
 use reshuffle_corpus::Manifest;
 use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
-use reshuffle_shell::EncoderThreads;
+use reshuffle_shell::SenderThreads;
 use reshuffle_wire::access::Role;
 
 use super::node;
@@ -35,7 +35,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let threads = args.threads.map_or(corpus.useful_concurrency(), |threads| threads.get().into());
     let config = SenderConfig { masters, corpus: corpus.digest(), sizes, memory: host::memory(), identity };
-    let encoders =
-        EncoderThreads::start(&Encoder::new(corpus, config.identity.incarnation), threads, &network.waker());
-    node::serve(network, &mut Sender::new(config, Box::new(encoders)))
+    let pool =
+        SenderThreads::start(&Encoder::new(corpus, config.identity.incarnation), threads, &network.waker());
+    node::serve(network, &mut Sender::new(config, Box::new(pool)))
 }

@@ -1,4 +1,4 @@
-//! Turning broadcasts into framed blocks: read, check against the manifest, XOR. This is nearly all of a
+//! Turns broadcasts into framed blocks: reads, checks against the manifest, XORs. This is nearly all of a
 //! sender's work, so it comes in self-contained batches that any thread can take.
 
 use std::{
@@ -21,28 +21,31 @@ use reshuffle_wire::{
 };
 use smallvec::SmallVec;
 
-use super::Errand;
+use super::transport::{Burst, ChunkId, FetchId};
 
 /// The most that is read ahead for one batch at a time.
 const AHEAD_BYTES: u64 = MAX_PAYLOAD_BYTES;
 /// What a read under way counts for at least, however small its sample.
 const LEAST_READ_BYTES: u64 = 32 << 10;
-/// All the blocks that are being made, ready or crossing come back whenever the stream pauses. A pool too
-/// small for them would have their pages faulted in anew each time.
-const POOL_BYTES: usize = 64 << 20;
+/// Holds the buffers of all the blocks that are being made, ready or crossing. They all come back whenever the
+/// stream pauses, and any that were freed would have their pages faulted in anew.
+const BUFFER_POOL_BYTES: usize = 64 << 20;
 
-/// Runs [`Encoder::advance`] on batches, somewhere and in any order.
-pub trait Encoders {
-    /// How many batches are worth having under way.
-    fn width(&self) -> usize;
-    /// If reads are slow to come: how far to run ahead of the link, even beyond that width.
-    fn lead_bytes(&self) -> u64 {
-        0
-    }
-    fn submit(&mut self, batch: Batch);
-    fn finished(&mut self) -> Option<Batch>;
+/// What a batch is encoded for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum BatchKind {
+    Stream(ChunkId),
+    Fetch(FetchId),
+    /// A repair needs the frames of this block, which were not kept.
+    Reencode {
+        number: u32,
+        stripe: u32,
+    },
+    /// To see whether a sample that could not be read now can. Nothing is sent.
+    Recheck,
 }
 
+/// One group's packets. It becomes one block, or one for each stripe if its samples are large.
 #[derive(Clone)]
 pub(super) struct Item {
     pub samples: SmallVec<[SampleId; 4]>,
@@ -52,19 +55,23 @@ pub(super) struct Item {
     pub span: Option<Range<u64>>,
 }
 
+/// Items that go to and fro between the event loop and the encoders, a few megabytes a turn, until all are done.
 pub struct Batch {
-    pub(super) errand: Errand,
+    pub(super) kind: BatchKind,
+    /// Those that are not yet done.
     pub(super) items: VecDeque<Item>,
-    pub(super) encoded: Vec<Encoded>,
+    /// What the last turn has made, and the error that ended it.
+    pub(super) encoded: Vec<EncodedBlock>,
     pub(super) error: Option<CorpusError>,
+    /// As last worked out by [`Self::weigh`].
     pub(super) weight_bytes: u64,
     /// The first item, if only some of its stripes are done.
-    partway: Option<Partway>,
-    /// The samples of the first few items, one after another.
+    partial: Option<PartialItem>,
+    /// The samples of the first few items, one after another, if they have been read ahead.
     ahead: VecDeque<Result<Vec<u8>, CorpusError>>,
 }
 
-pub(super) struct Encoded {
+pub(super) struct EncodedBlock {
     pub block: SentBlock,
     /// With `stripe`, all that it takes to make the block again.
     pub item: Item,
@@ -72,25 +79,57 @@ pub(super) struct Encoded {
     pub payload_bytes: u32,
 }
 
-struct Partway {
+impl EncodedBlock {
+    pub fn burst(&self) -> Burst {
+        Burst {
+            to: self.item.to.clone(),
+            frames: self.block.message().clone(),
+            payload_bytes: self.payload_bytes,
+        }
+    }
+}
+
+struct PartialItem {
+    /// Of the next stripe.
     header: Header,
+    /// One for each sample, if there are several stripes. Such a sample can be checked only at its end.
     hashers: Vec<blake3::Hasher>,
 }
 
+impl PartialItem {
+    /// Stands at the first stripe that is wanted.
+    fn begin(corpus: &dyn Corpus, item: &Item, kind: BatchKind) -> Result<Self, CorpusError> {
+        let mut header = header_of(corpus, item)?;
+        if let BatchKind::Reencode { stripe, .. } = kind {
+            header.stripe = stripe;
+        }
+        let start = item.span.as_ref().map_or(0, |span| span.start);
+        while start > 0 && header.span(0).end <= start && header.stripe + 1 < header.stripes() {
+            header.stripe += 1;
+        }
+        let hashers = if header.stripes() > 1 { item.samples.len() } else { 0 };
+        Ok(Self { header, hashers: vec![blake3::Hasher::new(); hashers] })
+    }
+}
+
 impl Batch {
-    pub(super) fn new(errand: Errand, items: VecDeque<Item>) -> Self {
+    pub(super) fn new(kind: BatchKind, items: VecDeque<Item>) -> Self {
         Self {
-            errand,
+            kind,
             items,
             encoded: Vec::new(),
             error: None,
-            partway: None,
+            partial: None,
             ahead: VecDeque::new(),
             weight_bytes: 0,
         }
     }
 
-    /// Roughly what the batch will hold in its next turn with an encoder.
+    pub(super) fn is_done(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    /// Estimates the memory that the batch will hold in its next turn with an encoder.
     pub(super) fn weigh(&mut self, sizes: &SizeProfile) {
         let mut samples = self.items.iter().flat_map(|item| &item.samples);
         self.weight_bytes = 0;
@@ -108,13 +147,13 @@ impl Batch {
     }
 }
 
-/// Clone it for each thread.
+/// Encodes batches. Each thread has a clone, and the clones number their blocks from one counter.
 #[derive(Clone)]
 pub struct Encoder {
     corpus: Arc<dyn Corpus>,
     sender: Incarnation,
     blocks_made: Arc<AtomicU32>,
-    pool: Pool,
+    buffers: Pool,
     block: Vec<u8>,
     scratch: Vec<u8>,
 }
@@ -122,7 +161,7 @@ pub struct Encoder {
 impl Encoder {
     pub fn new(corpus: Arc<dyn Corpus>, sender: Incarnation) -> Self {
         let (blocks_made, block, scratch) = Default::default();
-        Self { corpus, sender, blocks_made, pool: Pool::keeping(POOL_BYTES), block, scratch }
+        Self { corpus, sender, blocks_made, buffers: Pool::keeping(BUFFER_POOL_BYTES), block, scratch }
     }
 
     pub fn reads_ahead(&self) -> bool {
@@ -167,8 +206,10 @@ impl Encoder {
                     batch.encoded.push(encoded);
                 }
                 Err(error) => {
-                    // The stripes that were hashed so far may be the ones that changed.
-                    batch.partway.take_if(|_| !error.is_transient());
+                    // Begin the item again, since the stripes hashed so far may be the ones that changed.
+                    if !error.is_transient() {
+                        batch.partial = None;
+                    }
                     batch.ahead.clear();
                     batch.error = Some(error);
                     return;
@@ -177,25 +218,15 @@ impl Encoder {
         }
     }
 
-    fn next_block(&mut self, batch: &mut Batch) -> Result<Encoded, CorpusError> {
+    /// Encodes the next stripe of the first item, and removes the item after its last.
+    fn next_block(&mut self, batch: &mut Batch) -> Result<EncodedBlock, CorpusError> {
         let (corpus, item) = (&*self.corpus, &batch.items[0]);
-        let partway = match &mut batch.partway {
-            Some(partway) => partway,
-            empty => {
-                let mut header = header_of(corpus, item)?;
-                if let Errand::Remake { stripe, .. } = batch.errand {
-                    header.stripe = stripe;
-                }
-                let start = item.span.as_ref().map_or(0, |span| span.start);
-                while start > 0 && header.span(0).end <= start && header.stripe + 1 < header.stripes() {
-                    header.stripe += 1;
-                }
-                let hashers = if header.stripes() > 1 { item.samples.len() } else { 0 };
-                empty.insert(Partway { header, hashers: vec![blake3::Hasher::new(); hashers] })
-            }
+        let partial = match &mut batch.partial {
+            Some(partial) => partial,
+            empty => empty.insert(PartialItem::begin(corpus, item, batch.kind)?),
         };
 
-        let Partway { header, hashers } = partway;
+        let PartialItem { header, hashers } = partial;
         let ahead = batch.ahead.drain(..item.samples.len().min(batch.ahead.len()));
         let ahead = ahead.collect::<Result<Vec<_>, _>>()?;
         let block = block::encode(header, &mut self.block, &mut self.scratch, |sample, offset, into| {
@@ -217,17 +248,18 @@ impl Encoder {
             if intact { Ok(()) } else { Err(corpus.changed(label)) }
         })?;
 
-        let (number, is_remake) = match batch.errand {
-            Errand::Remake { number, .. } => (number, true),
+        let (number, is_reencoded) = match batch.kind {
+            BatchKind::Reencode { number, .. } => (number, true),
             _ => (self.blocks_made.fetch_add(1, Ordering::Relaxed), false),
         };
         let id = BlockId { sender: self.sender, number };
-        let (block, payload_bytes) = (SentBlock::new(id, block, &self.pool), header.payload_bytes() as u32);
-        let encoded = Encoded { block, item: item.clone(), stripe: header.stripe, payload_bytes };
+        let (block, payload_bytes) =
+            (SentBlock::new(id, block, &self.buffers), header.payload_bytes() as u32);
+        let encoded = EncodedBlock { block, item: item.clone(), stripe: header.stripe, payload_bytes };
         header.stripe += 1;
         let is_past_span = item.span.as_ref().is_some_and(|span| header.span(0).start >= span.end);
-        if header.stripe == header.stripes() || is_past_span || is_remake {
-            batch.partway = None;
+        if header.stripe == header.stripes() || is_past_span || is_reencoded {
+            batch.partial = None;
             batch.items.pop_front();
         }
         Ok(encoded)

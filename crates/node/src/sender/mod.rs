@@ -1,28 +1,56 @@
-//! A sender broadcasts its share of the stream, serves single workers' fetches, and repairs what it sent.
+//! A sender broadcasts its part of the stream, answers single workers' fetches, and repairs what it sent.
 //! It holds nothing that another sender could not work out.
+//!
+//! ```text
+//! master's segments -> stream  --\
+//! workers' fetches  -> fetches ---+--> transport
+//! lost frames       -> repair  --/
+//! ```
+//!
+//! Planning, reading and encoding are [`Task`]s, which a [`TaskPool`] runs beside the event loop. All that knows
+//! how bursts reach the workers is behind the trait in `transport`.
 
-mod backlog;
+mod assignment;
 mod encode;
-mod outlet;
+mod fetches;
+mod planner;
+mod pool;
 mod queue;
-mod recent;
-mod share;
-mod snag;
+mod read_errors;
+mod relay_transport;
+mod repair;
+mod stream;
+mod transport;
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use reshuffle_plan::{JobSpec, SizeProfile};
-use reshuffle_wire::{
-    control::{Order, Role, SenderReport, ToMaster},
-    frame::Incarnation,
-    relay::ToRelay,
-};
+use reshuffle_wire::control::{Order, Role, SenderReport, ToMaster};
 
-pub use self::encode::{Batch, Encoder, Encoders};
-use self::{backlog::Backlog, outlet::Outlet, queue::Queue, recent::RecentBlocks, share::Share, snag::Snag};
+use self::{
+    encode::BatchKind,
+    fetches::{Fetch, FetchServer},
+    read_errors::ReadErrors,
+    relay_transport::RelayTransport,
+    repair::RepairCache,
+    stream::StreamSender,
+    transport::{Event, Transport},
+};
+pub use self::{
+    encode::{Batch, Encoder},
+    planner::PlanTask,
+    pool::{Task, TaskPool},
+};
 use crate::{
     Follower, Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
-    relay_links::RelayLinks,
 };
+
+/// While both want the link, fetches get one byte for this many of the stream's. So a worker that is
+/// catching up hardly delays the rest, and a trainer's repair does not wait for the stream to end.
+const STREAM_BYTES_PER_FETCH_BYTE: usize = 16;
+/// The parts' timers are checked this often, so that none has to say when it is due.
+const POLL_EVERY: Duration = ms(50);
 
 pub struct SenderConfig {
     pub identity: Identity,
@@ -34,121 +62,147 @@ pub struct SenderConfig {
 }
 
 pub struct Sender {
-    master: MasterLink,
-    incarnation: Incarnation,
     corpus: [u8; 32],
     sizes: SizeProfile,
     memory: Memory,
+    master: MasterLink,
+    /// Absent until a master has welcomed this sender.
     spec: Option<JobSpec>,
-    relays: RelayLinks<Outlet>,
-    encoders: Box<dyn Encoders>,
-    share: Option<Share>,
-    /// Of the release that the share leads up to.
-    serial: u64,
-    chunks_taken: u64,
-    stream: Queue,
-    backlog: Backlog,
-    fetches: Queue,
-    /// Fetches go next while this is positive.
-    fetch_credit: i64,
-    recent: RecentBlocks,
-    read_again_at: Time,
-    report: SenderReport,
-    problem: Option<String>,
-    snag: Option<Snag>,
-}
-
-/// Why a batch is being sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Errand {
-    Chunk(u64),
-    /// The answer goes back through the relay that asked, so that "done" cannot overtake the samples.
-    Fetch {
-        relay: LinkId,
-        ticket: u64,
-    },
-    /// Read only to see whether a [`Snag`] is over.
-    Trial,
-    /// A block that was sent and shed is needed for a repair.
-    Remake {
-        number: u32,
-        stripe: u32,
-    },
+    transport: Box<dyn Transport>,
+    pool: Box<dyn TaskPool>,
+    stream: StreamSender,
+    fetches: FetchServer,
+    repairs: RepairCache,
+    read_errors: ReadErrors,
+    /// How much of the stream goes before the next answer to a fetch.
+    stream_turn_bytes: usize,
+    last_report: SenderReport,
 }
 
 impl Sender {
-    pub fn new(config: SenderConfig, encoders: Box<dyn Encoders>) -> Self {
+    pub fn new(config: SenderConfig, pool: Box<dyn TaskPool>) -> Self {
         Self {
-            incarnation: config.identity.incarnation,
-            master: MasterLink::new(config.identity, config.masters, 0),
             corpus: config.corpus,
             sizes: config.sizes,
             memory: config.memory,
+            transport: Box::new(RelayTransport::new(config.identity.incarnation)),
+            master: MasterLink::new(config.identity, config.masters, 0),
             spec: None,
-            relays: RelayLinks::new(),
-            encoders,
-            share: None,
-            serial: 0,
-            chunks_taken: 0,
-            stream: Queue::default(),
-            backlog: Backlog::default(),
-            fetches: Queue::default(),
-            fetch_credit: 0,
-            recent: RecentBlocks::default(),
-            read_again_at: Time::ZERO,
-            report: SenderReport::default(),
-            problem: None,
-            snag: None,
+            pool,
+            stream: StreamSender::new(config.memory.bytes / 2),
+            fetches: FetchServer::new(),
+            repairs: RepairCache::default(),
+            read_errors: ReadErrors::default(),
+            stream_turn_bytes: 0,
+            last_report: SenderReport::default(),
         }
     }
 
     fn obey(&mut self, order: Order, out: &mut Outbox) {
-        match (order, &self.spec, &mut self.share) {
-            (Order::Welcome { spec, link }, known, _) => {
+        match order {
+            Order::Welcome { spec, link } => {
                 let is_our_corpus = spec.corpus == self.corpus && spec.sizes == self.sizes;
-                if !is_our_corpus || known.as_ref().is_some_and(|known| *known != *spec) {
+                if !is_our_corpus || self.spec.as_ref().is_some_and(|known| *known != *spec) {
                     return out.fail("the master now runs another job; restart this sender");
                 }
-                self.recent.suit(&link);
                 self.spec = Some(*spec);
-                self.abandon_stream();
+                self.repairs.configure(&link);
+                self.stream.abandon();
             }
-            (Order::Relays(listed), ..) => self.relays.list(listed, out),
-            (Order::Pursue { goal, members, serial }, Some(spec), last) if goal.is_reachable() => {
+            Order::Pursue { goal, members, serial } => {
+                let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
                 if let Err(line) = self.memory.admit(spec.sender_memory_bytes(members.count(), goal.stream)) {
                     return out.fail(format!("this sender {line}"));
                 }
-                // What is on its way to the same epoch is still of use, under whichever goal it was sent.
-                // Segments that the master takes back are sent again in full, so their bursts are not.
-                let is_of_no_use = |last: &Share| last.goal.epoch != goal.epoch || last.is_recalled_by(goal);
-                let has_turned = last.as_ref().is_some_and(is_of_no_use);
-                self.share = Some(Share::new(goal, members, spec, last.take()));
-                self.serial = serial;
-                self.abandon_stream();
-                if has_turned {
-                    self.withdraw_stream(out);
-                }
+                self.stream.begin_goal(goal, serial, spec, members, &mut *self.transport, out);
             }
-            (Order::Map { worker, needs }, _, Some(share)) => share.map(worker, needs, self.memory.bytes / 2),
-            (Order::Send { segments }, _, Some(share)) => {
-                self.chunks_taken += 1;
-                share.assign(self.chunks_taken, segments);
-            }
-            _ => {}
+            Order::Map { worker, needs } => self.stream.set_needs(worker, needs),
+            Order::Send { segments } => self.stream.assign(segments),
+            other => self.transport.obey(other, out),
         }
     }
 
-    fn abandon_stream(&mut self) {
-        self.share.iter_mut().for_each(Share::abandon);
-        self.stream.clear();
+    fn handle_transport_events(&mut self, out: &mut Outbox) {
+        let transport = &mut *self.transport;
+        while let Some(event) = transport.next_event() {
+            match event {
+                Event::Crossed(chunk) => self.stream.crossed(chunk),
+                Event::Returned(chunk, burst) => self.stream.send_again(chunk, burst),
+                Event::Fetch { id, from, wanted } => {
+                    self.fetches.accept(Fetch { id, from, wanted }, transport, out)
+                }
+                Event::Repair { asker, request } => self.repairs.answer(asker, request, transport, out),
+            }
+        }
     }
 
-    fn is_still_wanted(&mut self, errand: Errand) -> bool {
-        match errand {
-            Errand::Chunk(chunk) => self.share.as_ref().is_some_and(|share| share.has(chunk)),
-            Errand::Fetch { relay, .. } => self.relays.confirmed().any(|link| link.id == relay),
-            Errand::Trial => false,
-            Errand::Remake { .. } => true,
+    fn collect_tasks(&mut self, now: Time, out: &mut Outbox) {
+        while let Some(task) = self.pool.finished() {
+            match task {
+                Task::Plan(task) => self.stream.planned(*task),
+                Task::Encode(batch) => self.collect_batch(now, batch, out),
+            }
+        }
+    }
+
+    fn collect_batch(&mut self, now: Time, mut batch: Box<Batch>, out: &mut Outbox) {
+        if let BatchKind::Stream(_) | BatchKind::Fetch(_) = batch.kind
+            && let Err(error) = self.read_errors.record(now, &mut batch)
+        {
+            return out.fail(error);
+        }
+        match batch.kind {
+            BatchKind::Stream(chunk) => self.stream.encoded(chunk, *batch, &mut self.repairs),
+            BatchKind::Fetch(id) => self.fetches.encoded(id, *batch, &mut self.repairs, &*self.transport),
+            BatchKind::Reencode { number, .. } => {
+                self.repairs.reencoded(number, *batch, &mut *self.transport, out)
+            }
+            BatchKind::Recheck => self.read_errors.rechecked(now, batch),
+        }
+    }
+
+    /// Gives the transport all that it has room for, with the stream and the fetches taking turns.
+    fn send(&mut self, now: Time, out: &mut Outbox) {
+        loop {
+            let is_fetches_turn = self.stream_turn_bytes == 0 || !self.stream.has_ready();
+            if is_fetches_turn && let Some(bytes) = self.fetches.send_next(now, &mut *self.transport, out) {
+                self.stream_turn_bytes = bytes * STREAM_BYTES_PER_FETCH_BYTE;
+            } else if let Some(bytes) = self.stream.send_next(now, &mut *self.transport, out) {
+                self.stream_turn_bytes = self.stream_turn_bytes.saturating_sub(bytes);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn submit_tasks(&mut self, now: Time) {
+        let pool = &mut *self.pool;
+        self.read_errors.submit(now, pool);
+        self.repairs.submit(pool);
+        if self.read_errors.is_paused(now) {
+            return;
+        }
+        self.fetches.submit(pool, &self.sizes, self.read_errors.unreadable_sample());
+        if !self.read_errors.is_blocked() {
+            self.stream.submit(pool, &self.sizes);
+        }
+        if !self.stream.is_encoding() && !self.fetches.is_encoding() {
+            self.read_errors.forget_transient();
+        }
+    }
+
+    fn report(&mut self, now: Time, out: &mut Outbox) {
+        for sent in self.stream.take_reports() {
+            self.master.send(&sent, out);
+        }
+        let report = SenderReport {
+            reaches_a_relay: self.transport.is_connected(),
+            problem: self.read_errors.problem(),
+            is_blocked: self.read_errors.is_blocked(),
+        };
+        if report != self.last_report || self.master.heartbeat_is_due(now) {
+            self.master.report(now, &ToMaster::Sender(report.clone()), out);
+            self.last_report = report;
         }
     }
 }
@@ -156,58 +210,35 @@ impl Sender {
 impl Machine for Sender {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         if !self.master.is(link) {
-            self.hear_relay(now, link, &body, out);
+            self.transport.receive(now, link, &body, out);
         } else if let Some(order) = self.master.receive(now, &body, out) {
             self.obey(order, out);
         }
+        self.handle_transport_events(out);
     }
 
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
         if self.master.is(link) {
             self.master.closed(now);
         } else {
-            self.relays.closed(now, link);
+            self.transport.closed(now, link);
         }
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         let wake = self.master.poll(now, out, || Role::Sender { corpus: self.corpus });
         if let Some(spec) = &self.spec {
-            let hello = || ToRelay::hello_sender(spec.id(), self.incarnation);
-            self.relays.poll(now, out, hello, |_| true);
+            self.transport.poll(now, spec, out);
         }
-        self.requeue_lost();
-
-        while let Some(batch) = self.encoders.finished() {
-            self.collect(now, batch, out);
-        }
-        self.feed_relays(now, out);
-        self.snag.iter_mut().for_each(|snag| snag.poll(now, &mut *self.encoders));
-        self.recent.feed(&mut *self.encoders);
-        if now >= self.read_again_at {
-            self.feed_encoders();
-            // A sender with a problem is given no work, so with nothing left to retry it must drop the claim.
-            self.problem.take_if(|_| self.stream.encoding + self.fetches.encoding == 0);
-        }
-
-        if let Some(share) = &mut self.share {
-            for segments in share.take_sent() {
-                self.master.send(&ToMaster::Sent { goal: share.goal.id, segments }, out);
-            }
-        }
-        let report = SenderReport {
-            reaches_a_relay: self.relays.confirmed().next().is_some(),
-            problem: self.snag.as_ref().map(|snag| snag.line.clone()).or_else(|| self.problem.clone()),
-            is_blocked: self.snag.is_some(),
-        };
-        if report != self.report || self.master.heartbeat_is_due(now) {
-            self.master.report(now, &ToMaster::Sender(report.clone()), out);
-            self.report = report;
-        }
-        wake.min(now + ms(50))
+        self.handle_transport_events(out);
+        self.collect_tasks(now, out);
+        self.send(now, out);
+        self.submit_tasks(now);
+        self.report(now, out);
+        wake.min(now + POLL_EVERY)
     }
 
     fn vitals(&self, _: Time) -> Option<Vitals> {
-        Some(Vitals::Follower(Follower { problem: self.report.problem.clone(), ..self.master.vitals() }))
+        Some(Vitals::Follower(Follower { problem: self.last_report.problem.clone(), ..self.master.vitals() }))
     }
 }

@@ -1,157 +1,103 @@
-//! From batches to bursts. The stream and the fetches each have a queue, which the encoders keep filled.
+//! A bounded pipeline from batches to what can be sent. The stream has one, and the fetches another.
+//!
+//! ```text
+//! waiting -> with the pool -> ready
+//! ```
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
-use bytes::Bytes;
-use reshuffle_plan::SampleId;
-use reshuffle_wire::{
-    message,
-    relay::{Envelope, Purpose, ToRelay, burst_head},
-};
+use reshuffle_plan::SizeProfile;
 
 use super::{
-    Errand, Sender,
-    encode::{Batch, Encoders, Item},
-    share::Share,
-    snag::Snag,
+    encode::Batch,
+    pool::{Task, TaskPool},
 };
-use crate::{Outbox, Time, machine::ms};
 
-/// Encoding pauses while this much is waiting for the link, in each queue, unless the encoders ask for a longer lead.
-const READY_BYTES: usize = 16 << 20;
-const RETRY_CORPUS_AFTER: Duration = ms(1000);
+/// Encoding pauses while this much is ready, unless the pool asks for a longer lead.
+const READY_BYTES: u64 = 16 << 20;
 
-#[derive(Default)]
-pub struct Queue {
+pub struct SendQueue<T> {
     waiting: VecDeque<Batch>,
-    pub encoding: usize,
+    /// The batches that the pool has, and their weight.
+    encoding: usize,
     encoding_bytes: u64,
-    pub ready: VecDeque<Outgoing>,
-    ready_bytes: usize,
+    /// Each with the memory that it takes.
+    ready: VecDeque<(T, u64)>,
+    ready_bytes: u64,
 }
 
-pub struct Outgoing {
-    pub errand: Errand,
-    pub head: Bytes,
-    pub tail: Bytes,
-}
-
-impl Outgoing {
-    /// Even one with no payload takes room.
-    fn bytes(&self) -> usize {
-        size_of::<Self>() + self.head.len() + self.tail.len()
-    }
-}
-
-impl Queue {
-    pub fn push(&mut self, outgoing: Outgoing) {
-        self.ready_bytes += outgoing.bytes();
-        self.ready.push_back(outgoing);
+impl<T> SendQueue<T> {
+    pub fn new() -> Self {
+        Self {
+            waiting: VecDeque::new(),
+            encoding: 0,
+            encoding_bytes: 0,
+            ready: VecDeque::new(),
+            ready_bytes: 0,
+        }
     }
 
-    pub fn pop(&mut self) -> Option<Outgoing> {
-        self.ready.pop_front().inspect(|outgoing| self.ready_bytes -= outgoing.bytes())
+    pub fn add(&mut self, batches: impl IntoIterator<Item = Batch>) {
+        self.waiting.extend(batches);
     }
 
-    /// What the encoders have is still counted, since it will come back.
+    /// Puts a batch that is only partly encoded first in line again.
+    pub fn resume(&mut self, batch: Batch) {
+        self.waiting.push_front(batch);
+    }
+
+    pub fn waiting_batches(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn is_encoding(&self) -> bool {
+        self.encoding > 0
+    }
+
+    /// Whether the pool should be given another batch.
+    pub fn has_room(&self, pool: &dyn TaskPool) -> bool {
+        (self.ready_bytes < READY_BYTES && self.encoding < pool.width())
+            || self.ready_bytes + self.encoding_bytes < pool.lead_bytes()
+    }
+
+    /// Gives the pool as many of the waiting batches as there is room for.
+    pub fn submit(&mut self, pool: &mut dyn TaskPool, sizes: &SizeProfile) {
+        while self.has_room(pool)
+            && let Some(mut batch) = self.waiting.pop_front()
+        {
+            batch.weigh(sizes);
+            self.encoding += 1;
+            self.encoding_bytes += batch.weight_bytes;
+            pool.submit(Task::Encode(Box::new(batch)));
+        }
+    }
+
+    /// Frees the room of a batch that is back from the pool.
+    pub fn take_back(&mut self, batch: &Batch) {
+        assert!(self.encoding > 0, "a batch came back that had not been submitted");
+        self.encoding -= 1;
+        self.encoding_bytes -= batch.weight_bytes;
+    }
+
+    /// Adds something to send. It counts for more than its frames, so that empty answers cannot pile up.
+    pub fn push_ready(&mut self, item: T, frame_bytes: usize) {
+        let bytes = (size_of::<(T, u64)>() + frame_bytes) as u64;
+        self.ready_bytes += bytes;
+        self.ready.push_back((item, bytes));
+    }
+
+    pub fn first_ready(&self) -> Option<&T> {
+        self.ready.front().map(|(item, _)| item)
+    }
+
+    pub fn pop_ready(&mut self) -> Option<T> {
+        let (item, bytes) = self.ready.pop_front()?;
+        self.ready_bytes -= bytes;
+        Some(item)
+    }
+
+    /// Drops all that is waiting or ready. What the pool has is still counted, since it will come back.
     pub fn clear(&mut self) {
-        *self = Self { encoding: self.encoding, encoding_bytes: self.encoding_bytes, ..Self::default() };
-    }
-
-    fn has_room(&self, encoders: &dyn Encoders) -> bool {
-        self.ready_bytes < READY_BYTES && self.encoding < encoders.width()
-            || self.ready_bytes as u64 + self.encoding_bytes < encoders.lead_bytes()
-    }
-}
-
-impl Sender {
-    pub(super) fn collect(&mut self, now: Time, mut batch: Batch, out: &mut Outbox) {
-        let (errand, wanted) = (batch.errand, self.is_still_wanted(batch.errand));
-        let (queue, purpose) = match errand {
-            Errand::Chunk(_) => (&mut self.stream, Purpose::Stream),
-            Errand::Fetch { .. } => (&mut self.fetches, Purpose::Fetch),
-            Errand::Trial => return self.snag = self.snag.take().and_then(|snag| snag.after(now, batch)),
-            Errand::Remake { number, .. } => return self.recent.remade(number, batch.encoded.pop(), out),
-        };
-        queue.encoding -= 1;
-        queue.encoding_bytes -= batch.weight_bytes;
-        match batch.error.take() {
-            Some(error) if error.can_be_undone() => {
-                let item = Item { span: None, ..batch.items[0].clone() };
-                self.snag.get_or_insert_with(|| Snag::new(now, error.to_string(), item));
-                // The worker will ask again, and other fetches must not wait behind this one.
-                batch.items.pop_front_if(|_| purpose == Purpose::Fetch);
-            }
-            Some(error) if !error.is_transient() => return out.fail(error),
-            Some(error) => {
-                tracing::warn!(%error, "will read again");
-                (self.problem, self.read_again_at) = (Some(error.to_string()), now + RETRY_CORPUS_AFTER);
-            }
-            None if now >= self.read_again_at => self.problem = None,
-            None => {}
-        }
-        if !wanted {
-            return;
-        }
-        let bursts = batch.encoded.len();
-        for encoded in batch.encoded.drain(..) {
-            let (to, payload_bytes) = (encoded.item.to.clone(), encoded.payload_bytes);
-            let tail = encoded.block.message().clone();
-            self.recent.keep(encoded);
-            queue.push(Outgoing {
-                errand,
-                head: burst_head(Envelope { to, purpose, payload_bytes }, &tail),
-                tail,
-            });
-        }
-        match (errand, &mut self.share) {
-            (Errand::Chunk(chunk), Some(share)) => {
-                share.owe(chunk, bursts);
-                if batch.items.is_empty() {
-                    share.settle(chunk);
-                }
-            }
-            (Errand::Fetch { ticket, .. }, _) if batch.items.is_empty() => {
-                queue.push(Outgoing {
-                    errand,
-                    head: message::encode(&ToRelay::Fetched { ticket }),
-                    tail: Bytes::new(),
-                });
-            }
-            _ => {}
-        }
-        if !batch.items.is_empty() {
-            queue.waiting.push_front(batch);
-        }
-    }
-
-    pub(super) fn feed_encoders(&mut self) {
-        while self.snag.is_none() && self.stream.waiting.is_empty() && self.stream.has_room(&*self.encoders) {
-            let Some(batches) = self.share.as_mut().and_then(Share::plan) else { break };
-            self.stream.waiting.extend(batches);
-            self.submit_waiting();
-        }
-        self.submit_waiting();
-        while self.fetches.has_room(&*self.encoders) {
-            // A large sample shows that it has changed only at its end, when most of it has crossed the link.
-            let is_snagged = |sample| self.snag.as_ref().is_some_and(|snag| snag.samples[..] == [sample]);
-            let can_send = |&sample: &SampleId| sample < self.sizes.samples() && !is_snagged(sample);
-            let Some(batch) = self.backlog.pop(can_send) else { break };
-            self.fetches.waiting.push_back(batch);
-            self.submit_waiting();
-        }
-    }
-
-    fn submit_waiting(&mut self) {
-        let stream = self.snag.is_none().then_some(&mut self.stream);
-        for queue in [&mut self.fetches].into_iter().chain(stream) {
-            while queue.has_room(&*self.encoders) {
-                let Some(mut batch) = queue.waiting.pop_front() else { break };
-                batch.weigh(&self.sizes);
-                queue.encoding += 1;
-                queue.encoding_bytes += batch.weight_bytes;
-                self.encoders.submit(batch);
-            }
-        }
+        *self = Self { encoding: self.encoding, encoding_bytes: self.encoding_bytes, ..Self::new() };
     }
 }

@@ -21,7 +21,7 @@ use reshuffle_wire::{
 
 use self::drought::Drought;
 use super::shelf::Shelf;
-use crate::{LinkId, Outbox, Time, pipe::Pipe, relay_links::RelayLinks};
+use crate::{LinkId, Outbox, Time, relay_links::RelayLinks, window_estimator::WindowEstimator};
 
 const ACK_BYTES: u64 = 256 << 10;
 /// Fetches grow beyond the least only where the senders, or their corpus, are far away.
@@ -44,7 +44,7 @@ pub struct Inlet {
     to_mend: BTreeMap<SampleId, Option<u64>>,
     drought: Drought,
     fetch_at: Time,
-    pipe: Pipe,
+    window: WindowEstimator,
 }
 
 #[derive(Default)]
@@ -96,7 +96,7 @@ impl Inlet {
             to_mend: BTreeMap::new(),
             drought: Drought::default(),
             fetch_at: Time::ZERO,
-            pipe: Pipe::default(),
+            window: WindowEstimator::default(),
         }
     }
 
@@ -226,9 +226,9 @@ impl Inlet {
         }
         // A fetch that was turned away says nothing of how far the senders are.
         if missing == 0 {
-            self.pipe.time(now - question.asked_at);
+            self.window.record_round_trip(now - question.asked_at);
         }
-        self.pipe.confirm(now, samples.iter().filter_map(|&sample| shelf.size_of(sample)).sum());
+        self.window.record_confirmed(now, samples.iter().filter_map(|&sample| shelf.size_of(sample)).sum());
         shelf.lacks_more |= missing > 0;
         if missing == samples.len() {
             let bytes = samples.iter().map(|&sample| shelf.most_bytes(sample)).fold(0, u64::saturating_add);
@@ -269,7 +269,7 @@ impl Inlet {
     fn next_batch(&mut self, shelf: &Shelf) -> Option<Wanted> {
         let most_samples = if self.drought.is_long() { 1 } else { MAX_FETCH_SAMPLES };
         let most_bytes =
-            (self.pipe.window_bytes() / FETCHES_AT_ONCE as u64).clamp(LEAST_FETCH_BYTES, MOST_FETCH_BYTES);
+            (self.window.window_bytes() / FETCHES_AT_ONCE as u64).clamp(LEAST_FETCH_BYTES, MOST_FETCH_BYTES);
         let in_flight: u64 = self.fetching.iter().map(|&sample| shelf.most_bytes(sample)).sum();
         let (mut samples, mut bytes) = (Vec::new(), 0);
         while let Some(&sample) =

@@ -1,0 +1,135 @@
+//! Answers single workers' fetches, with plain samples, in the order of asking.
+
+use std::collections::VecDeque;
+
+use reshuffle_plan::{SampleId, SizeProfile};
+use reshuffle_wire::relay::{Address, Receivers, Wanted};
+use smallvec::smallvec;
+
+use super::{
+    encode::{Batch, BatchKind, Item},
+    pool::TaskPool,
+    queue::SendQueue,
+    repair::RepairCache,
+    transport::{Burst, FetchId, Room, Transport},
+};
+use crate::{Outbox, Time};
+
+/// Room for four of the longest fetches from each of 2,000 workers.
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
+
+pub struct FetchServer {
+    /// Fetches that wait for the pool. They are kept as they were asked, at four bytes a sample, since a batch
+    /// takes thirty times that.
+    backlog: VecDeque<Fetch>,
+    backlog_bytes: usize,
+    queue: SendQueue<(FetchId, Answer)>,
+}
+
+pub struct Fetch {
+    pub id: FetchId,
+    pub from: Address,
+    pub wanted: Wanted,
+}
+
+enum Answer {
+    Samples(Burst),
+    End,
+}
+
+impl Fetch {
+    fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.wanted.samples.capacity() * size_of::<SampleId>()
+    }
+
+    fn into_batch(self, can_send: impl Fn(SampleId) -> bool) -> Batch {
+        let Self { id, from, wanted: Wanted { samples, span } } = self;
+        let plain = |sample| Item {
+            samples: smallvec![sample],
+            packets: smallvec![1],
+            to: Receivers::These(smallvec![from]),
+            span: span.clone(),
+        };
+        Batch::new(BatchKind::Fetch(id), samples.into_iter().filter(|&it| can_send(it)).map(plain).collect())
+    }
+}
+
+impl FetchServer {
+    pub fn new() -> Self {
+        Self { backlog: VecDeque::new(), backlog_bytes: 0, queue: SendQueue::new() }
+    }
+
+    /// Adds a fetch to the backlog. If that is full the fetch ends at once, and its worker will ask again.
+    pub fn accept(&mut self, fetch: Fetch, transport: &mut dyn Transport, out: &mut Outbox) {
+        if self.backlog_bytes + fetch.memory_bytes() > MAX_BACKLOG_BYTES {
+            tracing::debug!(from = fetch.from, "turned a fetch away, as the backlog is full");
+            return transport.end_fetch(fetch.id, out);
+        }
+        self.backlog_bytes += fetch.memory_bytes();
+        self.backlog.push_back(fetch);
+    }
+
+    /// Gives the pool as many fetches as there is room for, without the `unreadable` sample. A large sample shows
+    /// that it has changed only at its end, when most of it has crossed the link.
+    pub fn submit(&mut self, pool: &mut dyn TaskPool, sizes: &SizeProfile, unreadable: Option<SampleId>) {
+        self.queue.submit(pool, sizes);
+        while self.queue.has_room(pool)
+            && let Some(fetch) = self.backlog.pop_front()
+        {
+            self.backlog_bytes -= fetch.memory_bytes();
+            self.queue
+                .add([fetch.into_batch(|sample| sample < sizes.samples() && Some(sample) != unreadable)]);
+            self.queue.submit(pool, sizes);
+        }
+    }
+
+    /// Queues the bursts of a batch that is back from the pool, and then the fetch's end or the batch again.
+    pub fn encoded(
+        &mut self,
+        id: FetchId,
+        mut batch: Batch,
+        repairs: &mut RepairCache,
+        transport: &dyn Transport,
+    ) {
+        self.queue.take_back(&batch);
+        if transport.room_for_fetch(id) == Room::Closed {
+            return;
+        }
+        for block in batch.encoded.drain(..) {
+            let burst = block.burst();
+            let bytes = burst.frames.len();
+            self.queue.push_ready((id, Answer::Samples(burst)), bytes);
+            repairs.keep(block);
+        }
+        if batch.is_done() {
+            self.queue.push_ready((id, Answer::End), 0);
+        } else {
+            self.queue.resume(batch);
+        }
+    }
+
+    pub fn is_encoding(&self) -> bool {
+        self.queue.is_encoding()
+    }
+
+    /// Sends the first answer, or drops it if its link has gone, and returns the bytes of frames that were sent.
+    /// Returns `None` if there is no answer, or no room for it.
+    pub fn send_next(&mut self, now: Time, transport: &mut dyn Transport, out: &mut Outbox) -> Option<usize> {
+        let room = transport.room_for_fetch(self.queue.first_ready()?.0);
+        if room == Room::Full {
+            return None;
+        }
+        match self.queue.pop_ready()? {
+            _ if room == Room::Closed => Some(0),
+            (id, Answer::End) => {
+                transport.end_fetch(id, out);
+                Some(0)
+            }
+            (id, Answer::Samples(burst)) => {
+                let bytes = burst.frames.len();
+                transport.send_fetched(now, id, burst, out);
+                Some(bytes)
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! What a sender does when the corpus cannot be read.
+//!
+//! After a transient error, such as a store that does not answer, it pauses for a second and tries again.
+//!
+//! A sample that has changed or gone cannot be sent until somebody puts its file back. The sender then holds its
+//! stream, which the master gives to another sender if one has a good copy, and reads that sample once a second.
+//! It reports the problem until a read succeeds, even with no work left. Otherwise it would be given the same
+//! segments again, and send their first parts for ever.
+
+use std::{mem, time::Duration};
+
+use reshuffle_corpus::CorpusError;
+use reshuffle_plan::SampleId;
+
+use super::{
+    encode::{Batch, BatchKind, Item},
+    pool::{Task, TaskPool},
+};
+use crate::{Time, machine::ms};
+
+const READ_AGAIN_AFTER: Duration = ms(1000);
+
+/// The two kinds are independent, and may stand at once.
+#[derive(Default)]
+pub struct ReadErrors {
+    transient: Option<TransientError>,
+    unreadable: Option<UnreadableSample>,
+}
+
+struct TransientError {
+    message: String,
+    paused_until: Time,
+}
+
+struct UnreadableSample {
+    message: String,
+    /// Known only if the item that failed had just one sample.
+    sample: Option<SampleId>,
+    recheck: Recheck,
+}
+
+enum Recheck {
+    Due { at: Time, batch: Box<Batch> },
+    Running,
+}
+
+impl ReadErrors {
+    /// Takes the error, if any, out of a batch of the stream or of a fetch. Returns it if waiting cannot help.
+    pub fn record(&mut self, now: Time, batch: &mut Batch) -> Result<(), CorpusError> {
+        match batch.error.take() {
+            None if self.is_paused(now) => {}
+            None => self.transient = None,
+            Some(error) if error.can_be_undone() => {
+                if self.unreadable.is_none() {
+                    tracing::warn!("{error}");
+                    self.unreadable = Some(UnreadableSample::new(now, &error, &batch.items[0]));
+                }
+                // Skip the sample, so that other fetches do not wait behind it. The worker will ask again.
+                if let BatchKind::Fetch(_) = batch.kind {
+                    batch.items.pop_front();
+                }
+            }
+            Some(error) if error.is_transient() => {
+                tracing::warn!(%error, "will read again");
+                let paused_until = now + READ_AGAIN_AFTER;
+                self.transient = Some(TransientError { message: error.to_string(), paused_until });
+            }
+            Some(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Whether no read for the stream or a fetch should begin.
+    pub fn is_paused(&self, now: Time) -> bool {
+        self.transient.as_ref().is_some_and(|error| now < error.paused_until)
+    }
+
+    /// Forgets a transient error, because no read is left whose success would clear it. The master gives no work
+    /// to a sender that reports a problem.
+    pub fn forget_transient(&mut self) {
+        self.transient = None;
+    }
+
+    /// Whether the stream waits for a file to be put back.
+    pub fn is_blocked(&self) -> bool {
+        self.unreadable.is_some()
+    }
+
+    pub fn unreadable_sample(&self) -> Option<SampleId> {
+        self.unreadable.as_ref()?.sample
+    }
+
+    /// What to report to the master.
+    pub fn problem(&self) -> Option<String> {
+        match (&self.unreadable, &self.transient) {
+            (Some(unreadable), _) => Some(unreadable.message.clone()),
+            (None, Some(transient)) => Some(transient.message.clone()),
+            (None, None) => None,
+        }
+    }
+
+    /// Has the pool read the unreadable sample again, if that is due.
+    pub fn submit(&mut self, now: Time, pool: &mut dyn TaskPool) {
+        let Some(UnreadableSample { recheck, .. }) = &mut self.unreadable else { return };
+        match mem::replace(recheck, Recheck::Running) {
+            Recheck::Due { at, batch } if now >= at => pool.submit(Task::Encode(batch)),
+            not_due => *recheck = not_due,
+        }
+    }
+
+    /// Takes that read back from the pool. The sample counts as readable once all its stripes have been read.
+    pub fn rechecked(&mut self, now: Time, mut batch: Box<Batch>) {
+        if batch.is_done() {
+            tracing::info!("the corpus can be read again");
+            self.unreadable = None;
+            return;
+        }
+        batch.encoded.clear();
+        let at = if batch.error.take().is_some() { now + READ_AGAIN_AFTER } else { now };
+        let unreadable = self.unreadable.as_mut().expect("only its own recheck clears an unreadable sample");
+        unreadable.recheck = Recheck::Due { at, batch };
+    }
+}
+
+impl UnreadableSample {
+    fn new(now: Time, error: &CorpusError, item: &Item) -> Self {
+        let batch = Box::new(Batch::new(BatchKind::Recheck, [Item { span: None, ..item.clone() }].into()));
+        Self {
+            message: error.to_string(),
+            sample: (item.samples.len() == 1).then(|| item.samples[0]),
+            recheck: Recheck::Due { at: now + READ_AGAIN_AFTER, batch },
+        }
+    }
+}

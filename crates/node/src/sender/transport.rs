@@ -1,0 +1,105 @@
+//! The boundary between a sender and the network that carries its bursts to the workers.
+//!
+//! The sender decides what is sent, to whom and in which order. A transport decides by which way and how fast,
+//! and brings back the workers' requests. It knows nothing of schemes, epochs or the corpus.
+
+use bytes::Bytes;
+use reshuffle_plan::JobSpec;
+use reshuffle_wire::{
+    control::Order,
+    frame::BlockId,
+    relay::{Address, Receivers, Wanted},
+    repair::RepairRequest,
+};
+
+use crate::{LinkId, Outbox, Time};
+
+/// Frames of one block, and the workers that should hear them.
+pub struct Burst {
+    pub to: Receivers,
+    /// One whole message of frames.
+    pub frames: Bytes,
+    /// How much of that is packets, as against headers.
+    pub payload_bytes: u32,
+}
+
+/// Names a run of segments that the master has assigned. Ids are never reused, so work for an abandoned chunk
+/// is recognised whenever it turns up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ChunkId(pub u64);
+
+/// A worker's fetch. Its answer leaves by the link that brought it, so that its end cannot overtake its samples.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FetchId {
+    pub link: LinkId,
+    pub ticket: u64,
+}
+
+/// A worker that has asked for a repair, and the link that brought the request.
+#[derive(Clone, Copy, Debug)]
+pub struct Asker {
+    pub link: LinkId,
+    pub address: Address,
+}
+
+pub enum Event {
+    /// A burst of the stream has crossed the shared link.
+    Crossed(ChunkId),
+    /// A burst of the stream may not have crossed, and is handed back.
+    Returned(ChunkId, Burst),
+    /// A worker wants samples plain. It waits until [`Transport::end_fetch`].
+    Fetch { id: FetchId, from: Address, wanted: Wanted },
+    /// A worker has lost frames. It waits until [`Transport::end_repair`].
+    Repair { asker: Asker, request: RepairRequest },
+}
+
+/// Whether the answer to a fetch can be sent now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    Free,
+    Full,
+    /// Its link has gone, and the worker will ask again.
+    Closed,
+}
+
+pub trait Transport {
+    /// Takes an order of the master's that is not for the sender itself.
+    fn obey(&mut self, order: Order, out: &mut Outbox);
+
+    /// Takes a message from any link but the master's.
+    fn receive(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox);
+
+    fn closed(&mut self, now: Time, link: LinkId);
+
+    /// Opens links, and gives up dead ones.
+    fn poll(&mut self, now: Time, job: &JobSpec, out: &mut Outbox);
+
+    /// What the four calls above have brought, oldest first.
+    fn next_event(&mut self) -> Option<Event>;
+
+    /// Whether there is any way to the workers. The master gives no segments to a sender without one.
+    fn is_connected(&self) -> bool;
+
+    fn has_room_for_stream(&self) -> bool;
+
+    /// Sends a burst for which there is room, and counts it towards the release with this `serial`.
+    /// It ends in one [`Event::Crossed`] or [`Event::Returned`], unless it is withdrawn.
+    fn send_stream(&mut self, now: Time, chunk: ChunkId, burst: Burst, serial: u64, out: &mut Outbox);
+
+    /// Drops the bursts of the stream that have yet to cross.
+    fn withdraw_stream(&mut self, out: &mut Outbox);
+
+    fn room_for_fetch(&self, fetch: FetchId) -> Room;
+
+    /// Sends a burst for which there is room.
+    fn send_fetched(&mut self, now: Time, fetch: FetchId, burst: Burst, out: &mut Outbox);
+
+    /// Tells the worker, behind the fetch's bursts, that no more will come.
+    fn end_fetch(&mut self, fetch: FetchId, out: &mut Outbox);
+
+    /// Sends a burst ahead of all others. It needs no room, since a worker's whole block waits for it.
+    fn send_repair(&mut self, asker: Asker, burst: Burst, out: &mut Outbox);
+
+    /// Tells the worker, behind the repair's frames, that no more will come.
+    fn end_repair(&mut self, asker: Asker, block: BlockId, out: &mut Outbox);
+}

@@ -1,0 +1,96 @@
+//! A sender's threads: one that plans, and several that encode.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    thread,
+};
+
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use mio::Waker;
+use reshuffle_node::sender::{Batch, Encoder, PlanTask, Task, TaskPool};
+
+/// At 100 ms a request, this keeps 5 Gbit/s coming from an object store.
+const LEAD_BYTES: u64 = 64 << 20;
+
+/// Planning has a thread of its own, so that fetches and repairs never wait behind a long plan.
+///
+/// The channels need no bound: the sender never has more than one plan, and its width or its lead, under way.
+pub struct SenderThreads {
+    encoders: usize,
+    lead_bytes: u64,
+    to_plan: Sender<Box<PlanTask>>,
+    to_encode: Sender<Box<Batch>>,
+    finished: Receiver<Task>,
+}
+
+impl SenderThreads {
+    pub fn start(encoder: &Encoder, encoders: usize, waker: &Arc<Waker>) -> Self {
+        let (done, finished) = unbounded();
+        let (to_plan, plans) = unbounded::<Box<PlanTask>>();
+        spawn(plans, done.clone(), waker.clone(), |mut task| {
+            task.run();
+            Some(Task::Plan(task))
+        });
+        let (to_encode, batches) = unbounded();
+        for _ in 0..encoders {
+            let (mut encoder, again) = (encoder.clone(), to_encode.clone());
+            spawn(batches.clone(), done.clone(), waker.clone(), move |batch| {
+                encode(&mut encoder, batch, &again)
+            });
+        }
+        let lead_bytes = if encoder.reads_ahead() { LEAD_BYTES } else { 0 };
+        Self { encoders, lead_bytes, to_plan, to_encode, finished }
+    }
+}
+
+/// Starts a thread that does `work` on each input, and wakes the event loop for each task that it finishes.
+fn spawn<T: Send + 'static>(
+    inputs: Receiver<T>,
+    done: Sender<Task>,
+    waker: Arc<Waker>,
+    mut work: impl FnMut(T) -> Option<Task> + Send + 'static,
+) {
+    thread::spawn(move || {
+        for input in inputs {
+            // A panic ends the process. A sender that lost a task would look healthy and never finish.
+            let outcome = catch_unwind(AssertUnwindSafe(|| work(input)));
+            let Some(task) = outcome.unwrap_or_else(|_| std::process::abort()) else { continue };
+            if done.send(task).is_err() || waker.wake().is_err() {
+                return;
+            }
+        }
+    });
+}
+
+/// Gives a batch its turn. One that is read ahead holds no thread while it waits, and comes round `again`.
+fn encode(encoder: &mut Encoder, mut batch: Box<Batch>, again: &Sender<Box<Batch>>) -> Option<Task> {
+    if encoder.reads_ahead() && !batch.has_read_ahead() {
+        let again = again.clone();
+        *batch = encoder.read_ahead(*batch, move |batch| _ = again.send(Box::new(batch)))?;
+    }
+    encoder.advance(&mut batch);
+    Some(Task::Encode(batch))
+}
+
+impl TaskPool for SenderThreads {
+    /// A few more than there are encoders, so that none idles while the event loop is busy.
+    fn width(&self) -> usize {
+        self.encoders + self.encoders.min(8)
+    }
+
+    fn lead_bytes(&self) -> u64 {
+        self.lead_bytes
+    }
+
+    fn submit(&mut self, task: Task) {
+        match task {
+            Task::Plan(task) => self.to_plan.send(task).expect("the planner outlives the pool"),
+            Task::Encode(batch) => self.to_encode.send(batch).expect("the encoders outlive the pool"),
+        }
+    }
+
+    fn finished(&mut self) -> Option<Task> {
+        self.finished.try_recv().ok()
+    }
+}
