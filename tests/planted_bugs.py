@@ -22,8 +22,10 @@ FAULT_RUN_PACKAGES = ["reshuffle", "reshuffle-python", "reshuffle-test-disk"]
 NO_BUG = "no bug"
 
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
+ELECTION = "node/src/master/election.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *hash {", "if true {")
-NODES_IGNORE_THE_TERM = ("node/src/master_link.rs", "_ if term < self.term => false,", "")
+NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
+MASTERS_IGNORE_THE_TERM = (ELECTION, "if term <= self.election.highest_term ||", "if true ||")
 BUGS = {
     "acknowledge before sync": [
         ("node/src/worker/shelf/mod.rs", " || self.intake.is_settled())", ")"),
@@ -39,11 +41,26 @@ BUGS = {
     ],
     "ignore the term": [
         NODES_IGNORE_THE_TERM,
-        ("node/src/master/door.rs", "let outdated =", "let outdated = false; let _ ="),
+        MASTERS_IGNORE_THE_TERM,
     ],
     "ignore the term, in nodes only": [NODES_IGNORE_THE_TERM],
     "a restarted worker forgets its term": [
         ("node/src/worker/mod.rs", "note.as_ref().map_or(0, |note| note.term)", "0"),
+    ],
+    "a woken master takes a higher term with no quorum": [
+        (ELECTION, "!= Phase::Waiting || !self.hears_quorum(now)", "!= Phase::Waiting"),
+    ],
+    "two masters, each content with the workers that it hears": [
+        ("node/src/master/quorum.rs", ".count() * 2\n", ".count() * 1000\n"),
+    ],
+    "count silence while no majority is heard": [
+        ("node/src/master/eviction.rs", "if self.hears_majority(now) {\n            for", "{ for"),
+    ],
+    "count a restarted worker before it has caught up": [
+        ("node/src/master/door.rs", "voter.is_caught_up || self.ledger.is_shared()", "true"),
+    ],
+    "forget what an earlier master proposed": [
+        (ELECTION, "accepted.filter(is_news)", "accepted.filter(is_news).filter(|_| false)"),
     ],
     "trust a wiped worker's old map": [
         (
@@ -169,7 +186,7 @@ def show(name, seeds, failed_seeds, runs):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--seeds", type=int, default=600, help="of the simulation; as many as in `make test`")
+    parser.add_argument("--seeds", type=int, default=750, help="of the simulation; as many as in `make test`")
     parser.add_argument("--fault-runs", type=int, default=0, help="on real processes, for each bug")
     parser.add_argument("--at-once", type=int, default=3, help="how many fault runs")
     parser.add_argument("--only", default="", help="the bugs with this in their names")

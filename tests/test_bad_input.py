@@ -133,7 +133,12 @@ def test_a_worker_folder_of_another_job(up):
     folder = theirs.run / "workers/w0"
     samples = (folder / "reshuffle.data").read_bytes()
     ours.kill("w0")
-    assert_refused(with_flag(ours.nodes["w0"], "--dir", folder), "another job")
+    # It may as well be the master that is wrong, so the worker says what it found and waits.
+    ours.nodes["w0"]["argv"] = ["reshuffle", *map(str, with_flag(ours.nodes["w0"], "--dir", folder))]
+    ours.restart("w0")
+    wait_until(lambda: "belongs to another job" in ours.log.read_text(), "the worker says so")
+    assert ours.worker_status("w0")["presence"] == "absent"
+    assert ours.exit_status("w0") is None
     assert (folder / "reshuffle.data").read_bytes() == samples
 
 

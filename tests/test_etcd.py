@@ -1,6 +1,7 @@
 """Standby masters, elected through a real etcd, while masters and etcd fail under asking trainers."""
 
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -101,6 +102,8 @@ def test_a_leader_whose_key_was_taken_saves_nothing(job, etcd, corpus):
 def test_losing_etcd_only_pauses_the_job(job, etcd, corpus, fault):
     if fault == "paused":
         etcd.process.send_signal(signal.SIGSTOP)
+        # On a busy machine its threads can serve one more save before they all have stopped.
+        os.waitid(os.P_PID, etcd.process.pid, os.WSTOPPED)
     elif fault == "killed":
         etcd.kill()
     else:

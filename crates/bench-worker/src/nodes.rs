@@ -72,10 +72,15 @@ impl Ledger for UnsavedLedger {
     fn save(&mut self, _: &Record) -> Result<(), String> {
         Ok(())
     }
+
+    fn is_shared(&self) -> bool {
+        false
+    }
 }
 
 fn run_master(mut network: Network, job: Job, observer: Observer) -> Result<()> {
     let config = MasterConfig {
+        incarnation: 1,
         spec: job.spec.clone(),
         members: job.members.clone(),
         link: Default::default(),

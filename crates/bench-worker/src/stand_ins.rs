@@ -125,6 +125,11 @@ impl Machine for MasterWithStandIns {
                 self.say_hello(now, message, out);
             }
             ToMaster::Needs { .. } => self.say_needs(now, message, out),
+            vote @ ToMaster::Vote { .. } => {
+                for &(_, link) in &self.stand_ins {
+                    self.master.receive(now, link, body_of(&vote), out);
+                }
+            }
             ToMaster::Worker(report) => {
                 self.observer.note_heartbeat();
                 self.last_report = Some(report);

@@ -11,7 +11,11 @@ use reshuffle_shell::{
     ledger::FileLedger,
     operator::{self, OperatorError},
 };
-use reshuffle_wire::{access::needed_at_master, control::ToMaster, status::Status};
+use reshuffle_wire::{
+    access::needed_at_master,
+    control::ToMaster,
+    status::{Status, with_run},
+};
 
 use crate::{cluster::RunFolder, flags, security::SecurityFlags};
 
@@ -36,8 +40,8 @@ impl Run {
     fn try_to_ask(&self, request: &ToMaster) -> Result<Result<Status>> {
         let security = self.security.load(needed_at_master(request).roles)?;
         match operator::ask(&self.addresses()?, request, &security, ANSWER_WITHIN) {
-            Ok(status) => Ok(Ok(status)),
-            Err(OperatorError::Refused(line)) => Err(anyhow!(line)),
+            Ok(status) => Ok(Ok(status.with_run(&self.run))),
+            Err(OperatorError::Refused(line)) => Err(anyhow!(with_run(&line, &self.run))),
             Err(OperatorError::Unreachable(cause)) => {
                 Ok(Err(anyhow!("no master of {} answers ({cause}); start one", self.run)))
             }
@@ -66,9 +70,7 @@ impl Run {
                 outcome => records.extend(outcome.ok().flatten()),
             }
         }
-        let newest = records
-            .iter()
-            .max_by_key(|record| (record.state.serial(), record.state.roster.version, record.term));
+        let newest = records.iter().max_by_key(|record| (record.state.key(), record.term));
         Ok(newest.map(|record| record.status()))
     }
 

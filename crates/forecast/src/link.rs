@@ -6,6 +6,7 @@ use reshuffle_plan::{Broadcast, Epoch, Label, Mask, SampleId, Stream};
 use reshuffle_wire::{
     block::Header,
     control::{Directive, FromMaster, Goal, Order, Roster},
+    election::{Poll, ProposedRelease},
     frame::Cut,
     key, message,
     relay::{Address, AddressBook, Envelope, Purpose, Receivers, frames_head},
@@ -72,9 +73,11 @@ impl Sum for Traffic {
 pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
     let goal = Some(Goal { id: 1, epoch, stream: Stream::Step });
     let mut directive = Directive { roster: None, release: Some((1, epoch, None)), goal };
-    let mut orders = vec![Order::StreamOver { goal: 1 }];
+    let proposal = Some((1, Some(ProposedRelease { epoch, members: None, uncoded_bytes: u32::MAX.into() })));
+    let poll = Poll { round: 1, master: u32::MAX, proposal };
+    let mut orders = vec![Order::StreamOver { goal: 1 }, Order::Poll(poll)];
     if epoch == 0 {
-        directive.roster = Some(Roster { version: 1, members: job.members.clone(), removed: Vec::new() });
+        directive.roster = Some(Roster::first(job.members.clone()));
         orders.push(Order::Welcome { spec: job.spec.clone().into(), link: Default::default() });
     }
     orders.push(Order::Direct(directive.into()));

@@ -20,3 +20,10 @@ pub struct Follower {
     pub problem: Option<String>,
     pub worker: Option<Box<WorkerReport>>,
 }
+
+impl Follower {
+    /// The node's own problem goes before one with its master.
+    pub(crate) fn with_problem(self, problem: Option<String>) -> Self {
+        Self { problem: problem.or(self.problem), ..self }
+    }
+}

@@ -53,7 +53,8 @@ fn stream_under_way() -> Stage {
 #[test]
 fn the_stream_rests_however_long_all_are_gone_and_begins_again_once_they_have_reported() {
     let mut stage = stream_under_way();
-    only_the_sender_speaks(&mut stage, 500);
+    // Longer than an eviction takes.
+    only_the_sender_speaks(&mut stage, 3500);
     assert_eq!(senders_work(&stage), (2, false));
     report(&mut stage, WORKERS[0]);
     assert_eq!(senders_work(&stage), (2, false));

@@ -113,7 +113,7 @@ impl Victim {
 
     fn direct(&mut self, workers: usize, released_to: Option<usize>, stream: Stream) {
         let members = |count| Membership::numbered(count).unwrap();
-        let roster = Some(Roster { version: 1, members: members(workers), removed: Vec::new() });
+        let roster = Some(Roster::first(members(workers)));
         let release = released_to.map(|count| (1, 0, Some(members(count))));
         let goal = Some(Goal { id: 1, epoch: 1, stream });
         self.order(Order::Direct(Box::new(Directive { roster, release, goal })));

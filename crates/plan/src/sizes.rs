@@ -61,6 +61,17 @@ impl SizeProfile {
         self.bytes().div_ceil(workers.into()).max(self.largest()).max(fullest)
     }
 
+    /// A disk that holds a slice of so many workers' in all but freak epochs: four standard deviations and
+    /// the largest sample above the mean, unless even the largest samples together take less.
+    pub fn ample_disk(&self, workers: u32) -> u64 {
+        let (samples, count) = (self.samples(), self.samples().div_ceil(workers));
+        let mean = self.bytes() as f64 / f64::from(samples.max(1));
+        let deviation = mean * (f64::from(count) * (self.unevenness() - 1.0)).sqrt();
+        let likely = (mean * f64::from(count.saturating_sub(1)) + 4.0 * deviation) as u64;
+        let heaviest = self.estimate_range(samples - count..samples);
+        likely.saturating_add(self.largest()).min(heaviest).max(self.least_disk(workers))
+    }
+
     /// The least and the most that the sample's size can be.
     pub fn bounds(&self, sample: SampleId) -> (u64, u64) {
         let run = self.runs.get(self.runs.partition_point(|run| run.end <= sample));

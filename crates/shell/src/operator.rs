@@ -22,6 +22,8 @@ use crate::{
 
 /// Long enough for the system to give up on two name servers and ask a third.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
+/// Once a master that does not lead has answered, how long the others are given.
+const AWAIT_A_LEADER: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub enum OperatorError {
@@ -42,7 +44,7 @@ pub fn ask(
     if let ToMaster::AskStatus = request { Ok(status) } else { ask_one(&leader, request, security, timeout) }
 }
 
-/// All are asked at once, so that a paused master delays nobody.
+/// All are asked at once, so that a paused master delays nobody. If none leads, the newest will do.
 fn find_leader(
     masters: &[String],
     security: &Security,
@@ -59,14 +61,18 @@ fn find_leader(
     }
     drop(answer);
     let mut failure = OperatorError::Unreachable("none has run".into());
-    for outcome in answers {
+    let mut best: Option<(String, Status)> = None;
+    while let Some(outcome) =
+        if best.is_some() { answers.recv_timeout(AWAIT_A_LEADER).ok() } else { answers.recv().ok() }
+    {
         match (outcome, &failure) {
-            (Ok(found), _) => return Ok(found),
+            (Ok(found), _) if found.1.leads => return Ok(found),
+            (Ok(found), _) => best = best.into_iter().chain([found]).max_by_key(|(_, status)| status.term),
             (Err(error), OperatorError::Unreachable(_)) => failure = error,
             (Err(_), OperatorError::Refused(_)) => {}
         }
     }
-    Err(failure)
+    best.ok_or(failure)
 }
 
 fn ask_one(

@@ -12,8 +12,8 @@ use reshuffle_wire::{
 
 use crate::{
     judge::Verdict,
-    ledger::Registry,
     network::{End, Host, Packet},
+    split::Split,
     world::{Event, World},
 };
 
@@ -30,6 +30,8 @@ pub enum Fault {
     Reset,
     Partition,
     OneWayPartition,
+    /// See [`Split`].
+    Split,
     Wipe,
     OlderDisk,
     OtherWorkersDisk,
@@ -53,10 +55,10 @@ pub enum Fault {
 
 impl Fault {
     #[rustfmt::skip]
-    pub const ALL: [Self; 27] = [
+    pub const ALL: [Self; 28] = [
         Self::Kill, Self::KillMaster, Self::KillTrainer, Self::PowerCut, Self::Blackout, Self::Pause,
-        Self::Stall, Self::Reset, Self::Partition, Self::OneWayPartition, Self::Wipe, Self::OlderDisk,
-        Self::OtherWorkersDisk, Self::FlipBytes, Self::FailWrites, Self::FailSyncs, Self::FullDisk,
+        Self::Stall, Self::Reset, Self::Partition, Self::OneWayPartition, Self::Split, Self::Wipe,
+        Self::OlderDisk, Self::OtherWorkersDisk, Self::FlipBytes, Self::FailWrites, Self::FailSyncs, Self::FullDisk,
         Self::DyingDisk, Self::LoseLease, Self::PauseMaster, Self::StaleOrder, Self::FailSaves,
         Self::LoseRecord, Self::OlderRecord, Self::CorpusOutage, Self::Join, Self::Leave,
     ];
@@ -69,6 +71,7 @@ pub enum Repair {
     Ledger,
     Corpus,
     StepDown(Host),
+    ChangeSides(usize),
 }
 
 #[derive(Default)]
@@ -77,6 +80,7 @@ pub struct Storm {
     /// When the last fault so far will have ended.
     pub mended_at: Time,
     pub struck: BTreeMap<Fault, u64>,
+    pub split: Split,
     /// How many more messages until a fault. Timing by messages finds the short, busy moments.
     ambush: Option<u64>,
     old_disks: BTreeMap<usize, Snapshot>,
@@ -122,6 +126,7 @@ impl World {
         let (fault, lasts) = (self.dice.pick(&self.scenario.faults), self.dice.millis(20..10_000));
         let (node, worker) = (self.dice.pick(&self.scenario.nodes()), self.dice.below(self.folders.len()));
         let (until, disk) = (self.now + lasts, self.folders[worker].disk.clone());
+        let master = self.leader.unwrap_or(Host::Master(0));
         self.note(format_args!("FAULT {fault:?} for {lasts:?}, at {node} or else w{worker}"));
         *self.storm.struck.entry(fault).or_default() += 1;
         self.storm.mended_at = self.storm.mended_at.max(until);
@@ -145,6 +150,7 @@ impl World {
             Fault::Partition | Fault::OneWayPartition => {
                 self.partition(node, until, fault == Fault::Partition)
             }
+            Fault::Split => self.split(lasts),
             Fault::Wipe => self.swap_disk(worker, &Snapshot::default(), lasts)?,
             Fault::OlderDisk => {
                 if let Some(old) = self.storm.old_disks.insert(worker, disk.snapshot()) {
@@ -175,10 +181,12 @@ impl World {
             }
             Fault::StaleOrder => self.replay_old_order(node),
             Fault::FailSaves => {
-                self.registry.borrow_mut().saves_fail = true;
+                self.registry(master).borrow_mut().saves_fail = true;
                 self.mend_after(lasts, Repair::Ledger);
             }
-            Fault::LoseRecord | Fault::OlderRecord => self.spoil_record(fault == Fault::OlderRecord, lasts),
+            Fault::LoseRecord | Fault::OlderRecord => {
+                self.spoil_record(master, fault == Fault::OlderRecord, lasts)
+            }
             Fault::CorpusOutage => {
                 self.scenario.corpus.fail_every(self.dice.scale(1..64));
                 self.mend_after(lasts, Repair::Corpus);
@@ -186,7 +194,9 @@ impl World {
             Fault::Join | Fault::Leave => {
                 let names = vec![Host::Worker(worker).to_string()];
                 let (add, remove) = if fault == Fault::Join { (names, vec![]) } else { (vec![], names) };
-                let master = self.leader.unwrap_or(Host::Master(0));
+                // An operator may well turn to a master that no longer leads.
+                let any_master = Host::Master(self.dice.below(self.scenario.masters));
+                let master = if self.dice.one_in(4) { any_master } else { master };
                 let requests = [ToMaster::ChangeMembers { add, remove }, ToMaster::AskStatus];
                 self.requests.borrow_mut().extend(requests.map(|request| (master, request)));
                 self.wake(Host::Operator, self.now);
@@ -209,7 +219,12 @@ impl World {
                 self.cut_power(Host::Worker(worker), Duration::from_millis(100))?;
                 self.judge.disk_mended(worker);
             }
-            Repair::Ledger => self.registry.borrow_mut().saves_fail = false,
+            Repair::Ledger => {
+                for registry in &self.registries {
+                    registry.borrow_mut().saves_fail = false;
+                }
+            }
+            Repair::ChangeSides(worker) => self.change_sides(worker)?,
             Repair::Corpus => self.scenario.corpus.fail_every(0),
             Repair::StepDown(master) if self.leader != Some(master) => {
                 self.stop(master, Duration::ZERO, true)
@@ -266,7 +281,7 @@ impl World {
         }
     }
 
-    fn swap_disk(&mut self, worker: usize, contents: &Snapshot, lasts: Duration) -> Verdict {
+    pub fn swap_disk(&mut self, worker: usize, contents: &Snapshot, lasts: Duration) -> Verdict {
         if self.dice.one_in(2) {
             self.cut_power(Host::Worker(worker), lasts)?;
         }
@@ -301,15 +316,5 @@ impl World {
             process.inbox.push_back((end, Packet::Message(welcome.clone())));
             self.wake(node, self.now);
         }
-    }
-
-    fn spoil_record(&mut self, put_back: bool, lasts: Duration) {
-        self.leader.into_iter().for_each(|leader| self.stop(leader, lasts, true));
-        // The lease is kept with the record, so no master has it now.
-        drop(Registry::elect(&self.registry));
-        let registry = &mut *self.registry.borrow_mut();
-        registry.record =
-            (put_back && !registry.backups.is_empty()).then(|| self.dice.pick(&registry.backups));
-        self.judge.record_spoilt(registry.record.as_ref().map(|record| &record.state));
     }
 }

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc};
 
 use reshuffle_node::master::{Ledger, Record};
-use reshuffle_wire::control::JobState;
+use reshuffle_wire::control::{JobState, Release};
 
 use crate::dice::Dice;
 
@@ -11,17 +11,18 @@ pub struct Registry {
     pub record: Option<Record>,
     /// Every version that there has been, for an operator to put back.
     pub backups: Vec<Record>,
-    /// Saves that the judge has yet to see.
-    pub unjudged: Vec<JobState>,
+    /// Saves that the judge has yet to see, each with the release that it replaced.
+    pub unjudged: Vec<(Option<Release>, JobState)>,
     pub saves_fail: bool,
+    is_shared: bool,
     elections: u64,
     dice: Dice,
 }
 
 impl Registry {
-    pub fn new(dice: Dice) -> Rc<RefCell<Self>> {
+    pub fn new(is_shared: bool, dice: Dice) -> Rc<RefCell<Self>> {
         let (record, backups, unjudged, saves_fail, elections) = Default::default();
-        Rc::new(RefCell::new(Self { record, backups, unjudged, saves_fail, elections, dice }))
+        Rc::new(RefCell::new(Self { record, backups, unjudged, saves_fail, is_shared, elections, dice }))
     }
 
     /// Ends the right of every earlier master to save.
@@ -45,9 +46,16 @@ impl Ledger for Office {
         }
         // A save that fails may still have taken effect.
         if !registry.saves_fail || registry.dice.one_in(2) {
-            registry.backups.extend(registry.record.replace(record.clone()));
-            registry.unjudged.push(record.state.clone());
+            let before = registry.record.replace(record.clone());
+            registry
+                .unjudged
+                .push((before.as_ref().and_then(|it| it.state.release.clone()), record.state.clone()));
+            registry.backups.extend(before);
         }
         if registry.saves_fail { Err("the ledger does not answer".into()) } else { Ok(()) }
+    }
+
+    fn is_shared(&self) -> bool {
+        self.registry.borrow().is_shared
     }
 }

@@ -16,10 +16,12 @@ pub mod fuzz;
 mod judge;
 mod launcher;
 mod ledger;
+mod masters;
 mod network;
 mod processes;
 mod run;
 mod scenario;
+mod split;
 mod trace;
 mod world;
 

@@ -1,10 +1,10 @@
-//! Starting and ending processes, as a supervisor and an election would.
+//! Starting and ending processes, as a supervisor would.
 
 use std::time::Duration;
 
 use reshuffle_node::{
     Exit, Follower, Identity, Machine, Memory, Vitals,
-    master::{Master, MasterConfig},
+    master::MasterConfig,
     relay::{Relay, RelayConfig},
     sender::SenderConfig,
     worker::{Counter, Worker, WorkerConfig},
@@ -15,16 +15,13 @@ use reshuffle_wire::local::{LocalRank, NO_LEASE};
 use crate::{
     clients::{Folder, Operator, Trainer, TrainerConfig},
     corpus::{InlineSender, MemoryCorpus},
-    faults::Repair,
     judge::Verdict,
-    ledger::Registry,
     network::{Host, Packet},
     scenario::Scenario,
     world::{Event, Process, World},
 };
 
 const RESTART_AFTER: Duration = Duration::from_millis(500);
-const ELECTION_EVERY: Duration = Duration::from_millis(250);
 const ROUNDS_EVERY: Duration = Duration::from_secs(2);
 /// Ample for every scenario, and little enough that the largest job a fuzzer can describe is planned quickly.
 const MEMORY: Memory = Memory { bytes: 2 << 20 };
@@ -34,8 +31,9 @@ impl Scenario {
         (0..self.masters).map(|master| Host::Master(master).to_string()).collect()
     }
 
-    pub fn master_config(&self) -> MasterConfig {
+    pub fn master_config(&self, incarnation: u32) -> MasterConfig {
         MasterConfig {
+            incarnation,
             spec: self.spec.clone(),
             members: self.first_members(),
             link: self.link.clone(),
@@ -163,37 +161,5 @@ impl World {
                 self.stop(host, RESTART_AFTER, true);
             }
         }
-    }
-
-    pub fn hold_election(&mut self) -> Verdict {
-        self.after(ELECTION_EVERY, Event::Election);
-        let is_awake = |process: &Process| self.now >= process.paused_until;
-        let standbys =
-            self.processes.iter().filter(|(_, process)| process.machine.is_none() && is_awake(process));
-        let standbys: Vec<_> = standbys.map(|(&host, _)| host).collect();
-        if self.leader.is_some() || standbys.is_empty() {
-            return Ok(());
-        }
-        let host = self.dice.pick(&standbys);
-        self.note(format_args!("{host} is elected"));
-        let ledger = Registry::elect(&self.registry);
-        let found = self.registry.borrow().record.clone();
-        let outcome = Master::take_over(self.scenario.master_config(), found, ledger, self.now);
-        self.judge_saves(host)?;
-        match outcome {
-            Ok(master) => self.processes.insert(host, Process::new(Some(Box::new(master)))),
-            Err(why) => return self.exit(host, why),
-        };
-        self.leader = Some(host);
-        self.wake(host, self.now);
-        Ok(())
-    }
-
-    /// The leader loses its lease. It goes on as if it led, until it saves or at last hears of it.
-    pub fn expire_lease(&mut self) {
-        let Some(leader) = self.leader.take() else { return };
-        let asleep_for = self.processes[&leader].paused_until.saturating_sub(self.now);
-        let unaware_for = asleep_for + self.dice.millis(100..8000);
-        self.mend_after(unaware_for, Repair::StepDown(leader));
     }
 }

@@ -94,7 +94,7 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
 
 /// Each packet counts once, towards the release that it was sent for. The last one's count may be on its way.
 fn check_the_accounts(world: &World) -> Verdict {
-    let record = world.registry.borrow().record.clone().ok_or("there is no record")?;
+    let record = world.registries[0].borrow().record.clone().ok_or("there is no record")?;
     let mut recorded = 0;
     for (figures, &sent) in record.epochs.iter().rev().skip(1).rev().zip(&world.judge.link.payload_by_release)
     {

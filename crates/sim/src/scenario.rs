@@ -27,6 +27,8 @@ pub struct Scenario {
     pub spec: JobSpec,
     pub link: LinkSettings,
     pub masters: usize,
+    /// As with etcd. Otherwise each master has a record of its own.
+    pub shares_a_ledger: bool,
     pub senders: usize,
     pub relays: usize,
     /// The first `members` of these start the job; the rest may join.
@@ -55,10 +57,11 @@ pub struct WorkerSetup {
 impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let dice = &mut Dice::new(seed, "scenario");
-        match dice.below(32) {
+        match dice.below(40) {
             0 => Self::calm(dice),
             1 => Self::master_crashes(dice),
             2 => Self::lagging_storm(dice),
+            32.. => Self::rival_masters(dice),
             _ => Self::storm(dice),
         }
     }
@@ -77,6 +80,7 @@ impl Scenario {
             spec: JobSpec { seed: dice.any(), scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: digest },
             link: LinkSettings::default(),
             masters: 1,
+            shares_a_ledger: true,
             senders: dice.pick(&[1, 1, 2, 3]),
             relays: dice.pick(&[1, 1, 2]),
             members,
@@ -126,11 +130,20 @@ impl Scenario {
     fn storm(dice: &mut Dice) -> Self {
         let corpus = MemoryCorpus::new(sample_sizes(dice), dice.pick(&[1, 3, u32::MAX, u32::MAX, u32::MAX]));
         // Only in a larger job does the master leave a slow worker behind.
-        let hosts = if dice.one_in(40) { 16 + dice.below(4) } else { 1 + dice.below(8) };
+        let hosts = match dice.below(200) {
+            0 => 64,
+            1..6 => 16 + dice.below(4),
+            _ => 1 + dice.below(8),
+        };
+        Self::storm_over(hosts, corpus, dice)
+    }
+
+    fn storm_over(hosts: usize, corpus: MemoryCorpus, dice: &mut Dice) -> Self {
         let mut scenario = Self::plain(corpus, hosts, dice);
         scenario.weather = Weather::Storm;
         scenario.members = hosts - dice.below(hosts.min(3));
         scenario.masters = dice.pick(&[1, 2, 3]);
+        scenario.shares_a_ledger = dice.one_in(2);
         scenario.spec.scheme = dice.pick(&SchemeKind::ALL);
         scenario.spec.spare = dice.pick(&[0.0, 0.3, 0.5, 1.0, 1.5, 2.0, 2.0, 2.0, 3.25, 20.0]);
 
@@ -166,6 +179,25 @@ impl Scenario {
         scenario.disks_lag = dice.one_in(4);
         scenario.maybe_start_before_a_restart(40, dice);
         scenario
+    }
+
+    /// Masters with no shared ledger, each of which has what it needs to evict workers and release epochs.
+    fn rival_masters(dice: &mut Dice) -> Self {
+        let hosts = if dice.one_in(100) { 64 } else { dice.pick(&[2, 3, 3, 3, 4, 5, 5, 7]) };
+        let corpus = MemoryCorpus::new(vec![100; hosts * 3], u32::MAX);
+        let mut storm = Self::storm_over(hosts, corpus, dice);
+        storm.faults.truncate(dice.below(3));
+        storm.faults.extend([Fault::Split, Fault::Split, Fault::PauseMaster]);
+        Self {
+            masters: dice.pick(&[2, 2, 3]),
+            shares_a_ledger: false,
+            senders: 2,
+            relays: 2,
+            members: hosts,
+            evict_after: dice.millis(1500..4000),
+            storm_lasts: (dice.millis(10_000..40_000), 16),
+            ..storm
+        }
     }
 
     /// Most storms' streams are over after a sync or two, before any copy is postponed. These are not.
@@ -221,7 +253,11 @@ impl fmt::Display for Scenario {
         let JobSpec { scheme, spare, sizes, .. } = &self.spec;
         writeln!(f, "{weather:?}: {faults:?}{}", if self.disks_lag { ", and slow syncs" } else { "" })?;
         writeln!(f, "{scheme}, spare {spare}, {} samples, {} bytes", sizes.samples(), sizes.bytes())?;
-        writeln!(f, "{masters} masters, {senders} senders, {relays} relays, evicting after {evict_after:?}")?;
+        let ledgers = if self.shares_a_ledger { "one ledger" } else { "a ledger each" };
+        writeln!(
+            f,
+            "{masters} masters with {ledgers}, {senders} senders, {relays} relays, evicting after {evict_after:?}"
+        )?;
         write!(f, "{members} members of {:?}\n{:?}", self.workers, self.link)
     }
 }

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
 use reshuffle_wire::{
-    control::ToMaster,
+    control::{JobState, ToMaster},
     message::{self, LENGTH_BYTES},
 };
 
@@ -51,7 +51,8 @@ pub struct World {
     pub network: Network,
     pub processes: BTreeMap<Host, Process>,
     pub folders: Vec<Folder>,
-    pub registry: Rc<RefCell<Registry>>,
+    /// One for each master, or one for all.
+    pub registries: Vec<Rc<RefCell<Registry>>>,
     pub leader: Option<Host>,
     pub launcher: Rc<RefCell<Launcher>>,
     pub requests: Rc<RefCell<Vec<(Host, ToMaster)>>>,
@@ -84,13 +85,14 @@ impl World {
         let mut dice = Dice::new(seed, "world");
         let folders: Vec<_> = scenario.workers.iter().map(|_| Folder::default()).collect();
         let launcher = Launcher::new(&scenario, scenario.weather == Weather::Storm, dice.fork());
+        let ledgers = if scenario.shares_a_ledger { 1 } else { scenario.masters };
         let mut world = Self {
             now: Time::from_secs(1000),
             events: BTreeMap::new(),
             events_made: 0,
             network: Network::new(scenario.longest_delay, dice.fork()),
             processes: BTreeMap::new(),
-            registry: Registry::new(dice.fork()),
+            registries: (0..ledgers).map(|_| Registry::new(scenario.shares_a_ledger, dice.fork())).collect(),
             leader: None,
             launcher: Rc::new(RefCell::new(launcher)),
             requests: Rc::default(),
@@ -187,6 +189,7 @@ impl World {
             self.wake(host, now);
             return Ok(());
         }
+        self.judge.takes_a_turn(host, now);
         // Like the shell, it may leave some of what has arrived for after the next poll.
         let batch = if self.dice.one_in(4) { self.dice.below(4) } else { usize::MAX };
         for _ in 0..batch {
@@ -244,14 +247,32 @@ impl World {
         exit.map_or(Ok(()), |why| self.exit(host, why))
     }
 
-    pub fn judge_saves(&mut self, master: Host) -> Verdict {
-        let saves = std::mem::take(&mut self.registry.borrow_mut().unjudged);
-        for state in saves {
-            self.note(format_args!("{master} saves {:?} {:?}", state.roster, state.release));
-            self.judge.saved(master, &state)?;
-            self.launcher.borrow_mut().follow(&state);
+    pub fn registry(&self, master: Host) -> Rc<RefCell<Registry>> {
+        let Host::Master(number) = master else { unreachable!("{master} has no ledger") };
+        self.registries[number % self.registries.len()].clone()
+    }
+
+    pub fn judge_saves(&mut self, host: Host) -> Verdict {
+        let Host::Master(_) = host else { return Ok(()) };
+        let saves = std::mem::take(&mut self.registry(host).borrow_mut().unjudged);
+        for (before, state) in saves {
+            self.note(format_args!("{host} saves {:?} {:?}", state.roster, state.release));
+            self.judge.saved(host, before, &state)?;
+            self.tell_launcher(host, &state);
         }
         Ok(())
+    }
+
+    /// The launcher goes by the one ledger. Of several it goes by the leader's, and takes later releases from any.
+    pub fn tell_launcher(&self, master: Host, state: &JobState) {
+        let mut launcher = self.launcher.borrow_mut();
+        let known = launcher.release.as_ref().map_or(0, |release| release.serial);
+        let is_current =
+            self.leader == Some(master) && (state.serial() == known || self.judge.history.is_lost());
+        let is_later = state.serial() > known && !self.judge.history.is_lost();
+        if self.scenario.shares_a_ledger || is_current || is_later {
+            launcher.follow(state);
+        }
     }
 
     fn dial(&mut self, host: Host, link: LinkId, address: &str) {

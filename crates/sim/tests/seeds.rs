@@ -2,7 +2,7 @@ use reshuffle_sim::{Fault, run, sweep};
 
 #[test]
 fn the_promises_hold_under_every_kind_of_fault() {
-    let sweep = sweep(0..600);
+    let sweep = sweep(0..750);
     assert!(
         sweep.failures.is_empty(),
         "see `cargo run -p reshuffle-sim -- replay SEED`: {:#?}",

@@ -24,7 +24,7 @@ fn main() {
     let goal = Some(Goal { id: 400, epoch: 400, stream: Stream::Step });
     let directive =
         |roster| order(Order::Direct(Directive { roster, release: Some((400, 399, None)), goal }.into()));
-    let roster = Roster { version: 1, members: Membership::numbered(1000).unwrap(), removed: Vec::new() };
+    let roster = Roster::first(Membership::numbered(1000).unwrap());
     // Sizes from 10 kB to 10 MB.
     let sizes = SizeProfile::of(1000, |sample| (1e4 * 1000_f64.powf(f64::from(sample) / 1000.0)) as u64);
     let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [200; 32] };

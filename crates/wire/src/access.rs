@@ -61,6 +61,8 @@ const ACT_AS_WORKER: Permission = Permission { act: "act as a worker", roles: &[
 const ACT_AS_SENDER: Permission = Permission { act: "act as a sender", roles: &[Role::Sender] };
 const ACT_AS_RELAY: Permission = Permission { act: "act as a relay", roles: &[Role::Relay] };
 const USE_RELAY: Permission = Permission { act: "use a relay", roles: &[Role::Worker, Role::Sender] };
+const CHOOSE_MASTER: Permission =
+    Permission { act: "act as a node", roles: &[Role::Worker, Role::Sender, Role::Relay] };
 const CHANGE_MEMBERS: Permission = Permission { act: "change the membership", roles: &[Role::Operator] };
 const READ_STATUS: Permission = Permission { act: "read the status", roles: Role::READERS };
 pub const READ_METRICS: Permission = Permission { act: "read the metrics", roles: Role::READERS };
@@ -100,7 +102,10 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
             control::Role::Sender { .. } => ACT_AS_SENDER,
             control::Role::Relay { .. } => ACT_AS_RELAY,
         },
-        ToMaster::Worker(_) | ToMaster::Needs { .. } | ToMaster::Present { .. } => ACT_AS_WORKER,
+        ToMaster::Worker(_) | ToMaster::Needs { .. } | ToMaster::Present { .. } | ToMaster::Vote { .. } => {
+            ACT_AS_WORKER
+        }
+        ToMaster::AskStanding | ToMaster::Leaving { .. } => CHOOSE_MASTER,
         ToMaster::Sender(_) | ToMaster::Sent { .. } => ACT_AS_SENDER,
         ToMaster::Tallies(_) | ToMaster::Hindered => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,

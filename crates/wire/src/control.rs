@@ -12,6 +12,7 @@ use reshuffle_plan::{Epoch, JobSpec, Membership, Needs, Stream, WorkerIx};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    election::{Poll, Standing, Voter},
     frame::Incarnation,
     message::{DecodeError, Message, read_named, write_named},
     repair::RepairMode,
@@ -46,6 +47,11 @@ impl JobState {
         self.release.as_ref().map_or(0, |release| release.serial)
     }
 
+    /// Of two copies, the one with the greater key is the later.
+    pub fn key(&self) -> (u64, Term, u64) {
+        (self.serial(), self.roster.term, self.roster.version)
+    }
+
     /// Takes the release that a [`Directive`] tells of, if any. Its roster must have been taken first.
     pub fn hear_release(&mut self, told: Option<(u64, Epoch, Option<Membership>)>) {
         if let Some((serial, epoch, members)) = told {
@@ -76,10 +82,22 @@ impl JobState {
 /// The membership of epochs not yet released.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Roster {
+    /// In which it was last changed. Two masters may each make a version with the same number.
+    pub term: Term,
     pub version: u64,
     pub members: Membership,
     /// Former members, whose trainers are told so instead of being left to wait.
     pub removed: Vec<String>,
+    /// Those that were removed for their silence and not by an operator, while they still have a vote.
+    pub evicted: Vec<String>,
+    /// Who votes on the first release, if the members have changed before it.
+    pub first_members: Option<Membership>,
+}
+
+impl Roster {
+    pub fn first(members: Membership) -> Self {
+        Self { term: 0, version: 1, members, removed: Vec::new(), evicted: Vec::new(), first_members: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,6 +154,7 @@ pub enum ToMaster {
         name: String,
         incarnation: Incarnation,
         role: Box<Role>,
+        voter: Box<Voter>,
     },
     Worker(WorkerReport),
     /// Describes only what is durable.
@@ -164,9 +183,20 @@ pub enum ToMaster {
     /// Said again and again while a relay cannot use its share of the cap: its workers' queues are long, or
     /// no sender reaches it.
     Hindered,
+    /// A worker's answer to a `Poll`.
+    Vote {
+        round: u64,
+    },
+    /// From a node that looks for a better master. Answered by `Standing`.
+    AskStanding,
+    /// A node's last word to a master that it leaves for one of this term.
+    Leaving {
+        term: Term,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a hello holds it in a box")]
 pub enum Role {
     Worker { disk_bytes: Option<u64>, remembered: Option<JobState> },
     Sender { corpus: [u8; 32] },
@@ -313,6 +343,15 @@ pub enum Order {
     FetchTheRest {
         goal: GoalId,
     },
+
+    /// This master runs another job or version, as the line says. The node waits for its own.
+    WrongJob(String),
+    /// Sent whenever it changes. A master that has sent none has a quorum.
+    Standing(Standing),
+    /// To a worker. Answered by `Vote`.
+    Poll(Poll),
+    /// To a worker that has restarted: its vote counts again, with any master.
+    CaughtUp,
 }
 
 /// Names are the bulk of a directive, so those that this link has carried already are left out.

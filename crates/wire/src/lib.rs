@@ -9,6 +9,7 @@ pub mod access;
 mod address;
 pub mod block;
 pub mod control;
+pub mod election;
 pub mod frame;
 pub mod key;
 pub mod local;

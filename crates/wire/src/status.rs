@@ -10,6 +10,8 @@ pub struct Status {
     /// The last epoch released.
     pub epoch: Option<Epoch>,
     pub term: Term,
+    /// The master that says this has won its term, and hears a quorum of the workers.
+    pub leads: bool,
     /// The membership of epochs not yet released.
     pub members: Membership,
     /// The membership of the last epoch released.
@@ -25,6 +27,22 @@ pub struct Status {
     pub spec: JobSpec,
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
+}
+
+impl Status {
+    /// As [`with_run`], in all its advice.
+    pub fn with_run(mut self, run: &str) -> Self {
+        if let Some(next) = &mut self.next {
+            next.waiting_for = with_run(&next.waiting_for, run);
+            next.blocked = next.blocked.as_deref().map(|line| with_run(line, run));
+        }
+        self
+    }
+}
+
+/// Makes the command in a master's advice ready to paste. Only its reader knows how it reaches the job.
+pub fn with_run(advice: &str, run: &str) -> String {
+    advice.replace("`reshuffle members RUN ", &format!("`reshuffle members {run} "))
 }
 
 /// Where the master found the corpus and its manifest, and the settings that select its samples.

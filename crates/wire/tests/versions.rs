@@ -40,7 +40,7 @@ fn rewritten(message: &impl Message, change: &impl Fn(&mut Vec<(Value, Value)>))
 
 fn hello() -> ToMaster {
     let role = Role::Relay { address: "head:1".into() }.into();
-    ToMaster::Hello { term_seen: 3, name: "r0".into(), incarnation: 7, role }
+    ToMaster::Hello { term_seen: 3, name: "r0".into(), incarnation: 7, role, voter: Box::default() }
 }
 
 fn report() -> WorkerReport {

@@ -136,11 +136,15 @@ impl Cluster {
         // The same --workers leaves the membership as operators made it; another number asks for a new one.
         if workers_before != Some(names.len()) && status.members != nodes.workers {
             let remove =
-                status.members.names().iter().filter(|name| !nodes.workers.contains(name)).cloned().collect();
+                voters_and_members(&status).filter(|name| !nodes.workers.contains(name)).cloned().collect();
             cluster
                 .ask(&ToMaster::ChangeMembers { add: names, remove })
                 .context("cannot change the membership")?;
         }
+        // Until the master is elected, losing one worker would stop the job.
+        cluster.await_status(|status| {
+            status.leads || voters_and_members(status).any(|name| !nodes.workers.contains(name))
+        })?;
         cluster.describe()?;
         Ok(cluster)
     }
@@ -196,11 +200,12 @@ impl Cluster {
     /// since a master may be slow to answer.
     pub fn tell_when_blocked(&self) {
         let (masters, security, mut told) = (self.masters.clone(), self.security.clone(), None);
+        let run = self.folder.path.display().to_string();
         thread::spawn(move || {
             loop {
                 thread::sleep(ASK_IF_BLOCKED_EVERY);
                 let status = operator::ask(&masters, &ToMaster::AskStatus, &security, ASK_WITHIN);
-                let Ok(Status { next: Some(next), .. }) = status else { continue };
+                let Some(next) = status.ok().and_then(|status| status.with_run(&run).next) else { continue };
                 if next.blocked != told {
                     told = next.blocked;
                     let line = told.as_ref().map(|why| format!("the job waits: {why}"));
@@ -247,6 +252,10 @@ fn workers_of_last_run(folder: &RunFolder) -> Result<Option<usize>> {
         );
     }
     Ok(last["nodes"].as_array().map(|nodes| nodes.iter().filter(|node| node["role"] == "worker").count()))
+}
+
+fn voters_and_members(status: &Status) -> impl Iterator<Item = &String> {
+    status.released_members.iter().chain([&status.members]).flat_map(|members| members.names())
 }
 
 impl Drop for Cluster {

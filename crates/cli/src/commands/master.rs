@@ -63,7 +63,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (_, mut network) = node::begin(Role::Master, args.name.clone(), &args.security)?;
+    let (identity, mut network) = node::begin(Role::Master, args.name.clone(), &args.security)?;
     let etcd_urls = args.etcd.urls()?;
     let address = node::listen(&mut network, &args.listen)?;
     let ledger = FileLedger::lock(&args.dir).map_err(|line| anyhow!(line))?;
@@ -85,6 +85,7 @@ pub fn run(args: Args) -> Result<()> {
         if etcd_urls.is_empty() { open_manifest() } else { network.turn_away_during(open_manifest)? }?;
     let members = args.workers.or(args.members).context("give --workers or --members")?;
     let config = MasterConfig {
+        incarnation: identity.incarnation,
         spec: args.job.spec(&manifest),
         members,
         link: args.job.link(),

@@ -25,6 +25,9 @@ pub fn run(Args { run, change, names }: Args) -> Result<()> {
         Change::Add => ToMaster::ChangeMembers { add: names, remove: Vec::new() },
         Change::Remove => ToMaster::ChangeMembers { add: Vec::new(), remove: names },
     })?;
+    if !status.leads {
+        eprintln!("warning: the master hears too few workers, so only its own record holds this change");
+    }
     println!("{}", status.members.names().join(","));
     Ok(())
 }

@@ -32,7 +32,7 @@ pub fn page(role: &str, name: &str, is_healthy: bool, answer: &Answer, totals: &
         page.gauge("node_connections", "Open connections", *connections as f64);
         match vitals {
             Some(Vitals::Leader(status)) => {
-                leads = true;
+                leads = status.leads;
                 page.job(status);
                 page.costs(status, totals);
                 page.workers(status);
@@ -42,7 +42,7 @@ pub fn page(role: &str, name: &str, is_healthy: bool, answer: &Answer, totals: &
         }
     }
     if role == "master" {
-        page.gauge("node_leads", "1 on the master that leads", leads.into());
+        page.gauge("node_leads", "1 on the master that leads, while it hears a quorum", leads.into());
     }
     let mut body = String::new();
     text::encode(&mut body, &page.0).expect("writing to a String cannot fail");

@@ -109,6 +109,9 @@ impl Monitor {
                 Follower { has_master: false, .. } => Err("no master answers"),
                 _ => Ok("ok"),
             },
+            Answer::Running(Reading { vitals: Some(Vitals::Leader(status)), .. }) if !status.leads => {
+                Ok("ok, not leading")
+            }
             Answer::Running(_) => Ok("ok"),
         }
     }

@@ -182,7 +182,7 @@ impl Job {
     pub fn join(&self, caller: Caller, role: control::Role) -> Link {
         let (name, role) = ("guest".into(), Box::new(role));
         let mut link = self.dial(caller, &self.master);
-        link.say(&ToMaster::Hello { term_seen: 0, name, incarnation: 1, role });
+        link.say(&ToMaster::Hello { term_seen: 0, name, incarnation: 1, role, voter: Box::default() });
         link
     }
 

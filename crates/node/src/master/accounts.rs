@@ -84,7 +84,7 @@ mod tests {
         let (members, sizes) = (Membership::numbered(1).unwrap(), SizeProfile::of(1, |_| 1));
         let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
         let release = Some(Release { serial: 1, epoch: 0, members: members.clone() });
-        let state = JobState::new(spec, Roster { version: 1, members, removed: vec![] }, release);
+        let state = JobState::new(spec, Roster::first(members), release);
         let mut figures = EpochFigures { serial: 1, control_bytes: CONTROL_BYTES, ..Default::default() };
         figures.set_tally(Tally { link_bytes, ..Tally::default() });
         let corpus = CorpusPaths::default();

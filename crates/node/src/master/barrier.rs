@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use reshuffle_plan::{Budget, Epoch, Stream};
 use reshuffle_wire::{
     control::{Directive, Goal, Order, Release},
+    election::ProposedRelease,
     status::EpochFigures,
 };
 
-use super::{Master, Pursuit, sweep::Sweep};
+use super::{Master, Pursuit, delivery::news_of_relays, sweep::Sweep};
 use crate::{Outbox, Time};
 
 impl Master {
@@ -24,41 +25,59 @@ impl Master {
     }
 
     /// The barrier: every member has asked for the goal's epoch, and holds its slice.
-    pub(super) fn release_if_ready(&mut self, now: Time, out: &mut Outbox) {
-        let Some(goal) = self.goal() else { return };
+    pub(super) fn propose_if_ready(&mut self, now: Time) {
+        let Some(goal) = self.goal().filter(|_| self.election.is_won() && self.pending_release().is_none())
+        else {
+            return;
+        };
         if !self.members().all(|(_, slot)| self.ask_of(slot) == Some(goal.epoch) && slot.is_ready(goal.id)) {
             return;
         }
-        let asked_at = self.members().map(|(_, slot)| slot.asked_at);
+        // The poll must go out at once, while all that is still so.
+        if !self.hears_quorum(now) {
+            return;
+        }
         let moved_bytes = self.members().filter_map(|(_, slot)| slot.progress(goal.id)?.ready);
-        let (serial, members) = (self.record.state.serial() + 1, self.record.state.roster.members.clone());
+        self.propose(ProposedRelease {
+            epoch: goal.epoch,
+            members: Some(self.record.state.roster.members.clone()),
+            uncoded_bytes: moved_bytes.fold(0, u64::saturating_add),
+        });
+    }
+
+    /// Records a release that a quorum has accepted. Workers hear of it with their next directive.
+    pub(super) fn release(&mut self, now: Time, accepted: ProposedRelease, out: &mut Outbox) {
+        let ProposedRelease { epoch, members, uncoded_bytes } = accepted;
+        let members = members.unwrap_or_else(|| self.record.state.roster.members.clone());
+        let serial = self.record.state.serial() + 1;
+        let asked_at = self.members().map(|(_, slot)| slot.asked_at);
         let last = self.record.epochs.last().filter(|last| last.serial + 1 == serial);
         let began_s =
             last.map_or(asked_at.clone().min().unwrap_or(now).as_secs_f64(), |last| last.released_unix_s);
         let period_s = (now.as_secs_f64() - began_s).max(0.0);
         let mut figures = EpochFigures {
             serial,
-            epoch: goal.epoch,
+            epoch,
             workers: members.count(),
-            uncoded_bytes: moved_bytes.fold(0, u64::saturating_add),
+            uncoded_bytes,
             period_s,
             wait_s: (now - asked_at.max().unwrap_or(now)).as_secs_f64().min(period_s),
             released_unix_s: now.as_secs_f64(),
             ..EpochFigures::default()
         };
         self.accounts.close(&mut figures);
-        tracing::info!(
-            epoch = goal.epoch,
-            link_bytes = figures.link_bytes,
-            period_s = figures.period_s,
-            "releasing"
-        );
+        tracing::info!(epoch, link_bytes = figures.link_bytes, period_s = figures.period_s, "releasing");
         self.record.add_epoch(figures);
-        self.record.state.begin(Release { serial, epoch: goal.epoch, members });
+        self.record.state.begin(Release { serial, epoch, members });
+        self.count_the_voters();
         self.save(out);
     }
 
     pub(super) fn choose_goal(&mut self, out: &mut Outbox) {
+        // Another goal would make workers drop slices that may be about to be released.
+        if self.pending_release().is_some() {
+            return;
+        }
         let wanted = self.epoch_to_pursue().map(|epoch| (epoch, self.stream_to(epoch)));
         if let Some((epoch, _)) = wanted.filter(|&(epoch, _)| Some(epoch) != self.record.state.coming_epoch())
         {
@@ -130,11 +149,8 @@ impl Master {
         let (state, mut orders) = (&self.record.state, Vec::new());
         let directive = (state.roster.version, state.serial(), goal.map(|goal| goal.id));
         for slot in self.workers.values_mut() {
-            let Some(link) = slot.link else { continue };
-            orders.extend(
-                super::delivery::introductions(&mut slot.told, &self.record, Some(&self.relays))
-                    .map(|order| (link, order)),
-            );
+            let Some(link) = slot.link.filter(|_| slot.told.welcome) else { continue };
+            orders.extend(news_of_relays(&mut slot.told, &self.relays).map(|order| (link, order)));
             let told = slot.told.directive.replace(directive);
             if told != Some(directive) {
                 let roster = told.is_none_or(|told| told.0 != directive.0).then(|| state.roster.clone());

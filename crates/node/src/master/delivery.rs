@@ -6,7 +6,7 @@ use reshuffle_plan::{Epoch, Needs, SEGMENTS};
 use reshuffle_wire::control::{Charge, GoalId, Order, RelayAddress};
 
 use super::{
-    Master, Record,
+    Master,
     peers::{NodeKind, Told, WorkerSlot},
 };
 use crate::{LinkId, Outbox, Time, machine::ms};
@@ -30,12 +30,11 @@ impl Master {
         let (goal, state, mut orders) = (self.goal(), &self.record.state, Vec::new());
         let (serial, epoch) = (state.serial() + 1, goal.map(|goal| goal.epoch));
         let (workers, relays) = (state.roster.members.count(), self.relays.len() as u32);
-        for (&link, node) in &mut self.nodes {
+        for (&link, node) in self.nodes.iter_mut().filter(|(_, node)| node.told.welcome) {
             let (told, is_sender) = (&mut node.told, matches!(node.kind, NodeKind::Sender(_)));
-            orders.extend(
-                introductions(told, &self.record, is_sender.then_some(&self.relays))
-                    .map(|order| (link, order)),
-            );
+            if is_sender {
+                orders.extend(news_of_relays(told, &self.relays).map(|order| (link, order)));
+            }
             let bits_per_second = self.record.link.bits_per_second.map(|cap| self.shares.of(link, cap));
             let charge = Charge { bits_per_second, serial, epoch, workers, relays };
             if !is_sender && told.charge.replace(charge) != Some(charge) {
@@ -68,7 +67,7 @@ impl Master {
         }
 
         let mut able = Vec::new();
-        for (&link, node) in &self.nodes {
+        for (&link, node) in self.nodes.iter().filter(|(_, node)| node.told.pursues(goal.id)) {
             match &node.kind {
                 NodeKind::Sender(report) if report.reaches_a_relay && report.problem.is_none() => {
                     able.push(link)
@@ -152,19 +151,8 @@ impl WorkerSlot {
     }
 }
 
-/// What a node must hear before any other order, as far as it has not.
-pub(super) fn introductions(
-    told: &mut Told,
-    record: &Record,
-    relays: Option<&Vec<RelayAddress>>,
-) -> impl Iterator<Item = Order> + use<> {
-    let welcome = (!std::mem::replace(&mut told.welcome, true))
-        .then(|| Order::Welcome { spec: Box::new(record.state.spec.clone()), link: record.link.clone() });
-    welcome.into_iter().chain(relays.and_then(|relays| news_of_relays(told, relays)))
-}
-
 /// A new master's list is empty until the relays find it, and nodes would hang up on those that they still hear.
-fn news_of_relays(told: &mut Told, relays: &[RelayAddress]) -> Option<Order> {
+pub(super) fn news_of_relays(told: &mut Told, relays: &[RelayAddress]) -> Option<Order> {
     (told.relays != relays).then(|| {
         told.relays = relays.to_vec();
         Order::Relays(relays.to_vec())

@@ -1,13 +1,17 @@
 //! The master decides, and touches no payload: who the members are, which epoch the link works towards,
 //! which sender takes which segments, and when an epoch is released. Every decision that a trainer can
-//! see is in the ledger before anyone is told of it; all else is rebuilt from the nodes' reports.
+//! see is in the ledger before anyone is told of it, and a release has been accepted by a quorum of the
+//! workers too. All else is rebuilt from the nodes' reports.
 
 mod accounts;
 mod barrier;
 mod delivery;
 mod desertion;
 mod door;
+mod election;
+mod eviction;
 mod peers;
+mod quorum;
 mod record;
 mod repeat;
 mod roster;
@@ -18,9 +22,10 @@ mod sweep;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_plan::{JobSpec, Membership};
+use reshuffle_plan::{JobId, JobSpec, Membership};
 use reshuffle_wire::{
     control::{FromMaster, Goal, JobState, LinkSettings, Order, RelayAddress, Roster, ToMaster},
+    frame::Incarnation,
     message,
     status::CorpusPaths,
 };
@@ -29,7 +34,9 @@ pub use self::record::{Ledger, Record};
 use self::{
     accounts::Accounts,
     desertion::Desertion,
+    election::Election,
     peers::{Node, Peer, WorkerSlot},
+    quorum::Electorate,
     roster::Change,
     shares::Shares,
     sweep::Sweep,
@@ -45,6 +52,8 @@ const GATHER_FOR: Duration = ms(2000);
 
 #[derive(Clone)]
 pub struct MasterConfig {
+    /// Random, to tell this master from another that claims the same term.
+    pub incarnation: Incarnation,
     pub spec: JobSpec,
     /// The first membership. A job that has a record, or workers that remember one, ignores it.
     pub members: Membership,
@@ -56,8 +65,11 @@ pub struct MasterConfig {
 pub struct Master {
     record: Record,
     ledger: Box<dyn Ledger>,
+    job: JobId,
+    election: Election,
+    electorate: Electorate,
     evict_after: Duration,
-    /// Why members that are overdue are still members.
+    /// Why members that are overdue are still members, and what an operator can do.
     eviction_withheld: Option<String>,
     peers: BTreeMap<LinkId, Peer>,
     workers: BTreeMap<String, WorkerSlot>,
@@ -98,30 +110,28 @@ struct Pursuit {
 }
 
 impl Master {
-    /// For the winner of an election. `found` is the record that the ledger held, if it held one.
+    /// For the master that may write to `ledger`. `found` is the record that the ledger held, if it held one.
     pub fn take_over(
         config: MasterConfig,
         found: Option<Record>,
         mut ledger: Box<dyn Ledger>,
         now: Time,
     ) -> Result<Self, Exit> {
-        let MasterConfig { spec, members, link, corpus, evict_after } = config;
+        let MasterConfig { incarnation, spec, members, link, corpus, evict_after } = config;
         let (term, state, epochs, events) = match found {
             Some(record) => {
                 record.check_job(&spec)?;
-                (record.term, record.state, record.epochs, record.events)
+                // Term 1 is the first master's, even if it died before it had won that.
+                (record.term.max(1), record.state, record.epochs, record.events)
             }
-            None => {
-                let roster = Roster { version: 1, members, removed: Vec::new() };
-                (0, JobState::new(spec, roster, None), Vec::new(), Vec::new())
-            }
+            None => (0, JobState::new(spec, Roster::first(members), None), Vec::new(), Vec::new()),
         };
-        let mut record = Record { term: term.saturating_add(1), state, link, corpus, epochs, events };
-        if term > 0 {
-            record.note(now, format!("a master took over in term {}", record.term));
-        }
+        let record = Record { term, state, link, corpus, epochs, events };
         ledger.save(&record).map_err(Exit::Deposed)?;
         let mut master = Self {
+            job: record.state.spec.id(),
+            election: Election::new(incarnation, term),
+            electorate: Electorate::default(),
             record,
             ledger,
             evict_after,
@@ -173,6 +183,8 @@ impl Master {
         // A master that was itself paused must not blame the silence on everybody else.
         if now > self.decided_at + peers::SILENT_AFTER {
             self.forgive_silence(now);
+        } else {
+            self.count_silence(now, now.saturating_sub(self.decided_at));
         }
         (self.decided_at, self.has_news) = (now, false);
         self.watch_peers(now, out);
@@ -181,27 +193,42 @@ impl Master {
             .is_some_and(|until| now >= until || self.members().all(|(_, slot)| slot.report.is_some()))
         {
             self.gathering_until = None;
+            self.campaign_if_followed(now, out);
             for (link, request) in std::mem::take(&mut self.deferred) {
                 self.hear_stranger(now, link, request, out);
             }
         }
         if self.gathering_until.is_none() {
+            self.campaign_if_followed(now, out);
+            self.count_votes(now, out);
             self.evict(now, out);
-            self.repeat_after_setback(now, out);
-            self.release_if_ready(now, out);
-            self.choose_goal(out);
-            self.begin_again_if_deserted(now, out);
-            self.consider_repeating(now, out);
-            self.shares.weigh(now);
-            self.brief_nodes(out);
-            self.drive_stream(now, out);
-            self.brief_workers(out);
+            if !self.is_superseded() {
+                self.direct_the_job(now, out);
+            }
             self.confirm_changes(now, out);
         }
+        self.announce_standing(now, out);
         if now >= self.speak_at {
             self.speak_at = now + SPEAK_EVERY;
             self.reassure(now, out);
         }
+    }
+
+    /// All but a new release is safe without a quorum, so a master that lacks one still serves the last
+    /// release and fetches the next.
+    fn direct_the_job(&mut self, now: Time, out: &mut Outbox) {
+        self.repeat_after_setback(now, out);
+        self.propose_if_ready(now);
+        self.choose_goal(out);
+        self.begin_again_if_deserted(now, out);
+        self.consider_repeating(now, out);
+        self.shares.weigh(now);
+        self.welcome_newcomers(now, out);
+        self.brief_nodes(out);
+        self.drive_stream(now, out);
+        self.brief_workers(out);
+        self.catch_workers_up(out);
+        self.poll_workers(now, out);
     }
 }
 
@@ -215,7 +242,7 @@ impl Machine for Master {
             (Ok(message), None) => self.hear_stranger(now, link, message, out),
             (Ok(message), Some(Peer::Worker(name))) => self.hear_worker(now, &name.clone(), message, out),
             (Ok(message), Some(Peer::Node)) => self.hear_node(now, link, message, out),
-            (Ok(_), Some(Peer::Challenger(_))) => {}
+            (Ok(_), Some(Peer::Challenger(applicant))) => self.spare_from_eviction(&applicant.name.clone()),
             (Err(error), _) => self.turn_away_garbage(now, link, error, out),
         }
     }

@@ -5,11 +5,12 @@ use std::time::Duration;
 use reshuffle_plan::{Epoch, Needs, WorkerIx};
 use reshuffle_wire::{
     control::{Charge, GoalId, GoalProgress, Order, RelayAddress, SenderReport, ToMaster, WorkerReport},
+    election::Standing,
     frame::Incarnation,
     status::{EventKind, Presence},
 };
 
-use super::{Master, door::Applicant};
+use super::{Master, door::Applicant, election::Votes, quorum::Franchise};
 use crate::{LinkId, Outbox, Time, machine::ms};
 
 /// Five missed heartbeats.
@@ -35,17 +36,25 @@ pub struct WorkerSlot {
     pub store_identity: Option<u64>,
     pub heard_at: Time,
     pub noted_silent: bool,
+    /// How much of the time since then counts towards its eviction.
+    pub silence: Duration,
+    pub franchise: Franchise,
     /// These last no longer than the link. So nothing is ever coded against a disk but on the word
     /// of the process that has it open, which has hashed all of it.
     pub report: Option<WorkerReport>,
     pub needs: Option<Needs>,
     pub told: Told,
+    pub votes: Votes,
     pub asked_at: Time,
 }
 
 #[derive(Default)]
 pub struct Told {
+    /// When the node said hello, from which its welcome is timed.
+    pub hello_at: Time,
     pub welcome: bool,
+    /// The standing last sent, while that lacked a quorum.
+    pub doubt: Option<Standing>,
     pub relays: Vec<RelayAddress>,
     /// Roster version, release serial and goal.
     pub directive: Option<(u64, u64, Option<GoalId>)>,
@@ -89,9 +98,12 @@ impl WorkerSlot {
             store_identity: None,
             heard_at: now,
             noted_silent: false,
+            silence: Duration::ZERO,
+            franchise: Franchise::default(),
             report: None,
             needs: None,
             told: Told::default(),
+            votes: Votes::default(),
             asked_at: now,
         }
     }
@@ -126,7 +138,7 @@ impl Master {
 
     pub(super) fn hear_worker(&mut self, now: Time, name: &str, message: ToMaster, out: &mut Outbox) {
         let Some(slot) = self.workers.get_mut(name) else { return };
-        slot.heard_at = now;
+        (slot.heard_at, slot.silence) = (now, Duration::ZERO);
         if std::mem::take(&mut slot.noted_silent) {
             self.record.note_as(EventKind::Recovery, now, format!("worker {name} is heard again"));
         }
@@ -146,6 +158,8 @@ impl Master {
                 }
                 slot.report = Some(report);
             }
+            ToMaster::Vote { round } => slot.votes.answer(round),
+            ToMaster::Leaving { term } => self.hear_of_term(now, term),
             ToMaster::Present { number } => self.refuse_challenger(now, LinkId(number), name, out),
             ToMaster::Needs { goal, needs }
                 if self.pursuit.as_ref().is_some_and(|pursuit| pursuit.goal.id == goal) =>
@@ -187,6 +201,7 @@ impl Master {
                     self.save(out);
                 }
             }
+            (ToMaster::Leaving { term }, _) => self.hear_of_term(now, term),
             (ToMaster::Hindered, NodeKind::Relay { .. }) => self.shares.hindered(link),
             _ => {}
         }
@@ -225,6 +240,7 @@ impl Master {
             match self.workers.get_mut(&name) {
                 Some(slot) if slot.index.is_some() => {
                     (slot.link, slot.report, slot.needs, slot.told, slot.noted_silent) = Default::default();
+                    slot.votes = Votes::default();
                     self.record.note(now, format!("worker {name} disconnected"));
                 }
                 _ => drop(self.workers.remove(&name)),
@@ -239,6 +255,10 @@ impl Master {
 }
 
 impl Told {
+    pub fn nothing(hello_at: Time) -> Self {
+        Self { hello_at, ..Self::default() }
+    }
+
     pub fn pursues(&self, goal: GoalId) -> bool {
         self.directive.is_some_and(|(.., told)| told == Some(goal))
     }

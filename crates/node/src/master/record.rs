@@ -24,11 +24,15 @@ pub struct Record {
     pub events: Vec<JobEvent>,
 }
 
-/// Where the record is kept. Only one master may write at a time, and this is what enforces it.
+/// Where the record is kept. Only one master may write to it at a time.
 pub trait Ledger {
     /// Succeeds only if the record is durable and no other master has been elected since this one.
     /// After an error the master steps down, so it does not matter whether the write took effect.
     fn save(&mut self, record: &Record) -> Result<(), String>;
+
+    /// Whether every master of the job writes to this ledger. If so a worker that has forgotten its votes
+    /// can do no harm, and counts towards a quorum at once.
+    fn is_shared(&self) -> bool;
 }
 
 impl Record {
@@ -68,6 +72,7 @@ impl Record {
         Status {
             epoch: release.map(|release| release.epoch),
             term: self.term,
+            leads: false,
             members: self.state.roster.members.clone(),
             released_members: release.map(|release| release.members.clone()),
             epochs: self.epochs.clone(),

@@ -1,11 +1,14 @@
-//! Joining, leaving and eviction. A change touches only epochs that are not yet released.
+//! Joining and leaving. A change touches only epochs that are not yet released.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_plan::Membership;
-use reshuffle_wire::status::EventKind;
+use reshuffle_wire::{
+    control::{JobState, Roster},
+    status::EventKind,
+};
 
-use super::{Master, peers::WorkerSlot};
+use super::{Master, peers::WorkerSlot, quorum::Electorate};
 use crate::{Outbox, Time, names::some_of};
 
 const REMEMBERED_REMOVALS: usize = 1024;
@@ -21,69 +24,84 @@ pub struct Change {
 
 impl Master {
     /// Asking for what is already so succeeds, so that a request can be repeated.
-    pub(super) fn change_members(
+    pub(super) fn obey_operator(
         &mut self,
         now: Time,
         add: &[String],
         remove: &[String],
-        by: &str,
         out: &mut Outbox,
     ) -> Result<(), String> {
-        let roster = &mut self.record.state.roster;
-        add.iter()
-            .chain(remove)
-            .try_for_each(|name| Membership::check_name(name))
-            .map_err(|error| error.to_string())?;
-        if let Some(name) =
-            remove.iter().find(|name| !roster.members.contains(name) && !roster.removed.contains(name))
-        {
+        let old = &self.record.state.roster;
+        for name in add.iter().chain(remove) {
+            Membership::check_name(name).map_err(|error| error.to_string())?;
+        }
+        let is_known = |name: &String| {
+            old.members.contains(name) || old.removed.contains(name) || old.evicted.contains(name)
+        };
+        if let Some(name) = remove.iter().find(|name| !is_known(name)) {
             return Err(format!("{name} is not a member; `reshuffle status` lists those that are"));
         }
-        let mut names: BTreeSet<_> = roster.members.names().iter().chain(add).collect();
-        remove.iter().for_each(|name| _ = names.remove(name));
-        let members = Membership::new(names).map_err(|error| error.to_string())?;
-        if members == roster.members {
+        let mut roster = self.changed_roster(add, remove)?;
+        roster.evicted.retain(|name| !remove.contains(name));
+        if (&roster.members, &roster.evicted) == (&old.members, &old.evicted) {
             return Ok(());
         }
+        if self.is_superseded() && !self.would_hear_everybody(now, &roster) {
+            return Err(format!("this master does not lead: {}", self.advice_without_quorum(now)));
+        }
+        self.adopt_roster(now, roster, "an operator", out);
+        Ok(())
+    }
 
-        let only_in = |these: &Membership, those: &Membership| -> Vec<String> {
-            these.names().iter().filter(|name| !those.contains(name)).cloned().collect()
-        };
-        let (joined, left) = (only_in(&members, &roster.members), only_in(&roster.members, &members));
-        roster.removed.retain(|name| !members.contains(name));
-        roster.removed.extend(left.iter().cloned());
-        forget_the_oldest(&mut roster.removed);
-        (roster.members, roster.version) = (members, roster.version + 1);
-        for (verb, names) in [("added", joined), ("removed", left)] {
-            if !names.is_empty() {
-                self.record.note_as(
-                    EventKind::Membership,
-                    now,
-                    format!("{by} {verb} {}", some_of(names.iter())),
-                );
+    fn would_hear_everybody(&self, now: Time, roster: &Roster) -> bool {
+        let electorate = Electorate::of(&JobState { roster: roster.clone(), ..self.record.state.clone() });
+        electorate.required().iter().all(|name| self.hears(now, name))
+    }
+
+    /// The next version of the roster.
+    pub(super) fn changed_roster(&self, add: &[String], remove: &[String]) -> Result<Roster, String> {
+        let old = &self.record.state.roster;
+        let names: BTreeSet<_> =
+            old.members.names().iter().chain(add).filter(|name| !remove.contains(name)).collect();
+        let members = Membership::new(names).map_err(|error| error.to_string())?;
+        let gone = |name: &&String| !members.contains(name);
+        let mut removed = old.removed.iter().chain(old.members.names()).filter(gone).cloned().collect();
+        forget_the_oldest(&mut removed);
+        let has_a_vote = |name: &&String| self.electorate.voters().contains(*name);
+        let evicted = old.evicted.iter().filter(gone).filter(has_a_vote).cloned().collect();
+        let first_members = old.first_members.as_ref().unwrap_or(&old.members);
+        let first_members = self.record.state.release.is_none().then(|| first_members.clone());
+        let (term, version) = (self.election.highest_term(), old.version + 1);
+        Ok(Roster { term, version, members, removed, evicted, first_members })
+    }
+
+    pub(super) fn adopt_roster(&mut self, now: Time, roster: Roster, by: &str, out: &mut Outbox) {
+        let (new, old) =
+            (roster.members.clone(), std::mem::replace(&mut self.record.state.roster, roster).members);
+        for (verb, these, those) in [("added", &new, &old), ("removed", &old, &new)] {
+            let names = these.names().iter().filter(|name| !those.contains(name));
+            if names.clone().next().is_some() {
+                self.record.note_as(EventKind::Membership, now, format!("{by} {verb} {}", some_of(names)));
             }
         }
         self.seat_members(now);
         self.save(out);
-        Ok(())
     }
 
-    /// A lost record is restored from the workers, so a change is safe only once one of them knows of it.
+    /// A lost record is restored from a quorum of the workers, so a change is safe only once a quorum knows.
     /// And a worker that was added back turns its trainers away until it knows.
     pub(super) fn confirm_changes(&mut self, now: Time, out: &mut Outbox) {
         if self.unconfirmed.is_empty() {
             return;
         }
-        let live = self.workers.values().filter(|slot| slot.is_live(now));
-        let newest = live.filter_map(|slot| Some(slot.report.as_ref()?.roster_version)).max();
-        let is_present = |version| version >= self.record.state.roster.version;
-        let knows = |name: &String| {
-            let report = self.workers.get(name).and_then(|slot| slot.report.as_ref());
-            report.is_none_or(|report| is_present(report.roster_version))
-        };
+        let version = self.record.state.roster.version;
+        let knows =
+            |slot: &WorkerSlot| slot.report.as_ref().is_some_and(|report| report.roster_version == version);
+        let is_safe = self.electorate.is_quorum(self.workers.values().filter(|slot| knows(slot)));
+        let is_unaware =
+            |name: &String| self.workers.get(name).is_some_and(|slot| slot.report.is_some() && !knows(slot));
         let is_done = |change: &Change| {
-            now >= change.made_at + CONFIRM_WITHIN
-                || newest.is_none_or(is_present) && change.added.iter().all(knows)
+            now >= change.made_at + CONFIRM_WITHIN || is_safe && !change.added.iter().any(is_unaware)
         };
         let done = self.unconfirmed.iter().filter(|(_, change)| is_done(change));
         for link in done.map(|(&link, _)| link).collect::<Vec<_>>() {
@@ -104,41 +122,15 @@ impl Master {
         });
         // Needs are addressed by place in the roster, so none of the old goal's may be passed on.
         self.nodes.values_mut().for_each(|node| node.told.directive = None);
+        self.count_the_voters();
     }
 
-    pub(super) fn evict(&mut self, now: Time, out: &mut Outbox) {
-        let lost = self.overdue(now);
-        let objection = self.objection_to_evicting(&lost);
-        if let Some(line) = objection.as_ref().filter(|_| self.eviction_withheld.is_none()) {
-            self.record.note(now, line.clone());
+    /// Brings the electorate in line with the release and the roster.
+    pub(super) fn count_the_voters(&mut self) {
+        self.electorate = Electorate::of(&self.record.state);
+        for (name, slot) in &mut self.workers {
+            slot.franchise = self.electorate.franchise(name);
         }
-        self.eviction_withheld = objection;
-        if !lost.is_empty() && self.eviction_withheld.is_none() {
-            let evicted = self.change_members(now, &[], &lost, "--evict-after", out);
-            debug_assert!(evicted.is_ok(), "a live member remains");
-        }
-    }
-
-    /// Sorted. A master that hears nobody is more likely cut off itself, and blames nobody.
-    fn overdue(&self, now: Time) -> Vec<String> {
-        let hears_some = self.members().any(|(_, slot)| slot.is_live(now));
-        let lost = self.members().filter(|(_, slot)| hears_some && !slot.is_live(now));
-        let lost = lost.filter(|(_, slot)| now.saturating_sub(slot.heard_at) >= self.evict_after);
-        lost.map(|(name, _)| name.clone()).collect()
-    }
-
-    /// If the rest could not go on anyway, the lost had better stay members: then their return is enough.
-    fn objection_to_evicting(&self, lost: &[String]) -> Option<String> {
-        lost.first()?;
-        let mut rest = self.members().filter(|(name, _)| lost.binary_search(name).is_err());
-        let needed = self.record.state.spec.sizes.least_disk(rest.clone().count() as u32);
-        let (name, disk) =
-            rest.find_map(|(name, slot)| Some((name, slot.disk_bytes.filter(|&disk| disk < needed)?)))?;
-        Some(format!(
-            "cannot evict {}: slices would need {needed} bytes, and the --disk of {name} is {disk}; \
-             bring back what is lost, add workers, or raise --disk",
-            some_of(lost.iter())
-        ))
     }
 }
 

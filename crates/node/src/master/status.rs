@@ -10,7 +10,7 @@ use reshuffle_wire::{
 
 use super::{
     Master,
-    peers::{NodeKind, Peer, SILENT_AFTER, WorkerSlot},
+    peers::{NodeKind, Peer, SILENT_AFTER, WorkerSlot, clipped},
 };
 use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
 
@@ -24,6 +24,7 @@ impl Master {
 
     pub(super) fn status(&self, now: Time) -> Status {
         let mut status = self.record.status();
+        status.leads = self.election.is_won() && self.hears_quorum(now);
         let (goal, pursuit) = (self.goal(), self.pursuit.as_ref());
         status.next = Some(NextEpoch {
             epoch: goal.map(|goal| goal.epoch),
@@ -38,7 +39,7 @@ impl Master {
                 .last()
                 .map_or(0.0, |last| (now.as_secs_f64() - last.released_unix_s).max(0.0)),
             waiting_for: self.waiting_for(now),
-            blocked: self.blocked(),
+            blocked: self.blocked(now),
         });
         let stragglers = self.members().filter(|(_, slot)| self.is_straggling(now, slot));
         status.stragglers = stragglers.map(|(name, _)| name.clone()).collect();
@@ -84,7 +85,7 @@ impl Master {
         })
     }
 
-    fn blocked(&self) -> Option<String> {
+    fn blocked(&self, now: Time) -> Option<String> {
         let worker = self.members().find_map(|(name, slot)| {
             let report = slot.report.as_ref().filter(|report| report.is_blocked)?;
             Some(format!("worker {name} {}", report.problem.as_ref()?))
@@ -92,7 +93,14 @@ impl Master {
         // One sender with a good copy of the corpus is enough.
         let all_senders = self.senders().all(|(_, report)| report.is_blocked);
         let sender = self.senders().find_map(|(_, report)| report.problem.clone()).filter(|_| all_senders);
-        sender.or(worker).or_else(|| self.eviction_withheld.clone())
+        self.stepped_down(now).or(sender).or(worker).or_else(|| self.eviction_withheld.clone())
+    }
+
+    fn stepped_down(&self, now: Time) -> Option<String> {
+        (self.is_superseded() && self.gathering_until.is_none()).then(|| {
+            let term = self.election.highest_term();
+            format!("superseded by a master of term {term}; {}", self.advice_without_quorum(now))
+        })
     }
 
     /// Everything that stands between now and the next release, most alarming first.
@@ -109,7 +117,8 @@ impl Master {
             Some(format!("{name} ({})", slot.report.as_ref()?.problem.as_ref()?))
         };
         reasons.extend(self.members().find_map(problem));
-        reasons.extend(self.eviction_withheld.as_ref().map(|line| format!("an operator ({line})")));
+        let advice = self.stepped_down(now).or_else(|| self.eviction_withheld.clone());
+        reasons.extend(advice.map(|line| format!("an operator ({line})")));
 
         let goal = self.goal();
         let mut name = |what: &str, test: &dyn Fn(&WorkerSlot) -> bool| {
@@ -131,10 +140,12 @@ impl Master {
 
     /// Keeps every link from timing out, and tells waiting trainers whom they wait for.
     pub(super) fn reassure(&mut self, now: Time, out: &mut Outbox) {
-        let (waiting_for, mut orders) = (self.waiting_for(now), Vec::new());
+        let (waiting_for, mut orders) = (clipped(self.waiting_for(now)), Vec::new());
+        let is_superseded = self.is_superseded();
         for slot in self.workers.values_mut() {
             let (Some(link), told) = (slot.link, &mut slot.told) else { continue };
-            let is_curious = told.welcome && slot.report.as_ref().is_some_and(|report| report.curious);
+            let is_curious =
+                told.welcome && !is_superseded && slot.report.as_ref().is_some_and(|report| report.curious);
             told.reassured = !told.reassured;
             if is_curious
                 && told.waiting_for != waiting_for

@@ -102,12 +102,10 @@ impl Relay {
         }
     }
 
-    fn obey(&mut self, order: Order, out: &mut Outbox) {
+    fn obey(&mut self, order: Order) {
         match order {
             Order::Welcome { spec, link } => {
-                if self.job.replace(spec.id()).is_some_and(|job| job != spec.id()) {
-                    out.fail("the master now runs another job; restart this relay");
-                }
+                self.job = Some(spec.id());
                 self.audience.set_loss(link.loss);
             }
             Order::Charge(Charge { bits_per_second, serial, epoch, workers, relays }) => {
@@ -307,8 +305,8 @@ impl Relay {
 impl Machine for Relay {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         if self.master.is(link) {
-            if let Some(order) = self.master.receive(now, &body, out) {
-                self.obey(order, out);
+            if let Some(order) = self.master.receive(now, link, &body, out) {
+                self.obey(order);
             }
             return;
         }
@@ -334,7 +332,7 @@ impl Machine for Relay {
     }
 
     fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
-        if self.master.is(link) { self.master.closed(now) } else { self.forget(link, out) }
+        if self.master.is(link) { self.master.closed(now, link) } else { self.forget(link, out) }
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {

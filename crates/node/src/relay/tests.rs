@@ -53,14 +53,14 @@ fn a_stream_that_overtakes_the_word_of_a_release_counts_towards_the_next() {
         relay.hear_sender(now, SENDER, ToRelay::Burst(envelope), frames_head(0).into(), out).unwrap();
         relay.forward(now, out);
     };
-    relay.obey(charge(5), out);
+    relay.obey(charge(5));
     // Neither an old word nor a wild one moves the count.
     [5, 4, 900].into_iter().for_each(|serial| burst_towards(&mut relay, serial, out));
     burst_towards(&mut relay, 6, out);
     // This was sent before the release, as the relay's share moved.
-    relay.obey(charge(5), out);
+    relay.obey(charge(5));
     burst_towards(&mut relay, 6, out);
-    relay.obey(charge(6), out);
+    relay.obey(charge(6));
     let counted =
         relay.wire.take_tallies().map(|(serial, it)| (serial, it.payload_bytes, it.abandoned_bytes));
     assert_eq!(counted, [(6, 2, 0), (5, 3, 0)]);
@@ -85,7 +85,7 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
 /// of 64 bursts of 256 KiB for all of them it takes in one instant, and whether it then tells the master.
 fn bursts_taken(relays: u32, memory: Memory) -> (u64, bool) {
     let (mut relay, now, sender, out) = (relay_within(memory), Time::ZERO, LinkId(0), &mut Outbox::default());
-    relay.obey(Order::Charge(Charge { relays, ..CHARGE }), out);
+    relay.obey(Order::Charge(Charge { relays, ..CHARGE }));
     (1..=240).for_each(|worker| relay.audience.attach(now, LinkId(worker), format!("w{worker}")));
     relay.senders.insert(sender, Feeder::new(2, now));
     let mut message = frames_head((256 << 10) - frames_head(0).len());
@@ -196,7 +196,7 @@ fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
                 relay.receive(now, SENDER, head.slice(LENGTH_BYTES..), out);
             }
         }
-        relay.obey(Order::Charge(Charge { bits_per_second: Some(80_000_000 + step), ..CHARGE }), out);
+        relay.obey(Order::Charge(Charge { bits_per_second: Some(80_000_000 + step), ..CHARGE }));
         relay.poll(now, out);
         if out.actions.drain(..).any(|action| matches!(action, Action::Send { link: SENDER, .. })) {
             links.heard(now, SENDER).unwrap();

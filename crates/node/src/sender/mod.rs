@@ -42,9 +42,7 @@ pub use self::{
     planner::PlanTask,
     pool::{Task, TaskPool},
 };
-use crate::{
-    Follower, Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
-};
+use crate::{Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
 
 /// While both want the link, fetches get one byte for this many of the stream's. So a worker that is
 /// catching up hardly delays the rest, and a trainer's repair does not wait for the stream to end.
@@ -103,7 +101,8 @@ impl Sender {
             Order::Welcome { spec, link } => {
                 let is_our_corpus = spec.corpus == self.corpus && spec.sizes == self.sizes;
                 if !is_our_corpus || self.spec.as_ref().is_some_and(|known| *known != *spec) {
-                    return out.fail("the master now runs another job; restart this sender");
+                    return out
+                        .fail("the master describes another job than this sender's manifest; restart both");
                 }
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
@@ -211,7 +210,7 @@ impl Machine for Sender {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         if !self.master.is(link) {
             self.transport.receive(now, link, &body, out);
-        } else if let Some(order) = self.master.receive(now, &body, out) {
+        } else if let Some(order) = self.master.receive(now, link, &body, out) {
             self.obey(order, out);
         }
         self.handle_transport_events(out);
@@ -219,7 +218,7 @@ impl Machine for Sender {
 
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
         if self.master.is(link) {
-            self.master.closed(now);
+            self.master.closed(now, link);
         } else {
             self.transport.closed(now, link);
         }
@@ -239,6 +238,6 @@ impl Machine for Sender {
     }
 
     fn vitals(&self, _: Time) -> Option<Vitals> {
-        Some(Vitals::Follower(Follower { problem: self.last_report.problem.clone(), ..self.master.vitals() }))
+        Some(Vitals::Follower(self.master.vitals().with_problem(self.last_report.problem.clone())))
     }
 }

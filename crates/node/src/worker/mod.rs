@@ -127,7 +127,7 @@ impl Worker {
                 if self.shelf.as_ref().is_some_and(|shelf| shelf.intake.awaits_stream()) {
                     self.inlet.probe(now, out);
                 }
-                self.join(&spec).unwrap_or_else(|error| out.fail(error));
+                self.join(&spec).unwrap_or_else(|error| self.cannot_join(now, error, out));
             }
             Order::Relays(relays) => self.inlet.list(now, relays, out),
             Order::Direct(directive) => {
@@ -216,8 +216,12 @@ impl Worker {
 impl Machine for Worker {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         if self.master.is(link) {
-            if let Some(order) = self.master.receive(now, &body, out) {
+            let term = self.master.term();
+            if let Some(order) = self.master.receive(now, link, &body, out) {
                 self.obey(now, order, out);
+            }
+            if self.master.term() != term {
+                self.note_due = self.note_due.or(Some(now + NOTE_AFTER));
             }
         } else if !self.shelf.as_mut().is_some_and(|shelf| self.inlet.receive(now, link, &body, shelf, out)) {
             self.hear_trainer(now, link, &body, out);
@@ -226,7 +230,7 @@ impl Machine for Worker {
 
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
         if self.master.is(link) {
-            self.master.closed(now);
+            self.master.closed(now, link);
         } else if !self.inlet.closed(now, link) {
             self.desk.hung_up(link);
         }
@@ -244,6 +248,6 @@ impl Machine for Worker {
 
     fn vitals(&self, _: Time) -> Option<Vitals> {
         let (problem, worker) = (self.report.problem.clone(), Some(Box::new(self.report.clone())));
-        Some(Vitals::Follower(Follower { problem, worker, ..self.master.vitals() }))
+        Some(Vitals::Follower(Follower { worker, ..self.master.vitals().with_problem(problem) }))
     }
 }

@@ -65,7 +65,7 @@ impl Worker {
             self.shelf.as_ref().map_or((0, 0), |shelf| shelf.intake.slice_progress());
         let own_disk = self.store_problem().map(|problem| format!("{} ({problem})", self.name));
         let waiting_for = |desk: &Desk| match self.course.as_ref().filter(|_| self.master.is_welcomed()) {
-            None => format!("the master at {}", self.master.addresses()),
+            None => self.master.awaited(),
             Some(course) => desk.obstacle(course).unwrap_or_else(|| self.waiting_for.clone()),
         };
         self.desk.reassure(

@@ -29,7 +29,7 @@ fn welcome() -> Order {
 }
 
 fn release_of_epoch_7(goal: Option<Goal>) -> Order {
-    let roster = Roster { version: 1, members: Membership::numbered(1).unwrap(), removed: Vec::new() };
+    let roster = Roster::first(Membership::numbered(1).unwrap());
     Order::Direct(Box::new(Directive { roster: Some(roster), release: Some((1, 7, None)), goal }))
 }
 

@@ -58,7 +58,18 @@ impl Worker {
                 self.unopened = Some(Unopened::after(&error, disk, held));
                 Ok(Vec::new())
             }
-            Err((error, _)) => Err(error),
+            Err((error, disk)) => {
+                (self.spec, self.unopened) = (None, Some(Unopened::new(disk)));
+                Err(error)
+            }
+        }
+    }
+
+    /// A store of another job may be right and the master wrong, so the worker keeps it and waits.
+    pub(super) fn cannot_join(&mut self, now: Time, error: OpenError, out: &mut Outbox) {
+        match error {
+            OpenError::OtherJob => self.master.disown_job(now, error.to_string(), out),
+            error => out.fail(error),
         }
     }
 
@@ -66,7 +77,7 @@ impl Worker {
         if self.unopened.as_mut().is_some_and(|unopened| unopened.is_due(now)) {
             match self.open_store() {
                 Ok(held) => held.into_iter().for_each(|order| self.obey(now, order, out)),
-                Err(error) => out.fail(error),
+                Err(error) => self.cannot_join(now, error, out),
             }
         }
     }

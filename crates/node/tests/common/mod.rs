@@ -20,6 +20,10 @@ impl Ledger for AnyLedger {
     fn save(&mut self, _: &Record) -> Result<(), String> {
         Ok(())
     }
+
+    fn is_shared(&self) -> bool {
+        false
+    }
 }
 
 pub struct Stage {
@@ -32,6 +36,7 @@ impl Stage {
     pub fn new(workers: usize, link: LinkSettings) -> Self {
         let sizes = SizeProfile::of(4, |_| 1);
         let config = MasterConfig {
+            incarnation: 1,
             spec: JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 0.5, sizes, corpus: [0; 32] },
             members: Membership::numbered(workers).unwrap(),
             link,
@@ -44,7 +49,7 @@ impl Stage {
 
     pub fn greet(&mut self, link: LinkId, name: &str, role: Role) {
         let (name, incarnation, role) = (name.into(), link.0 as u32, role.into());
-        self.say(link, &ToMaster::Hello { term_seen: 0, name, incarnation, role });
+        self.say(link, &ToMaster::Hello { term_seen: 0, name, incarnation, role, voter: Box::default() });
     }
 
     pub fn say(&mut self, link: LinkId, message: &ToMaster) {

@@ -1,4 +1,4 @@
-//! The default ledger: a file in the master's folder. Holding the folder's lock is the election.
+//! The default ledger: a file in the master's folder. Its lock keeps a second master out of that folder only.
 
 use std::{
     fs::{self, DirEntry},
@@ -107,6 +107,10 @@ impl Ledger for FileLedger {
             |error| format!("cannot save the job record in {}: {error}; check that disk", self.dir.display());
         self.replace(record).map_err(failed)
     }
+
+    fn is_shared(&self) -> bool {
+        false
+    }
 }
 
 #[cfg(test)]
@@ -119,7 +123,7 @@ mod tests {
     fn record(term: u64) -> Record {
         let sizes = SizeProfile::of(4, |_| 10);
         let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
-        let roster = Roster { version: 1, members: Membership::numbered(2).unwrap(), removed: Vec::new() };
+        let roster = Roster::first(Membership::numbered(2).unwrap());
         let (link, corpus, epochs, events) = Default::default();
         Record { term, state: JobState::new(spec, roster, None), link, corpus, epochs, events }
     }

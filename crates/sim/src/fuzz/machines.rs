@@ -98,8 +98,8 @@ fn start(host: Host, job: &Scenario, now: Time) -> Box<dyn Machine> {
     let (identity, dice) = (Identity { name: host.to_string(), incarnation: 1 }, Dice::new(0, "fuzz"));
     match host {
         Host::Master(_) => {
-            let ledger = Registry::elect(&Registry::new(dice));
-            Box::new(Master::take_over(job.master_config(), None, ledger, now).expect("the ledger works"))
+            let ledger = Registry::elect(&Registry::new(false, dice));
+            Box::new(Master::take_over(job.master_config(1), None, ledger, now).expect("the ledger works"))
         }
         Host::Sender(_) => Box::new(InlineSender::new(job.sender_config(identity), job.corpus.clone(), dice)),
         Host::Relay(_) => Box::new(job.relay(identity)),

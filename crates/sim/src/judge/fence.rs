@@ -65,5 +65,13 @@ impl Fence {
 }
 
 fn binds(order: &Order) -> bool {
-    !matches!(order, Order::Alive | Order::Refused(_) | Order::Status(_) | Order::RollCall { .. })
+    !matches!(
+        order,
+        Order::Alive
+            | Order::Refused(_)
+            | Order::WrongJob(_)
+            | Order::Status(_)
+            | Order::Standing(_)
+            | Order::RollCall { .. }
+    )
 }

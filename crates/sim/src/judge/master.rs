@@ -4,8 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{Epoch, Membership, Needs};
-use reshuffle_wire::control::{
-    Directive, Goal, GoalId, JobState, Order, Release, Role, ToMaster, WorkerReport,
+use reshuffle_wire::{
+    control::{Directive, Goal, GoalId, JobState, Order, Release, Role, ToMaster, WorkerReport},
+    election::Poll,
 };
 
 use super::{Verdict, ensure};
@@ -15,11 +16,11 @@ use crate::network::{End, Host};
 pub struct MasterWatch {
     /// By the master's end.
     conversations: BTreeMap<End, Conversation>,
-    /// What the record holds now.
-    recorded: Option<Release>,
-    /// All that it has ever held. Serials repeat only if it was lost along with every worker's copy.
+    /// All that a master has put to the vote when every member was ready for it.
+    proposed: Vec<Release>,
+    /// All that any record has held.
     releases: Vec<Release>,
-    /// Each serial that it has held, with each epoch that was to follow.
+    /// Each serial that a record has held, with each epoch that was to follow.
     courses: BTreeSet<(u64, Option<Epoch>)>,
 }
 
@@ -61,6 +62,11 @@ impl MasterWatch {
     pub fn ordered(&mut self, from: End, order: &Order) -> Verdict {
         match order {
             Order::Direct(directive) => return self.directed(from, directive),
+            Order::Poll(Poll { proposal: Some((serial, Some(release))), .. }) => {
+                let roster = self.conversations.get(&from).and_then(|talk| talk.members.clone());
+                let members = release.members.clone().or(roster).ok_or("a poll came before any roster")?;
+                return self.proposes(from.host, Release { serial: *serial, epoch: release.epoch, members });
+            }
             Order::Pursue { goal, members, .. } => {
                 let conversation = self.conversations.entry(from).or_default();
                 (conversation.goal, conversation.members) = (Some(*goal), Some(members.clone()));
@@ -112,9 +118,13 @@ impl MasterWatch {
     }
 
     /// Returns the release if it is a new one.
-    pub fn saved(&mut self, master: Host, state: &JobState) -> Result<Option<Release>, String> {
+    pub fn saved(
+        &mut self,
+        master: Host,
+        before: Option<Release>,
+        state: &JobState,
+    ) -> Result<Option<Release>, String> {
         self.courses.insert((state.serial(), state.coming_epoch()));
-        let before = std::mem::replace(&mut self.recorded, state.release.clone());
         if before == state.release {
             return Ok(None);
         }
@@ -128,6 +138,17 @@ impl MasterWatch {
             return Ok(None);
         }
         ensure!(release.serial == serial + 1, "promise 4: {release:?} follows {before:?}");
+        ensure!(self.proposed.contains(&release), "barrier: {release:?} was never put to the vote");
+        self.releases.push(release.clone());
+        Ok(Some(release))
+    }
+
+    /// The barrier is met when a release is first proposed. From then on any master may complete it.
+    fn proposes(&mut self, master: Host, release: Release) -> Verdict {
+        if self.proposed.contains(&release) {
+            return Ok(());
+        }
+        let serial = release.serial - 1;
         for name in release.members.names() {
             let knows_better =
                 |talk: &Conversation| talk.remembered.as_ref().is_some_and(|it| it.serial > serial);
@@ -145,12 +166,8 @@ impl MasterWatch {
             ensure!(asking.peek().is_some(), "barrier: {name} has not asked for {release:?}");
             ensure!(asking.any(holds), "barrier: {name} has not acknowledged its slice of {release:?}");
         }
-        self.releases.push(release.clone());
-        Ok(Some(release))
-    }
-
-    pub fn record_spoilt(&mut self, left: Option<&JobState>) {
-        self.recorded = left.and_then(|state| state.release.clone());
+        self.proposed.push(release);
+        Ok(())
     }
 
     fn with(&self, master: Host, worker: &str) -> impl Iterator<Item = &Conversation> {

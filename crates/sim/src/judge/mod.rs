@@ -3,20 +3,27 @@
 
 mod damage;
 mod disk;
+mod eviction;
 mod fence;
+mod history;
 mod link;
 mod master;
 mod slices;
 mod worker;
 
+use std::collections::BTreeMap;
+
 use reshuffle_node::Time;
 use reshuffle_wire::{
-    control::{FromMaster, JobState, Term, ToMaster},
+    control::{FromMaster, JobState, Release, Term, ToMaster},
     message,
 };
 
 pub use self::link::LinkWatch;
-use self::{fence::Fence, master::MasterWatch, slices::Slices, worker::WorkerWatch};
+use self::{
+    eviction::EvictionWatch, fence::Fence, history::History, master::MasterWatch, slices::Slices,
+    worker::WorkerWatch,
+};
 use crate::{
     clients::Folder,
     network::{End, Host},
@@ -40,6 +47,8 @@ pub struct Judge {
     slices: Slices,
     fence: Fence,
     masters: MasterWatch,
+    evictions: BTreeMap<Host, EvictionWatch>,
+    pub history: History,
     workers: Vec<WorkerWatch>,
     pub link: LinkWatch,
 }
@@ -51,6 +60,8 @@ impl Judge {
             slices: Slices::new(scenario),
             fence: Fence::default(),
             masters: MasterWatch::default(),
+            evictions: BTreeMap::new(),
+            history: History::new(scenario.first_members()),
             workers: folders.iter().enumerate().map(watch).collect(),
             link: LinkWatch::new(scenario),
         }
@@ -58,9 +69,15 @@ impl Judge {
 
     pub fn started(&mut self, host: Host, scenario: &Scenario) {
         self.fence.started(host);
-        if let Host::Worker(worker) = host {
-            self.workers[worker].restart(scenario);
+        match host {
+            Host::Master(_) => _ = self.evictions.insert(host, EvictionWatch::new(scenario)),
+            Host::Worker(worker) => self.workers[worker].restart(scenario),
+            _ => {}
         }
+    }
+
+    pub fn takes_a_turn(&mut self, host: Host, now: Time) {
+        self.evictions.entry(host).and_modify(|watch| watch.takes_a_turn(now));
     }
 
     pub fn sent(&mut self, now: Time, from: End, body: &[u8]) -> Verdict {
@@ -74,6 +91,7 @@ impl Judge {
             (host, Host::Master(_)) => {
                 let message = read(body);
                 self.fence.told_master(from, &message);
+                self.history.told_master(host, &message);
                 let Host::Worker(worker) = host else { return Ok(()) };
                 self.workers[worker].told_master(now, &message, &mut self.slices)
             }
@@ -86,10 +104,15 @@ impl Judge {
 
     pub fn received(&mut self, at: End, body: &[u8]) -> Verdict {
         match (at.host, at.peer) {
-            (Host::Master(_), Host::Worker(_)) => self.masters.heard(at, read::<ToMaster>(body)),
+            (Host::Master(_), Host::Worker(_) | Host::Operator) => {
+                let message: ToMaster = read(body);
+                self.evictions.entry(at.host).and_modify(|watch| watch.heard(at.peer, &message));
+                self.masters.heard(at, message);
+            }
             (host, Host::Master(_)) => {
                 let order: FromMaster = read(body);
                 if let (true, Host::Worker(worker)) = (self.fence.admits(at, &order), host) {
+                    self.history.obeys(host, &order.order);
                     self.workers[worker].obeys(order, &mut self.slices)?;
                 }
             }
@@ -114,15 +137,12 @@ impl Judge {
         if let Host::Worker(worker) = host { self.workers[worker].disk.check_budget() } else { Ok(()) }
     }
 
-    pub fn saved(&mut self, master: Host, state: &JobState) -> Verdict {
-        match self.masters.saved(master, state)? {
-            Some(release) => self.link.released(release, &mut self.slices),
-            None => Ok(()),
-        }
-    }
-
-    pub fn record_spoilt(&mut self, left: Option<&JobState>) {
-        self.masters.record_spoilt(left);
+    /// `before` is the release that the master's ledger held.
+    pub fn saved(&mut self, master: Host, before: Option<Release>, state: &JobState) -> Verdict {
+        self.evictions.get_mut(&master).expect("it has started").saved(master, state)?;
+        let Some(release) = self.masters.saved(master, before, state)? else { return Ok(()) };
+        self.history.released(&release)?;
+        self.link.released(release, &mut self.slices)
     }
 
     pub fn term_seen_by(&self, node: Host) -> Term {

@@ -121,7 +121,7 @@ impl Candidate {
         let records: Vec<_> = self.own().into_iter().chain(shared).collect();
         records.iter().try_for_each(|record| record.check_job(&self.spec))?;
         let term = records.iter().map(|record| record.term).max().unwrap_or(0);
-        let progress = |record: &Record| (record.state.serial(), record.state.roster.version, record.term);
+        let progress = |record: &Record| (record.state.key(), record.term);
         Ok(records.into_iter().max_by_key(progress).map(|record| Record { term, ..record }))
     }
 }

@@ -124,6 +124,10 @@ impl Ledger for EtcdLedger {
         mirror(&mut self.mirror, record);
         Ok(())
     }
+
+    fn is_shared(&self) -> bool {
+        true
+    }
 }
 
 /// The copy serves commands that find nothing running, and a wiped etcd. The job can do without it.

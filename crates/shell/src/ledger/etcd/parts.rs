@@ -100,7 +100,7 @@ mod tests {
         let (members, sizes) = (Membership::numbered(1000).unwrap(), SizeProfile::of(4, |_| 10));
         let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
         let release = (serial > 0).then(|| Release { serial, epoch: serial + 7, members: members.clone() });
-        let state = JobState::new(spec, Roster { version: 1, members, removed: Vec::new() }, release);
+        let state = JobState::new(spec, Roster::first(members), release);
         let event = |number: u64| {
             let text = format!("worker w{number} disconnected");
             JobEvent { unix_s: 0.0, serial: number.div_ceil(2), kind: EventKind::Fault, text }

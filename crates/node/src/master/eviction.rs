@@ -1,0 +1,111 @@
+//! Removing members for their silence, and telling the operator where that would not be safe.
+//!
+//! A master cannot tell silent workers from its own loss of the network. So silence counts only while it
+//! hears a majority, and that majority is what an eviction leaves.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use super::{
+    Master,
+    peers::{WorkerSlot, clipped},
+};
+use crate::{Outbox, Time, names::some_of};
+
+impl Master {
+    fn hears_majority(&self, now: Time) -> bool {
+        self.electorate.is_majority(self.members().map(|(_, slot)| slot).filter(|slot| slot.is_live(now)))
+    }
+
+    pub(super) fn hears(&self, now: Time, name: &str) -> bool {
+        self.workers.get(name).is_some_and(|slot| slot.is_live(now))
+    }
+
+    /// Counts the time since the last call against every worker, until it is next heard.
+    pub(super) fn count_silence(&mut self, now: Time, elapsed: Duration) {
+        if self.hears_majority(now) {
+            for slot in self.workers.values_mut() {
+                slot.silence += elapsed.min(now.saturating_sub(slot.heard_at));
+            }
+        }
+    }
+
+    /// A process that waits to take the place of a silent one shows that the machine is there.
+    pub(super) fn spare_from_eviction(&mut self, name: &str) {
+        if let Some(slot) = self.workers.get_mut(name) {
+            slot.silence = Duration::ZERO;
+        }
+    }
+
+    pub(super) fn evict(&mut self, now: Time, out: &mut Outbox) {
+        let is_overdue = |slot: &WorkerSlot| !slot.is_live(now) && slot.silence >= self.evict_after;
+        let overdue: Vec<_> =
+            self.members().filter(|(_, slot)| is_overdue(slot)).map(|(name, _)| name.clone()).collect();
+        let objection = if self.hears_majority(now) {
+            self.lack_of_disk(&overdue)
+        } else {
+            self.has_waited_long(now).then(|| self.advice_without_quorum(now))
+        };
+        if let (Some(line), None) = (&objection, &self.eviction_withheld) {
+            self.record.note(now, clipped(line.clone()));
+        }
+        self.eviction_withheld = objection;
+
+        let may_evict = !overdue.is_empty() && self.eviction_withheld.is_none() && self.hears_majority(now);
+        if may_evict && self.pending_release().is_none() && self.confirm_lead(now) {
+            let mut roster = self.changed_roster(&[], &overdue).expect("a majority remains");
+            roster.evicted.extend(overdue.into_iter().filter(|name| self.electorate.voters().contains(name)));
+            self.adopt_roster(now, roster, "--evict-after", out);
+        }
+    }
+
+    /// Without a majority: whether somebody is missed for as long as an eviction would have taken.
+    fn has_waited_long(&self, now: Time) -> bool {
+        let is_long_silent =
+            |slot: &WorkerSlot| !slot.is_live(now) && now >= slot.heard_at + self.evict_after;
+        // An evicted voter was silent that long already, and matters only if nothing goes on without it.
+        self.members().any(|(_, slot)| is_long_silent(slot))
+            || self.members().all(|(_, slot)| slot.is_live(now)) && !self.hears_quorum(now)
+    }
+
+    /// If the rest could not go on anyway, the overdue had better stay members: then their return is enough.
+    fn lack_of_disk(&self, overdue: &[String]) -> Option<String> {
+        overdue.first()?;
+        let mut rest = self.members().filter(|(name, _)| overdue.binary_search(name).is_err());
+        let needed = self.record.state.spec.sizes.ample_disk(rest.clone().count() as u32);
+        let (name, disk) =
+            rest.find_map(|(name, slot)| Some((name, slot.disk_bytes.filter(|&disk| disk < needed)?)))?;
+        Some(format!(
+            "cannot evict {}: slices may need {needed} bytes, and the --disk of {name} is {disk}; \
+             bring back what is lost, add workers, or raise --disk; or, to go on regardless, run {}",
+            some_of(overdue.iter()),
+            removal_command(overdue.iter()),
+        ))
+    }
+
+    /// Why nothing is released or evicted, and the command that would let the job go on.
+    pub(super) fn advice_without_quorum(&self, now: Time) -> String {
+        let members = self.record.state.roster.members.names();
+        let missing: BTreeSet<_> =
+            members.iter().chain(self.electorate.required()).filter(|name| !self.hears(now, name)).collect();
+        let voters = self.electorate.voters();
+        let heard = voters.iter().filter(|name| self.hears(now, name)).count();
+        let cause = match heard * 2 > voters.len() {
+            true => "but too few of those can vouch for what happened before they started",
+            false => "which is no majority",
+        };
+        let remedy = match members.iter().all(|name| missing.contains(name)) {
+            true => "start the workers, or mend the network".into(),
+            false => format!(
+                "bring back {}; or, if no other master leads them, go on without them by {}",
+                some_of(missing.iter().copied()),
+                removal_command(missing.iter().copied())
+            ),
+        };
+        format!("this master hears {heard} of {} workers, {cause}; {remedy}", voters.len())
+    }
+}
+
+/// Commands that print it put what they were given in the place of `RUN`.
+fn removal_command<'a>(names: impl Iterator<Item = &'a String>) -> String {
+    format!("`reshuffle members RUN remove {}`", names.map(String::as_str).collect::<Vec<_>>().join(" "))
+}

@@ -1,0 +1,59 @@
+//! Whose word a master needs before it releases an epoch or evicts a member.
+//!
+//! The voters are the members of the last release, or else the first members. A quorum is more than half of them, counting only those
+//! that have caught up. After a power cut none has, so hearing every one of them is a quorum too.
+
+use std::collections::BTreeSet;
+
+use reshuffle_wire::control::JobState;
+
+use super::peers::WorkerSlot;
+
+#[derive(Default)]
+pub struct Electorate {
+    voters: BTreeSet<String>,
+    /// The voters that no operator has removed. An eviction does not excuse one: it may be what knows of
+    /// another master.
+    required: BTreeSet<String>,
+}
+
+/// A worker's place in the [`Electorate`], kept in its slot so that counting needs no names.
+#[derive(Clone, Copy, Default)]
+pub struct Franchise {
+    is_voter: bool,
+    is_required: bool,
+}
+
+impl Electorate {
+    pub fn of(state: &JobState) -> Self {
+        let roster = &state.roster;
+        let kept: BTreeSet<_> = roster.members.names().iter().chain(&roster.evicted).cloned().collect();
+        let released = state.release.as_ref().map(|release| &release.members);
+        let voters = released.or(roster.first_members.as_ref()).unwrap_or(&roster.members);
+        let voters = voters.names().iter().cloned().collect();
+        let required = if kept.is_disjoint(&voters) { kept } else { &kept & &voters };
+        Self { voters, required }
+    }
+
+    pub fn franchise(&self, name: &str) -> Franchise {
+        Franchise { is_voter: self.voters.contains(name), is_required: self.required.contains(name) }
+    }
+
+    pub fn voters(&self) -> &BTreeSet<String> {
+        &self.voters
+    }
+
+    pub fn required(&self) -> &BTreeSet<String> {
+        &self.required
+    }
+
+    pub fn is_majority<'a>(&self, workers: impl Iterator<Item = &'a WorkerSlot>) -> bool {
+        workers.filter(|slot| slot.franchise.is_voter && slot.votes.is_caught_up).count() * 2
+            > self.voters.len()
+    }
+
+    pub fn is_quorum<'a>(&self, workers: impl Iterator<Item = &'a WorkerSlot> + Clone) -> bool {
+        self.is_majority(workers.clone())
+            || workers.filter(|slot| slot.franchise.is_required).count() == self.required.len()
+    }
+}

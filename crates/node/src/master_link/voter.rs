@@ -1,0 +1,24 @@
+//! A worker's side of [an election](reshuffle_wire::election).
+
+use reshuffle_plan::Membership;
+use reshuffle_wire::{
+    control::Term,
+    election::{Ballot, Poll, Proposal, Voter},
+};
+
+/// Promises the poll's ballot and accepts its proposal, unless a higher ballot was promised.
+/// `roster` is the one that the poll's link last carried. Returns whether the poll is to be answered.
+pub fn vote(voter: &mut Voter, term: Term, poll: &Poll, roster: &Membership) -> bool {
+    let ballot = Ballot { term, master: poll.master };
+    if ballot < voter.promised {
+        return false;
+    }
+    voter.promised = ballot;
+    if let Some((serial, mut release)) = poll.proposal.clone() {
+        if let Some(release) = &mut release {
+            release.members.get_or_insert_with(|| roster.clone());
+        }
+        voter.accepted = Some(Proposal { ballot, serial, release });
+    }
+    true
+}

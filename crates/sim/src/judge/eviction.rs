@@ -1,0 +1,127 @@
+//! Every member that a master removes of its own accord was silent for long enough while that master heard
+//! a majority, and leaves a majority whose disks hold the corpus.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use reshuffle_node::Time;
+use reshuffle_plan::Membership;
+use reshuffle_wire::control::{JobState, Role, Roster, ToMaster};
+
+use super::{Verdict, ensure};
+use crate::{network::Host, scenario::Scenario};
+
+/// A worker is heard for this long after each message. A master that stands still for longer was paused.
+const HEARD_FOR: Duration = Duration::from_secs(1);
+/// The master and the judge look at the clock at different moments.
+const TOLERANCE: Duration = Duration::from_millis(250);
+
+/// What one master process has heard.
+pub struct EvictionWatch {
+    evict_after: Duration,
+    /// As last saved.
+    members: Option<Membership>,
+    /// The members of the last release, or else the first.
+    voters: Membership,
+    workers: BTreeMap<String, Heard>,
+    /// Removals that are not this master's own idea.
+    asked_to_remove: BTreeSet<String>,
+    remembered: Vec<Roster>,
+    last_turn: Option<Time>,
+}
+
+#[derive(Default)]
+struct Heard {
+    /// How long ago, by the time that the master was awake.
+    ago: Option<Duration>,
+    /// The part of that in which a majority was heard.
+    silence: Duration,
+    disk_bytes: Option<u64>,
+}
+
+impl EvictionWatch {
+    pub fn new(scenario: &Scenario) -> Self {
+        let workers = (0..scenario.workers.len()).map(|it| (Host::Worker(it).to_string(), Heard::default()));
+        Self {
+            evict_after: scenario.evict_after,
+            members: None,
+            voters: scenario.first_members(),
+            workers: workers.collect(),
+            asked_to_remove: BTreeSet::new(),
+            remembered: Vec::new(),
+            last_turn: None,
+        }
+    }
+
+    pub fn takes_a_turn(&mut self, now: Time) {
+        let elapsed = now - self.last_turn.replace(now).unwrap_or(now);
+        if elapsed > HEARD_FOR {
+            return;
+        }
+        let has_majority = self.is_majority(|name| self.workers[name].ago.is_some_and(|ago| ago < HEARD_FOR));
+        for heard in self.workers.values_mut() {
+            heard.ago = heard.ago.map(|ago| ago + elapsed);
+            if has_majority {
+                heard.silence += elapsed;
+            }
+        }
+    }
+
+    fn is_majority(&self, counts: impl Fn(&String) -> bool) -> bool {
+        self.voters.names().iter().filter(|name| counts(name)).count() * 2 > self.voters.names().len()
+    }
+
+    pub fn heard(&mut self, from: Host, message: &ToMaster) {
+        if let ToMaster::ChangeMembers { remove, .. } = message {
+            self.asked_to_remove.extend(remove.iter().cloned());
+        }
+        let Some(heard) = self.workers.get_mut(&from.to_string()) else { return };
+        match message {
+            ToMaster::Hello { role, .. } => {
+                if let Role::Worker { disk_bytes, remembered } = &**role {
+                    heard.disk_bytes = *disk_bytes;
+                    self.remembered.extend(remembered.iter().map(|state| state.roster.clone()));
+                }
+            }
+            // A probe says nothing of whom the worker follows.
+            ToMaster::AskStanding => return,
+            _ => {}
+        }
+        (heard.ago, heard.silence) = (Some(Duration::ZERO), Duration::ZERO);
+    }
+
+    pub fn saved(&mut self, master: Host, state: &JobState) -> Verdict {
+        let members = &state.roster.members;
+        let before = self.members.replace(members.clone()).unwrap_or_else(|| members.clone());
+        if let Some(release) = &state.release {
+            self.voters = release.members.clone();
+        }
+        let left = before.names().iter().filter(|name| !members.contains(name));
+        let evicted: Vec<_> = left.filter(|name| !self.asked_to_remove.remove(*name)).collect();
+        if evicted.is_empty() || self.remembered.contains(&state.roster) {
+            return Ok(());
+        }
+        for name in &evicted {
+            let silence = self.workers[*name].silence;
+            ensure!(
+                silence + TOLERANCE >= self.evict_after,
+                "eviction: {master} evicts {name}, silent for {silence:?} while it heard a majority"
+            );
+        }
+        ensure!(
+            self.is_majority(|name| members.contains(name)),
+            "eviction: {master} evicts {evicted:?}, and leaves a minority of {:?}",
+            self.voters.names()
+        );
+        let mean_slice = state.spec.sizes.bytes() / u64::from(members.count());
+        for name in members.names() {
+            ensure!(
+                self.workers[name].disk_bytes.is_none_or(|disk| disk >= mean_slice),
+                "eviction: {master} evicts {evicted:?}, and the disk of {name} cannot hold a slice"
+            );
+        }
+        Ok(())
+    }
+}

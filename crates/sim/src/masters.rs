@@ -1,0 +1,94 @@
+//! Which master runs. With a shared ledger one is elected, as by etcd. Without, all run side by side, each
+//! with a record of its own, and only the workers keep them apart.
+
+use std::time::Duration;
+
+use reshuffle_node::{Vitals, master::Master};
+
+use crate::{
+    faults::Repair,
+    judge::Verdict,
+    ledger::Registry,
+    network::Host,
+    world::{Event, Process, World},
+};
+
+const ELECTION_EVERY: Duration = Duration::from_millis(250);
+
+impl World {
+    pub fn hold_election(&mut self) -> Verdict {
+        self.after(ELECTION_EVERY, Event::Election);
+        let is_awake = |process: &Process| self.now >= process.paused_until;
+        let standbys =
+            self.processes.iter().filter(|(_, process)| process.machine.is_none() && is_awake(process));
+        let standbys: Vec<_> = standbys.map(|(&host, _)| host).collect();
+        if !self.scenario.shares_a_ledger {
+            self.find_the_leader();
+            return standbys.into_iter().try_for_each(|host| self.take_over(host));
+        }
+        if self.leader.is_some() || standbys.is_empty() {
+            return Ok(());
+        }
+        let host = self.dice.pick(&standbys);
+        self.leader = Some(host);
+        self.take_over(host)
+    }
+
+    fn take_over(&mut self, host: Host) -> Verdict {
+        self.note(format_args!("{host} takes over its ledger"));
+        let registry = self.registry(host);
+        let (ledger, found) = (Registry::elect(&registry), registry.borrow().record.clone());
+        let config = self.scenario.master_config(self.dice.any() as u32);
+        let outcome = Master::take_over(config, found, ledger, self.now);
+        self.judge_saves(host)?;
+        match outcome {
+            Ok(master) => self.processes.insert(host, Process::new(Some(Box::new(master)))),
+            Err(why) => return self.exit(host, why),
+        };
+        self.wake(host, self.now);
+        Ok(())
+    }
+
+    /// As `reshuffle status` would. Where the workers can no longer keep two leaders apart, an operator
+    /// who sees both ends the older.
+    fn find_the_leader(&mut self) {
+        let term_led = |host| {
+            let process = self.processes.get(&host).filter(|process| self.now >= process.paused_until)?;
+            match process.machine.as_ref()?.vitals(self.now)? {
+                Vitals::Leader(status) if status.leads => Some((status.term, host)),
+                _ => None,
+            }
+        };
+        let mut leaders: Vec<_> = (0..self.scenario.masters).map(Host::Master).filter_map(term_led).collect();
+        leaders.sort();
+        let Some((_, leader)) = leaders.pop() else { return };
+        self.leader = Some(leader);
+        if let Some(record) = &self.registry(leader).borrow().record {
+            self.tell_launcher(leader, &record.state);
+        }
+        if self.storm.is_over && self.judge.history.is_lost() {
+            for (_, rival) in leaders {
+                self.spoil_record(rival, false, Duration::from_secs(10));
+            }
+        }
+    }
+
+    /// The leader loses its lease. It goes on as if it led, until it saves or at last hears of it.
+    pub fn expire_lease(&mut self) {
+        let Some(leader) = self.leader.take_if(|_| self.scenario.shares_a_ledger) else { return };
+        let asleep_for = self.processes[&leader].paused_until.saturating_sub(self.now);
+        let unaware_for = asleep_for + self.dice.millis(100..8000);
+        self.mend_after(unaware_for, Repair::StepDown(leader));
+    }
+
+    /// Loses the master's record, or puts an older one back.
+    pub fn spoil_record(&mut self, master: Host, put_back: bool, down_for: Duration) {
+        self.stop(master, down_for, true);
+        let registry = self.registry(master);
+        // The lease is kept with the record, so no master has it now.
+        drop(Registry::elect(&registry));
+        let registry = &mut *registry.borrow_mut();
+        registry.record =
+            (put_back && !registry.backups.is_empty()).then(|| self.dice.pick(&registry.backups));
+    }
+}

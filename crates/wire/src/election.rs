@@ -1,0 +1,76 @@
+//! What masters and workers say to keep two masters from releasing different things.
+//!
+//! It is Paxos with one decision for each release: masters propose, and the members of the last release
+//! vote. Votes are kept in memory only, since a worker cannot tell an old disk from its latest one; a worker
+//! that has restarted must catch up before it counts. See `journal/two-masters.md`.
+
+use reshuffle_plan::{Epoch, JobId, Membership};
+use serde::{Deserialize, Serialize};
+
+use crate::{control::Term, frame::Incarnation};
+
+/// A term, and who claims it. Two masters that cannot hear each other may choose the same term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub term: Term,
+    pub master: Incarnation,
+}
+
+/// What a master wants the release with this serial to be.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub ballot: Ballot,
+    pub serial: u64,
+    /// Absent if it is still open. Saying so overrules what an earlier master proposed to only a few.
+    pub release: Option<ProposedRelease>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProposedRelease {
+    pub epoch: Epoch,
+    /// In a [`Poll`], absent if they are those of the roster that the link last carried.
+    pub members: Option<Membership>,
+    /// For the epoch's figures, should another master complete the release.
+    pub uncoded_bytes: u64,
+}
+
+impl Proposal {
+    /// Of two proposals, the one with the greater key is the later.
+    pub fn key(&self) -> (u64, Ballot, bool) {
+        (self.serial, self.ballot, self.release.is_some())
+    }
+}
+
+/// A worker's part in elections so far. Every hello carries it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Voter {
+    /// It answers no poll with a lower ballot.
+    pub promised: Ballot,
+    pub accepted: Option<Proposal>,
+    /// It knows all that an earlier process under its name may have voted for.
+    pub is_caught_up: bool,
+}
+
+/// Asks a worker to promise the order's term, and to accept the proposal if there is one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Poll {
+    pub round: u64,
+    pub master: Incarnation,
+    /// The proposal's serial and release.
+    pub proposal: Option<(u64, Option<ProposedRelease>)>,
+}
+
+/// How a master stands, so that nodes can choose between several.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    pub job: JobId,
+    pub has_quorum: bool,
+    pub ballot: Ballot,
+}
+
+impl Standing {
+    /// All nodes rank masters alike, so they gather at one even if none has a quorum yet.
+    pub fn outranks(&self, other: &Self) -> bool {
+        self.job == other.job && (self.has_quorum, self.ballot) > (other.has_quorum, other.ballot)
+    }
+}

@@ -1,0 +1,66 @@
+# Two masters, and a master that is cut off
+
+**The problem.** At 6aa61e7 a master that heard of a higher term raised its own above it, on the theory that its record had been lost and that
+the ledger would stop it otherwise. A file in its own folder stops nobody. Pause a master, start another, wake the first and restart one worker:
+the job hung, or with a relay and a sender to hand both masters released epoch 2, under different memberships. And silence counted
+while the master heard nobody, so the first worker back from a partition cost the other 29 their places. The simulation saw neither, since
+all its masters shared one ledger and its judge never looked at an eviction.
+
+## What had to hold
+
+A replacement with no record must resume from the workers. So a master cannot tell from its own record whether it is the old one or the new,
+and only the workers can decide. But a worker can come back wiped, or with last week's disk, and cannot tell that either.
+
+## Options
+
+| | why not |
+|---|---|
+| A master that hears a higher term exits | A replacement with no record hears one at once. And a master that hears of no such term goes on evicting. |
+| Count names: act only while a majority is connected | A, B follow one master and C another. B is wiped and joins C, and both masters have had a majority. |
+| The same, but restarted workers do not count | The old master releases, tells C alone and is cut off. A and B follow a new master, evict C and release that epoch again. Nobody forgot anything. |
+| Durable votes, as in Raft | An old disk has durable votes too. It would also put a sync on every worker into every period. |
+| Require etcd | Most jobs have one master and should need nothing else. |
+| **Paxos on each release, with votes in memory and recovery from a quorum** | Chosen. It is Viewstamped Replication's way with forgetful replicas. |
+
+## The design
+
+Masters propose, and the members of the last release vote (`master/election.rs`, `master/quorum.rs`).
+
+1. A master claims a term only once it hears a quorum. One that a few strays reach disturbs nobody, so a superseded master can stay up, and
+   takes over again if the new one dies.
+2. It gathers promises, has a quorum accept the latest proposal that any hello told of, and completes that release if there is one.
+3. Each release is accepted by a quorum before it is saved or announced. That is one round trip, and no sync.
+4. A worker that has restarted counts once it has answered in a round that a quorum answered too. After a power cut nobody counts, so
+   all members together are a quorum as well.
+
+Only releases are voted on. Two masters may hold different rosters, but only one roster is ever released. So a master with no quorum may
+still serve the last release and fetch the next, and a restarted trainer can read while one machine of a rebooted cluster is missing.
+
+Nodes whose master lacks a quorum keep their link, probe the other addresses, and move to a master that ranks higher. My first plan was
+to have them dial the addresses in turn. With 240 workers and three masters none would ever have had a majority.
+
+## Wrong guesses, found on paper
+
+- *A promise is a promise.* C promises master 2, restarts, and is brought up to date by master 1 with A and B. Then B promises master 2,
+  which counts C's old promise. So an answer counts only if the worker was connected when the round began: then all of a
+  quorum were bound at one moment.
+- *Heartbeats show a majority.* A master that wakes reads old ones. Evictions, and catching up, wait for a fresh round.
+- *"Every member" means the roster.* A master evicts C. B goes to C's side, helps to release an epoch, is wiped, and returns. The first master
+  now hears its whole roster. So an evicted member keeps its vote until the next release; only an operator can take it away.
+- *Before the first release the roster can be the electorate.* Add two workers to a job of one, evict that one, and a replacement
+  started with the old `--workers` needs only it. The first members vote on the first release.
+
+## Found by the simulation
+
+It now runs masters with a ledger each, partitions of over twice `--evict-after`, workers that change sides with wiped or old disks, and some
+jobs of 64 workers. The first 3,000 seeds found two bugs in the new code:
+
+- 18 seeds: a release was proposed while the quorum was silent, and put to the vote seconds later, when a member had been wiped.
+- 3 seeds: a restarted worker was evicted while it waited for its dead predecessor's link to be given up.
+
+## What it costs
+
+- A worker that never starts is no longer evicted from a new job, since a blank majority could be a wiped one. The same goes for a
+  machine that stays down after a power cut. `status` gives the command.
+- Two workers never evict.
+- Eviction now asks for disk for an unlucky slice, not the mean one: four standard deviations and the largest sample more.
