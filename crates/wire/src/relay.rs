@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 pub use crate::address::{Address, AddressBook, Receivers, address_of, aliases};
 use crate::{
     frame::{BlockId, Incarnation},
-    message::{DecodeError, LENGTH_BYTES, Message, at_most, encode_head, read_compact, write_compact},
+    message::{
+        DecodeError, LENGTH_BYTES, Malformed, Message, at_most, encode_head, read_compact, write_compact,
+    },
     repair::RepairRequest,
     version::{self, HEADER_MARK},
 };
@@ -74,7 +76,11 @@ impl Message for ToRelay {
         if is_hello {
             version::NODES.strip_header(body)?;
         }
-        read_compact(body)
+        match read_compact(body)? {
+            // postcard also reads a tag that is padded to two bytes, which would get round the check.
+            (Self::Hello { .. }, _) if !is_hello => Err(Malformed("hello").into()),
+            read => Ok(read),
+        }
     }
 }
 
