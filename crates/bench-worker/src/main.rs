@@ -3,6 +3,7 @@
 //! A whole job of that size needs terabytes of disk. So only one worker is real, and [`stand_ins`] speak for
 //! the rest. The master, the sender and the relay are the real ones, and the worker hears the very blocks
 //! that it would in the whole job. It is observed only from outside: its messages, its files and `/proc`.
+//! See journal/one-real-worker.md.
 
 mod bare_loop;
 mod corpus;
