@@ -60,6 +60,7 @@ macro_rules! targets {
 
 targets! {
     frames_and_blocks: Frames, 5000;
+    datagrams: Datagrams, 5000;
     messages: Messages, 20_000;
     manifests: Manifest, 2000;
     stores: Store, 2000;

@@ -4,6 +4,7 @@
 //! [`mutate()`] changes them in ways that mostly stay well formed. Checksums are made good afterwards, since
 //! a hostile peer can do that too. A target passes if it does not panic and allocates little.
 
+mod datagrams;
 mod machines;
 mod mutate;
 mod parsers;
@@ -19,6 +20,7 @@ pub type Pieces = Vec<Vec<u8>>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Target {
     Frames,
+    Datagrams,
     Messages,
     Manifest,
     Store,
@@ -32,6 +34,7 @@ impl Target {
     pub fn examples(self) -> Vec<Vec<u8>> {
         let examples = match self {
             Self::Frames => parsers::frame_examples(),
+            Self::Datagrams => datagrams::examples(),
             Self::Messages => parsers::message_examples(),
             Self::Manifest => parsers::manifest_examples(),
             Self::Store => parsers::store_examples(),
@@ -44,6 +47,7 @@ impl Target {
         let pieces = split(input);
         match self {
             Self::Frames => parsers::feed_frames(&pieces),
+            Self::Datagrams => datagrams::feed(&pieces),
             Self::Messages => pieces.iter().for_each(|piece| parsers::feed_message(piece)),
             Self::Manifest => parsers::feed_manifest(&pieces),
             Self::Store => parsers::feed_store(&pieces),

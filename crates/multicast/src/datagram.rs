@@ -1,0 +1,216 @@
+//! The sealed datagram: encrypted and authenticated with AES-128-GCM.
+//!
+//! ```text
+//! version u8 | receivers u8 | each receiver u16 | key id u32 | counter u64 | ciphertext | tag, 16 bytes
+//! ```
+//!
+//! Numbers are big-endian, which is how a socket filter reads them. All before the ciphertext is in the clear
+//! and authenticated. A datagram that lists no receiver is for everybody.
+//!
+//! Every worker holds the key, so the seal keeps out strangers and does not prove which member spoke. For the
+//! same reason nothing here refuses a replay: one worker could push a window of counters past all that the
+//! true sender will ever use. What a datagram carries must be harmless when it is repeated.
+
+use std::fmt;
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use serde::{Deserialize, Serialize};
+
+pub const VERSION: u8 = 1;
+pub const RECEIVER_COUNT_AT: usize = 1;
+pub const RECEIVERS_AT: usize = 2;
+/// Bounds the socket filter's length.
+pub const MAX_RECEIVERS: usize = 32;
+const KEY_ID_BYTES: usize = 4;
+const COUNTER_BYTES: usize = 8;
+const TAG_BYTES: usize = 16;
+
+/// The number by which a datagram lists a worker.
+pub type ReceiverId = u16;
+
+/// What a datagram weighs beyond its plaintext.
+pub const fn overhead_bytes(receivers: usize) -> usize {
+    header_bytes(receivers) + TAG_BYTES
+}
+
+const fn header_bytes(receivers: usize) -> usize {
+    RECEIVERS_AT + size_of::<ReceiverId>() * receivers + KEY_ID_BYTES + COUNTER_BYTES
+}
+
+/// Made by a sender, which hands it to the workers over their connections.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Key {
+    id: [u8; KEY_ID_BYTES],
+    secret: [u8; 16],
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Key").field("id", &self.id).finish_non_exhaustive()
+    }
+}
+
+impl Key {
+    fn cipher(&self) -> LessSafeKey {
+        LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &self.secret).expect("the secret has 128 bits"))
+    }
+}
+
+/// Seals under a key of its own. It cannot be cloned or made from a [`Key`], so no nonce is used twice.
+pub struct Sealer {
+    key: Key,
+    cipher: LessSafeKey,
+    next_counter: u64,
+}
+
+impl Sealer {
+    /// `random` must be secret and never used again.
+    pub fn new(random: [u8; 20]) -> Self {
+        let (id, secret) = random.split_first_chunk().expect("there are enough bytes");
+        let key = Key { id: *id, secret: secret.try_into().expect("the rest is the secret") };
+        Self { cipher: key.cipher(), key, next_counter: 0 }
+    }
+
+    pub fn key(&self) -> &Key {
+        &self.key
+    }
+
+    /// Appends one datagram to `out`.
+    pub fn seal(&mut self, receivers: &[ReceiverId], plaintext: &[u8], out: &mut Vec<u8>) {
+        assert!(receivers.len() <= MAX_RECEIVERS, "so many receivers must be addressed as everybody");
+        let (start, counter) = (out.len(), self.next_counter);
+        self.next_counter += 1;
+        out.extend([VERSION, receivers.len() as u8]);
+        out.extend(receivers.iter().flat_map(|receiver| receiver.to_be_bytes()));
+        out.extend(self.key.id);
+        out.extend(counter.to_be_bytes());
+        out.extend_from_slice(plaintext);
+        let (header, body) = out[start..].split_at_mut(header_bytes(receivers.len()));
+        let tag = self.cipher.seal_in_place_separate_tag(nonce(counter), Aad::from(header), body);
+        out.extend_from_slice(tag.expect("a datagram is far below the cipher's limit").as_ref());
+    }
+}
+
+/// Opens the datagrams of one sender for one worker.
+pub struct Opener {
+    key_id: [u8; KEY_ID_BYTES],
+    cipher: LessSafeKey,
+    receiver: ReceiverId,
+}
+
+/// What only a passed check of the seal can make.
+#[derive(Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Opened<'a> {
+    /// Each datagram under a key has its own.
+    pub counter: u64,
+    pub plaintext: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejected {
+    #[error("the datagram is cut short")]
+    Truncated,
+    #[error("the datagram has version {0}, and this program reads version {VERSION}")]
+    UnknownVersion(u8),
+    /// The socket filter sees only the first of the datagrams that the kernel has merged.
+    #[error("the datagram is for other workers")]
+    ForOthers,
+    #[error("the datagram was sealed under another key")]
+    OtherKey,
+    #[error("the datagram is forged or damaged")]
+    Forged,
+}
+
+impl Opener {
+    pub fn new(key: &Key, receiver: ReceiverId) -> Self {
+        Self { key_id: key.id, cipher: key.cipher(), receiver }
+    }
+
+    /// Decrypts in place. After an error, `datagram` may hold anything.
+    pub fn open<'a>(&self, datagram: &'a mut [u8]) -> Result<Opened<'a>, Rejected> {
+        let &[version, count] = datagram.first_chunk().ok_or(Rejected::Truncated)?;
+        if version != VERSION {
+            return Err(Rejected::UnknownVersion(version));
+        }
+        if datagram.len() < overhead_bytes(count.into()) {
+            return Err(Rejected::Truncated);
+        }
+        let (header, body) = datagram.split_at_mut(header_bytes(count.into()));
+        let (rest, counter) = header.split_last_chunk().expect("the length was checked");
+        let (rest, key_id) = rest.split_last_chunk().expect("the length was checked");
+        let (receivers, _) = rest[RECEIVERS_AT..].as_chunks();
+        if !receivers.is_empty() && !receivers.contains(&self.receiver.to_be_bytes()) {
+            return Err(Rejected::ForOthers);
+        }
+        if *key_id != self.key_id {
+            return Err(Rejected::OtherKey);
+        }
+        let counter = u64::from_be_bytes(*counter);
+        let opened = self.cipher.open_in_place(nonce(counter), Aad::from(&*header), body);
+        Ok(Opened { counter, plaintext: opened.map_err(|_| Rejected::Forged)? })
+    }
+}
+
+fn nonce(counter: u64) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[12 - COUNTER_BYTES..].copy_from_slice(&counter.to_be_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PLAINTEXT: &[u8] = b"a sample's bytes";
+
+    fn sealed(sealer: &mut Sealer, receivers: &[ReceiverId]) -> Vec<u8> {
+        let mut datagram = Vec::new();
+        sealer.seal(receivers, PLAINTEXT, &mut datagram);
+        datagram
+    }
+
+    #[test]
+    fn only_a_listed_worker_with_the_key_opens_a_datagram() {
+        let mut sealer = Sealer::new([1; 20]);
+        let opener = Opener::new(sealer.key(), 0x0203);
+        for (counter, receivers) in (0..).zip([&[9, 0x0203][..], &[]]) {
+            let mut datagram = sealed(&mut sealer, receivers);
+            assert_eq!(datagram.len(), PLAINTEXT.len() + overhead_bytes(receivers.len()));
+            assert_eq!(opener.open(&mut datagram), Ok(Opened { counter, plaintext: PLAINTEXT }));
+        }
+        assert_eq!(opener.open(&mut sealed(&mut sealer, &[0x0102, 0x0304])), Err(Rejected::ForOthers));
+        assert_eq!(opener.open(&mut sealed(&mut Sealer::new([2; 20]), &[])), Err(Rejected::OtherKey));
+
+        let mut same_id = [2; 20];
+        same_id[..KEY_ID_BYTES].fill(1);
+        assert_eq!(opener.open(&mut sealed(&mut Sealer::new(same_id), &[])), Err(Rejected::Forged));
+    }
+
+    #[test]
+    fn any_flipped_bit_or_lost_tail_is_rejected() {
+        let mut sealer = Sealer::new([1; 20]);
+        let (opener, datagram) = (Opener::new(sealer.key(), 7), sealed(&mut sealer, &[7, 8]));
+        for bit in 0..datagram.len() * 8 {
+            let mut damaged = datagram.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(opener.open(&mut damaged).is_err(), "bit {bit}");
+        }
+        for length in 0..datagram.len() {
+            assert!(opener.open(&mut datagram[..length].to_vec()).is_err(), "{length} bytes");
+        }
+    }
+
+    #[test]
+    fn a_later_version_is_not_taken_for_damage() {
+        let opener = Opener::new(Sealer::new([1; 20]).key(), 7);
+        assert_eq!(opener.open(&mut [VERSION + 1, 0]), Err(Rejected::UnknownVersion(VERSION + 1)));
+    }
+
+    #[test]
+    fn the_same_plaintext_never_gives_the_same_ciphertext() {
+        let mut sealer = Sealer::new([1; 20]);
+        let [first, second] = [(); 2].map(|()| sealed(&mut sealer, &[])[header_bytes(0)..][..16].to_vec());
+        assert!(first != second && first != PLAINTEXT);
+    }
+}

@@ -1,0 +1,3 @@
+#![no_main]
+
+reshuffle_fuzz::target!(Datagrams);
