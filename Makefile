@@ -1,4 +1,4 @@
-# `make test` needs only Rust and Python, and installs the rest.
+# `make test` needs only Rust, Python and iproute2, and installs the rest.
 
 PYTHON ?= python3
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
@@ -19,7 +19,7 @@ endef
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
 
-.PHONY: test tools build lint test-rust test-python faults sweep planted-bugs fuzz bench-worker compare test-schedulers develop format wheel
+.PHONY: test tools build lint test-rust test-python faults sweep planted-bugs fuzz bench-worker fabric compare test-schedulers develop format wheel
 
 # On a new machine the download and the build take minutes each, so they run side by side.
 test:
@@ -79,6 +79,11 @@ fuzz-%:
 bench-worker:
 	cargo build --release -p reshuffle -p reshuffle-bench-worker
 	$(TARGET)/release/reshuffle-bench-worker $(ARGS)
+
+# The test of a network, on a bridge with a namespace for each worker: make fabric ARGS='--workers 240'
+fabric:
+	cargo build --release -p reshuffle
+	PATH="$(TARGET)/release:$$PATH" $(PYTHON) benchmarks/fabric.py $(ARGS)
 
 # Against other loaders, as in docs/comparison.md: make compare ARGS='--workers 32 --runs 1'
 # Streaming wants an older numpy, so it gets an environment apart. Naming torch's version keeps pip from

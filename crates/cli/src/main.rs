@@ -9,6 +9,7 @@ mod host;
 mod indexing;
 mod logging;
 mod monitor;
+mod network_check;
 mod overview;
 mod palette;
 mod report;
@@ -58,6 +59,8 @@ enum Command {
     Plan(plan::Args),
     /// Make the credentials that a job needs beyond loopback
     Credentials(credentials::Args),
+    /// Test whether a network carries multicast: reach, MTU, loss, rate and buffers
+    CheckNetwork(commands::check_network::Args),
     /// Run a real cluster, check every sample delivered, and report what it cost
     Bench(commands::bench::Args),
     /// Run one master
@@ -107,6 +110,7 @@ fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Index(args) => index::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Credentials(args) => credentials::run(args),
+        Command::CheckNetwork(args) => commands::check_network::run(args),
         Command::Bench(args) => commands::bench::run(args),
         Command::Master(args) => master::run(args),
         Command::Sender(args) => sender::run(args),

@@ -3,6 +3,7 @@
 mod connection;
 mod incoming;
 pub mod ledger;
+pub mod multicast;
 mod network;
 pub mod operator;
 pub mod probe;

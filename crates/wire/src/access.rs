@@ -66,6 +66,8 @@ const CHOOSE_MASTER: Permission =
 const CHANGE_MEMBERS: Permission = Permission { act: "change the membership", roles: &[Role::Operator] };
 const READ_STATUS: Permission = Permission { act: "read the status", roles: Role::READERS };
 pub const READ_METRICS: Permission = Permission { act: "read the metrics", roles: Role::READERS };
+pub const CHECK_NETWORK: Permission =
+    Permission { act: "join a test of the network", roles: &[Role::Worker] };
 const CALL_OTHERS: Permission = Permission { act: "call a node that is no master or relay", roles: &[] };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,6 +1,7 @@
 //! One module for each subcommand, with its flags and its `run`.
 
 pub mod bench;
+pub mod check_network;
 pub mod credentials;
 pub mod demo;
 pub mod index;

@@ -87,8 +87,8 @@ pub(crate) fn refusal(line: String) -> Bytes {
     message::encode(&FromMaster { term: 0, order: Order::Refused(line) })
 }
 
-pub trait Duplex: Read + Write {}
-impl<S: Read + Write> Duplex for S {}
+pub trait Duplex: Read + Write + Send {}
+impl<S: Read + Write + Send> Duplex for S {}
 
 impl Security {
     /// Whether `address` may be listened on or dialled.
@@ -149,7 +149,7 @@ impl Security {
         Ok(Box::new(tls))
     }
 
-    pub(crate) fn dialled_blocking(
+    pub fn dialled_blocking(
         &self,
         socket: std::net::TcpStream,
         address: &str,

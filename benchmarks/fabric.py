@@ -1,0 +1,203 @@
+"""Builds a multicast fabric on this machine, and runs `reshuffle check-network` on it, with credentials.
+
+    sender ==shared link, capped by tc==> bridge with IGMP snooping --> w0, w1, ... a network namespace each
+
+It needs `ip` and `tc` (iproute2) and `unshare`, and no root where users may make namespaces. The fabric is
+connected to nothing else, and vanishes with this process however that ends. Flags that are not listed here go
+to the sender, such as --duration and --max-groups.
+
+    make fabric ARGS='--workers 240 --link 800Mbit'
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+SENDER = "sender"
+SENDER_ADDRESS = "10.99.0.1"
+SENDER_ENDPOINT = f"{SENDER_ADDRESS}:7400"
+CREDENTIALS = "/run/credentials"
+# A bridge prunes nothing until its querier has waited this long for answers.
+QUERY_RESPONSE_S = 1
+
+
+def main():
+    options, sender_flags = parse_arguments()
+    if os.getpid() != 1:
+        rerun_in_namespaces()
+    fabric = Fabric(options.workers, options.mtu, options.switch_groups, has_querier=not options.no_querier)
+    fabric.cap_link(options.link)
+    for worker, mtu in options.port_mtu:
+        fabric.set_port_mtu(worker, mtu)
+    for worker, rate in options.port_rate:
+        fabric.cap_port(worker, rate)
+    for worker, addresses in options.block:
+        fabric.block(worker, addresses)
+
+    sender_flags += ["--rate", options.rate or options.link, *(["--json"] if options.json else [])]
+    sender, worker_exits = check_network(fabric, sender_flags)
+    if options.json and sender.stdout:
+        outside = {"tc_link_bytes": fabric.link_bytes(), "worker_exits": worker_exits}
+        print(json.dumps(json.loads(sender.stdout) | outside))
+    elif sender.stdout:
+        print(f"{sender.stdout}\ntc counted {fabric.link_bytes():,} bytes on the shared link")
+    sys.exit(sender.returncode)
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
+    )
+    parser.add_argument("--workers", type=int, default=16, help="1,022 at most, which fills a bridge")
+    parser.add_argument("--mtu", type=int, default=9000)
+    parser.add_argument("--link", default="800Mbit", metavar="RATE", help="what the shared link carries")
+    parser.add_argument("--rate", help="what the sender tries [default: --link]")
+    parser.add_argument("--json", action="store_true")
+    faults = parser.add_argument_group("faults")
+    faults.add_argument("--no-querier", action="store_true")
+    faults.add_argument("--switch-groups", type=int, default=8192, metavar="N", help="the bridge's table")
+    for flag, example in [("--port-mtu", "1500"), ("--port-rate", "100Mbit"), ("--block", "224.0.0.0/4")]:
+        faults.add_argument(flag, type=worker_and_value, action="append", default=[], metavar=f"w3={example}")
+    return parser.parse_known_args()
+
+
+def worker_and_value(text):
+    worker, value = text.split("=")
+    return worker, value
+
+
+def rerun_in_namespaces():
+    """Becomes the first process of new namespaces. When it ends, the kernel ends all that it has made."""
+    os.environ["PATH"] += ":/usr/sbin:/sbin"
+    if missing := [tool for tool in ["unshare", "ip", "tc", "reshuffle"] if not shutil.which(tool)]:
+        sys.exit(f"error: this needs {' and '.join(missing)} on PATH")
+    as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
+    namespaces = ["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
+    os.execvp("unshare", ["unshare", *as_root, *namespaces, sys.executable, *sys.argv])
+
+
+class Fabric:
+    """This process's own network namespace is the switch. Each host's port there has the host's name."""
+
+    def __init__(self, workers, mtu, switch_groups, has_querier):
+        self.workers = [f"w{number}" for number in range(workers)]
+        run("mount -t tmpfs fabric /run")
+        run("mount -t sysfs fabric /sys")
+        # IPv6's own multicast would show in the counters, and netfilter would look at every copy.
+        set_if_present("/proc/sys/net/ipv6/conf/default/disable_ipv6", 1)
+        set_if_present("/proc/sys/net/bridge/bridge-nf-call-iptables", 0)
+        batch(
+            "ip",
+            "link add switch type bridge mcast_snooping 1 mcast_igmp_version 3"
+            f" mcast_hash_max {switch_groups} mcast_query_response_interval {QUERY_RESPONSE_S * 100}",
+            f"link set switch up type bridge mcast_querier {int(has_querier)}",
+        )
+        hosts = {host: number for number, host in enumerate([SENDER, *self.workers], start=1)}
+        for host, number in hosts.items():
+            self._add_host(host, number, mtu, hosts.values() if host == SENDER else [hosts[SENDER]])
+        self._spread_copying()
+        time.sleep(1.5 * QUERY_RESPONSE_S)
+
+    def _add_host(self, host, number, mtu, neighbours):
+        batch(
+            "ip",
+            f"netns add {host}",
+            f"link add {host} mtu {mtu} master switch up type veth peer name eth0 mtu {mtu} netns {host}",
+        )
+        batch(
+            f"ip -n {host}",
+            f"link set eth0 address {mac_address(number)} addrgenmode none",
+            f"address add {ip_address(number)}/16 dev eth0",
+            "link set eth0 up",
+            "link set lo up",
+            # Entries that ARP learns count against one limit for the whole machine, by default 1,024.
+            *(f"neighbour add {ip_address(it)} lladdr {mac_address(it)} dev eth0" for it in neighbours),
+        )
+
+    def _spread_copying(self):
+        """Lets all cores share the bridge's work (RPS), which otherwise falls on the sender's."""
+        mask = f"{sum(1 << core for core in os.sched_getaffinity(0)):x}"
+        words = [mask[max(0, end - 8) : end] for end in range(len(mask), 0, -8)]
+        try:
+            Path(f"/sys/class/net/{SENDER}/queues/rx-0/rps_cpus").write_text(",".join(reversed(words)))
+        except (PermissionError, FileNotFoundError):
+            print(
+                "note: without root or RPS one core does all copying, which limits the rate", file=sys.stderr
+            )
+
+    def cap_link(self, rate):
+        run(f"tc -n {SENDER} qdisc add dev eth0 root tbf rate {rate} burst 256k limit 8m")
+
+    def cap_port(self, worker, rate):
+        run(f"tc qdisc add dev {worker} root tbf rate {rate} burst 128k limit 1m")
+
+    def set_port_mtu(self, worker, mtu):
+        run(f"ip link set {worker} mtu {mtu}")
+
+    def block(self, worker, addresses):
+        """Sends what its port has for those addresses to a device that is down."""
+        batch(
+            "tc",
+            f"qdisc replace dev {worker} clsact",
+            f"filter add dev {worker} egress protocol ip u32 match ip dst {addresses}"
+            " action mirred egress redirect dev lo",
+        )
+
+    def link_bytes(self):
+        """All that has left the sender, with the headers of every datagram."""
+        return json.loads(run(f"tc -n {SENDER} -statistics -json qdisc show dev eth0 root"))[0]["bytes"]
+
+    def command_on(self, host, *command):
+        return ["ip", "netns", "exec", host, *command]
+
+
+def check_network(fabric, sender_flags):
+    """Returns the finished sender, and each worker's exit code if the sender ran to its end."""
+    run(f"reshuffle credentials {CREDENTIALS}")
+
+    def command(host, role, *flags):
+        check = ["reshuffle", "check-network", "--credentials", f"{CREDENTIALS}/{role}"]
+        return fabric.command_on(host, *check, *flags)
+
+    workers = {
+        name: subprocess.Popen(
+            command(name, "worker", "--sender", SENDER_ENDPOINT, "--name", name), stdout=subprocess.DEVNULL
+        )
+        for name in fabric.workers
+    }
+    flags = ["--listen", SENDER_ENDPOINT, "--workers", str(len(workers)), *sender_flags]
+    sender = subprocess.run(command(SENDER, "sender", *flags), stdout=subprocess.PIPE, text=True)
+    return sender, {name: worker.wait() for name, worker in workers.items() if sender.stdout}
+
+
+def ip_address(number):
+    return f"10.99.{number // 256}.{number % 256}"
+
+
+def mac_address(number):
+    return f"02:00:00:00:{number // 256:02x}:{number % 256:02x}"
+
+
+def set_if_present(path, value):
+    if Path(path).exists():
+        Path(path).write_text(str(value))
+
+
+def run(command, lines=None):
+    done = subprocess.run(command.split(), input=lines, capture_output=True, text=True)
+    if done.returncode:
+        sys.exit(f"error: `{command}` failed: {done.stderr.strip()}")
+    return done.stdout
+
+
+def batch(tool, *commands):
+    run(f"{tool} -batch -", "\n".join(commands) + "\n")
+
+
+if __name__ == "__main__":
+    main()

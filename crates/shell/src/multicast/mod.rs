@@ -1,0 +1,27 @@
+//! UDP multicast sockets, which need no privilege. journal/multicast.md says why they are set up as they are.
+
+mod filter;
+mod interface;
+mod receiver;
+mod sender;
+
+use std::{io, os::fd::AsFd, time::Duration};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+pub use self::{
+    interface::Interface,
+    receiver::{MulticastReceiver, receive_buffer_overflows},
+    sender::MulticastSender,
+};
+
+/// The IPv4 and UDP headers, which count towards the MTU.
+pub const IP_UDP_HEADER_BYTES: usize = 28;
+/// Counts on the wire, as `tc` has it, but not towards the MTU.
+pub const ETHERNET_HEADER_BYTES: usize = 14;
+
+/// Returns false if the socket is still not ready after `timeout`.
+fn await_ready(socket: impl AsFd, ready: PollFlags, timeout: Duration) -> io::Result<bool> {
+    let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+    Ok(rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&socket, ready)], Some(&timeout)))? > 0)
+}

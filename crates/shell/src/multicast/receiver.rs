@@ -1,0 +1,99 @@
+//! Joining groups, and receiving the datagrams that list one worker, many with each system call (GRO).
+
+use std::{
+    fs,
+    io::{self, IoSliceMut},
+    net::{Ipv4Addr, SocketAddrV4},
+    thread,
+    time::Duration,
+};
+
+use quinn_udp::{RecvMeta, UdpSocketState};
+use reshuffle_multicast::datagram::ReceiverId;
+use rustix::event::PollFlags;
+use socket2::{Domain, Socket, Type};
+
+use super::{Interface, await_ready, filter};
+
+/// Linux's default for `net.ipv4.igmp_max_memberships`.
+const GROUPS_A_SOCKET: usize = 20;
+/// Joins made at once go out in one IGMP report as large as the MTU. A switch's port with a smaller MTU would
+/// drop that, and the worker would hear nothing at all, with no hint of why.
+const PAUSE_BETWEEN_JOINS: Duration = Duration::from_millis(15);
+/// A tenth of a second at 5 Gbit/s. The kernel grants no more than `net.core.rmem_max`.
+const WANTED_BUFFER_BYTES: usize = 64 << 20;
+const BURSTS_A_CALL: usize = 8;
+const MAX_BURST_BYTES: usize = 64 << 10;
+
+pub struct MulticastReceiver {
+    socket: Socket,
+    offload: UdpSocketState,
+    bursts: Box<[u8]>,
+    /// These only hold the memberships. `socket` hears every group that its machine has joined.
+    _members: Vec<Socket>,
+}
+
+impl MulticastReceiver {
+    /// Takes about a millisecond for each group. Several workers on one machine can share `port`.
+    pub fn join(
+        interface: &Interface,
+        groups: &[Ipv4Addr],
+        port: u16,
+        receiver: ReceiverId,
+    ) -> io::Result<Self> {
+        let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_recv_buffer_size(WANTED_BUFFER_BYTES)?;
+        socket.attach_filter(&filter::only_for(receiver))?;
+        socket.bind(&SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, port).into())?;
+        let offload = UdpSocketState::new((&socket).into())?;
+
+        let mut members = Vec::new();
+        for groups in groups.chunks(GROUPS_A_SOCKET) {
+            let member = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+            for group in groups {
+                member.join_multicast_v4(group, &interface.address)?;
+            }
+            members.push(member);
+            thread::sleep(PAUSE_BETWEEN_JOINS);
+        }
+        let bursts = vec![0; BURSTS_A_CALL * MAX_BURST_BYTES].into();
+        Ok(Self { socket, offload, bursts, _members: members })
+    }
+
+    /// About how many bytes of datagrams may wait to be received.
+    pub fn buffer_bytes(&self) -> io::Result<usize> {
+        // The kernel reports twice what it granted, as room for its own bookkeeping.
+        Ok(self.socket.recv_buffer_size()? / 2)
+    }
+
+    /// Hands a batch of datagrams to `each`, or none if none comes within `timeout`.
+    pub fn receive(&mut self, timeout: Duration, mut each: impl FnMut(&mut [u8])) -> io::Result<()> {
+        if !await_ready(&self.socket, PollFlags::IN, timeout)? {
+            return Ok(());
+        }
+        let mut bursts: Vec<_> = self.bursts.chunks_mut(MAX_BURST_BYTES).map(IoSliceMut::new).collect();
+        let mut lengths = [RecvMeta::default(); BURSTS_A_CALL];
+        let count = match self.offload.recv((&self.socket).into(), &mut bursts, &mut lengths) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            outcome => outcome?,
+        };
+        for (burst, RecvMeta { len, stride, .. }) in bursts.iter_mut().zip(lengths).take(count) {
+            for datagram in burst[..len].chunks_mut(stride.max(1)) {
+                each(datagram);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// How often any UDP socket of this machine has had no room for what arrived. A socket's own count of drops
+/// is of no use here, since it includes all that its filter turned down.
+pub fn receive_buffer_overflows() -> io::Result<u64> {
+    let table = fs::read_to_string("/proc/self/net/snmp")?;
+    let mut rows = table.lines().filter(|line| line.starts_with("Udp: ")).map(str::split_whitespace);
+    let count = rows.next().zip(rows.next()).and_then(|(names, values)| {
+        names.zip(values).find(|&(name, _)| name == "RcvbufErrors")?.1.parse().ok()
+    });
+    count.ok_or_else(|| io::Error::other("the kernel does not count UDP's overflows"))
+}

@@ -1,0 +1,82 @@
+//! Sending bursts of datagrams, each burst with one system call (GSO).
+
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddrV4},
+    time::Duration,
+};
+
+use quinn_udp::{Transmit, UdpSocketState};
+use rustix::event::PollFlags;
+use socket2::{Domain, Socket, Type};
+
+use super::{Interface, await_ready};
+
+/// A receiver's kernel merges datagrams of one source port and group (GRO), and its socket filter then judges
+/// them all by the first. Bursts take turns among this many ports, so that only datagrams of one burst merge.
+const SOURCE_PORTS: usize = 32;
+/// The kernel doubles this. All ports together then queue about 4 MiB, which an interface's queue can take.
+const SEND_BUFFER_BYTES: usize = 64 << 10;
+const MAX_BURST_BYTES: usize = 65_507;
+/// Older kernels take no more in one call.
+const MAX_BURST_DATAGRAMS: usize = 64;
+const STALLED_AFTER: Duration = Duration::from_secs(30);
+
+pub struct MulticastSender {
+    sockets: Vec<Socket>,
+    offload: UdpSocketState,
+    next_socket: usize,
+    port: u16,
+}
+
+impl MulticastSender {
+    /// Datagrams go to `port` of each group, and are never fragmented.
+    pub fn new(interface: &Interface, port: u16, ttl: u8) -> io::Result<Self> {
+        let (mut sockets, mut offload) = (Vec::new(), None);
+        for _ in 0..SOURCE_PORTS {
+            let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+            socket.bind(&SocketAddrV4::new(interface.address, 0).into())?;
+            socket.set_multicast_if_v4(&interface.address)?;
+            socket.set_multicast_ttl_v4(ttl.into())?;
+            socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
+            offload = Some(UdpSocketState::new((&socket).into())?);
+            sockets.push(socket);
+        }
+        Ok(Self { sockets, offload: offload.expect("there is a socket"), next_socket: 0, port })
+    }
+
+    /// How many datagrams of this size one burst may hold.
+    pub fn burst_datagrams(datagram_bytes: usize) -> usize {
+        (MAX_BURST_BYTES / datagram_bytes).min(MAX_BURST_DATAGRAMS)
+    }
+
+    /// Sends datagrams that lie end to end, all of `datagram_bytes` but for a shorter last one. They must all
+    /// list the same receivers. Waits while the interface's queue is full.
+    pub fn send(&mut self, group: Ipv4Addr, mut burst: &[u8], datagram_bytes: usize) -> io::Result<()> {
+        self.next_socket = (self.next_socket + 1) % self.sockets.len();
+        let socket = &self.sockets[self.next_socket];
+        while !burst.is_empty() {
+            let segments = self.offload.max_gso_segments();
+            let (contents, rest) = burst.split_at(burst.len().min(segments * datagram_bytes));
+            let transmit = Transmit {
+                destination: SocketAddrV4::new(group, self.port).into(),
+                ecn: None,
+                contents,
+                segment_size: (contents.len() > datagram_bytes).then_some(datagram_bytes),
+                src_ip: None,
+            };
+            match self.offload.try_send(socket.into(), &transmit) {
+                Ok(()) => burst = rest,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    if !await_ready(socket, PollFlags::OUT, STALLED_AFTER)? {
+                        return Err(io::Error::other("the interface has stopped sending"));
+                    }
+                }
+                // The driver refused GSO, which is now off. The datagrams go again, one by one.
+                Err(_) if self.offload.max_gso_segments() < segments => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}
