@@ -51,26 +51,26 @@ BUGS = {
         (ELECTION, "!= Phase::Waiting || !self.hears_quorum(now)", "!= Phase::Waiting"),
     ],
     "two masters, each content with the workers that it hears": [
-        ("node/src/master/quorum.rs", ".count() * 2\n", ".count() * 1000\n"),
+        ("node/src/master/quorum.rs", ".count() * 2 >", ".count() * 1000 >"),
     ],
     "count silence while no majority is heard": [
         ("node/src/master/eviction.rs", "if self.hears_majority(now) {\n            for", "{ for"),
     ],
     "count a restarted worker before it has caught up": [
-        ("node/src/master/door.rs", "voter.is_caught_up || self.ledger.is_shared()", "true"),
+        ("node/src/master/admission.rs", "voter.is_caught_up || self.ledger.is_shared()", "true"),
     ],
     "forget what an earlier master proposed": [
         (ELECTION, "accepted.filter(is_news)", "accepted.filter(is_news).filter(|_| false)"),
     ],
     "trust a wiped worker's old map": [
         (
-            "node/src/master/peers.rs",
+            "node/src/master/reports.rs",
             "(slot.link, slot.report, slot.needs, slot.told,",
             "(slot.link, slot.told,",
         ),
     ],
     "release before all have asked": [
-        ("node/src/master/barrier.rs", "self.ask_of(slot) == Some(goal.epoch) && ", ""),
+        ("node/src/master/barrier.rs", "self.requested_epoch(slot) == Some(goal.epoch) && ", ""),
     ],
     "release before all hold their slices": [
         ("node/src/master/barrier.rs", " && slot.is_ready(goal.id))", ")"),

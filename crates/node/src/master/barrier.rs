@@ -4,33 +4,36 @@ use std::collections::BTreeMap;
 
 use reshuffle_plan::{Budget, Epoch, Stream};
 use reshuffle_wire::{
-    control::{Directive, Goal, Order, Release},
+    control::{Goal, Release},
     election::ProposedRelease,
     status::EpochFigures,
 };
 
-use super::{Master, Pursuit, delivery::news_of_relays, sweep::Sweep};
+use super::{Delivery, Master, segments::SegmentScheduler};
 use crate::{Outbox, Time};
 
 impl Master {
     /// The goal, unless the roster or the release has changed since it was set.
     pub(super) fn goal(&self) -> Option<Goal> {
-        let pursuit = self.under_way()?;
-        (pursuit.roster_version == self.record.state.roster.version).then_some(pursuit.goal)
+        let delivery = self.under_way()?;
+        (delivery.roster_version == self.record.state.roster.version).then_some(delivery.goal)
     }
 
     /// The work begun since the last release, for whichever roster.
-    fn under_way(&self) -> Option<&Pursuit> {
-        self.pursuit.as_ref().filter(|pursuit| pursuit.release_serial == self.record.state.serial())
+    fn under_way(&self) -> Option<&Delivery> {
+        self.delivery.as_ref().filter(|delivery| delivery.release_serial == self.record.state.serial())
     }
 
-    /// The barrier: every member has asked for the goal's epoch, and holds its slice.
+    /// Proposes the release once every member has asked for the goal's epoch and holds its slice.
     pub(super) fn propose_if_ready(&mut self, now: Time) {
         let Some(goal) = self.goal().filter(|_| self.election.is_won() && self.pending_release().is_none())
         else {
             return;
         };
-        if !self.members().all(|(_, slot)| self.ask_of(slot) == Some(goal.epoch) && slot.is_ready(goal.id)) {
+        if !self
+            .members()
+            .all(|(_, slot)| self.requested_epoch(slot) == Some(goal.epoch) && slot.is_ready(goal.id))
+        {
             return;
         }
         // The poll must go out at once, while all that is still so.
@@ -69,16 +72,17 @@ impl Master {
         tracing::info!(epoch, link_bytes = figures.link_bytes, period_s = figures.period_s, "releasing");
         self.record.add_epoch(figures);
         self.record.state.begin(Release { serial, epoch, members });
-        self.count_the_voters();
+        self.update_electorate();
         self.save(out);
     }
 
+    /// Sets a new goal if the roster, the release or what trainers ask for has changed.
     pub(super) fn choose_goal(&mut self, out: &mut Outbox) {
         // Another goal would make workers drop slices that may be about to be released.
         if self.pending_release().is_some() {
             return;
         }
-        let wanted = self.epoch_to_pursue().map(|epoch| (epoch, self.stream_to(epoch)));
+        let wanted = self.goal_epoch().map(|epoch| (epoch, self.stream_to(epoch)));
         if let Some((epoch, _)) = wanted.filter(|&(epoch, _)| Some(epoch) != self.record.state.coming_epoch())
         {
             self.record.state.turn_to(epoch);
@@ -87,47 +91,53 @@ impl Master {
             }
         }
         if wanted != self.goal().map(|goal| (goal.epoch, goal.stream)) {
-            self.pursue(wanted, 0, out);
+            self.start_delivery(wanted, 0, out);
         }
     }
 
+    /// Begins the stream for a goal, from its first segment.
     /// Workers that are set the goal they already have carry on, and report what they still need.
-    pub(super) fn pursue(&mut self, wanted: Option<(Epoch, Stream)>, repeats: u32, out: &mut Outbox) {
+    pub(super) fn start_delivery(&mut self, wanted: Option<(Epoch, Stream)>, repeats: u32, out: &mut Outbox) {
         for slot in self.workers.values_mut() {
             slot.needs = None;
         }
         self.goals_set += 1;
+        tracing::debug!(id = self.goals_set, ?wanted, repeats, "setting a goal");
         let state = &self.record.state;
-        if self.under_way().zip(wanted).is_some_and(|(pursuit, (epoch, _))| pursuit.goal.epoch != epoch) {
+        if self.under_way().zip(wanted).is_some_and(|(delivery, (epoch, _))| delivery.goal.epoch != epoch) {
             self.accounts.abandon(state.serial() + 1);
         }
-        self.pursuit = wanted.map(|(epoch, stream)| Pursuit {
+        self.delivery = wanted.map(|(epoch, stream)| Delivery {
             goal: Goal { id: self.goals_set, epoch, stream },
             roster_version: state.roster.version,
             release_serial: state.serial(),
-            sweep: Sweep::new(state.spec.sizes.bytes() / if stream == Stream::Step { 4 } else { 1 }),
+            segments: SegmentScheduler::new(
+                state.spec.sizes.bytes() / if stream == Stream::Step { 4 } else { 1 },
+            ),
             over_at: None,
             lagging_since: None,
             missed_since: None,
             repeats,
         });
-        self.brief_nodes(out);
+        self.update_senders_and_relays(out);
     }
 
+    /// The epoch that the link should work towards.
     /// The next epoch is fetched before anyone asks. Turning to another undoes that work and the layout,
     /// so one confused trainer cannot: it takes a majority.
-    fn epoch_to_pursue(&self) -> Option<Epoch> {
-        let mut votes = BTreeMap::new();
-        self.members()
-            .filter_map(|(_, slot)| self.ask_of(slot))
-            .for_each(|epoch| *votes.entry(epoch).or_insert(0) += 1);
-        let favourite = votes.into_iter().max_by_key(|&(_, votes)| votes);
+    fn goal_epoch(&self) -> Option<Epoch> {
+        let mut asks = BTreeMap::new();
+        for epoch in self.members().filter_map(|(_, slot)| self.requested_epoch(slot)) {
+            *asks.entry(epoch).or_insert(0) += 1;
+        }
+        let favourite = asks.into_iter().max_by_key(|&(_, asks)| asks);
         let state = &self.record.state;
-        let majority = favourite.filter(|&(_, votes)| votes * 2 > state.roster.members.count());
+        let majority = favourite.filter(|&(_, asks)| asks * 2 > state.roster.members.count());
         let epoch_of = |(epoch, _)| epoch;
         majority.map(epoch_of).or(state.coming_epoch()).or(favourite.map(epoch_of))
     }
 
+    /// How the layout of this epoch can be reached from what workers hold.
     fn stream_to(&self, epoch: Epoch) -> Stream {
         let state = &self.record.state;
         let workers = state.roster.members.count();
@@ -141,33 +151,5 @@ impl Master {
         } else {
             Stream::Fill
         }
-    }
-
-    pub(super) fn brief_workers(&mut self, out: &mut Outbox) {
-        let goal = self.goal();
-        let over = goal.filter(|_| self.pursuit.as_ref().is_some_and(|pursuit| pursuit.over_at.is_some()));
-        let (state, mut orders) = (&self.record.state, Vec::new());
-        let directive = (state.roster.version, state.serial(), goal.map(|goal| goal.id));
-        for slot in self.workers.values_mut() {
-            let Some(link) = slot.link.filter(|_| slot.told.welcome) else { continue };
-            orders.extend(news_of_relays(&mut slot.told, &self.relays).map(|order| (link, order)));
-            let told = slot.told.directive.replace(directive);
-            if told != Some(directive) {
-                let roster = told.is_none_or(|told| told.0 != directive.0).then(|| state.roster.clone());
-                let release =
-                    state.release.as_ref().filter(|_| told.is_none_or(|told| told.1 != directive.1));
-                let release = release.map(|Release { serial, epoch, members }| {
-                    (*serial, *epoch, (*members != state.roster.members).then(|| members.clone()))
-                });
-                orders.push((link, Order::Direct(Box::new(Directive { roster, release, goal }))));
-            }
-            if let Some(goal) =
-                over.filter(|goal| !slot.is_ready(goal.id) && slot.told.stream_over != Some(goal.id))
-            {
-                slot.told.stream_over = Some(goal.id);
-                orders.push((link, Order::StreamOver { goal: goal.id }));
-            }
-        }
-        orders.into_iter().for_each(|(link, order)| self.order_worker(link, order, out));
     }
 }

@@ -59,25 +59,6 @@ enum RoundState {
     OpenSince(Time),
 }
 
-/// One worker's votes. They last no longer than its link.
-#[derive(Default)]
-pub struct Votes {
-    pub is_caught_up: bool,
-    /// The last rounds in which it was polled, and has answered.
-    polled: u64,
-    answered: u64,
-}
-
-impl Votes {
-    pub fn new(is_caught_up: bool) -> Self {
-        Self { is_caught_up, ..Self::default() }
-    }
-
-    pub fn answer(&mut self, round: u64) {
-        self.answered = round.min(self.polled);
-    }
-}
-
 impl Election {
     pub fn new(incarnation: Incarnation, recorded_term: Term) -> Self {
         let (phase, round) = (Phase::Waiting, Round::default());
@@ -108,6 +89,7 @@ impl Master {
         Ballot { term: self.record.term, master: self.election.incarnation }
     }
 
+    /// Whether another master has had a later term.
     /// Such a master gives no orders, until it wins a newer term still.
     pub(super) fn is_superseded(&self) -> bool {
         self.election.highest_term > self.record.term
@@ -134,7 +116,8 @@ impl Master {
         self.election.proposal.as_ref().filter(|proposal| proposal.serial == self.record.state.serial() + 1)
     }
 
-    pub(super) fn hear_of_term(&mut self, now: Time, term: Term) {
+    /// Steps down if the term is news.
+    pub(super) fn observe_term(&mut self, now: Time, term: Term) {
         if term <= self.election.highest_term || term >= MAX_COUNT {
             return;
         }
@@ -150,8 +133,8 @@ impl Master {
     }
 
     /// Takes in what a worker has promised and accepted elsewhere.
-    pub(super) fn hear_voter(&mut self, now: Time, Voter { promised, accepted, .. }: Voter) {
-        self.hear_of_term(now, promised.term);
+    pub(super) fn merge_votes(&mut self, now: Time, Voter { promised, accepted, .. }: Voter) {
+        self.observe_term(now, promised.term);
         if promised.term == self.record.term && promised > self.ballot() {
             self.election.resign();
         }
@@ -188,6 +171,7 @@ impl Master {
         is_fresh
     }
 
+    /// Claims a term above all that are known, once a quorum is connected.
     pub(super) fn campaign_if_followed(&mut self, now: Time, out: &mut Outbox) {
         if self.election.phase != Phase::Waiting || !self.hears_quorum(now) {
             return;
@@ -201,6 +185,7 @@ impl Master {
         self.election.enter(Phase::Campaigning, RoundState::Due);
     }
 
+    /// Moves on to the next phase, or makes the release, once a quorum has answered the open round.
     pub(super) fn count_votes(&mut self, now: Time, out: &mut Outbox) {
         let Round { number, state: RoundState::OpenSince(began) } = self.election.round else { return };
         if !self.is_quorum(|slot| slot.votes.answered == number) {
@@ -231,6 +216,7 @@ impl Master {
         }
     }
 
+    /// Tells restarted workers that they count again, or asks for the round that they need.
     /// A worker has caught up once it has answered in a round that a quorum answered too.
     pub(super) fn catch_workers_up(&mut self, out: &mut Outbox) {
         let Some((confirmed, _)) = self.election.confirmed else { return };
@@ -244,7 +230,7 @@ impl Master {
             }
         }
         for link in links {
-            self.order_worker(link, Order::CaughtUp, out);
+            self.order(link, Order::CaughtUp, out);
         }
     }
 
@@ -271,7 +257,7 @@ impl Master {
             links.extend(slot.link);
         }
         for link in links {
-            self.order_worker(link, Order::Poll(poll.clone()), out);
+            self.order(link, Order::Poll(poll.clone()), out);
         }
     }
 

@@ -36,6 +36,7 @@ impl Master {
         }
     }
 
+    /// Evicts the members that have been silent for too long, or notes why it must not.
     pub(super) fn evict(&mut self, now: Time, out: &mut Outbox) {
         let is_overdue = |slot: &WorkerSlot| !slot.is_live(now) && slot.silence >= self.evict_after;
         let overdue: Vec<_> =
@@ -67,6 +68,7 @@ impl Master {
             || self.members().all(|(_, slot)| slot.is_live(now)) && !self.hears_quorum(now)
     }
 
+    /// Why the other members could not hold the corpus, if so.
     /// If the rest could not go on anyway, the overdue had better stay members: then their return is enough.
     fn lack_of_disk(&self, overdue: &[String]) -> Option<String> {
         overdue.first()?;

@@ -2,22 +2,38 @@
 //! which sender takes which segments, and when an epoch is released. Every decision that a trainer can
 //! see is in the ledger before anyone is told of it, and a release has been accepted by a quorum of the
 //! workers too. All else is rebuilt from the nodes' reports.
+//!
+//! Messages only update what the master knows. [`Master::decide`] then acts on it, in the order of this table.
+//!
+//! | modules | their part |
+//! |---|---|
+//! | `admission`, `namesakes`, `reports` | what comes in. It is kept in the types of `peers` |
+//! | `election`, `quorum` | whether this master leads, and the vote on each release |
+//! | `roster`, `eviction` | who the members are |
+//! | `barrier` | which epoch is the goal, and when it is released |
+//! | `delivery`, `segments`, `relay_rates` | who sends which part of the stream, and how fast |
+//! | `repeat`, `outage` | when a stream is sent again |
+//! | `orders`, `status` | what goes out |
+//! | `record`, `accounts` | what is saved |
 
 mod accounts;
+mod admission;
 mod barrier;
 mod delivery;
-mod desertion;
-mod door;
 mod election;
 mod eviction;
+mod namesakes;
+mod orders;
+mod outage;
 mod peers;
 mod quorum;
 mod record;
+mod relay_rates;
 mod repeat;
+mod reports;
 mod roster;
-mod shares;
+mod segments;
 mod status;
-mod sweep;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -33,20 +49,20 @@ use reshuffle_wire::{
 pub use self::record::{Ledger, Record};
 use self::{
     accounts::Accounts,
-    desertion::Desertion,
     election::Election,
+    outage::TotalOutage,
     peers::{Node, Peer, WorkerSlot},
     quorum::Electorate,
-    roster::Change,
-    shares::Shares,
-    sweep::Sweep,
+    relay_rates::RelayRates,
+    roster::PendingChange,
+    segments::SegmentScheduler,
 };
 use crate::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals, machine::ms};
 
 /// Deciding takes time in proportion to the workers, so it is not done for every single report.
 const DECIDE_EVERY: Duration = ms(2);
 const IDLE_TICK: Duration = ms(100);
-const SPEAK_EVERY: Duration = ms(500);
+const HEARTBEAT_EVERY: Duration = ms(500);
 /// How long a new master listens for workers before it acts on what it knows.
 const GATHER_FOR: Duration = ms(2000);
 
@@ -76,10 +92,10 @@ pub struct Master {
     /// Senders and relays.
     nodes: BTreeMap<LinkId, Node>,
     relays: Vec<RelayAddress>,
-    shares: Shares,
-    pursuit: Option<Pursuit>,
+    relay_rates: RelayRates,
+    delivery: Option<Delivery>,
     goals_set: u64,
-    desertion: Desertion,
+    outage: TotalOutage,
     accounts: Accounts,
     /// Until then, or until every member has reported, no node is welcomed: one of them may know of a
     /// later term, release or roster than the record does.
@@ -87,19 +103,20 @@ pub struct Master {
     /// Operators' changes that came while gathering.
     deferred: Vec<(LinkId, ToMaster)>,
     /// By the operator's link.
-    unconfirmed: BTreeMap<LinkId, Change>,
+    unconfirmed: BTreeMap<LinkId, PendingChange>,
+    /// A save has failed.
     deposed: bool,
     has_news: bool,
     decided_at: Time,
-    speak_at: Time,
+    heartbeat_at: Time,
 }
 
 /// The work towards one goal.
-struct Pursuit {
+struct Delivery {
     goal: Goal,
     roster_version: u64,
     release_serial: u64,
-    sweep: Sweep,
+    segments: SegmentScheduler,
     over_at: Option<Time>,
     /// Since when the stream has been held up by only a few.
     lagging_since: Option<Time>,
@@ -110,7 +127,7 @@ struct Pursuit {
 }
 
 impl Master {
-    /// For the master that may write to `ledger`. `found` is the record that the ledger held, if it held one.
+    /// Starts a master, which may write to `ledger`. `found` is the record that the ledger held, if it held one.
     pub fn take_over(
         config: MasterConfig,
         found: Option<Record>,
@@ -140,10 +157,10 @@ impl Master {
             workers: BTreeMap::new(),
             nodes: BTreeMap::new(),
             relays: Vec::new(),
-            shares: Shares::default(),
-            pursuit: None,
+            relay_rates: RelayRates::default(),
+            delivery: None,
             goals_set: 0,
-            desertion: Desertion::default(),
+            outage: TotalOutage::default(),
             accounts: Accounts::default(),
             gathering_until: Some(now + GATHER_FOR),
             deferred: Vec::new(),
@@ -151,13 +168,13 @@ impl Master {
             deposed: false,
             has_news: true,
             decided_at: now,
-            speak_at: now,
+            heartbeat_at: now,
         };
-        master.seat_members(now);
+        master.update_slots(now);
         Ok(master)
     }
 
-    /// On failure the master falls silent for good, so nobody hears of what was not saved.
+    /// Saves the record. On failure the master falls silent for good, so nobody hears of what was not saved.
     fn save(&mut self, out: &mut Outbox) -> bool {
         if let (false, Err(cause)) = (self.deposed, self.ledger.save(&self.record)) {
             self.deposed = true;
@@ -166,13 +183,21 @@ impl Master {
         !self.deposed
     }
 
-    fn order(&self, link: LinkId, order: Order, out: &mut Outbox) -> u64 {
-        if self.deposed { 0 } else { out.send(link, &FromMaster { term: self.record.term, order }) }
+    /// Sends an order in this master's term. Those to workers cross the shared link, and are counted.
+    fn order(&mut self, link: LinkId, order: Order, out: &mut Outbox) {
+        if self.deposed {
+            return;
+        }
+        let bytes = out.send(link, &FromMaster { term: self.record.term, order });
+        if let Some(Peer::Worker(_)) = self.peers.get(&link) {
+            self.accounts.control_bytes += bytes;
+        }
     }
 
-    /// Orders to workers cross the shared link too, and are counted.
-    fn order_worker(&mut self, link: LinkId, order: Order, out: &mut Outbox) {
-        self.accounts.control_bytes += self.order(link, order, out);
+    fn send_orders(&mut self, orders: impl IntoIterator<Item = (LinkId, Order)>, out: &mut Outbox) {
+        for (link, order) in orders {
+            self.order(link, order, out);
+        }
     }
 
     fn members(&self) -> impl Iterator<Item = (&String, &WorkerSlot)> + Clone {
@@ -182,24 +207,19 @@ impl Master {
     fn decide(&mut self, now: Time, out: &mut Outbox) {
         // A master that was itself paused must not blame the silence on everybody else.
         if now > self.decided_at + peers::SILENT_AFTER {
-            self.forgive_silence(now);
+            self.discount_own_pause(now);
         } else {
             self.count_silence(now, now.saturating_sub(self.decided_at));
         }
         (self.decided_at, self.has_news) = (now, false);
         self.watch_peers(now, out);
-        if self
-            .gathering_until
-            .is_some_and(|until| now >= until || self.members().all(|(_, slot)| slot.report.is_some()))
-        {
-            self.gathering_until = None;
-            self.campaign_if_followed(now, out);
-            for (link, request) in std::mem::take(&mut self.deferred) {
-                self.hear_stranger(now, link, request, out);
-            }
-        }
+        let all_have_reported = self.members().all(|(_, slot)| slot.report.is_some());
+        self.gathering_until.take_if(|until| now >= *until || all_have_reported);
         if self.gathering_until.is_none() {
             self.campaign_if_followed(now, out);
+            for (link, request) in std::mem::take(&mut self.deferred) {
+                self.on_first_message(now, link, request, out);
+            }
             self.count_votes(now, out);
             self.evict(now, out);
             if !self.is_superseded() {
@@ -208,9 +228,9 @@ impl Master {
             self.confirm_changes(now, out);
         }
         self.announce_standing(now, out);
-        if now >= self.speak_at {
-            self.speak_at = now + SPEAK_EVERY;
-            self.reassure(now, out);
+        if now >= self.heartbeat_at {
+            self.heartbeat_at = now + HEARTBEAT_EVERY;
+            self.send_heartbeats(now, out);
         }
     }
 
@@ -220,13 +240,13 @@ impl Master {
         self.repeat_after_setback(now, out);
         self.propose_if_ready(now);
         self.choose_goal(out);
-        self.begin_again_if_deserted(now, out);
+        self.restart_delivery_in_outage(now, out);
         self.consider_repeating(now, out);
-        self.shares.weigh(now);
+        self.relay_rates.weigh(now);
         self.welcome_newcomers(now, out);
-        self.brief_nodes(out);
+        self.update_senders_and_relays(out);
         self.drive_stream(now, out);
-        self.brief_workers(out);
+        self.update_workers(out);
         self.catch_workers_up(out);
         self.poll_workers(now, out);
     }
@@ -239,11 +259,13 @@ impl Machine for Master {
         }
         self.has_news = true;
         match (message::decode(&body), self.peers.get(&link)) {
-            (Ok(message), None) => self.hear_stranger(now, link, message, out),
-            (Ok(message), Some(Peer::Worker(name))) => self.hear_worker(now, &name.clone(), message, out),
-            (Ok(message), Some(Peer::Node)) => self.hear_node(now, link, message, out),
+            (Ok(message), None) => self.on_first_message(now, link, message, out),
+            (Ok(message), Some(Peer::Worker(name))) => {
+                self.on_worker_message(now, &name.clone(), message, out)
+            }
+            (Ok(message), Some(Peer::Node)) => self.on_node_message(now, link, message, out),
             (Ok(_), Some(Peer::Challenger(applicant))) => self.spare_from_eviction(&applicant.name.clone()),
-            (Err(error), _) => self.turn_away_garbage(now, link, error, out),
+            (Err(error), _) => self.on_undecodable(now, link, error, out),
         }
     }
 

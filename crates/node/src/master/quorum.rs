@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use reshuffle_wire::control::JobState;
 
-use super::peers::WorkerSlot;
+use super::peers::{VotingRights, WorkerSlot};
 
 #[derive(Default)]
 pub struct Electorate {
@@ -15,13 +15,6 @@ pub struct Electorate {
     /// The voters that no operator has removed. An eviction does not excuse one: it may be what knows of
     /// another master.
     required: BTreeSet<String>,
-}
-
-/// A worker's place in the [`Electorate`], kept in its slot so that counting needs no names.
-#[derive(Clone, Copy, Default)]
-pub struct Franchise {
-    is_voter: bool,
-    is_required: bool,
 }
 
 impl Electorate {
@@ -35,8 +28,8 @@ impl Electorate {
         Self { voters, required }
     }
 
-    pub fn franchise(&self, name: &str) -> Franchise {
-        Franchise { is_voter: self.voters.contains(name), is_required: self.required.contains(name) }
+    pub fn rights(&self, name: &str) -> VotingRights {
+        VotingRights { is_voter: self.voters.contains(name), is_required: self.required.contains(name) }
     }
 
     pub fn voters(&self) -> &BTreeSet<String> {
@@ -48,12 +41,11 @@ impl Electorate {
     }
 
     pub fn is_majority<'a>(&self, workers: impl Iterator<Item = &'a WorkerSlot>) -> bool {
-        workers.filter(|slot| slot.franchise.is_voter && slot.votes.is_caught_up).count() * 2
-            > self.voters.len()
+        workers.filter(|slot| slot.rights.is_voter && slot.votes.is_caught_up).count() * 2 > self.voters.len()
     }
 
     pub fn is_quorum<'a>(&self, workers: impl Iterator<Item = &'a WorkerSlot> + Clone) -> bool {
         self.is_majority(workers.clone())
-            || workers.filter(|slot| slot.franchise.is_required).count() == self.required.len()
+            || workers.filter(|slot| slot.rights.is_required).count() == self.required.len()
     }
 }

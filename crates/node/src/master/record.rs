@@ -7,7 +7,6 @@ use reshuffle_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::door::difference;
 use crate::{Exit, Time};
 
 /// The record's file is rewritten whole at every release.
@@ -85,5 +84,14 @@ impl Record {
             link: self.link.clone(),
             corpus: self.corpus.clone(),
         }
+    }
+}
+
+/// How a job that was found differs from the one that is wanted.
+pub fn difference(found: &JobSpec, wanted: &JobSpec) -> String {
+    if found.corpus != wanted.corpus {
+        "its corpus is another, or has changed, or has other --format or --exclude".into()
+    } else {
+        format!("it has --seed {} --scheme {} --spare {}", found.seed, found.scheme, found.spare)
     }
 }

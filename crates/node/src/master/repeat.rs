@@ -20,18 +20,21 @@ const GATHER_FOR: Duration = ms(1000);
 const MAX_REPEATS: u32 = 3;
 
 impl Master {
+    /// How many workers make a second stream cheaper than their fetches.
     fn many(&self) -> usize {
         (self.record.state.roster.members.count() as usize / 8).max(3)
     }
 
+    /// Sends the stream again if trainers that went back made many workers give it up.
     /// Only once trainers have moved on is there room for what they pushed out.
     pub(super) fn repeat_after_setback(&mut self, now: Time, out: &mut Outbox) {
-        let (Some(goal), Some(pursuit)) = (self.goal(), &self.pursuit) else { return };
+        let (Some(goal), Some(delivery)) = (self.goal(), &self.delivery) else { return };
         let is_set_back =
             |slot: &WorkerSlot| slot.progress(goal.id).is_some_and(|progress| progress.set_back);
         let set_back = self.members().filter(|(_, slot)| is_set_back(slot)).count();
-        let has_moved_on = |slot: &WorkerSlot| !slot.is_live(now) || self.ask_of(slot) == Some(goal.epoch);
-        let repeats = pursuit.repeats;
+        let has_moved_on =
+            |slot: &WorkerSlot| !slot.is_live(now) || self.requested_epoch(slot) == Some(goal.epoch);
+        let repeats = delivery.repeats;
         if set_back >= self.many()
             && repeats < MAX_REPEATS
             && self.members().all(|(_, slot)| has_moved_on(slot))
@@ -39,41 +42,43 @@ impl Master {
             let line =
                 format!("trainers went back on {set_back} workers; sending again what that pushed out");
             self.record.note_as(EventKind::Recovery, now, line);
-            self.pursue(Some((goal.epoch, goal.stream)), repeats + 1, out);
+            self.start_delivery(Some((goal.epoch, goal.stream)), repeats + 1, out);
         }
     }
 
+    /// Decides between a second stream and fetches, for workers that missed much of the first.
     pub(super) fn consider_repeating(&mut self, now: Time, out: &mut Outbox) {
         let Some(goal) = self.goal() else { return };
-        let waiting = self.members().filter(|(_, slot)| slot.awaits_verdict(goal.id)).count();
+        let waiting = self.members().filter(|(_, slot)| slot.awaits_repeat_decision(goal.id)).count();
         let is_open =
             |slot: &WorkerSlot| !slot.is_ready(goal.id) && slot.told.fetch_the_rest != Some(goal.id);
         let open = self.members().filter(|(_, slot)| is_open(slot)).count();
         let many = self.many();
 
-        let Some(pursuit) = &mut self.pursuit else { return };
-        pursuit.missed_since = (waiting > 0).then(|| pursuit.missed_since.unwrap_or(now));
-        let Some(since) = pursuit.missed_since else { return };
-        let (repeats, may_repeat) = (pursuit.repeats, pursuit.repeats < MAX_REPEATS && open >= many);
+        let Some(delivery) = &mut self.delivery else { return };
+        delivery.missed_since = (waiting > 0).then(|| delivery.missed_since.unwrap_or(now));
+        let Some(since) = delivery.missed_since else { return };
+        let (repeats, may_repeat) = (delivery.repeats, delivery.repeats < MAX_REPEATS && open >= many);
         if may_repeat && waiting >= many {
             self.record
                 .note(now, format!("{waiting} or more workers missed much of the stream; sending it again"));
-            self.pursue(Some((goal.epoch, goal.stream)), repeats + 1, out);
+            self.start_delivery(Some((goal.epoch, goal.stream)), repeats + 1, out);
         } else if !may_repeat || now >= since + GATHER_FOR {
             let mut links = Vec::new();
-            for slot in self.workers.values_mut().filter(|slot| slot.awaits_verdict(goal.id)) {
+            for slot in self.workers.values_mut().filter(|slot| slot.awaits_repeat_decision(goal.id)) {
                 slot.told.fetch_the_rest = Some(goal.id);
                 links.extend(slot.link);
             }
-            links
-                .into_iter()
-                .for_each(|link| self.order_worker(link, Order::FetchTheRest { goal: goal.id }, out));
+            tracing::debug!(workers = links.len(), "too few missed the stream to send it again");
+            for link in links {
+                self.order(link, Order::FetchTheRest { goal: goal.id }, out);
+            }
         }
     }
 }
 
 impl WorkerSlot {
-    fn awaits_verdict(&self, goal: GoalId) -> bool {
+    fn awaits_repeat_decision(&self, goal: GoalId) -> bool {
         self.progress(goal).is_some_and(|progress| progress.missed_much)
             && self.told.fetch_the_rest != Some(goal)
     }

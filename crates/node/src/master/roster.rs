@@ -16,15 +16,16 @@ const REMEMBERED_REMOVALS: usize = 1024;
 const REMEMBERED_NAMES_BYTES: usize = 64 << 10;
 const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
 
-/// One that is made, though its operator is not yet told so.
-pub struct Change {
+/// A change of the roster that is made, but whose operator has no answer yet.
+pub struct PendingChange {
     pub made_at: Time,
     pub added: Vec<String>,
 }
 
 impl Master {
+    /// Changes the roster as an operator asks, or says why not.
     /// Asking for what is already so succeeds, so that a request can be repeated.
-    pub(super) fn obey_operator(
+    pub(super) fn change_members(
         &mut self,
         now: Time,
         add: &[String],
@@ -84,10 +85,11 @@ impl Master {
                 self.record.note_as(EventKind::Membership, now, format!("{by} {verb} {}", some_of(names)));
             }
         }
-        self.seat_members(now);
+        self.update_slots(now);
         self.save(out);
     }
 
+    /// Answers operators whose changes the workers have heard of.
     /// A lost record is restored from a quorum of the workers, so a change is safe only once a quorum knows.
     /// And a worker that was added back turns its trainers away until it knows.
     pub(super) fn confirm_changes(&mut self, now: Time, out: &mut Outbox) {
@@ -100,7 +102,7 @@ impl Master {
         let is_safe = self.electorate.is_quorum(self.workers.values().filter(|slot| knows(slot)));
         let is_unaware =
             |name: &String| self.workers.get(name).is_some_and(|slot| slot.report.is_some() && !knows(slot));
-        let is_done = |change: &Change| {
+        let is_done = |change: &PendingChange| {
             now >= change.made_at + CONFIRM_WITHIN || is_safe && !change.added.iter().any(is_unaware)
         };
         let done = self.unconfirmed.iter().filter(|(_, change)| is_done(change));
@@ -111,7 +113,7 @@ impl Master {
     }
 
     /// Brings the slots in line with the roster.
-    pub(super) fn seat_members(&mut self, now: Time) {
+    pub(super) fn update_slots(&mut self, now: Time) {
         let members = &self.record.state.roster.members;
         for name in members.names() {
             self.workers.entry(name.clone()).or_insert_with(|| WorkerSlot::new(now));
@@ -121,15 +123,17 @@ impl Master {
             slot.index.is_some() || slot.link.is_some()
         });
         // Needs are addressed by place in the roster, so none of the old goal's may be passed on.
-        self.nodes.values_mut().for_each(|node| node.told.directive = None);
-        self.count_the_voters();
+        for node in self.nodes.values_mut() {
+            node.told.directive = None;
+        }
+        self.update_electorate();
     }
 
     /// Brings the electorate in line with the release and the roster.
-    pub(super) fn count_the_voters(&mut self) {
+    pub(super) fn update_electorate(&mut self) {
         self.electorate = Electorate::of(&self.record.state);
         for (name, slot) in &mut self.workers {
-            slot.franchise = self.electorate.franchise(name);
+            slot.rights = self.electorate.rights(name);
         }
     }
 }

@@ -18,17 +18,18 @@ use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
 const STRAGGLING_AFTER: Duration = ms(500);
 
 impl Master {
-    pub(super) fn send_status(&self, now: Time, link: LinkId, out: &mut Outbox) {
+    pub(super) fn send_status(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
         self.order(link, Order::Status(Box::new(self.status(now))), out);
     }
 
     pub(super) fn status(&self, now: Time) -> Status {
         let mut status = self.record.status();
         status.leads = self.election.is_won() && self.hears_quorum(now);
-        let (goal, pursuit) = (self.goal(), self.pursuit.as_ref());
+        let (goal, delivery) = (self.goal(), self.delivery.as_ref());
         status.next = Some(NextEpoch {
             epoch: goal.map(|goal| goal.epoch),
-            sent: pursuit.map_or(0.0, |pursuit| pursuit.over_at.map_or(pursuit.sweep.share_sent(), |_| 1.0)),
+            sent: delivery
+                .map_or(0.0, |delivery| delivery.over_at.map_or(delivery.segments.share_sent(), |_| 1.0)),
             link_bytes: self
                 .accounts
                 .total(self.record.state.serial() + 1)
@@ -50,7 +51,7 @@ impl Master {
                 name: name.clone(),
                 member: slot.index.is_some(),
                 presence: slot.presence(now),
-                asking: self.ask_of(slot),
+                asking: self.requested_epoch(slot),
                 ready: goal.is_some_and(|goal| slot.is_ready(goal.id)),
                 held_samples: progress.map_or(0, |progress| progress.held_samples),
                 slice_samples: progress.map_or(0, |progress| progress.slice_samples),
@@ -69,11 +70,11 @@ impl Master {
     }
 
     fn is_straggling(&self, now: Time, slot: &WorkerSlot) -> bool {
-        let is_behind = self.pursuit.as_ref().is_some_and(|pursuit| {
-            let since = pursuit
+        let is_behind = self.delivery.as_ref().is_some_and(|delivery| {
+            let since = delivery
                 .over_at
-                .or(pursuit.lagging_since.filter(|_| slot.horizon(pursuit.goal.id) < SEGMENTS));
-            since.is_some_and(|since| now >= since + STRAGGLING_AFTER) && !slot.is_ready(pursuit.goal.id)
+                .or(delivery.lagging_since.filter(|_| slot.horizon(delivery.goal.id) < SEGMENTS));
+            since.is_some_and(|since| now >= since + STRAGGLING_AFTER) && !slot.is_ready(delivery.goal.id)
         });
         is_behind || !slot.is_live(now) || slot.report.as_ref().is_some_and(|report| report.problem.is_some())
     }
@@ -127,42 +128,41 @@ impl Master {
         };
         name("to be heard from", &|slot| !slot.is_live(now));
         if let Some(goal) = goal {
-            let has_asked = |slot: &WorkerSlot| self.ask_of(slot) == Some(goal.epoch);
+            let has_asked = |slot: &WorkerSlot| self.requested_epoch(slot) == Some(goal.epoch);
             name(&format!("to ask for epoch {}", goal.epoch), &|slot| slot.is_live(now) && !has_asked(slot));
             name("to get their slices", &|slot| {
                 slot.is_live(now) && has_asked(slot) && !slot.is_ready(goal.id)
             });
         } else {
-            name("to ask for an epoch", &|slot| slot.is_live(now) && self.ask_of(slot).is_none());
+            name("to ask for an epoch", &|slot| slot.is_live(now) && self.requested_epoch(slot).is_none());
         }
         reasons.join("; ")
     }
 
     /// Keeps every link from timing out, and tells waiting trainers whom they wait for.
-    pub(super) fn reassure(&mut self, now: Time, out: &mut Outbox) {
+    pub(super) fn send_heartbeats(&mut self, now: Time, out: &mut Outbox) {
         let (waiting_for, mut orders) = (clipped(self.waiting_for(now)), Vec::new());
         let is_superseded = self.is_superseded();
         for slot in self.workers.values_mut() {
             let (Some(link), told) = (slot.link, &mut slot.told) else { continue };
             let is_curious =
                 told.welcome && !is_superseded && slot.report.as_ref().is_some_and(|report| report.curious);
-            told.reassured = !told.reassured;
+            told.is_heartbeat_due = !told.is_heartbeat_due;
             if is_curious
                 && told.waiting_for != waiting_for
-                && (told.reassured || told.waiting_for.is_empty())
+                && (told.is_heartbeat_due || told.waiting_for.is_empty())
             {
                 told.waiting_for.clone_from(&waiting_for);
                 orders.push((link, Order::WaitingFor(waiting_for.clone())));
-            } else if told.reassured {
+            } else if told.is_heartbeat_due {
                 orders.push((link, Order::Alive));
             }
             if !is_curious {
                 told.waiting_for.clear();
             }
         }
-        orders.into_iter().for_each(|(link, order)| self.order_worker(link, order, out));
-        for (&link, _) in self.peers.iter().filter(|(_, peer)| !matches!(peer, Peer::Worker(_))) {
-            self.order(link, Order::Alive, out);
-        }
+        let others = self.peers.iter().filter(|(_, peer)| !matches!(peer, Peer::Worker(_)));
+        orders.extend(others.map(|(&link, _)| (link, Order::Alive)));
+        self.send_orders(orders, out);
     }
 }

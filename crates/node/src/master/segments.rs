@@ -11,7 +11,7 @@ const CHUNK_BYTES: u64 = 1 << 20;
 const MAX_CHUNK_SEGMENTS: u64 = 64;
 const CHUNKS_A_SENDER: usize = 24;
 
-pub struct Sweep {
+pub struct SegmentScheduler {
     chunk_segments: u32,
     next: u32,
     returned: Vec<Range<u32>>,
@@ -21,7 +21,7 @@ pub struct Sweep {
     finished: BTreeMap<LinkId, u32>,
 }
 
-impl Sweep {
+impl SegmentScheduler {
     /// `stream_bytes` need only be a rough guess.
     pub fn new(stream_bytes: u64) -> Self {
         let chunk_segments =
@@ -91,13 +91,13 @@ mod tests {
     /// The ticks that a stream takes if each sender needs so many for a chunk.
     fn ticks_for_stream(ticks_a_chunk: &[u32]) -> u32 {
         let senders: Vec<_> = (0..ticks_a_chunk.len() as u64).map(LinkId).collect();
-        let (mut sweep, mut ticks) = (Sweep::new(u64::MAX), 0);
-        while !sweep.is_over() {
+        let (mut scheduler, mut ticks) = (SegmentScheduler::new(u64::MAX), 0);
+        while !scheduler.is_over() {
             ticks += 1;
-            sweep.hand_out(&senders, SEGMENTS);
+            scheduler.hand_out(&senders, SEGMENTS);
             for (sender, _) in senders.iter().zip(ticks_a_chunk).filter(|(_, each)| ticks % **each == 0) {
-                if let Some(chunk) = sweep.out[sender].first().cloned() {
-                    sweep.sent(*sender, chunk);
+                if let Some(chunk) = scheduler.out[sender].first().cloned() {
+                    scheduler.sent(*sender, chunk);
                 }
             }
         }
@@ -119,16 +119,16 @@ mod tests {
 
     #[test]
     fn a_dead_senders_segments_go_to_the_others_and_none_passes_the_horizon() {
-        let (a, b, mut sweep) = (LinkId(1), LinkId(2), Sweep::new(0));
-        assert_eq!(sweep.hand_out(&[a, b], 100), [(a, 0..64), (b, 64..100)]);
-        sweep.take_back(a);
-        sweep.sent(a, 0..64);
-        assert_eq!(sweep.hand_out(&[b], 100), [(b, 0..64)]);
-        let rest = sweep.hand_out(&[b], SEGMENTS).into_iter().map(|(_, chunk)| chunk);
+        let (a, b, mut scheduler) = (LinkId(1), LinkId(2), SegmentScheduler::new(0));
+        assert_eq!(scheduler.hand_out(&[a, b], 100), [(a, 0..64), (b, 64..100)]);
+        scheduler.take_back(a);
+        scheduler.sent(a, 0..64);
+        assert_eq!(scheduler.hand_out(&[b], 100), [(b, 0..64)]);
+        let rest = scheduler.hand_out(&[b], SEGMENTS).into_iter().map(|(_, chunk)| chunk);
         for chunk in rest.chain([0..64, 64..100]) {
-            assert!(!sweep.is_over());
-            sweep.sent(b, chunk);
+            assert!(!scheduler.is_over());
+            scheduler.sent(b, chunk);
         }
-        assert!(sweep.is_over());
+        assert!(scheduler.is_over());
     }
 }

@@ -12,21 +12,21 @@ const OTHERWISE: f64 = 1.01;
 const LEAST_WEIGHT: f64 = 0.125;
 
 #[derive(Default)]
-pub struct Shares {
-    relays: BTreeMap<LinkId, Claim>,
+pub struct RelayRates {
+    relays: BTreeMap<LinkId, Weight>,
     weigh_at: Time,
 }
 
-struct Claim {
+struct Weight {
     /// The greatest is 1.
     weight: f64,
     /// Since the last weighing.
     was_hindered: bool,
 }
 
-impl Shares {
+impl RelayRates {
     pub fn join(&mut self, relay: LinkId) {
-        self.relays.insert(relay, Claim { weight: 1.0, was_hindered: false });
+        self.relays.insert(relay, Weight { weight: 1.0, was_hindered: false });
     }
 
     pub fn leave(&mut self, relay: LinkId) {
@@ -34,9 +34,12 @@ impl Shares {
     }
 
     pub fn hindered(&mut self, relay: LinkId) {
-        self.relays.entry(relay).and_modify(|claim| claim.was_hindered = true);
+        if let Some(claim) = self.relays.get_mut(&relay) {
+            claim.was_hindered = true;
+        }
     }
 
+    /// Moves rate away from the relays that were hindered since the last call.
     /// If all are hindered the cause lies elsewhere, and the shares stay as they are.
     pub fn weigh(&mut self, now: Time) {
         if now < self.weigh_at {
@@ -48,12 +51,15 @@ impl Shares {
             claim.weight = (claim.weight * factor).min(1.0);
         }
         let greatest = self.relays.values().map(|claim| claim.weight).fold(0.0, f64::max);
-        self.relays.values_mut().for_each(|claim| claim.weight = (claim.weight / greatest).max(LEAST_WEIGHT));
+        for claim in self.relays.values_mut() {
+            claim.weight = (claim.weight / greatest).max(LEAST_WEIGHT);
+        }
     }
 
+    /// The relay's part of the cap.
     /// Together they are never more than the cap.
     pub fn of(&self, relay: LinkId, cap: u64) -> u64 {
-        let parts = |claim: &Claim| (claim.weight * 1024.0) as u128;
+        let parts = |claim: &Weight| (claim.weight * 1024.0) as u128;
         let all: u128 = self.relays.values().map(parts).sum();
         self.relays.get(&relay).map_or(0, |claim| (u128::from(cap) * parts(claim) / all) as u64)
     }
@@ -66,7 +72,7 @@ mod tests {
     const CAP: u64 = 4000;
 
     /// Relays that can pass on so much each. Returns what they carry, on average, after ten seconds.
-    fn carried(shares: &mut Shares, abilities: [u64; 4]) -> u64 {
+    fn carried(shares: &mut RelayRates, abilities: [u64; 4]) -> u64 {
         let step = |_| {
             let given = [0, 1, 2, 3].map(|relay| shares.of(LinkId(relay), CAP));
             assert!(given.iter().sum::<u64>() <= CAP);
@@ -80,7 +86,7 @@ mod tests {
 
     #[test]
     fn the_link_stays_full_as_the_relays_speeds_change() {
-        let mut shares = Shares::default();
+        let mut shares = RelayRates::default();
         (0..4).for_each(|relay| shares.join(LinkId(relay)));
         for abilities in [[300, 1500, 1500, 1500], [1600, 800, 900, 1100], [1000, 2000, 500, 1000]] {
             assert!(carried(&mut shares, abilities) >= CAP * 98 / 100, "{abilities:?}");
@@ -89,7 +95,7 @@ mod tests {
 
     #[test]
     fn slow_workers_leave_the_shares_equal() {
-        let mut shares = Shares::default();
+        let mut shares = RelayRates::default();
         (0..4).for_each(|relay| shares.join(LinkId(relay)));
         carried(&mut shares, [0; 4]);
         assert_eq!([0, 1, 2, 3].map(|relay| shares.of(LinkId(relay), CAP)), [1000; 4]);

@@ -1,0 +1,77 @@
+//! Giving a worker its slot. If another process holds the name, it decides whether the newcomer is a
+//! restart or a mistake.
+
+use std::time::Duration;
+
+use reshuffle_wire::{control::Order, status::EventKind};
+
+use super::{
+    Master,
+    peers::{Applicant, NODE_GONE_AFTER, Peer, Told, Votes, WorkerSlot},
+};
+use crate::{LinkId, Outbox, Time};
+
+impl Master {
+    /// Admits the worker, unless another process holds its name: then that one is asked to show that it lives.
+    pub(super) fn admit_or_challenge(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        applicant: Applicant,
+        out: &mut Outbox,
+    ) {
+        let slot = self.workers.get(&applicant.name);
+        let holder = slot.filter(|slot| slot.incarnation != Some(applicant.incarnation));
+        if let Some(holder) = holder.and_then(|holder| holder.link) {
+            self.order(holder, Order::RollCall { number: link.0 }, out);
+            self.spare_from_eviction(&applicant.name);
+            self.peers.insert(link, Peer::Challenger(Box::new(applicant)));
+        } else {
+            self.admit(now, link, applicant, out);
+        }
+    }
+
+    fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
+        let Applicant { name, incarnation, disk_bytes, is_caught_up } = applicant;
+        if let Some(old) = self.workers.get(&name).and_then(|slot| slot.link) {
+            self.hang_up(now, old, out);
+        }
+        let slot = self.workers.entry(name.clone()).or_insert_with(|| WorkerSlot::new(now));
+        if slot.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
+            self.record.note_as(EventKind::Recovery, now, format!("worker {name} restarted"));
+        }
+        (slot.link, slot.disk_bytes, slot.heard_at) = (Some(link), disk_bytes, now);
+        (slot.told, slot.votes) = (Told::nothing(now), Votes::new(is_caught_up));
+        (slot.rights, slot.silence) = (self.electorate.rights(&name), Duration::ZERO);
+        let rivals =
+            self.peers.iter().filter(|(_, peer)| matches!(peer, Peer::Challenger(it) if it.name == name));
+        for number in rivals.map(|(rival, _)| rival.0).collect::<Vec<_>>() {
+            self.order(link, Order::RollCall { number }, out);
+        }
+        self.peers.insert(link, Peer::Worker(name));
+    }
+
+    /// Refuses the second of two processes with one name.
+    /// The first has answered since the second came. Heartbeats would not prove that it lives, as a dead
+    /// process's can arrive late.
+    pub(super) fn refuse_challenger(&mut self, now: Time, link: LinkId, name: &str, out: &mut Outbox) {
+        if matches!(self.peers.get(&link), Some(Peer::Challenger(applicant)) if applicant.name == name) {
+            let line = format!("a worker named {name} is already running; give this one another --name");
+            self.answer_and_close(now, link, Order::Refused(line), out);
+        }
+    }
+
+    /// Admits challengers whose namesake is gone or has fallen silent.
+    pub(super) fn admit_challengers(&mut self, now: Time, out: &mut Outbox) {
+        let challengers = self.peers.iter().filter(|(_, peer)| matches!(peer, Peer::Challenger(_)));
+        for link in challengers.map(|(&link, _)| link).collect::<Vec<_>>() {
+            let Some(Peer::Challenger(applicant)) = self.peers.get(&link) else { continue };
+            let holder = self.workers.get(&applicant.name).filter(|slot| slot.link.is_some());
+            if holder.is_none_or(|holder| now >= holder.heard_at + NODE_GONE_AFTER)
+                && let Some(Peer::Challenger(applicant)) = self.peers.remove(&link)
+            {
+                self.admit(now, link, *applicant, out);
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Sending each node what has changed since it was last told. Its [`Told`] records what that was.
+
+use std::time::Duration;
+
+use reshuffle_wire::control::{Charge, Directive, Order, RelayAddress, Release};
+
+use super::{
+    Master,
+    peers::{NodeKind, Told},
+};
+use crate::{LinkId, Outbox, Time, machine::ms};
+
+/// How long a master with no quorum holds a welcome back.
+const HOLD_WELCOME_FOR: Duration = ms(2000);
+
+impl Master {
+    /// Every node's link, with what it has carried.
+    pub(super) fn links_told(&mut self) -> impl Iterator<Item = (LinkId, &mut Told)> {
+        let workers = self.workers.values_mut().filter_map(|slot| Some((slot.link?, &mut slot.told)));
+        workers.chain(self.nodes.iter_mut().map(|(&link, node)| (link, &mut node.told)))
+    }
+
+    /// Sends the job's settings to nodes that have had no order yet.
+    /// Without a quorum this master may be out of date, so a newcomer is first given time to find a better.
+    pub(super) fn welcome_newcomers(&mut self, now: Time, out: &mut Outbox) {
+        let (has_quorum, mut links) = (self.hears_quorum(now), Vec::new());
+        for (link, told) in self.links_told() {
+            if !told.welcome && (has_quorum || now >= told.hello_at + HOLD_WELCOME_FOR) {
+                told.welcome = true;
+                links.push(link);
+            }
+        }
+        for link in links {
+            let spec = Box::new(self.record.state.spec.clone());
+            self.order(link, Order::Welcome { spec, link: self.record.link.clone() }, out);
+        }
+    }
+
+    /// Tells nodes when this master loses its quorum, and when it has one again.
+    /// Nodes look for another master for as long as this one says that it lacks a quorum.
+    pub(super) fn announce_standing(&mut self, now: Time, out: &mut Outbox) {
+        let (standing, mut links) = (self.standing(now), Vec::new());
+        let standing_without_quorum = (!standing.has_quorum).then_some(standing);
+        for (link, told) in self.links_told() {
+            if std::mem::replace(&mut told.standing_without_quorum, standing_without_quorum)
+                != standing_without_quorum
+            {
+                links.push(link);
+            }
+        }
+        for link in links {
+            self.order(link, Order::Standing(standing), out);
+        }
+    }
+
+    /// Sends relays their rates, and senders the goal, the relays and the workers' needs.
+    pub(super) fn update_senders_and_relays(&mut self, out: &mut Outbox) {
+        let listed = self.nodes.values().filter_map(|node| match &node.kind {
+            NodeKind::Relay { address } => {
+                Some(RelayAddress { address: address.clone(), incarnation: node.incarnation })
+            }
+            NodeKind::Sender(_) => None,
+        });
+        self.relays = listed.collect();
+        let (goal, state, mut orders) = (self.goal(), &self.record.state, Vec::new());
+        let (serial, epoch) = (state.serial() + 1, goal.map(|goal| goal.epoch));
+        let (workers, relays) = (state.roster.members.count(), self.relays.len() as u32);
+        for (&link, node) in self.nodes.iter_mut().filter(|(_, node)| node.told.welcome) {
+            let (told, is_sender) = (&mut node.told, matches!(node.kind, NodeKind::Sender(_)));
+            if is_sender {
+                orders.extend(news_of_relays(told, &self.relays).map(|order| (link, order)));
+            }
+            let bits_per_second = self.record.link.bits_per_second.map(|cap| self.relay_rates.of(link, cap));
+            let charge = Charge { bits_per_second, serial, epoch, workers, relays };
+            if !is_sender && told.charge.replace(charge) != Some(charge) {
+                orders.push((link, Order::Charge(charge)));
+            }
+            if let Some(goal) = goal.filter(|goal| is_sender && !told.has_goal(goal.id)) {
+                told.directive = Some((state.roster.version, state.serial(), Some(goal.id)));
+                orders.push((link, Order::Pursue { goal, members: state.roster.members.clone(), serial }));
+                let map = self.workers.values().filter_map(|slot| slot.index.zip(slot.needs.clone()));
+                orders.extend(map.map(|(worker, needs)| (link, Order::Map { worker, needs })));
+            }
+        }
+        // Relays first, so that none of a jump's bytes counts as abandoned.
+        orders.sort_by_key(|(link, _)| matches!(self.nodes[link].kind, NodeKind::Sender(_)));
+        self.send_orders(orders, out);
+    }
+
+    /// Sends workers the relays, the roster, the release, the goal, and the end of the stream.
+    pub(super) fn update_workers(&mut self, out: &mut Outbox) {
+        let goal = self.goal();
+        let over = goal.filter(|_| self.delivery.as_ref().is_some_and(|delivery| delivery.over_at.is_some()));
+        let (state, mut orders) = (&self.record.state, Vec::new());
+        let directive = (state.roster.version, state.serial(), goal.map(|goal| goal.id));
+        for slot in self.workers.values_mut() {
+            let Some(link) = slot.link.filter(|_| slot.told.welcome) else { continue };
+            orders.extend(news_of_relays(&mut slot.told, &self.relays).map(|order| (link, order)));
+            let told = slot.told.directive.replace(directive);
+            if told != Some(directive) {
+                let roster = told.is_none_or(|told| told.0 != directive.0).then(|| state.roster.clone());
+                let release =
+                    state.release.as_ref().filter(|_| told.is_none_or(|told| told.1 != directive.1));
+                let release = release.map(|Release { serial, epoch, members }| {
+                    (*serial, *epoch, (*members != state.roster.members).then(|| members.clone()))
+                });
+                orders.push((link, Order::Direct(Box::new(Directive { roster, release, goal }))));
+            }
+            if let Some(goal) =
+                over.filter(|goal| !slot.is_ready(goal.id) && slot.told.stream_over != Some(goal.id))
+            {
+                slot.told.stream_over = Some(goal.id);
+                orders.push((link, Order::StreamOver { goal: goal.id }));
+            }
+        }
+        self.send_orders(orders, out);
+    }
+}
+
+/// The list of relays, if it has changed. An empty list is no news at first.
+/// A new master's list is empty until the relays find it, and nodes would hang up on those that they still hear.
+fn news_of_relays(told: &mut Told, relays: &[RelayAddress]) -> Option<Order> {
+    (told.relays != relays).then(|| {
+        told.relays = relays.to_vec();
+        Order::Relays(relays.to_vec())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_hear_that_there_is_no_relay_only_from_a_master_that_had_listed_one() {
+        let (mut told, one) = (Told::default(), [RelayAddress { address: "r0".into(), incarnation: 1 }]);
+        let news = [&[][..], &one, &one, &[]].map(|relays| news_of_relays(&mut told, relays));
+        assert_eq!(news, [None, Some(Order::Relays(one.to_vec())), None, Some(Order::Relays(Vec::new()))]);
+    }
+}

@@ -1,0 +1,149 @@
+//! Taking in what connected nodes report, and noticing when they fall silent or leave.
+
+use std::time::Duration;
+
+use reshuffle_plan::Epoch;
+use reshuffle_wire::{
+    control::{Order, SenderReport, ToMaster},
+    status::EventKind,
+};
+
+use super::{
+    Master,
+    peers::{NODE_GONE_AFTER, NodeKind, Peer, Votes, WorkerSlot, clipped},
+};
+use crate::{LinkId, Outbox, Time};
+
+impl Master {
+    /// The epoch that a worker asks for.
+    /// An ask counts only if the worker made it knowing the present release and roster.
+    pub(super) fn requested_epoch(&self, slot: &WorkerSlot) -> Option<Epoch> {
+        let known = (self.record.state.serial(), self.record.state.roster.version);
+        slot.report.as_ref().filter(|report| (report.release_serial, report.roster_version) == known)?.asking
+    }
+
+    pub(super) fn on_worker_message(&mut self, now: Time, name: &str, message: ToMaster, out: &mut Outbox) {
+        let Some(slot) = self.workers.get_mut(name) else { return };
+        (slot.heard_at, slot.silence) = (now, Duration::ZERO);
+        if std::mem::take(&mut slot.noted_silent) {
+            self.record.note_as(EventKind::Recovery, now, format!("worker {name} is heard again"));
+        }
+        match message {
+            ToMaster::Worker(mut report) => {
+                report.problem = report.problem.map(clipped);
+                let last = slot.report.take().unwrap_or_default();
+                if (last.asking, last.release_serial) != (report.asking, report.release_serial) {
+                    slot.asked_at = now.saturating_sub(report.asked_ago);
+                }
+                if let Some(problem) = report.problem.as_ref().filter(|_| last.problem.is_none()) {
+                    self.record.note(now, format!("worker {name}: {problem}"));
+                }
+                let identity = report.store_identity;
+                if identity != 0 && slot.store_identity.replace(identity).is_some_and(|old| old != identity) {
+                    self.record.note(now, format!("worker {name} came back with another disk"));
+                }
+                slot.report = Some(report);
+            }
+            ToMaster::Vote { round } => slot.votes.answer(round),
+            ToMaster::Leaving { term } => self.observe_term(now, term),
+            ToMaster::Present { number } => self.refuse_challenger(now, LinkId(number), name, out),
+            ToMaster::Needs { goal, needs }
+                if self.delivery.as_ref().is_some_and(|delivery| delivery.goal.id == goal) =>
+            {
+                if let Some(worker) = slot.index {
+                    slot.needs = Some(needs.clone());
+                    let senders = self.nodes.iter().filter(|(_, node)| node.told.has_goal(goal));
+                    for link in senders.map(|(&link, _)| link).collect::<Vec<_>>() {
+                        self.order(link, Order::Map { worker, needs: needs.clone() }, out);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn on_node_message(&mut self, now: Time, link: LinkId, message: ToMaster, out: &mut Outbox) {
+        let Some(node) = self.nodes.get_mut(&link) else { return };
+        node.heard_at = now;
+        match (message, &mut node.kind) {
+            (ToMaster::Sender(report), NodeKind::Sender(last)) => {
+                let problem = report.problem.map(clipped);
+                if let Some(problem) = problem.as_ref().filter(|_| report.is_blocked && !last.is_blocked) {
+                    self.record.note(now, format!("sender {}: {problem}", node.name));
+                } else if last.is_blocked && !report.is_blocked {
+                    let line = format!("sender {} can read the corpus again", node.name);
+                    self.record.note_as(EventKind::Recovery, now, line);
+                }
+                *last = SenderReport { problem, ..report };
+            }
+            (ToMaster::Sent { goal, segments }, NodeKind::Sender(_)) => {
+                if let Some(delivery) = self.delivery.as_mut().filter(|delivery| delivery.goal.id == goal) {
+                    delivery.segments.sent(link, segments);
+                }
+            }
+            (ToMaster::Tallies(tallies), NodeKind::Relay { .. }) => {
+                // A new master may release before relays report, and be replaced before it saves again.
+                let was_missing = self.accounts.take_tallies(node.incarnation, tallies, &mut self.record);
+                if was_missing {
+                    self.save(out);
+                }
+            }
+            (ToMaster::Leaving { term }, _) => self.observe_term(now, term),
+            (ToMaster::Hindered, NodeKind::Relay { .. }) => self.relay_rates.hindered(link),
+            _ => {}
+        }
+    }
+
+    /// Drops senders and relays that have fallen silent, and notes workers that have.
+    pub(super) fn watch_peers(&mut self, now: Time, out: &mut Outbox) {
+        let gone = self.nodes.iter().filter(|(_, node)| now >= node.heard_at + NODE_GONE_AFTER);
+        for link in gone.map(|(&link, _)| link).collect::<Vec<_>>() {
+            self.hang_up(now, link, out);
+        }
+        for (name, slot) in &mut self.workers {
+            if slot.link.is_some() && !slot.noted_silent && now >= slot.heard_at + NODE_GONE_AFTER {
+                slot.noted_silent = true;
+                self.record.note(now, format!("worker {name} fell silent"));
+            }
+        }
+        self.admit_challengers(now, out);
+    }
+
+    /// Discounts the time for which this master stood still.
+    pub(super) fn discount_own_pause(&mut self, now: Time) {
+        for slot in self.workers.values_mut() {
+            slot.heard_at = (slot.heard_at + (now - self.decided_at)).min(now);
+        }
+        for node in self.nodes.values_mut() {
+            node.heard_at = now;
+        }
+    }
+
+    pub(super) fn hang_up(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
+        out.close(link);
+        self.forget(now, link);
+    }
+
+    /// Drops all that was known by way of this link.
+    pub(super) fn forget(&mut self, now: Time, link: LinkId) {
+        self.deferred.retain(|(asker, _)| *asker != link);
+        self.unconfirmed.remove(&link);
+        if let Some(Peer::Worker(name)) = self.peers.remove(&link) {
+            match self.workers.get_mut(&name) {
+                Some(slot) if slot.index.is_some() => {
+                    (slot.link, slot.report, slot.needs, slot.told, slot.noted_silent) = Default::default();
+                    slot.votes = Votes::default();
+                    self.record.note(now, format!("worker {name} disconnected"));
+                }
+                _ => drop(self.workers.remove(&name)),
+            }
+        }
+        if let Some(node) = self.nodes.remove(&link) {
+            self.record.note(now, format!("{} {} is gone", node.kind.role(), node.name));
+            self.relay_rates.leave(link);
+            if let Some(delivery) = &mut self.delivery {
+                delivery.segments.take_back(link);
+            }
+        }
+    }
+}
