@@ -8,7 +8,7 @@ use std::{
 
 use reshuffle_plan::SampleId;
 
-use crate::{key::printable, manifest::VERSION};
+use crate::key::printable;
 
 /// `name` is always the full, printable path or URL of a file or object.
 #[derive(Debug, thiserror::Error)]
@@ -40,9 +40,9 @@ pub enum CorpusError {
     #[error(
         "{} has version {} of its format, and this program reads version {}; install the version of \
          reshuffle that wrote it, or delete it to index the corpus again",
-        shown(path), found.escape_ascii(), VERSION.escape_ascii()
+        shown(path), found.escape_ascii(), ours.escape_ascii()
     )]
-    OtherVersion { path: PathBuf, found: u8 },
+    OtherVersion { path: PathBuf, found: u8, ours: u8 },
 
     /// The selections are given as flags.
     #[error(

@@ -31,7 +31,7 @@ impl Checkpoint {
         let mut reader = BufReader::new(&file);
         match read_version(&mut reader) {
             Some(VERSION) => {}
-            Some(found) => return Err(CorpusError::OtherVersion { path, found }),
+            Some(found) => return Err(CorpusError::OtherVersion { path, found, ours: VERSION }),
             None => {
                 let header = [&MAGIC[..], &[VERSION]].concat();
                 file.set_len(0)

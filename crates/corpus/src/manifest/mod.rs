@@ -53,7 +53,11 @@ impl Manifest {
         }
         let bad = |problem: &str| CorpusError::BadManifest { path: path.into(), problem: problem.into() };
         if magic != *MAGIC {
-            return Err(CorpusError::OtherVersion { path: path.into(), found: magic[version] });
+            return Err(CorpusError::OtherVersion {
+                path: path.into(),
+                found: magic[version],
+                ours: VERSION,
+            });
         }
         let summary = read_summary(&file).ok_or_else(|| bad("is damaged or cut short"))?;
         Ok(Self(Arc::new(Opened { path: path.into(), file, summary })))
