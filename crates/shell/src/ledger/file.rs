@@ -12,8 +12,8 @@ use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_node::master::{Ledger, Record};
 
 use super::{
+    double_buffer::{self, DoubleBuffer},
     format::{self, RecordError},
-    twins::{self, Twins},
 };
 
 const RECORD: &str = "job.json";
@@ -25,12 +25,12 @@ const OWN_FILES: [&str; 4] = [RECORD, NEXT_RECORD, DAMAGED_RECORD, ADDRESS];
 #[derive(Clone)]
 pub struct FileLedger {
     dir: PathBuf,
-    /// In the locked folder.
-    files: Arc<Twins>,
+    /// Holds the folder's lock.
+    files: Arc<DoubleBuffer>,
 }
 
 impl FileLedger {
-    /// Refuses, touching nothing, a folder that is in use or holds someone's files.
+    /// Locks the folder. Refuses one that is in use or holds someone else's files, and changes nothing in it.
     pub fn lock(dir: &Path) -> Result<Self, String> {
         let shown = dir.display();
         let is_ours = |entry: &DirEntry| OWN_FILES.iter().any(|own| entry.file_name() == *own);
@@ -45,10 +45,10 @@ impl FileLedger {
                 format!("cannot use {shown} as the master's folder: {error}; give --dir one you can write to")
             }
         })?;
-        Ok(Self { dir: dir.into(), files: Arc::new(Twins::new(locked_dir, RECORD, NEXT_RECORD)) })
+        Ok(Self { dir: dir.into(), files: Arc::new(DoubleBuffer::new(locked_dir, RECORD, NEXT_RECORD)) })
     }
 
-    /// A damaged record is set aside and counts as lost, since the workers can restore it.
+    /// Reads the record. A damaged one is set aside and counts as lost, since the workers can restore it.
     pub fn load(&self) -> io::Result<Option<Record>> {
         match Self::read(&self.dir) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -62,7 +62,7 @@ impl FileLedger {
     /// Reads the record without taking the lock. The error's kind is `InvalidData` if the record is damaged,
     /// and `Unsupported` if it has another version.
     pub fn read(dir: &Path) -> io::Result<Option<Record>> {
-        let text = match twins::read(&dir.join(RECORD)) {
+        let text = match double_buffer::read(&dir.join(RECORD)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
@@ -72,8 +72,8 @@ impl FileLedger {
         })
     }
 
-    /// Lets commands that are given the folder find its master.
-    /// Nobody can dial 0.0.0.0, so this machine's name stands in for it.
+    /// Writes the master's address in the folder, for commands that are given the folder. Nobody can dial
+    /// 0.0.0.0, so this machine's name stands in for it.
     pub fn post_address(&self, address: SocketAddr) -> io::Result<()> {
         let named = address.ip().is_unspecified().then(|| format!("{}:{}", host_name(), address.port()));
         let posted = named.unwrap_or_else(|| address.to_string());
@@ -83,7 +83,7 @@ impl FileLedger {
 
     pub fn posted_address(dir: &Path) -> Option<String> {
         let posted = fs::read_to_string(dir.join(ADDRESS)).ok()?;
-        // A machine's own name need not resolve, least of all in a container.
+        // Use loopback for this machine's own name, which need not resolve, least of all in a container.
         let own_port = posted.strip_prefix(&format!("{}:", host_name()));
         Some(own_port.map_or(posted.clone(), |port| format!("127.0.0.1:{port}")))
     }

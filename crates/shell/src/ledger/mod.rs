@@ -1,8 +1,8 @@
-//! Electing a master, and keeping its record.
+//! Where a master keeps the job record: in a locked file, or in etcd, which also elects among standbys.
 
+mod double_buffer;
 pub mod etcd;
 mod file;
 mod format;
-mod twins;
 
 pub use file::FileLedger;

@@ -1,4 +1,4 @@
-//! Standing by until the lead is free, and taking it.
+//! Stands by until no master leads, and then takes the lead.
 
 use std::{
     sync::Arc,
@@ -16,7 +16,7 @@ use super::{
     parts::{self, Parts},
 };
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+const RETRY_EVERY: Duration = Duration::from_millis(100);
 const MIRROR_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Candidate {
@@ -26,10 +26,19 @@ pub struct Candidate {
     folder: FileLedger,
     /// Nobody has been seen to lead since we did, so our copy of the record is the newest.
     led_last: bool,
+    /// Set while etcd has neither a leader nor a record.
     vacant_since: Option<Instant>,
     mirrored_at: Option<Instant>,
 }
 
+/// Why one attempt at the lead failed.
+enum Failure {
+    /// It is worth trying again.
+    EtcdUnavailable(String),
+    Fatal(Exit),
+}
+
+/// What an elected master starts from.
 pub struct Victory {
     pub lease: Arc<Lease>,
     pub ledger: EtcdLedger,
@@ -46,51 +55,58 @@ impl Candidate {
         self.newest(None)?;
         let mut logged = String::new();
         loop {
-            let news = match self.look() {
+            let news = match self.try_to_win() {
                 Ok(Some(victory)) => {
                     tracing::info!("elected to lead");
                     self.led_last = true;
                     return Ok(victory);
                 }
                 Ok(None) => "standing by".to_owned(),
-                Err(Exit::Deposed(line)) => format!("waiting for etcd, without which nobody leads; {line}"),
-                Err(fatal) => return Err(fatal),
+                Err(Failure::EtcdUnavailable(line)) => {
+                    format!("waiting for etcd, without which nobody leads; {line}")
+                }
+                Err(Failure::Fatal(exit)) => return Err(exit),
             };
             if news != logged {
                 tracing::info!("{news}");
                 logged = news;
             }
-            thread::sleep(LOOK_EVERY);
+            thread::sleep(RETRY_EVERY);
         }
     }
 
-    fn look(&mut self) -> Result<Option<Victory>, Exit> {
+    /// Takes the lead if it is vacant. Returns nothing if this master must stand by for now.
+    fn try_to_win(&mut self) -> Result<Option<Victory>, Failure> {
         let vacant_since = self.vacant_since.take().unwrap_or_else(Instant::now);
-        if self.etcd.leading_lease(ANSWER_WITHIN).map_err(Exit::Deposed)?.is_some() {
-            return self.follow().map(|()| None);
+        if self.etcd.leading_lease(ANSWER_WITHIN).map_err(Failure::EtcdUnavailable)?.is_some() {
+            return self.mirror_if_due().map(|()| None);
         }
         // After a wipe the last leader has the best copy, so it is given time to come first.
         if !self.led_last && vacant_since.elapsed() < LEASE && self.is_wiped()? {
+            tracing::debug!("etcd has lost the record; leaving the last leader time to restore it");
             self.vacant_since = Some(vacant_since);
             return Ok(None);
         }
-        let lease = Arc::new(Lease::grant(&self.etcd).map_err(Exit::Deposed)?);
-        if !self.etcd.claim(&self.name, &lease).map_err(Exit::Deposed)? {
+        let lease = Arc::new(Lease::grant(&self.etcd).map_err(Failure::EtcdUnavailable)?);
+        if !self.etcd.claim(&self.name, &lease).map_err(Failure::EtcdUnavailable)? {
             return Ok(None);
         }
         lease.renew_soon();
-        let stored = self.etcd.read().map_err(Exit::Deposed)?;
-        let found = self.newest(self.join(&stored)?)?;
+        let stored = self.etcd.read().map_err(Failure::EtcdUnavailable)?;
+        let found = self.newest(self.join(&stored)?).map_err(Failure::Fatal)?;
         let (etcd, mirror) = (self.etcd.clone(), self.folder.clone());
         Ok(Some(Victory { ledger: EtcdLedger { etcd, lease: lease.clone(), stored, mirror }, lease, found }))
     }
 
-    fn follow(&mut self) -> Result<(), Exit> {
+    /// Copies the leader's record to this master's folder every few seconds.
+    fn mirror_if_due(&mut self) -> Result<(), Failure> {
         if self.mirrored_at.is_some_and(|at| at.elapsed() < MIRROR_EVERY) {
             return Ok(());
         }
-        let (shared, own) = (self.shared()?, self.own());
-        if let Some(record) = self.newest(shared)?.filter(|record| Some(record) != own.as_ref()) {
+        let (shared, own) = (self.etcd_record()?, self.local_record());
+        if let Some(record) =
+            self.newest(shared).map_err(Failure::Fatal)?.filter(|record| Some(record) != own.as_ref())
+        {
             mirror(&mut self.folder, &record);
             self.led_last = false;
         }
@@ -98,27 +114,29 @@ impl Candidate {
         Ok(())
     }
 
-    fn is_wiped(&self) -> Result<bool, Exit> {
-        Ok(self.own().is_some() && self.shared()?.is_none())
+    fn is_wiped(&self) -> Result<bool, Failure> {
+        Ok(self.local_record().is_some() && self.etcd_record()?.is_none())
     }
 
-    fn shared(&self) -> Result<Option<Record>, Exit> {
-        self.join(&self.etcd.read().map_err(Exit::Deposed)?)
+    fn etcd_record(&self) -> Result<Option<Record>, Failure> {
+        self.join(&self.etcd.read().map_err(Failure::EtcdUnavailable)?)
     }
 
-    fn join(&self, stored: &Parts) -> Result<Option<Record>, Exit> {
+    fn join(&self, stored: &Parts) -> Result<Option<Record>, Failure> {
         let keys = &self.etcd.record_prefix;
-        parts::join(stored)
-            .map_err(|error| Exit::Fatal(format!("cannot use the job record in etcd at {keys}: {error}")))
+        parts::join(stored).map_err(|error| {
+            Failure::Fatal(Exit::Fatal(format!("cannot use the job record in etcd at {keys}: {error}")))
+        })
     }
 
-    fn own(&self) -> Option<Record> {
+    fn local_record(&self) -> Option<Record> {
         self.folder.load().ok().flatten()
     }
 
-    /// Our own copy is ahead of etcd's if that was wiped, or put back from a snapshot.
+    /// The later of the local record and etcd's, with the higher of their terms. The local one is ahead if etcd
+    /// was wiped, or put back from a snapshot.
     fn newest(&self, shared: Option<Record>) -> Result<Option<Record>, Exit> {
-        let records: Vec<_> = self.own().into_iter().chain(shared).collect();
+        let records: Vec<_> = self.local_record().into_iter().chain(shared).collect();
         records.iter().try_for_each(|record| record.check_job(&self.spec))?;
         let term = records.iter().map(|record| record.term).max().unwrap_or(0);
         let progress = |record: &Record| (record.state.key(), record.term);

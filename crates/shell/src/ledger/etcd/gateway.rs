@@ -23,7 +23,7 @@ pub struct Gateway {
     http: Client,
     members: Vec<String>,
     /// The member to try first: the last that did not fail.
-    favourite: AtomicUsize,
+    preferred: AtomicUsize,
     login: Option<Value>,
     token: Mutex<Option<String>>,
 }
@@ -47,7 +47,7 @@ pub fn member_url(text: &str) -> Result<String, &'static str> {
 }
 
 impl Gateway {
-    /// Takes its secrets from the variables that etcdctl reads.
+    /// Takes the login and certificates from the environment variables that etcdctl reads.
     pub fn new(members: Vec<String>) -> Result<Self, String> {
         let login = env::var("ETCDCTL_USER").ok().map(|user| {
             let apart = env::var("ETCDCTL_PASSWORD").ok();
@@ -59,19 +59,20 @@ impl Gateway {
             let cause = root_cause(&*error);
             format!("cannot set up TLS to etcd: {cause}; check ETCDCTL_CACERT, ETCDCTL_CERT and ETCDCTL_KEY")
         })?;
-        Ok(Self { http, members, favourite: AtomicUsize::new(0), login, token: Mutex::default() })
+        Ok(Self { http, members, preferred: AtomicUsize::new(0), login, token: Mutex::default() })
     }
 
-    /// Never repeats a request that may have arrived: the stray copy could take effect after a later one.
+    /// Sends the request to the first member that can be reached. One that may have arrived is never repeated,
+    /// since the first copy could take effect after a later request.
     pub fn call(&self, method: &str, request: &Value, timeout: Duration) -> Result<Value, String> {
-        let (first, mut line) = (self.favourite.load(Relaxed), String::new());
+        let (first, mut line) = (self.preferred.load(Relaxed), String::new());
         for turn in first..first + self.members.len() {
             let member = &self.members[turn % self.members.len()];
             let failure = match self.post_logged_in(member, method, request, timeout) {
                 Ok(answer) => return Ok(answer),
                 Err(failure) => failure,
             };
-            self.favourite.store((turn + 1) % self.members.len(), Relaxed);
+            self.preferred.store((turn + 1) % self.members.len(), Relaxed);
             let (Failure::NotSent(cause) | Failure::NeedsLogin(cause) | Failure::Other(cause)) = &failure;
             line = format!("etcd at {member} failed: {cause}");
             if !matches!(failure, Failure::NotSent(_)) {
@@ -81,6 +82,7 @@ impl Gateway {
         Err(line)
     }
 
+    /// As [`Self::post`], but logs in first if there is a login and no valid token.
     fn post_logged_in(
         &self,
         member: &str,
@@ -124,8 +126,8 @@ impl Gateway {
             })?;
         let answer: Value = serde_json::from_slice(&body)
             .map_err(|_| Failure::Other(format!("its answer ({status}) is not that of etcd 3.4 or later")))?;
-        let complaint = answer["message"].as_str().or(answer["error"]["message"].as_str());
-        match complaint.map(str::to_owned) {
+        let message = answer["message"].as_str().or(answer["error"]["message"].as_str());
+        match message.map(str::to_owned) {
             None if status.is_success() => Ok(answer),
             None => Err(Failure::Other(status.to_string())),
             Some(line) if status == StatusCode::UNAUTHORIZED || line.contains("auth store is old") => {
@@ -158,17 +160,17 @@ fn root_cause(error: &dyn Error) -> String {
     error.source().map_or_else(|| error.to_string(), root_cause)
 }
 
-/// Keys and values travel as base64.
-pub fn encoded(bytes: impl AsRef<[u8]>) -> String {
+/// Encodes a key or a value.
+pub fn to_base64(bytes: impl AsRef<[u8]>) -> String {
     STANDARD.encode(bytes)
 }
 
-/// The gateway leaves out a field that is empty.
-pub fn decoded(field: &Value) -> Vec<u8> {
+/// Decodes a key or a value. The gateway leaves out one that is empty.
+pub fn from_base64(field: &Value) -> Vec<u8> {
     field.as_str().and_then(|text| STANDARD.decode(text).ok()).unwrap_or_default()
 }
 
-/// 64-bit numbers travel as strings, and zero is left out.
-pub fn number(field: &Value) -> u64 {
+/// Decodes a 64-bit number. The gateway sends those as strings, and leaves out zero.
+pub fn parse_u64(field: &Value) -> u64 {
     field.as_str().and_then(|text| text.parse().ok()).unwrap_or(0)
 }

@@ -11,15 +11,17 @@ use crossbeam_channel::{Sender, bounded};
 use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals};
 use serde_json::json;
 
-use super::{ANSWER_WITHIN, Etcd, gateway::number};
+use super::{ANSWER_WITHIN, Etcd, gateway::parse_u64};
 
-/// Shorter than nodes wait for a silent master, so that a successor is ready when they look for one.
+/// How long a lease lasts. Shorter than nodes wait for a silent master, so that a successor is
+/// ready when they look for one.
 pub const LEASE: Duration = Duration::from_secs(3);
 const RENEW_EVERY: Duration = Duration::from_millis(400);
 /// Leaves time to try another of etcd's members before the lease ends.
 const RENEW_WITHIN: Duration = Duration::from_secs(1);
 
-/// Dropping it gives up the lead, so that a successor need not wait.
+/// A lease in etcd, renewed by a thread of its own. Dropping it gives up the lead, so that a successor need
+/// not wait.
 pub struct Lease {
     /// Random, because a wiped etcd counts its own numbers from the start again.
     pub id: u64,
@@ -31,13 +33,13 @@ pub struct Lease {
 struct Validity {
     /// Counted from before the request, so never later than etcd's own idea of it.
     until: Instant,
-    trouble: Option<String>,
+    last_failure: Option<String>,
 }
 
 impl Lease {
     pub fn grant(etcd: &Etcd) -> Result<Self, String> {
         let id = getrandom::u64().map_err(|error| error.to_string())? >> 1 | 1;
-        let validity = Arc::new(Mutex::new(Validity { until: Instant::now() + LEASE, trouble: None }));
+        let validity = Arc::new(Mutex::new(Validity { until: Instant::now() + LEASE, last_failure: None }));
         let request = json!({ "ID": id.to_string(), "TTL": LEASE.as_secs() });
         etcd.gateway.call("lease/grant", &request, ANSWER_WITHIN)?;
 
@@ -54,36 +56,37 @@ impl Lease {
         Ok(Self { id, validity, renew })
     }
 
+    /// Asks the thread for a renewal, and does not wait for it.
     pub fn renew_soon(&self) {
         _ = self.renew.try_send(());
     }
 
     /// Why the lease is over, if it is.
-    fn lapse(&self) -> Option<String> {
+    fn why_expired(&self) -> Option<String> {
         let validity = self.validity.lock().expect("nothing panics under this lock");
-        let trouble = validity.trouble.as_deref().unwrap_or("it was not renewed in time");
-        (Instant::now() >= validity.until).then(|| format!("the lease on the lead is over: {trouble}"))
+        let last_failure = validity.last_failure.as_deref().unwrap_or("it was not renewed in time");
+        (Instant::now() >= validity.until).then(|| format!("the lease on the lead is over: {last_failure}"))
     }
 }
 
 impl Validity {
     fn note(&mut self, asked_at: Instant, still_leads: Result<bool, String>) {
         match still_leads {
-            Ok(true) => (self.until, self.trouble) = (asked_at + LEASE, None),
-            Ok(false) => (self.until, self.trouble) = (asked_at, Some("etcd no longer knows it".into())),
-            Err(line) => self.trouble = Some(line),
+            Ok(true) => (self.until, self.last_failure) = (asked_at + LEASE, None),
+            Ok(false) => (self.until, self.last_failure) = (asked_at, Some("etcd no longer knows it".into())),
+            Err(line) => self.last_failure = Some(line),
         }
     }
 }
 
-/// Returns whether the lease lives and still holds the leader's key.
+/// Renews the lease. Returns whether it lives and still holds the leader's key.
 fn keep_alive(etcd: &Etcd, id: u64) -> Result<bool, String> {
     let answer = etcd.gateway.call("lease/keepalive", &json!({ "ID": id.to_string() }), RENEW_WITHIN)?;
-    Ok(number(&answer["result"]["TTL"]) > 0 && etcd.leading_lease(RENEW_WITHIN)? == Some(id))
+    Ok(parse_u64(&answer["result"]["TTL"]) > 0 && etcd.leading_lease(RENEW_WITHIN)? == Some(id))
 }
 
-/// A master that hears nothing more, and exits, once its lease is over. That only makes way for its
-/// successor sooner: safety rests on the condition of each save, and on terms.
+/// Wraps a master so that it hears nothing more, and exits, once its lease is over. That only makes way for
+/// its successor sooner: safety rests on the condition of each save, and on terms.
 pub struct WhileLeading<'a, M> {
     pub lease: &'a Lease,
     pub master: M,
@@ -91,7 +94,7 @@ pub struct WhileLeading<'a, M> {
 
 impl<M> WhileLeading<'_, M> {
     fn leads(&self, out: &mut Outbox) -> bool {
-        let Some(cause) = self.lease.lapse() else { return true };
+        let Some(cause) = self.lease.why_expired() else { return true };
         out.actions.push(Action::Exit(Exit::Deposed(cause)));
         false
     }

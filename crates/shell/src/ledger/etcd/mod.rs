@@ -22,7 +22,7 @@ pub use self::{
     lease::{Lease, WhileLeading},
 };
 use self::{
-    gateway::{Gateway, decoded, encoded, number},
+    gateway::{Gateway, from_base64, parse_u64, to_base64},
     parts::Parts,
 };
 use super::FileLedger;
@@ -53,46 +53,49 @@ impl Etcd {
         self.leading_lease(ANSWER_WITHIN).map(drop)
     }
 
+    /// The id of the lease that holds the leader's key, if any does.
     fn leading_lease(&self, timeout: Duration) -> Result<Option<u64>, String> {
-        let answer = self.gateway.call("kv/range", &json!({ "key": encoded(&self.leader_key) }), timeout)?;
-        Ok(answer["kvs"].get(0).map(|leader| number(&leader["lease"])))
+        let answer =
+            self.gateway.call("kv/range", &json!({ "key": to_base64(&self.leader_key) }), timeout)?;
+        Ok(answer["kvs"].get(0).map(|leader| parse_u64(&leader["lease"])))
     }
 
     /// Makes `name` the leader, unless there is one.
     fn claim(&self, name: &str, lease: &Lease) -> Result<bool, String> {
-        let key = encoded(&self.leader_key);
+        let key = to_base64(&self.leader_key);
         self.transact(
             json!({ "key": key, "target": "CREATE", "create_revision": "0" }),
-            vec![json!({ "request_put": { "key": key, "value": encoded(name), "lease": lease.id.to_string() } })],
+            vec![json!({ "request_put": { "key": key, "value": to_base64(name), "lease": lease.id.to_string() } })],
         )
     }
 
     fn read(&self) -> Result<Parts, String> {
         // '0' follows '/', so this is every key with the prefix.
         let end = format!("{}0", self.record_prefix.trim_end_matches('/'));
-        let range = json!({ "key": encoded(&self.record_prefix), "range_end": encoded(end) });
+        let range = json!({ "key": to_base64(&self.record_prefix), "range_end": to_base64(end) });
         let answer = self.gateway.call("kv/range", &range, ANSWER_WITHIN)?;
         let part = |pair: &Value| {
-            let key = String::from_utf8(decoded(&pair["key"])).ok()?;
-            Some((key.strip_prefix(&self.record_prefix)?.to_owned(), decoded(&pair["value"])))
+            let key = String::from_utf8(from_base64(&pair["key"])).ok()?;
+            Some((key.strip_prefix(&self.record_prefix)?.to_owned(), from_base64(&pair["value"])))
         };
         Ok(answer["kvs"].as_array().into_iter().flatten().filter_map(part).collect())
     }
 
-    /// Returns whether that lease still led; if not, nothing was written.
+    /// Puts or deletes parts of the record, if that lease still leads. Returns whether it did.
     fn write(&self, lease: u64, changes: &[(&str, Option<&[u8]>)]) -> Result<bool, String> {
         let operations = changes.iter().map(|(name, value)| {
-            let key = encoded(format!("{}{name}", self.record_prefix));
+            let key = to_base64(format!("{}{name}", self.record_prefix));
             match value {
-                Some(value) => json!({ "request_put": { "key": key, "value": encoded(value) } }),
+                Some(value) => json!({ "request_put": { "key": key, "value": to_base64(value) } }),
                 None => json!({ "request_delete_range": { "key": key } }),
             }
         });
         let leads =
-            json!({ "key": encoded(&self.leader_key), "target": "LEASE", "lease": lease.to_string() });
+            json!({ "key": to_base64(&self.leader_key), "target": "LEASE", "lease": lease.to_string() });
         self.transact(leads, operations.collect())
     }
 
+    /// Carries out the operations if the comparison holds, and returns whether it did.
     fn transact(&self, equality: Value, operations: Vec<Value>) -> Result<bool, String> {
         let request = json!({ "compare": [equality], "success": operations });
         Ok(self.gateway.call("kv/txn", &request, ANSWER_WITHIN)?["succeeded"] == true)
@@ -130,7 +133,8 @@ impl Ledger for EtcdLedger {
     }
 }
 
-/// The copy serves commands that find nothing running, and a wiped etcd. The job can do without it.
+/// Copies the record to the master's folder, for commands that find nothing running and for a wiped etcd.
+/// A failure is only logged, since the job can do without the copy.
 fn mirror(folder: &mut FileLedger, record: &Record) {
     if let Err(line) = folder.save(record) {
         tracing::warn!("{line}");

@@ -1,6 +1,8 @@
-//! A text that is replaced whole, durably, and with no need of a free block: two files take turns, and each
-//! is padded with blanks so that the text can grow. Workers give room back only once a master has spoken, and
-//! a master speaks only once it has saved.
+//! Replaces a file's text whole and durably, even on a full disk.
+//!
+//! Two files take turns, and each is padded with blanks so that the text can grow. Otherwise a full disk could
+//! stop a job for good: workers give room back only once a master has spoken, and a master speaks only once it
+//! has saved.
 
 use std::{fs, io, path::Path};
 
@@ -8,15 +10,15 @@ use reshuffle_folder::{Folder, overwrite};
 
 /// Enough for some fifty releases, or a hundred events.
 const HEADROOM_BYTES: usize = 16 << 10;
-const MOST_READS: usize = 100;
+const MAX_READS: usize = 100;
 
-pub struct Twins {
+pub struct DoubleBuffer {
     pub folder: Folder,
     name: &'static str,
     spare_name: &'static str,
 }
 
-impl Twins {
+impl DoubleBuffer {
     pub fn new(folder: Folder, name: &'static str, spare_name: &'static str) -> Self {
         Self { folder, name, spare_name }
     }
@@ -24,7 +26,7 @@ impl Twins {
     pub fn replace(&self, text: &[u8]) -> io::Result<()> {
         let (current, spare) = (self.folder.entry(self.name), self.folder.entry(self.spare_name));
         self.folder.take_turns(&current, &spare, || write_padded(&spare, text))?;
-        // The next text will need its room in the other file, and there may be none to be had by then.
+        // Grow the other file now too, since the disk may be full by the time the next text needs it.
         if len_of(&spare) < padded_len(text) && write_padded(&spare, text).is_ok() {
             _ = self.folder.sync();
         }
@@ -32,14 +34,15 @@ impl Twins {
     }
 }
 
-/// Takes no lock. A file may become the spare and be overwritten as it is read, but not twice alike.
+/// Reads the text without a lock. The file may become the spare and be overwritten meanwhile, so it is read
+/// until two reads agree.
 pub fn read(current: &Path) -> io::Result<Vec<u8>> {
-    until_twice_alike(|| fs::read(current))
+    read_until_stable(|| fs::read(current))
 }
 
-fn until_twice_alike(mut read: impl FnMut() -> io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {
+fn read_until_stable(mut read: impl FnMut() -> io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {
     let mut last = read()?;
-    for _ in 1..MOST_READS {
+    for _ in 1..MAX_READS {
         let text = read()?;
         if text == last {
             return Ok(text);
@@ -49,7 +52,7 @@ fn until_twice_alike(mut read: impl FnMut() -> io::Result<Vec<u8>>) -> io::Resul
     Err(io::Error::other("it changes faster than it can be read"))
 }
 
-/// Makes do with the room that the file has, if it can get no more.
+/// Writes and syncs the text with its padding, or with as much padding as the file already has room for.
 fn write_padded(path: &Path, text: &[u8]) -> io::Result<()> {
     let mut padded = text.to_vec();
     padded.resize(padded_len(text), b' ');
@@ -69,17 +72,17 @@ fn len_of(path: &Path) -> usize {
 mod tests {
     use super::*;
 
-    fn twins_in(dir: &Path) -> Twins {
-        Twins::new(Folder::open(dir).unwrap(), "current", "spare")
+    fn buffer_in(dir: &Path) -> DoubleBuffer {
+        DoubleBuffer::new(Folder::open(dir).unwrap(), "current", "spare")
     }
 
     #[test]
     fn both_files_have_room_to_grow_after_every_save() {
         let dir = tempfile::tempdir().unwrap();
-        let twins = twins_in(dir.path());
+        let buffer = buffer_in(dir.path());
         for (letter, len) in [(b'a', 10), (b'b', 100_000), (b'c', 99_000), (b'd', 20), (b'e', 5)] {
             let text = vec![letter; len];
-            twins.replace(&text).unwrap();
+            buffer.replace(&text).unwrap();
             assert!(read(&dir.path().join("current")).unwrap().trim_ascii_end() == text);
             for name in ["current", "spare"] {
                 assert!(len_of(&dir.path().join(name)) >= len + HEADROOM_BYTES, "{name} after {len}");
@@ -90,6 +93,6 @@ mod tests {
     #[test]
     fn a_text_that_changed_under_its_reader_is_read_again() {
         let mut reads = ["aabb", "ccdd", "dddd", "dddd"].into_iter();
-        assert_eq!(until_twice_alike(|| Ok(reads.next().unwrap().into())).unwrap(), b"dddd");
+        assert_eq!(read_until_stable(|| Ok(reads.next().unwrap().into())).unwrap(), b"dddd");
     }
 }
