@@ -1,65 +1,71 @@
-//! Messages over one non-blocking stream.
+//! One link: a stream, the message that is arriving on it, and the bytes that wait to be sent.
 
-use std::{
-    collections::VecDeque,
-    io::{self, ErrorKind, IoSlice},
-    ops::Range,
-};
+use std::io;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::Bytes;
 use reshuffle_node::Time;
+use reshuffle_wire::access::Role;
 
 use crate::{
     incoming::{Buffers, Incoming},
-    socket::{Stream, is_not_ready},
+    outgoing::Outgoing,
+    stream::Stream,
 };
 
-/// Shorter pieces are copied together; it is cheaper than handing the kernel each apart.
-const COPIED_BYTES: usize = 2048;
-/// A buffer lives for as long as any part of it waits, or is still to be filled, so each is kept short.
-const MAX_GATHERED_BYTES: usize = 64 << 10;
-const SLICES_A_WRITE: usize = 64;
-/// A peer that asks and never reads is cut off here. A relay's own queues are shorter.
-const MAX_UNSENT_BYTES: usize = 256 << 20;
-
 pub struct Connection {
-    pub stream: Box<dyn Stream>,
-    /// We opened it, rather than the peer.
+    phase: Phase,
+    /// This node opened it, rather than the peer.
     pub is_dialled: bool,
-    incoming: Incoming,
-    unsent: VecDeque<Bytes>,
-    /// Goes after all of `unsent`.
-    gathered: BytesMut,
-    unsent_bytes: usize,
-    /// When the socket last took anything, or what waits now began to.
-    pub moved_at: Time,
-    /// The socket is full, and writing is pointless until it says otherwise.
-    pub blocked: bool,
-    /// A whole message has come, which the machine has had the chance to judge.
+    pub incoming: Incoming,
+    pub outgoing: Outgoing,
+    /// A whole message has come, so the machine has had the chance to hang up on a bad peer.
     pub has_spoken: bool,
-    /// Of the message that is arriving now, if any.
-    pub message_began: Time,
+    /// When the message that is arriving now began, if one is.
+    pub message_began_at: Time,
+}
+
+enum Phase {
+    /// The host name is being looked up. Messages can already be queued.
+    Resolving,
+    Open(Box<dyn Stream>),
 }
 
 impl Connection {
-    pub fn new(stream: Box<dyn Stream>) -> Self {
-        let (unsent, gathered) = Default::default();
+    pub fn accepted(stream: Box<dyn Stream>) -> Self {
+        Self::new(Phase::Open(stream), false)
+    }
+
+    /// A link that this node dials. It has no stream until [`Self::open`].
+    pub fn dialled() -> Self {
+        Self::new(Phase::Resolving, true)
+    }
+
+    fn new(phase: Phase, is_dialled: bool) -> Self {
         Self {
-            stream,
-            is_dialled: false,
+            phase,
+            is_dialled,
             incoming: Incoming::default(),
-            unsent,
-            gathered,
-            unsent_bytes: 0,
-            moved_at: Time::ZERO,
-            blocked: false,
+            outgoing: Outgoing::default(),
             has_spoken: false,
-            message_began: Time::ZERO,
+            message_began_at: Time::ZERO,
         }
     }
 
-    pub fn unfinished_bytes(&self) -> usize {
-        self.incoming.unfinished_bytes()
+    pub fn open(&mut self, stream: Box<dyn Stream>) {
+        assert!(matches!(self.phase, Phase::Resolving), "a link is connected only once");
+        self.phase = Phase::Open(stream);
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        matches!(&self.phase, Phase::Open(stream) if stream.is_handshaking())
+    }
+
+    /// As [`Stream::caller`].
+    pub fn caller(&self) -> Option<Role> {
+        match &self.phase {
+            Phase::Resolving => None,
+            Phase::Open(stream) => stream.caller(),
+        }
     }
 
     /// As [`Incoming::read`].
@@ -69,75 +75,17 @@ impl Connection {
         buffers: &mut Buffers,
         messages: &mut Vec<Bytes>,
     ) -> io::Result<bool> {
-        self.incoming.read(&mut *self.stream, budget, buffers, messages)
-    }
-
-    pub fn unsent_bytes(&self) -> usize {
-        self.unsent_bytes
-    }
-
-    /// Where in memory they lie.
-    pub fn unsent_addresses(&self) -> impl Iterator<Item = Range<usize>> {
-        let pieces = self.unsent.iter().map(|piece| &piece[..]).chain([&self.gathered[..]]);
-        pieces.map(|piece| piece.as_ptr().addr()..piece.as_ptr().addr() + piece.len())
-    }
-
-    pub fn queue(&mut self, now: Time, piece: Bytes) -> io::Result<()> {
-        if self.unsent_bytes == 0 {
-            self.moved_at = now;
-        }
-        self.unsent_bytes += piece.len();
-        if piece.len() > COPIED_BYTES {
-            self.seal();
-            self.unsent.push_back(piece);
-        } else {
-            if self.gathered.len() + piece.len() > MAX_GATHERED_BYTES {
-                self.seal();
-            }
-            self.gathered.extend_from_slice(&piece);
-        }
-        if self.unsent_bytes > MAX_UNSENT_BYTES {
-            return Err(io::Error::other("the peer reads nothing"));
-        }
-        Ok(())
-    }
-
-    fn seal(&mut self) {
-        if !self.gathered.is_empty() {
-            self.unsent.push_back(self.gathered.split().freeze());
+        match &mut self.phase {
+            Phase::Resolving => Ok(false),
+            Phase::Open(stream) => self.incoming.read(&mut **stream, budget, buffers, messages),
         }
     }
 
+    /// As [`Outgoing::flush`].
     pub fn flush(&mut self, now: Time) -> io::Result<()> {
-        while !self.blocked && self.unsent_bytes > 0 {
-            self.seal();
-            let slices: Vec<_> =
-                self.unsent.iter().take(SLICES_A_WRITE).map(|piece| IoSlice::new(piece)).collect();
-            match self.stream.write_vectored(&slices) {
-                Ok(0) => return Err(ErrorKind::WriteZero.into()),
-                Ok(bytes) => self.drop_sent(now, bytes),
-                Err(error) if is_not_ready(&error) => self.blocked = true,
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
-        // TLS may have taken more than the socket had room for.
-        match if self.blocked { Ok(()) } else { self.stream.flush() } {
-            Err(error) if is_not_ready(&error) => self.blocked = true,
-            outcome => outcome?,
-        }
-        Ok(())
-    }
-
-    fn drop_sent(&mut self, now: Time, mut bytes: usize) {
-        self.moved_at = now;
-        self.unsent_bytes -= bytes;
-        while let Some(piece) = self.unsent.pop_front_if(|piece| piece.len() <= bytes) {
-            bytes -= piece.len();
-        }
-        self.unsent.front_mut().into_iter().for_each(|piece| piece.advance(bytes));
-        if self.unsent.is_empty() {
-            self.unsent.shrink_to(SLICES_A_WRITE);
+        match &mut self.phase {
+            Phase::Resolving => Ok(()),
+            Phase::Open(stream) => self.outgoing.flush(now, &mut **stream),
         }
     }
 }
@@ -151,7 +99,7 @@ mod tests {
 
     fn pair() -> (Connection, Connection) {
         let (left, right) = UnixStream::pair().unwrap();
-        (Connection::new(Box::new(left)), Connection::new(Box::new(right)))
+        (Connection::accepted(Box::new(left)), Connection::accepted(Box::new(right)))
     }
 
     #[test]
@@ -161,10 +109,12 @@ mod tests {
         let sent = sizes.map(|size: u32| {
             Bytes::from([&size.to_le_bytes()[..], &vec![size as u8; size as usize]].concat())
         });
-        sent.iter().for_each(|message| left.queue(Time::ZERO, message.clone()).unwrap());
+        for message in &sent {
+            left.outgoing.push(Time::ZERO, message.clone()).unwrap();
+        }
         let (mut received, mut buffers) = (Vec::new(), Buffers::default());
         while received.len() < sent.len() {
-            left.blocked = false;
+            left.outgoing.unblock();
             left.flush(Time::ZERO).unwrap();
             right.read(10_000, &mut buffers, &mut received).unwrap();
         }
@@ -174,7 +124,7 @@ mod tests {
     #[test]
     fn an_absurd_length_breaks_the_link() {
         let (mut left, mut right) = pair();
-        left.queue(Time::ZERO, Bytes::from_static(&[0xff; 8])).unwrap();
+        left.outgoing.push(Time::ZERO, Bytes::from_static(&[0xff; 8])).unwrap();
         left.flush(Time::ZERO).unwrap();
         assert!(right.read(100, &mut Buffers::default(), &mut Vec::new()).is_err());
     }

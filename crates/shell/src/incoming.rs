@@ -1,4 +1,4 @@
-//! Cutting what arrives on a stream into messages.
+//! Cuts what arrives on a stream into messages.
 
 use std::io::{self, ErrorKind};
 
@@ -8,13 +8,13 @@ use reshuffle_wire::{
     pool::Pool,
 };
 
-use crate::socket::{Stream, is_not_ready};
+use crate::stream::{Stream, is_not_ready};
 
 const SCRATCH_BYTES: usize = 64 << 10;
 /// Longer messages are read straight into their own buffers, and shorter ones many at a time.
 const SHORT_BYTES: usize = 4096;
 
-/// What all of a node's links share to read with.
+/// The memory that all of a node's links share for reading.
 pub struct Buffers {
     scratch: Vec<u8>,
     pool: Pool,
@@ -29,8 +29,9 @@ impl Default for Buffers {
 #[derive(Default)]
 pub struct Incoming {
     prefix: [u8; LENGTH_BYTES],
-    /// Once the prefix is whole.
+    /// Set aside once the prefix is whole.
     body: Option<Vec<u8>>,
+    /// How much has arrived of the body, or of the prefix while there is no body.
     filled: usize,
     /// The last message was long, so the next probably is, and is better kept out of the scratch buffer.
     expects_long: bool,
@@ -53,7 +54,7 @@ impl Incoming {
         buffers: &mut Buffers,
         messages: &mut Vec<Bytes>,
     ) -> io::Result<bool> {
-        // Stopping inside long messages would have a busy node hold one for each of its links.
+        // Go past the budget to finish a long message, or a busy node would hold one for each of its links.
         while budget > 0 || self.is_long() {
             match self.read_once(stream, buffers, messages) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
@@ -75,8 +76,8 @@ impl Incoming {
         self.unfinished_bytes() > SHORT_BYTES
     }
 
-    /// Part of a message is of no use, and waking for each packet costs both ends more than copying it.
-    /// Returns whether fewer bytes are awaited than before.
+    /// Asks not to be woken until the rest of a long message has come, since waking for each packet costs
+    /// both ends more than copying it. Returns whether fewer bytes are awaited than before.
     fn await_rest(&mut self, stream: &mut dyn Stream) -> io::Result<bool> {
         let lacking = Some(self.gap().len()).filter(|&bytes| bytes > SCRATCH_BYTES).unwrap_or(0);
         let before = std::mem::replace(&mut self.awaited_bytes, lacking);
@@ -86,6 +87,7 @@ impl Incoming {
         Ok(lacking < before)
     }
 
+    /// Makes one read, and returns how many bytes it brought.
     fn read_once(
         &mut self,
         stream: &mut dyn Stream,
@@ -118,6 +120,7 @@ impl Incoming {
         &mut self.body.as_deref_mut().unwrap_or(&mut self.prefix)[self.filled..]
     }
 
+    /// Counts bytes that were put in the gap, and returns the message if they complete it.
     fn advance(&mut self, bytes: usize, pool: &Pool) -> io::Result<Option<Bytes>> {
         self.filled += bytes;
         if self.body.is_none() && self.filled == LENGTH_BYTES {

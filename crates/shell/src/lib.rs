@@ -1,18 +1,24 @@
-//! The thin shell around each node: sockets, threads, the clock and the ledger. It decides nothing.
+//! Runs a node's state machine on real sockets, threads, files and time. It takes no decision about the job.
+//!
+//! [`Network`] is the event loop, and the place to start. Under it, `links` holds every `connection` and
+//! keeps the `bounds`. A connection is a `stream`, which [`security`] may wrap in TLS, with its `incoming`
+//! and `outgoing` bytes. A master's record is kept by a [`ledger`].
 
+mod bounds;
 mod connection;
 mod incoming;
+pub mod inspector;
 pub mod ledger;
+mod links;
 pub mod multicast;
 mod network;
 pub mod operator;
-pub mod probe;
+mod outgoing;
 mod resolver;
 pub mod security;
 mod sender_threads;
 mod socket;
-mod unfinished;
-mod unsent;
+mod stream;
 
 pub use network::Network;
 pub use sender_threads::SenderThreads;

@@ -1,7 +1,6 @@
-//! One thread, one poll loop: it feeds a machine what arrives and carries out what it asks.
+//! The event loop. On one thread, it hands a state machine what arrives and carries out what that asks.
 
 use std::{
-    collections::BTreeSet,
     io,
     net::SocketAddr,
     path::Path,
@@ -11,54 +10,42 @@ use std::{
 };
 
 use bytes::Bytes;
-use indexmap::IndexSet;
 use mio::{Events, Interest, Poll, Token, Waker};
 use reshuffle_node::{Action, Exit, LinkId, Machine, Memory, Outbox, Time};
-use reshuffle_wire::{access::Forbidden, message};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use reshuffle_wire::message::LENGTH_BYTES;
 
 use crate::{
-    connection::Connection,
-    incoming::Buffers,
-    probe::{Probe, Reading, Traffic},
+    inspector::{Inspector, Snapshot, Traffic},
+    links::Links,
     resolver::{Dial, Resolver},
-    security::{Distrust, Handshakes, Security, refusal},
-    socket::{self, Listener, Stream, Unresolved},
-    unfinished::{RECOUNT_AFTER_BYTES, Unfinished, beyond_bounds},
-    unsent::UnsentBound,
+    security::{Security, SecurityError, refusal},
+    socket::{self, Listener},
+    stream::Stream,
 };
 
+/// Every other token is the id of a link.
 const WAKER: Token = Token(usize::MAX);
 const LISTENER: Token = Token(usize::MAX - 1);
-/// What one link may bring in before the others, and the machine's timers, have their turn.
-const READ_BYTES_A_TURN: usize = 512 << 10;
-const ACCEPTS_A_TURN: usize = 256;
+/// Keeps a flood of callers from starving the links.
+const ACCEPTS_PER_TURN: usize = 256;
 const CHECK_WORK_EVERY: Duration = Duration::from_millis(20);
+/// Keeps peers with the wrong credentials from filling the log.
+const WARN_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Network {
     poll: Poll,
     waker: Arc<Waker>,
     listener: Option<Listener>,
+    /// The listener may have callers waiting.
     has_callers: bool,
     security: Security,
-    handshakes: Handshakes,
-    /// Some peer has accepted this node's flags and credentials. From then on no peer that is refused ends
-    /// the run, or whoever took over a dead node's port could stop the job.
-    has_met_job: bool,
     resolver: Resolver,
-    connections: FxHashMap<LinkId, Connection>,
-    readable: BTreeSet<LinkId>,
-    /// In the order in which they were first written to, which a machine may use to say what is urgent.
-    unflushed: IndexSet<LinkId, FxBuildHasher>,
-    broken: Vec<LinkId>,
-    /// Set aside for unfinished messages since they were last counted.
-    uncounted_bytes: usize,
-    unsent: UnsentBound,
+    links: Links,
     out: Outbox,
-    /// Why the shell itself ends the run.
-    verdict: Option<Exit>,
+    /// The same moment by the monotonic clock and as Unix time.
     started: (Instant, Time),
-    probe: Probe,
+    next_warning_at: Time,
+    inspector: Inspector,
     traffic: Traffic,
 }
 
@@ -66,129 +53,120 @@ impl Network {
     pub fn new(security: Security) -> io::Result<Self> {
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
-        let started = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        let (connections, readable, unflushed, broken, out) = Default::default();
-        let (probe, traffic) = (Probe::new(waker.clone()), Traffic::default());
         Ok(Self {
             poll,
-            resolver: Resolver::new(waker.clone()),
-            waker,
             listener: None,
             has_callers: false,
-            verdict: None,
             security,
-            handshakes: Handshakes::default(),
-            has_met_job: false,
-            connections,
-            readable,
-            unflushed,
-            broken,
-            uncounted_bytes: 0,
-            unsent: UnsentBound::default(),
-            out,
-            started,
-            probe,
-            traffic,
+            resolver: Resolver::new(waker.clone()),
+            links: Links::default(),
+            out: Outbox::default(),
+            started: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
+            next_warning_at: Time::ZERO,
+            inspector: Inspector::new(waker.clone()),
+            traffic: Traffic::default(),
+            waker,
         })
     }
 
-    /// On a small machine, less may wait to be sent.
-    pub fn within(self, memory: Memory) -> Self {
-        Self { unsent: UnsentBound::within(memory), ..self }
+    /// Lowers the bound on unsent bytes, if the machine's memory is small.
+    pub fn within(mut self, memory: Memory) -> Self {
+        self.links.limit_memory(memory);
+        self
     }
 
+    /// Listens on TCP, and returns the address that was bound.
     pub fn listen(&mut self, address: &str) -> io::Result<SocketAddr> {
         let (listener, address) = Listener::tcp(address, &self.security)?;
-        self.adopt_listener(listener).map(|()| address)
+        self.set_listener(listener).map(|()| address)
     }
 
+    /// Listens on a Unix socket.
     pub fn listen_locally(&mut self, path: &Path) -> io::Result<()> {
-        self.adopt_listener(Listener::unix(path)?)
+        self.set_listener(Listener::unix(path)?)
     }
 
-    fn adopt_listener(&mut self, listener: Listener) -> io::Result<()> {
+    fn set_listener(&mut self, listener: Listener) -> io::Result<()> {
+        assert!(self.listener.is_none(), "a node has one listener");
         let listener = self.listener.insert(listener);
         self.poll.registry().register(listener.source(), LISTENER, Interest::READABLE)
     }
 
-    /// Makes the loop poll its machine.
+    /// Lets another thread make the loop poll its machine.
     pub fn waker(&self) -> Arc<Waker> {
         self.waker.clone()
     }
 
-    pub fn probe(&self) -> Probe {
-        self.probe.clone()
+    pub fn inspector(&self) -> Inspector {
+        self.inspector.clone()
     }
 
     pub fn security(&self) -> &Security {
         &self.security
     }
 
+    /// Unix time, by a clock that never steps.
     pub fn now(&self) -> Time {
         self.started.1 + self.started.0.elapsed()
     }
 
-    /// Runs until the machine exits. Its links are then closed; the listener stays.
+    /// Runs until the machine exits. Its links are then closed, and the listener stays.
     pub fn run(&mut self, machine: &mut dyn Machine) -> io::Result<Exit> {
-        let (mut events, mut buffers) = (Events::with_capacity(4096), Buffers::default());
-        let mut wake = Time::ZERO;
-        self.probe.set_running(true);
+        let mut events = Events::with_capacity(4096);
+        let mut poll_machine_at = Time::ZERO;
+        self.inspector.set_running(true);
         loop {
-            wake = wake.min(self.resolver.next_deadline());
-            let is_idle = self.readable.is_empty() && self.broken.is_empty() && !self.has_callers;
-            self.wait(&mut events, if is_idle { wake.saturating_sub(self.now()) } else { Duration::ZERO })?;
-            // The time from before the reads: if they take long, that is not the peers' silence.
+            let wake_at = poll_machine_at.min(self.links.next_deadline()).min(self.resolver.next_deadline());
+            let has_work = self.links.has_work() || self.has_callers;
+            self.wait(
+                &mut events,
+                if has_work { Duration::ZERO } else { wake_at.saturating_sub(self.now()) },
+            )?;
+            // Taken before the reads, so that if they are slow the machine does not take it for its peers' silence.
             let now = self.now();
-            self.connect_resolved(now);
-            let exit = self.take_in(machine, now, &mut buffers).or_else(|| {
-                wake = machine.poll(now, &mut self.out).min(self.handshakes.next_deadline());
-                self.carry_out(now)
-            });
-            self.flush(now);
-            if let Some(exit) = exit {
-                self.connections.clear();
-                (self.readable, self.broken) = Default::default();
-                self.probe.set_running(false);
-                return Ok(exit);
+            let outcome = self.turn(machine, now);
+            self.links.flush(now);
+            match outcome {
+                Ok(next_poll_at) => poll_machine_at = next_poll_at,
+                Err(exit) => {
+                    self.links.close_all();
+                    self.inspector.set_running(false);
+                    return Ok(exit);
+                }
             }
-            let (traffic, connections) = (self.traffic, self.connections.len());
-            self.probe.answer(|| Reading { vitals: machine.vitals(now), traffic, connections });
+            let (traffic, connections) = (self.traffic, self.links.count());
+            self.inspector.answer(|| Snapshot { vitals: machine.vitals(now), traffic, connections });
         }
     }
 
-    /// Hangs up on whoever dials until `work` is done, so that they try another master at once.
+    /// Runs `work` on another thread, and meanwhile hangs up on every caller, so that they try another
+    /// master at once.
     pub fn turn_away_during<T: Send>(&mut self, work: impl FnOnce() -> T + Send) -> io::Result<T> {
         thread::scope(|scope| {
             let (working, mut events) = (scope.spawn(work), Events::with_capacity(16));
             while !working.is_finished() {
                 self.wait(&mut events, if self.has_callers { Duration::ZERO } else { CHECK_WORK_EVERY })?;
-                while self.handshakes.pop_oldest().is_some() {}
-                self.connections.clear();
+                self.links.close_all();
             }
-            self.broken.clear();
             Ok(working.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
         })
     }
 
+    /// Waits for events, notes them, and accepts callers.
     fn wait(&mut self, events: &mut Events, timeout: Duration) -> io::Result<()> {
         match self.poll.poll(events, Some(timeout)) {
-            // A process that was stopped and continued must see what came meanwhile before its timers do.
+            // Poll again: a process that was stopped and continued must see what came meanwhile before its
+            // timers fire.
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {
                 return self.wait(events, Duration::ZERO);
             }
             outcome => outcome?,
         }
         for event in events.iter() {
-            let link = LinkId(event.token().0 as u64);
-            if event.token() == LISTENER {
-                self.has_callers = true;
-            } else if let Some(connection) = self.connections.get_mut(&link) {
-                if event.is_readable() || event.is_read_closed() || event.is_error() {
-                    self.readable.insert(link);
-                }
-                if event.is_writable() && std::mem::take(&mut connection.blocked) {
-                    self.unflushed.insert(link);
-                }
+            match event.token() {
+                WAKER => {}
+                LISTENER => self.has_callers = true,
+                Token(link) => self.links.note_event(LinkId(link as u64), event),
             }
         }
         if self.has_callers {
@@ -197,30 +175,25 @@ impl Network {
         Ok(())
     }
 
-    /// Returns whether more may be waiting, so that a flood of callers cannot starve the links.
+    /// Accepts one turn's worth of callers. Returns whether more may be waiting.
     fn accept(&mut self) -> bool {
-        for _ in 0..ACCEPTS_A_TURN {
+        for _ in 0..ACCEPTS_PER_TURN {
             let Some(listener) = &self.listener else { return false };
             match listener.accept(&self.security) {
                 Ok(stream) => {
                     let link = self.out.new_link();
-                    if stream.is_handshaking() {
-                        self.handshakes.accept(link, self.now());
-                    }
                     match self.register(link, stream) {
-                        Ok(stream) => drop(self.connections.insert(link, Connection::new(stream))),
-                        Err(error) => self.break_link(link, &error),
+                        Ok(stream) => self.links.add_accepted(self.now(), link, stream),
+                        Err(error) => tracing::debug!(%error, "dropped a caller that cannot be polled"),
                     }
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
-                // Most likely the descriptors have run out, and a stranger's is the one to take.
+                // Most likely the descriptors have run out, so take one from a caller without credentials.
+                Err(_) if self.links.drop_oldest_handshake() => {}
                 Err(error) => {
-                    let Some(stranger) = self.handshakes.pop_oldest() else {
-                        tracing::warn!(%error, "cannot accept a connection");
-                        return false;
-                    };
-                    self.connections.remove(&stranger);
+                    tracing::warn!(%error, "cannot accept a connection");
+                    return false;
                 }
             }
         }
@@ -233,23 +206,103 @@ impl Network {
         Ok(stream)
     }
 
+    /// Tells the machine all that has happened, and polls it. Returns when to poll it next.
+    fn turn(&mut self, machine: &mut dyn Machine, now: Time) -> Result<Time, Exit> {
+        self.resolver.retain(|link| self.links.is_open(link));
+        for (dial, address) in self.resolver.take_resolved(now) {
+            self.connect(&dial, address);
+        }
+
+        let mut messages = Vec::new();
+        for link in self.links.readable() {
+            let outcome = self.links.read(now, link, &mut messages);
+            for body in messages.drain(..) {
+                self.deliver(machine, now, link, body)?;
+            }
+            if let Err(error) = outcome {
+                self.links.fail(link, error);
+            }
+            self.links.bound_unfinished();
+        }
+        self.links.drop_overdue_handshakes(now);
+
+        while let Some((link, error)) = self.links.pop_broken() {
+            self.report_failure(now, link, &error)?;
+            machine.closed(now, link, &mut self.out);
+        }
+        let next_poll_at = machine.poll(now, &mut self.out);
+        self.carry_out(now)?;
+        Ok(next_poll_at)
+    }
+
+    /// Hands the machine one message, if the peer's role allows it, and carries out the answer.
+    fn deliver(
+        &mut self,
+        machine: &mut dyn Machine,
+        now: Time,
+        link: LinkId,
+        body: Bytes,
+    ) -> Result<(), Exit> {
+        self.traffic.received_bytes += (LENGTH_BYTES + body.len()) as u64;
+        // An earlier message of the same read may have closed the link.
+        if !self.links.is_open(link) {
+            return Ok(());
+        }
+        match self.security.check(self.links.caller(link), &body) {
+            Ok(()) => machine.receive(now, link, body, &mut self.out),
+            Err(forbidden) => {
+                let error = SecurityError::Forbidden(forbidden).into();
+                self.links.refuse(now, link, refusal(forbidden.to_string()), error);
+            }
+        }
+        self.carry_out(now)
+    }
+
+    /// Logs why a link broke, and ends the run if this node's own flags are the likely cause.
+    ///
+    /// Once the node has reached a peer it never ends for that, or whoever took over a dead node's port could
+    /// stop the job.
+    fn report_failure(&mut self, now: Time, link: LinkId, error: &io::Error) -> Result<(), Exit> {
+        tracing::debug!(%error, link = link.0, "link closed");
+        let Some(error) = SecurityError::within(error) else { return Ok(()) };
+        if error.may_be_our_mistake() && !self.links.has_reached_a_peer() {
+            return Err(Exit::Fatal(error.to_string()));
+        }
+        if now >= self.next_warning_at {
+            self.next_warning_at = now + WARN_EVERY;
+            tracing::warn!("{error}");
+        }
+        Ok(())
+    }
+
+    /// Carries out all of the machine's actions, even those that follow an exit.
+    fn carry_out(&mut self, now: Time) -> Result<(), Exit> {
+        let (mut actions, mut outcome) = (std::mem::take(&mut self.out.actions), Ok(()));
+        for action in actions.drain(..) {
+            match action {
+                Action::Dial { link, address, peer } => self.dial(now, Dial { link, address, peer }),
+                Action::Send { link, head, tail } => {
+                    self.traffic.sent_bytes +=
+                        self.links.send(now, link, std::iter::once(head).chain(tail)) as u64;
+                }
+                Action::Close(link) => self.links.close(now, link),
+                Action::Exit(exit) => outcome = outcome.and(Err(exit)),
+            }
+        }
+        // Handed back empty, for its memory.
+        self.out.actions = actions;
+        outcome
+    }
+
     /// Makes the link at once, so that messages can be queued on it, and connects it once it has an address.
     fn dial(&mut self, now: Time, dial: Dial) {
         let link = dial.link;
-        let mut connection = Connection::new(Box::new(Unresolved));
-        connection.is_dialled = true;
-        self.connections.insert(link, connection);
+        tracing::debug!(link = link.0, address = dial.address, peer = %dial.peer, "dialling");
+        self.links.add_dialled(link);
         if let Ok(numeric) = dial.address.parse() {
             self.connect(&dial, Ok(numeric));
         } else if let Err(error) = self.resolver.start(now, dial) {
-            self.break_link(link, &error);
-        }
-    }
-
-    fn connect_resolved(&mut self, now: Time) {
-        self.resolver.retain(|link| self.connections.contains_key(&link));
-        for (dial, address) in self.resolver.take_resolved(now) {
-            self.connect(&dial, address);
+            self.links.fail(link, error);
         }
     }
 
@@ -258,147 +311,8 @@ impl Network {
             .and_then(|address| socket::connect(dial, address, &self.security))
             .and_then(|stream| self.register(dial.link, stream));
         match stream {
-            Ok(stream) => self.connections.get_mut(&dial.link).expect("the link is open").stream = stream,
-            Err(error) => self.break_link(dial.link, &error),
+            Ok(stream) => self.links.open(dial.link, stream),
+            Err(error) => self.links.fail(dial.link, error),
         }
-    }
-
-    fn take_in(&mut self, machine: &mut dyn Machine, now: Time, buffers: &mut Buffers) -> Option<Exit> {
-        let mut messages = Vec::new();
-        for link in std::mem::take(&mut self.readable) {
-            let Some(connection) = self.connections.get_mut(&link) else { continue };
-            let was_handshaking = connection.stream.is_handshaking();
-            let was_between_messages = connection.unfinished_bytes() == 0;
-            let outcome = connection.read(READ_BYTES_A_TURN, buffers, &mut messages);
-            if was_handshaking {
-                connection.blocked = false;
-                self.unflushed.insert(link);
-                if !connection.stream.is_handshaking() {
-                    self.handshakes.forget(link);
-                    self.has_met_job = true;
-                }
-            }
-            self.has_met_job |= !messages.is_empty() && connection.is_dialled;
-            connection.has_spoken |= !messages.is_empty();
-            if was_between_messages || !messages.is_empty() {
-                connection.message_began = now;
-                self.uncounted_bytes += connection.unfinished_bytes();
-            }
-            for body in messages.drain(..) {
-                self.traffic.received_bytes += (message::LENGTH_BYTES + body.len()) as u64;
-                if let Some(connection) = self.connections.get(&link) {
-                    match self.security.check(&*connection.stream, &body) {
-                        Ok(()) => machine.receive(now, link, body, &mut self.out),
-                        Err(forbidden) => self.refuse(now, link, forbidden),
-                    }
-                }
-                if let Some(exit) = self.carry_out(now) {
-                    return Some(exit);
-                }
-            }
-            match outcome {
-                Ok(has_more) => self.readable.extend(has_more.then_some(link)),
-                Err(error) if self.connections.contains_key(&link) => self.break_link(link, &error),
-                Err(_) => {}
-            }
-            self.bound_unfinished();
-        }
-        while let Some(stranger) = self.handshakes.pop_overdue(now) {
-            self.connections.remove(&stranger);
-        }
-        while let Some(link) = self.broken.pop() {
-            machine.closed(now, link, &mut self.out);
-        }
-        None
-    }
-
-    /// Tells a caller that its role may not do what it tried, and hangs up.
-    fn refuse(&mut self, now: Time, link: LinkId, forbidden: Forbidden) {
-        if let Some(connection) = self.connections.get_mut(&link) {
-            _ = connection.queue(now, refusal(forbidden.to_string())).and_then(|()| connection.flush(now));
-        }
-        self.break_link(link, &Distrust::Forbidden(forbidden).into());
-    }
-
-    fn bound_unfinished(&mut self) {
-        if self.uncounted_bytes < RECOUNT_AFTER_BYTES {
-            return;
-        }
-        self.uncounted_bytes = 0;
-        let messages = self.connections.iter().map(|(&link, connection)| Unfinished {
-            link,
-            bytes: connection.unfinished_bytes(),
-            began: connection.message_began,
-            has_spoken: connection.has_spoken,
-        });
-        for link in beyond_bounds(messages) {
-            self.break_link(link, &io::Error::other("too many long messages are unfinished"));
-        }
-    }
-
-    fn carry_out(&mut self, now: Time) -> Option<Exit> {
-        let (mut actions, mut exit) = (std::mem::take(&mut self.out.actions), None);
-        for action in actions.drain(..) {
-            match action {
-                Action::Dial { link, address, peer } => self.dial(now, Dial { link, address, peer }),
-                Action::Send { link, head, tail } => self.send(now, link, std::iter::once(head).chain(tail)),
-                Action::Close(link) => {
-                    self.broken.retain(|&broken| broken != link);
-                    self.connections
-                        .remove(&link)
-                        .into_iter()
-                        .for_each(|mut connection| _ = connection.flush(now));
-                }
-                Action::Exit(why) => exit = exit.or(Some(why)),
-            }
-        }
-        self.out.actions = actions;
-        exit.or(self.verdict.take())
-    }
-
-    /// The bounds are kept here, and not once a turn: one turn can bring a hundred thousand questions.
-    fn send(&mut self, now: Time, link: LinkId, mut pieces: impl Iterator<Item = Bytes>) {
-        let Some(connection) = self.connections.get_mut(&link) else { return };
-        let before = connection.unsent_bytes();
-        if let Err(error) = pieces.try_for_each(|piece| connection.queue(now, piece)) {
-            return self.break_link(link, &error);
-        }
-        let bytes = connection.unsent_bytes() - before;
-        self.traffic.sent_bytes += bytes as u64;
-        self.unflushed.insert(link);
-        if self.unsent.add(bytes) {
-            for link in self.unsent.beyond(self.connections.iter()) {
-                self.break_link(link, &io::Error::other("too much waits for peers that do not read"));
-            }
-        }
-    }
-
-    fn flush(&mut self, now: Time) {
-        for link in std::mem::take(&mut self.unflushed) {
-            if let Some(Err(error)) = self.connections.get_mut(&link).map(|connection| connection.flush(now))
-            {
-                match error.kind() {
-                    // The peer's last words, such as a refusal, may still be there to read.
-                    io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset => {
-                        self.readable.insert(link);
-                    }
-                    _ => self.break_link(link, &error),
-                }
-            }
-        }
-    }
-
-    fn break_link(&mut self, link: LinkId, error: &io::Error) {
-        tracing::debug!(%error, link = link.0, "link closed");
-        match Distrust::within(error) {
-            Some(distrust) if distrust.may_be_our_mistake() && !self.has_met_job => {
-                self.verdict = Some(Exit::Fatal(distrust.to_string()))
-            }
-            Some(distrust) if self.handshakes.may_warn(self.now()) => tracing::warn!("{distrust}"),
-            _ => {}
-        }
-        self.handshakes.forget(link);
-        self.connections.remove(&link);
-        self.broken.push(link);
     }
 }

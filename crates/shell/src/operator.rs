@@ -1,4 +1,4 @@
-//! Asking a master something, as `status` and `members` do.
+//! Asks a master one question over a blocking socket, as `status` and `members` do.
 
 use std::{
     io::{self, ErrorKind, Read, Write},
@@ -17,7 +17,7 @@ use reshuffle_wire::{
 
 use crate::{
     resolver::resolve_within,
-    security::{Distrust, Security},
+    security::{Security, SecurityError},
 };
 
 /// Long enough for the system to give up on two name servers and ask a third.
@@ -88,7 +88,7 @@ fn ask_one(
             return Err(OperatorError::Refused(format!("cannot ask {master}: {other}")));
         }
         Ok(_) => "it is not a master".into(),
-        Err(error) if Distrust::within(&error).is_some() => {
+        Err(error) if SecurityError::within(&error).is_some() => {
             return Err(OperatorError::Refused(error.to_string()));
         }
         Err(error) => match error.kind() {

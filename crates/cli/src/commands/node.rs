@@ -5,7 +5,7 @@ use std::{io, net::SocketAddr, path::PathBuf};
 use anyhow::{Result, anyhow};
 use reshuffle_corpus::Location;
 use reshuffle_node::{Identity, Machine};
-use reshuffle_shell::{Network, security::Distrust};
+use reshuffle_shell::{Network, security::SecurityError};
 use reshuffle_wire::access::Role;
 
 use crate::{
@@ -80,7 +80,7 @@ pub fn listen(network: &mut Network, address: &str) -> Result<SocketAddr> {
         io::ErrorKind::AddrInUse => {
             anyhow!("the port of {address} is in use; stop what is using it, or choose another")
         }
-        _ if Distrust::within(&error).is_some() => error.into(),
+        _ if SecurityError::within(&error).is_some() => error.into(),
         _ => anyhow!("cannot listen on {address}: {error}; give --listen an address of this machine"),
     })
 }

@@ -11,12 +11,12 @@ use prometheus_client::{
     registry::Registry,
 };
 use reshuffle_node::{Follower, Vitals};
-use reshuffle_shell::probe::{Answer, Reading};
+use reshuffle_shell::inspector::{LoopState, Snapshot};
 use reshuffle_wire::status::{Presence, Status, WorkerStatus};
 
 use super::totals::JobTotals;
 
-pub fn page(role: &str, name: &str, is_healthy: bool, answer: &Answer, totals: &mut JobTotals) -> String {
+pub fn page(role: &str, name: &str, is_healthy: bool, answer: &LoopState, totals: &mut JobTotals) -> String {
     let mut page = Page(Registry::with_prefix("reshuffle"));
     let labels = [("role", role), ("name", name), ("version", env!("CARGO_PKG_VERSION"))];
     page.0.register(
@@ -26,7 +26,7 @@ pub fn page(role: &str, name: &str, is_healthy: bool, answer: &Answer, totals: &
     );
     page.gauge("node_healthy", "1 if /health answers 200", is_healthy.into());
     let mut leads = false;
-    if let Answer::Running(Reading { vitals, traffic, connections }) = answer {
+    if let LoopState::Running(Snapshot { vitals, traffic, connections }) = answer {
         page.counter("node_received_bytes", "Messages that this node took in", traffic.received_bytes as f64);
         page.counter("node_sent_bytes", "Messages that this node gave out", traffic.sent_bytes as f64);
         page.gauge("node_connections", "Open connections", *connections as f64);

@@ -16,7 +16,7 @@ use anyhow::{Result, anyhow};
 use reshuffle_node::{Follower, Vitals};
 use reshuffle_shell::{
     Network,
-    probe::{Answer, Probe, Reading},
+    inspector::{Inspector, LoopState, Snapshot},
     security::Security,
 };
 
@@ -39,7 +39,7 @@ pub struct MetricsFlag {
 struct Monitor {
     role: &'static str,
     name: String,
-    probe: Probe,
+    inspector: Inspector,
     totals: Mutex<JobTotals>,
 }
 
@@ -65,7 +65,7 @@ impl MetricsFlag {
             if address.ip().is_loopback() { Security::Loopback } else { network.security().clone() };
         tracing::info!(%address, "serving /metrics and /health");
         let totals = Mutex::new(JobTotals::since(network.now().as_secs_f64()));
-        let monitor = Monitor { role, name: name.into(), probe: network.probe(), totals };
+        let monitor = Monitor { role, name: name.into(), inspector: network.inspector(), totals };
         let serve = move || http::serve(&listener, &security, move |path| monitor.respond(path));
         thread::Builder::new().name("metrics".into()).spawn(serve)?;
         Ok(())
@@ -82,14 +82,14 @@ fn listen(address: &str) -> Result<TcpListener> {
 impl Monitor {
     fn respond(&self, path: &str) -> Response {
         match path {
-            "/health" => match self.health(&self.probe.ask(STUCK_AFTER)) {
+            "/health" => match self.health(&self.inspector.ask(STUCK_AFTER)) {
                 Ok(state) => Response::text("200 OK", state),
                 Err(problem) => Response::text("503 Service Unavailable", problem),
             },
             "/metrics" => {
                 // Held while asking, so that the totals see readings in order.
                 let mut totals = self.totals.lock().unwrap_or_else(PoisonError::into_inner);
-                let answer = self.probe.ask(STUCK_AFTER);
+                let answer = self.inspector.ask(STUCK_AFTER);
                 let is_healthy = self.health(&answer).is_ok();
                 let body = metrics::page(self.role, &self.name, is_healthy, &answer, &mut totals);
                 Response { status: "200 OK", content_type: OPEN_METRICS, body }
@@ -99,20 +99,20 @@ impl Monitor {
     }
 
     /// Of this node alone: restarting a master would not cure a worker.
-    fn health<'a>(&self, answer: &'a Answer) -> Result<&'static str, &'a str> {
+    fn health<'a>(&self, answer: &'a LoopState) -> Result<&'static str, &'a str> {
         match answer {
-            Answer::Idle if self.role == "master" => Ok("ok, not leading"),
-            Answer::Idle => Err("starting"),
-            Answer::Stuck => Err("not responding"),
-            Answer::Running(Reading { vitals: Some(Vitals::Follower(follower)), .. }) => match follower {
+            LoopState::Idle if self.role == "master" => Ok("ok, not leading"),
+            LoopState::Idle => Err("starting"),
+            LoopState::Stuck => Err("not responding"),
+            LoopState::Running(Snapshot { vitals: Some(Vitals::Follower(follower)), .. }) => match follower {
                 Follower { problem: Some(problem), .. } => Err(problem),
                 Follower { has_master: false, .. } => Err("no master answers"),
                 _ => Ok("ok"),
             },
-            Answer::Running(Reading { vitals: Some(Vitals::Leader(status)), .. }) if !status.leads => {
+            LoopState::Running(Snapshot { vitals: Some(Vitals::Leader(status)), .. }) if !status.leads => {
                 Ok("ok, not leading")
             }
-            Answer::Running(_) => Ok("ok"),
+            LoopState::Running(_) => Ok("ok"),
         }
     }
 }

@@ -1,27 +1,28 @@
-//! A link accepted without credentials. The start of a TLS handshake reads as the length of a long
-//! message, so both ends would wait for ever if nobody noticed.
+//! A socket that a node without credentials has accepted. It answers a TLS handshake with an alert.
+//!
+//! The start of a handshake reads as the length of a long message, so otherwise both ends would wait for ever.
 
 use std::io::{self, IoSlice, Read, Write};
 
 use mio::{event::Source, net::TcpStream};
 
-use crate::socket::Stream;
+use crate::stream::Stream;
 
 /// A fatal `protocol_version` alert, which a node with credentials never sends to another.
 const NO_TLS_HERE: [u8; 7] = [21, 3, 3, 0, 2, 2, 70];
 
 pub struct Plain {
     socket: TcpStream,
-    has_spoken: bool,
+    has_been_read: bool,
 }
 
 impl Plain {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, has_spoken: false }
+        Self { socket, has_been_read: false }
     }
 }
 
-/// A handshake record that holds exactly one ClientHello.
+/// Whether the bytes begin a handshake record that holds exactly one ClientHello.
 fn is_client_hello(bytes: &[u8]) -> bool {
     let [22, 3, 1, record_high, record_low, 1, 0, high, low, ..] = *bytes else { return false };
     u16::from_be_bytes([record_high, record_low]).checked_sub(4) == Some(u16::from_be_bytes([high, low]))
@@ -30,7 +31,7 @@ fn is_client_hello(bytes: &[u8]) -> bool {
 impl Read for Plain {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let bytes = self.socket.read(into)?;
-        if !std::mem::replace(&mut self.has_spoken, true) && is_client_hello(&into[..bytes]) {
+        if !std::mem::replace(&mut self.has_been_read, true) && is_client_hello(&into[..bytes]) {
             _ = self.socket.write(&NO_TLS_HERE);
             return Err(io::Error::other("the peer speaks TLS"));
         }

@@ -8,20 +8,19 @@ use reshuffle_wire::access::Role;
 use rustls::{AlertDescription, CertificateError, ClientConnection, Connection, ServerConnection};
 
 use super::{
-    Credentials, Distrust,
-    credentials::{role_in, server_name},
-    refusal,
+    credentials::{Credentials, role_in, server_name},
+    error::{SecurityError, refusal},
 };
-use crate::socket::Stream;
+use crate::stream::Stream;
 
-/// All that a peer may send before it is known. Ours send about a fifth of it.
-const HANDSHAKE_BYTES: usize = 12 << 10;
-/// rustls reads 4 KiB at a time, which would be many system calls.
+/// Bounds what a peer may send before it is known. Our own handshakes take about a fifth of it.
+const MAX_HANDSHAKE_BYTES: usize = 12 << 10;
+/// How much ciphertext is read at once. rustls alone reads 4 KiB, which takes many system calls.
 const READ_AHEAD_BYTES: usize = 64 << 10;
-/// Once sealed, this just fits in two of the kernel's packets, of 62 to 65 KB by the network. Any round
-/// number spills a few bytes into one more, which costs as much as a full one.
+/// How much plaintext is encrypted at once. The result just fits in two of the kernel's packets, of 62 to
+/// 65 KB. A round number would spill a few bytes into a third, which costs as much as a full one.
 const WRITE_AHEAD_BYTES: usize = 120 << 10;
-/// Of plaintext.
+/// The most plaintext in one TLS record.
 const MAX_RECORD_BYTES: usize = 16 << 10;
 
 pub struct Tls<S> {
@@ -29,7 +28,7 @@ pub struct Tls<S> {
     session: Connection,
     peer: Peer,
     handshake_bytes: usize,
-    /// Empty until the handshake is over.
+    /// Ciphertext, of which rustls has yet to take the range `unread`. Empty until the handshake is over.
     read_ahead: Vec<u8>,
     unread: std::ops::Range<usize>,
 }
@@ -58,12 +57,12 @@ impl<S: Read + Write> Tls<S> {
         Self { socket, session, peer, handshake_bytes: 0, read_ahead: Vec::new(), unread: 0..0 }
     }
 
-    /// Goes as far as the socket allows. `WouldBlock` then means that there is nothing to read.
+    /// Moves the handshake on as far as the socket allows. `WouldBlock` then means that there is nothing to read.
     pub fn shake_hands(&mut self) -> io::Result<()> {
         while self.session.is_handshaking() {
             // What cannot be written now is written when the socket says that it can.
             _ = self.flush();
-            if self.handshake_bytes > HANDSHAKE_BYTES {
+            if self.handshake_bytes > MAX_HANDSHAKE_BYTES {
                 return Err(io::Error::other("the peer's handshake is too long"));
             }
             match self.session.read_tls(&mut self.socket)? {
@@ -102,16 +101,16 @@ impl<S: Read + Write> Tls<S> {
             // The name is checked last, so this certificate is one of our own job's.
             InvalidCertificate(
                 CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. },
-            ) => Distrust::WrongRole { address: address.clone(), expected: *role }.into(),
-            InvalidCertificate(_) => Distrust::OtherCredentials(address.clone()).into(),
+            ) => SecurityError::WrongRole { address: address.clone(), expected: *role }.into(),
+            InvalidCertificate(_) => SecurityError::OtherCredentials(address.clone()).into(),
             AlertReceived(AlertDescription::ProtocolVersion) => {
-                Distrust::NoCredentials(address.clone()).into()
+                SecurityError::NoCredentials(address.clone()).into()
             }
             error => io::Error::other(error),
         }
     }
 
-    /// Returns false at the end of the stream.
+    /// Hands rustls more ciphertext. Returns false at the end of the stream.
     fn decrypt_more(&mut self) -> io::Result<bool> {
         if self.unread.is_empty() {
             if self.read_ahead.is_empty() {
@@ -127,7 +126,7 @@ impl<S: Read + Write> Tls<S> {
 }
 
 impl<S: Read + Write> Read for Tls<S> {
-    /// A stream that ends without TLS's goodbye is just ended: messages carry their lengths, and any link
+    /// A stream that ends without TLS's `close_notify` counts as ended: messages carry their lengths, and any link
     /// may break at any moment.
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         self.shake_hands()?;
@@ -179,7 +178,7 @@ impl Stream for Tls<TcpStream> {
         Tls::caller(self)
     }
 
-    /// Some of those bytes may have left the socket already, in a record that is not yet whole.
+    /// Waits for one record less, since an unfinished record may have left the socket already.
     fn wake_after(&mut self, bytes: usize) -> io::Result<()> {
         self.socket.wake_after(bytes.saturating_sub(MAX_RECORD_BYTES))
     }

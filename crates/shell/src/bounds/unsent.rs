@@ -1,8 +1,9 @@
-//! A bound on the memory that peers can hold by asking for much and reading nothing, on however many links.
+//! Bounds the memory that peers can hold by asking for much and reading nothing.
 
 use std::{cmp::Reverse, ops::Range};
 
 use reshuffle_node::{LinkId, Memory};
+use rustc_hash::FxHashMap;
 
 use crate::connection::Connection;
 
@@ -28,37 +29,40 @@ impl UnsentBound {
         Self { limit_bytes: (memory.bytes / 2).min(MAX_BYTES as u64) as usize, uncounted_bytes: 0 }
     }
 
-    /// Returns whether it is time to count.
-    pub fn add(&mut self, bytes: usize) -> bool {
+    /// Notes that bytes were queued on some link.
+    pub fn add(&mut self, bytes: usize) {
         self.uncounted_bytes += bytes;
-        self.uncounted_bytes >= self.limit_bytes / RECOUNTS_TO_FILL
     }
 
     /// The links to cut: those that have been stuck the longest, and among equals those with the most.
-    pub fn beyond<'a>(&mut self, links: impl Iterator<Item = (&'a LinkId, &'a Connection)>) -> Vec<LinkId> {
-        self.uncounted_bytes = 0;
-        let mut links: Vec<_> = links.filter(|(_, connection)| connection.unsent_bytes() > 0).collect();
-        if links.iter().map(|(_, connection)| connection.unsent_bytes()).sum::<usize>() <= self.limit_bytes {
+    pub fn excess_links(&mut self, connections: &FxHashMap<LinkId, Connection>) -> Vec<LinkId> {
+        if self.uncounted_bytes < self.limit_bytes / RECOUNTS_TO_FILL {
             return Vec::new();
         }
-        links.sort_unstable_by_key(|(_, connection)| {
-            (Reverse(connection.moved_at), connection.unsent_bytes())
-        });
+        self.uncounted_bytes = 0;
+        let queues = connections.iter().map(|(&link, connection)| (link, &connection.outgoing));
+        let mut queues: Vec<_> = queues.filter(|(_, queue)| queue.unsent_bytes() > 0).collect();
+        if queues.iter().map(|(_, queue)| queue.unsent_bytes()).sum::<usize>() <= self.limit_bytes {
+            return Vec::new();
+        }
+        // Rank the links from the most worth keeping, and find how many of them fit.
+        queues.sort_unstable_by_key(|(_, queue)| (Reverse(queue.progress_at()), queue.unsent_bytes()));
         let mut pieces = Vec::new();
-        for (rank, (_, connection)) in links.iter().enumerate() {
-            pieces.extend(connection.unsent_addresses().map(|addresses| (rank, addresses)));
+        for (rank, (_, queue)) in queues.iter().enumerate() {
+            pieces.extend(queue.memory_ranges().map(|addresses| (rank, addresses)));
         }
         pieces.sort_unstable_by_key(|(_, addresses)| addresses.start);
         let fits_up_to = |&last: &usize| {
             let kept = pieces.iter().filter(|(rank, _)| *rank <= last);
             covered_bytes(kept.map(|(_, addresses)| addresses)) <= self.limit_bytes
         };
-        let kept = Vec::from_iter(0..links.len()).partition_point(fits_up_to);
-        links[kept..].iter().map(|&(&link, _)| link).collect()
+        let kept = Vec::from_iter(0..queues.len()).partition_point(fits_up_to);
+        queues[kept..].iter().map(|&(link, _)| link).collect()
     }
 }
 
-/// A broadcast lies in memory once, however many links it waits on. The ranges come in order of their starts.
+/// The size of the union of ranges, which come in order of their starts. So a broadcast counts once, however
+/// many links it waits on.
 fn covered_bytes<'a>(ranges: impl Iterator<Item = &'a Range<usize>>) -> usize {
     let (mut bytes, mut end) = (0, 0);
     for range in ranges {

@@ -1,0 +1,238 @@
+//! All the links of a node: which can be read, which have bytes to write, and which have broken. Also keeps
+//! the bounds that hold over all of them, by breaking the links that exceed one.
+
+use std::{collections::BTreeSet, io};
+
+use bytes::Bytes;
+use indexmap::IndexSet;
+use mio::event::Event;
+use reshuffle_node::{LinkId, Memory, Time};
+use reshuffle_wire::access::Role;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::{
+    bounds::{HandshakeBound, UnfinishedBound, UnsentBound},
+    connection::Connection,
+    incoming::Buffers,
+    stream::Stream,
+};
+
+/// What one link may bring in before the other links, and the machine's timers, have their turn.
+const READ_BYTES_PER_TURN: usize = 512 << 10;
+
+#[derive(Default)]
+pub struct Links {
+    connections: FxHashMap<LinkId, Connection>,
+    readable: BTreeSet<LinkId>,
+    /// In the order in which they were first written to, which a machine may use to say what is urgent.
+    unflushed: IndexSet<LinkId, FxBuildHasher>,
+    /// Closed by an error that the machine has yet to hear of.
+    broken: Vec<(LinkId, io::Error)>,
+    buffers: Buffers,
+    handshakes: HandshakeBound,
+    unfinished: UnfinishedBound,
+    unsent: UnsentBound,
+    has_reached_a_peer: bool,
+}
+
+impl Links {
+    pub fn limit_memory(&mut self, memory: Memory) {
+        self.unsent = UnsentBound::within(memory);
+    }
+
+    pub fn count(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub fn is_open(&self, link: LinkId) -> bool {
+        self.connections.contains_key(&link)
+    }
+
+    /// The role that whoever dialled this link has proved.
+    pub fn caller(&self, link: LinkId) -> Option<Role> {
+        self.connections.get(&link)?.caller()
+    }
+
+    /// Whether any handshake has succeeded or any dial been answered, which shows that this node's own
+    /// credentials and flags are right.
+    pub fn has_reached_a_peer(&self) -> bool {
+        self.has_reached_a_peer
+    }
+
+    /// Whether the next turn has work to do without waiting for the poll.
+    pub fn has_work(&self) -> bool {
+        !self.readable.is_empty() || !self.broken.is_empty()
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        self.handshakes.next_deadline()
+    }
+
+    pub fn add_accepted(&mut self, now: Time, link: LinkId, stream: Box<dyn Stream>) {
+        if stream.is_handshaking() {
+            self.handshakes.start(link, now);
+        }
+        self.add(link, Connection::accepted(stream));
+    }
+
+    /// Adds a link on which messages can be queued at once. They wait for [`Self::open`].
+    pub fn add_dialled(&mut self, link: LinkId) {
+        self.add(link, Connection::dialled());
+    }
+
+    fn add(&mut self, link: LinkId, connection: Connection) {
+        let earlier = self.connections.insert(link, connection);
+        assert!(earlier.is_none(), "the id of a link is never used again");
+    }
+
+    /// Gives a dialled link its stream. The poll reports when that has connected.
+    pub fn open(&mut self, link: LinkId, stream: Box<dyn Stream>) {
+        self.connections.get_mut(&link).expect("a closed link is not connected").open(stream);
+        self.unflushed.insert(link);
+    }
+
+    /// Notes what the poll says of a link.
+    pub fn note_event(&mut self, link: LinkId, event: &Event) {
+        let Some(connection) = self.connections.get_mut(&link) else { return };
+        if event.is_readable() || event.is_read_closed() || event.is_error() {
+            self.readable.insert(link);
+        }
+        if event.is_writable() && connection.outgoing.unblock() {
+            self.unflushed.insert(link);
+        }
+    }
+
+    /// The links that may have something to read. Each stays readable until [`Self::read`] has drained it.
+    pub fn readable(&self) -> Vec<LinkId> {
+        self.readable.iter().copied().collect()
+    }
+
+    /// Reads one turn's worth from a link. Whole messages are added to `messages` even if an error follows
+    /// them. The caller passes that error to [`Self::fail`] once it has dealt with them.
+    pub fn read(&mut self, now: Time, link: LinkId, messages: &mut Vec<Bytes>) -> io::Result<()> {
+        assert!(messages.is_empty(), "the last link's messages have been dealt with");
+        let Some(connection) = self.connections.get_mut(&link) else { return Ok(()) };
+        let was_handshaking = connection.is_handshaking();
+        let was_between_messages = connection.incoming.unfinished_bytes() == 0;
+        let outcome = connection.read(READ_BYTES_PER_TURN, &mut self.buffers, messages);
+        if was_handshaking {
+            // The handshake may have more to send, or may have ended and let the queued messages go.
+            connection.outgoing.unblock();
+            self.unflushed.insert(link);
+            if !connection.is_handshaking() {
+                self.handshakes.end(link);
+                self.has_reached_a_peer = true;
+            }
+        }
+        if !messages.is_empty() {
+            connection.has_spoken = true;
+            self.has_reached_a_peer |= connection.is_dialled;
+        }
+        if was_between_messages || !messages.is_empty() {
+            connection.message_began_at = now;
+            self.unfinished.add(connection.incoming.unfinished_bytes());
+        }
+        let has_more = outcome?;
+        if !has_more {
+            self.readable.remove(&link);
+        }
+        Ok(())
+    }
+
+    /// Breaks links until the memory that unfinished messages hold is within its bound.
+    pub fn bound_unfinished(&mut self) {
+        for link in self.unfinished.excess_links(&self.connections) {
+            self.fail(link, io::Error::other("too many long messages are unfinished"));
+        }
+    }
+
+    /// Queues one message, and returns how many bytes that was.
+    ///
+    /// The bounds are checked here and not once a turn, since one turn can bring a hundred thousand questions.
+    pub fn send(&mut self, now: Time, link: LinkId, pieces: impl IntoIterator<Item = Bytes>) -> usize {
+        let Some(connection) = self.connections.get_mut(&link) else { return 0 };
+        let mut bytes = 0;
+        for piece in pieces {
+            bytes += piece.len();
+            if let Err(error) = connection.outgoing.push(now, piece) {
+                self.fail(link, error);
+                return 0;
+            }
+        }
+        self.unflushed.insert(link);
+        self.unsent.add(bytes);
+        for link in self.unsent.excess_links(&self.connections) {
+            self.fail(link, io::Error::other("too much waits for peers that do not read"));
+        }
+        bytes
+    }
+
+    /// Writes to every link that has bytes waiting and room for them.
+    pub fn flush(&mut self, now: Time) {
+        for link in std::mem::take(&mut self.unflushed) {
+            let Some(connection) = self.connections.get_mut(&link) else { continue };
+            let Err(error) = connection.flush(now) else { continue };
+            if matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset) {
+                // Read to the end first: the peer may have sent a refusal before it hung up.
+                self.readable.insert(link);
+            } else {
+                self.fail(link, error);
+            }
+        }
+    }
+
+    /// Writes what the socket takes at once, and closes the link. It will not be reported as broken.
+    pub fn close(&mut self, now: Time, link: LinkId) {
+        self.broken.retain(|(broken, _)| *broken != link);
+        if let Some(mut connection) = self.remove(link) {
+            _ = connection.flush(now);
+        }
+    }
+
+    /// Sends a last message if the socket takes it at once, and breaks the link.
+    pub fn refuse(&mut self, now: Time, link: LinkId, message: Bytes, error: io::Error) {
+        if let Some(connection) = self.connections.get_mut(&link) {
+            _ = connection.outgoing.push(now, message).and_then(|()| connection.flush(now));
+        }
+        self.fail(link, error);
+    }
+
+    /// Closes the link, unless it is closed already, and keeps the error for [`Self::pop_broken`].
+    pub fn fail(&mut self, link: LinkId, error: io::Error) {
+        if self.remove(link).is_some() {
+            self.broken.push((link, error));
+        }
+    }
+
+    pub fn pop_broken(&mut self) -> Option<(LinkId, io::Error)> {
+        self.broken.pop()
+    }
+
+    /// Drops the callers whose handshakes take too long, or are too many. The machine never heard of them.
+    pub fn drop_overdue_handshakes(&mut self, now: Time) {
+        while let Some(link) = self.handshakes.pop_overdue(now) {
+            tracing::debug!(link = link.0, "dropped a caller that has not finished its handshake");
+            self.remove(link);
+        }
+    }
+
+    /// Frees a descriptor by dropping the caller that has been shaking hands the longest, if there is one.
+    pub fn drop_oldest_handshake(&mut self) -> bool {
+        self.handshakes.pop_oldest().and_then(|link| self.remove(link)).is_some()
+    }
+
+    /// Closes every link, and forgets those that broke.
+    pub fn close_all(&mut self) {
+        self.connections.clear();
+        self.readable.clear();
+        self.unflushed.clear();
+        self.broken.clear();
+        self.handshakes = HandshakeBound::default();
+    }
+
+    fn remove(&mut self, link: LinkId) -> Option<Connection> {
+        self.handshakes.end(link);
+        self.readable.remove(&link);
+        self.connections.remove(&link)
+    }
+}

@@ -1,0 +1,54 @@
+//! Why a peer is not accepted, and how it is told.
+
+use std::{io, net::SocketAddr};
+
+use bytes::Bytes;
+use reshuffle_wire::{
+    access::{Forbidden, Role},
+    control::{FromMaster, Order},
+    message,
+};
+
+/// A link failed because of how its ends are set up, which trying again does not cure.
+#[derive(Debug, thiserror::Error)]
+pub enum SecurityError {
+    #[error(
+        "{0} is beyond loopback; give --credentials DIR (make them with `reshuffle credentials DIR`), \
+         or --insecure to let in anyone who can reach the job"
+    )]
+    BeyondLoopback(SocketAddr),
+    #[error("{0} has other credentials than these; give every node its part of the same --credentials")]
+    OtherCredentials(String),
+    #[error("{0} runs without credentials; give --credentials to every node, or to none")]
+    NoCredentials(String),
+    #[error("{address} has credentials of this job, but not the {expected}'s; check what listens there")]
+    WrongRole { address: String, expected: Role },
+    #[error("refused a caller: {0}")]
+    Forbidden(Forbidden),
+}
+
+impl SecurityError {
+    /// Finds one inside an I/O error.
+    pub fn within(error: &io::Error) -> Option<&Self> {
+        error.get_ref()?.downcast_ref()
+    }
+
+    /// Whether the cause may be this node's own flags, rather than the peer's.
+    pub(crate) fn may_be_our_mistake(&self) -> bool {
+        match self {
+            Self::BeyondLoopback(_) | Self::OtherCredentials(_) | Self::NoCredentials(_) => true,
+            Self::WrongRole { .. } | Self::Forbidden(_) => false,
+        }
+    }
+}
+
+impl From<SecurityError> for io::Error {
+    fn from(error: SecurityError) -> Self {
+        Self::other(error)
+    }
+}
+
+/// The message that tells a caller why it is turned away before any state machine has heard from it.
+pub(crate) fn refusal(line: String) -> Bytes {
+    message::encode(&FromMaster { term: 0, order: Order::Refused(line) })
+}
