@@ -10,9 +10,15 @@ use crate::{SampleId, segments::first_where};
 const MAX_RUNS: usize = 1024;
 
 /// Runs of consecutive samples whose sizes are within a few percent of each other.
+///
+/// If samples are stored compressed, that holds only for their sizes before compression. The methods tell of
+/// the stored sizes, so bounds may then be wide, and sizes need not grow with the id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SizeProfile {
     runs: Vec<Run>,
+    /// The same runs before compression. Empty if that made no difference.
+    #[serde(default)]
+    uncompressed: Vec<Run>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +46,29 @@ impl SizeProfile {
                 _ => runs.push(run),
             }
         }
-        Self { runs }
+        Self { runs, uncompressed: Vec::new() }
+    }
+
+    /// The profile of these samples once each is compressed to its `stored_size`.
+    pub fn compressed(self, stored_size: impl Fn(SampleId) -> u64) -> Self {
+        let (mut runs, mut before) = (Vec::new(), Run::default());
+        for &Run { end, .. } in &self.runs {
+            let mut run = Run { end, bytes_to_end: before.bytes_to_end, smallest: u64::MAX, largest: 0 };
+            for size in (before.end..end).map(&stored_size) {
+                run.bytes_to_end += size;
+                (run.smallest, run.largest) = (run.smallest.min(size), run.largest.max(size));
+            }
+            runs.push(run);
+            before = run;
+        }
+        if runs == self.runs { self } else { Self { runs, uncompressed: self.runs } }
+    }
+
+    /// The profile before compression. Slices may depend only on this one, since another version of the
+    /// compressor gives other stored sizes.
+    pub fn uncompressed(&self) -> Self {
+        let runs = if self.uncompressed.is_empty() { &self.runs } else { &self.uncompressed };
+        Self { runs: runs.clone(), uncompressed: Vec::new() }
     }
 
     pub fn samples(&self) -> u32 {
@@ -52,12 +80,13 @@ impl SizeProfile {
     }
 
     pub fn largest(&self) -> u64 {
-        self.runs.last().map_or(0, |run| run.largest)
+        self.runs.iter().map(|run| run.largest).max().unwrap_or(0)
     }
 
     /// The least disk that every one of so many workers needs, since any may be dealt the heaviest slice.
     pub fn least_disk(&self, workers: u32) -> u64 {
-        let fullest = self.bounds(0).0.saturating_mul(self.samples().div_ceil(workers).into());
+        let smallest = self.runs.iter().map(|run| run.smallest).min().unwrap_or(0);
+        let fullest = smallest.saturating_mul(self.samples().div_ceil(workers).into());
         self.bytes().div_ceil(workers.into()).max(self.largest()).max(fullest)
     }
 
@@ -78,7 +107,7 @@ impl SizeProfile {
         run.map_or((0, 0), |run| (run.smallest, run.largest))
     }
 
-    /// The mean size of the sample's run, which is within a sixteenth of its own.
+    /// The mean size of the sample's run, which without compression is within a sixteenth of its own.
     pub fn estimate(&self, sample: SampleId) -> u64 {
         self.estimate_range(sample..sample.saturating_add(1))
     }
@@ -125,6 +154,11 @@ impl SizeProfile {
 
     /// Whether a profile that came from a peer or a file is safe to use.
     pub fn is_valid(&self) -> bool {
+        let uncompressed = self.uncompressed();
+        self.has_valid_runs() && uncompressed.has_valid_runs() && uncompressed.samples() == self.samples()
+    }
+
+    fn has_valid_runs(&self) -> bool {
         let ordered =
             |pair: &[Run]| pair[0].end < pair[1].end && pair[0].bytes_to_end <= pair[1].bytes_to_end;
         self.runs.first().is_some_and(|run| run.end > 0)

@@ -240,3 +240,23 @@ fn schemes_of_the_independent_shuffle_deliver_the_same_slices() {
         }
     }
 }
+
+#[test]
+fn slices_do_not_depend_on_how_well_samples_compress() {
+    let size = |sample: SampleId| 500 + u64::from(sample).pow(2) / 300;
+    let uncompressed = SizeProfile::of(3000, size);
+    let stored_size = |sample| size(sample) / (1 + u64::from(sample) * 7919 % 5);
+    let compressed = uncompressed.clone().compressed(stored_size);
+    assert!(compressed.is_valid());
+    assert_eq!(compressed.bytes(), (0..3000).map(stored_size).sum::<u64>());
+    for (sample, (least, most)) in (0..3000).map(|sample| (sample, compressed.bounds(sample))) {
+        assert!((least..=most).contains(&stored_size(sample)) && most <= compressed.largest());
+    }
+    for kind in SchemeKind::ALL {
+        let mut jobs = [&uncompressed, &compressed].map(|sizes| Job::new(kind, 6, sizes.clone(), 2.0));
+        jobs[1].check(0..6);
+        for (epoch, worker) in (0..6).flat_map(|epoch| (0..6).map(move |worker| (epoch, worker))) {
+            assert_eq!(jobs[0].slice(epoch, worker), jobs[1].slice(epoch, worker));
+        }
+    }
+}

@@ -1,4 +1,4 @@
-//! Divides the corpus into lanes, from the seed, the sizes and the spare alone.
+//! Divides the corpus into lanes, from the seed, the sizes before compression and the spare alone.
 //!
 //! Two neighbouring shapes share the corpus so as to fill the spare. Each part is cut into size bands,
 //! each band into one share for every phase, and each share into lanes of bounded length.
@@ -53,7 +53,7 @@ struct Outline {
 
 impl Lanes {
     pub fn new(spec: &JobSpec) -> Self {
-        let (sizes, key) = (&spec.sizes, Key::new(spec.seed, "ring"));
+        let (sizes, key) = (&spec.sizes.uncompressed(), Key::new(spec.seed, "ring"));
         let parts = mix_shapes(sizes, 1.0 + USABLE_SPARE * spec.spare);
         let whole = |part: &Part| Band::new(sizes, part.samples.clone(), part.shape.period());
         let bands = bands::cut(sizes, parts.iter().map(whole).collect());
