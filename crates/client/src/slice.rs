@@ -102,19 +102,29 @@ impl Slice {
         &self.entries[position].key
     }
 
-    /// The sample's BLAKE3 hash. Panics if the position is outside the slice.
+    /// The BLAKE3 hash of the sample as it is stored. Panics if the position is outside the slice.
     pub fn hash(&self, position: usize) -> &[u8; 32] {
         &self.entries[position].hash
     }
 
-    /// The sample's bytes, verified.
+    /// The sample's bytes, verified, and decompressed if they were stored compressed.
     pub fn read(&self, position: usize) -> Result<Vec<u8>, ClientError> {
         let mut sample = vec![0; self.size(position, &mut keep_waiting)?];
         self.read_into(position, &mut sample, &mut keep_waiting)?;
-        Ok(sample)
+        Ok(self.decompress(position, &sample)?.unwrap_or(sample))
     }
 
-    /// The sample's length in bytes. Waits only if the worker had no copy when it listed the slice.
+    /// The original of what [`Slice::read_into`] gave, or `None` if that is the original.
+    pub fn decompress(&self, position: usize, stored: &[u8]) -> Result<Option<Vec<u8>>, ClientError> {
+        let key = &self.entry(position)?.key;
+        reshuffle_compression::decompress(key, stored).map_err(|cause| ClientError::Unreadable {
+            key: String::from_utf8_lossy(key).into(),
+            file: self.header.data_file.clone(),
+            cause,
+        })
+    }
+
+    /// The sample's length as it is stored. Waits only if the worker had no copy when it listed the slice.
     pub fn size(&self, position: usize, on_wait: OnWait) -> Result<usize, ClientError> {
         let size = match &self.entry(position)?.extents {
             Some(extents) => total_bytes(extents),
@@ -123,8 +133,8 @@ impl Slice {
         size.ok_or_else(|| ClientError::Protocol { socket: self.socket.clone() })
     }
 
-    /// Fills `buffer`, which must be exactly [`Slice::size`] long, with the verified sample. A damaged
-    /// copy is repaired first. After an error the buffer's contents mean nothing.
+    /// Fills `buffer`, which must be exactly [`Slice::size`] long, with the verified sample as it is stored. A
+    /// damaged copy is repaired first. After an error the buffer's contents mean nothing.
     pub fn read_into(&self, position: usize, buffer: &mut [u8], on_wait: OnWait) -> Result<(), ClientError> {
         let entry = self.entry(position)?;
         if let Some(extents) = &entry.extents

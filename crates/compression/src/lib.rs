@@ -1,0 +1,97 @@
+//! Compresses single samples when a corpus is staged, and restores them in the trainer's process.
+//!
+//! ```text
+//! four bytes of a hash of the sample's key | one zstd frame
+//! ```
+//!
+//! Nodes treat this as the sample, so it stays compressed on the link and on disk. A trainer knows it by its
+//! first eight bytes, which depend on the key so that a user's own zstd files are left alone. Indexing makes
+//! sure that no other sample starts with them. See journal/rows-that-stay-compressed.md.
+
+use std::{cell::RefCell, io};
+
+use zstd::bulk::{Compressor, Decompressor};
+
+/// No larger sample is compressed, since it is held in memory whole at both ends.
+pub const MAX_SAMPLE_BYTES: usize = 256 << 20;
+/// How much of a sample [`is_compressed`] looks at.
+pub const MARK_BYTES: usize = TAG_BYTES + ZSTD_MAGIC.len();
+
+const TAG_BYTES: usize = 4;
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+const LEVEL: i32 = 3;
+/// Saving less than one byte in so many is not worth a trainer's time.
+const LEAST_SAVING_DIVISOR: usize = 32;
+
+thread_local! {
+    // Making a context takes longer than using it on a row of text.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(LEVEL).expect("zstd has this level"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Names the compressor. Another may turn the same sample into other bytes.
+pub fn compressor() -> String {
+    format!("zstd {} at level {LEVEL}", zstd::zstd_safe::version_string())
+}
+
+/// The sample's compressed form, or `None` if it is better stored as it is.
+pub fn compress(key: &[u8], sample: &[u8]) -> Option<Vec<u8>> {
+    assert!(sample.len() <= MAX_SAMPLE_BYTES, "a sample of {} bytes could not be restored", sample.len());
+    let frame = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(sample)).expect("zstd takes any bytes");
+    let is_worthwhile = TAG_BYTES + frame.len() < sample.len() - sample.len() / LEAST_SAVING_DIVISOR;
+    (is_worthwhile || is_compressed(key, sample)).then(|| [&tag(key)[..], &frame].concat())
+}
+
+pub fn is_compressed(key: &[u8], stored: &[u8]) -> bool {
+    stored.get(TAG_BYTES..MARK_BYTES) == Some(&ZSTD_MAGIC) && stored[..TAG_BYTES] == tag(key)
+}
+
+/// The original of a stored sample, or `None` if it is stored as it is.
+pub fn decompress(key: &[u8], stored: &[u8]) -> io::Result<Option<Vec<u8>>> {
+    if !is_compressed(key, stored) {
+        return Ok(None);
+    }
+    let frame = &stored[TAG_BYTES..];
+    match zstd::zstd_safe::get_frame_content_size(frame) {
+        Ok(Some(bytes)) if bytes <= MAX_SAMPLE_BYTES as u64 => {
+            DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, bytes as usize)).map(Some)
+        }
+        _ => Err(io::Error::other("its compressed form gives no size, or too large a one")),
+    }
+}
+
+fn tag(key: &[u8]) -> [u8; TAG_BYTES] {
+    (twox_hash::XxHash3_64::oneshot(key) as u32).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_compressed_sample_is_restored_only_under_its_own_key() {
+        let sample = b"the same words again, ".repeat(50);
+        let stored = compress(b"a#0", &sample).unwrap();
+        assert!(stored.len() < 100);
+        assert_eq!(decompress(b"a#0", &stored).unwrap().unwrap(), sample);
+        assert_eq!(decompress(b"a#1", &stored).unwrap(), None);
+    }
+
+    #[test]
+    fn what_does_not_shrink_is_left_alone_unless_it_looks_compressed() {
+        assert_eq!(compress(b"a#0", b""), None);
+        let lookalike = compress(b"a#0", &[7; 1000]).unwrap();
+        assert_eq!(compress(b"a#1", &lookalike), None);
+        let stored = compress(b"a#0", &lookalike).unwrap();
+        assert_eq!(decompress(b"a#0", &stored).unwrap().unwrap(), lookalike);
+    }
+
+    #[test]
+    fn a_frame_that_is_cut_short_or_claims_a_terabyte_is_an_error() {
+        let stored = compress(b"a#0", &[7; 1000]).unwrap();
+        assert!(decompress(b"a#0", &stored[..stored.len() - 1]).is_err());
+        let huge = [&stored[..MARK_BYTES], &[0xe0], &(1u64 << 40).to_le_bytes(), &[1, 0, 0]].concat();
+        assert!(decompress(b"a#0", &huge).is_err());
+    }
+}
