@@ -26,7 +26,7 @@ test:
 	$(MAKE) --no-print-directory --jobs 2 tools build
 	$(MAKE) --no-print-directory lint test-rust test-python
 
-tools: $(TOOLS_READY) $(TOOLS)/bin/prometheus
+tools: $(TOOLS_READY) $(TOOLS)/bin/prometheus $(TOOLS)/streaming
 
 # One build serves the Rust tests, the Python tests and the wheel's, as long as no dev-dependency turns on a
 # feature of a crate that the program uses. Cargo would take make's limit on jobs for its own.
@@ -100,6 +100,7 @@ compare: $(TOOLS_READY)
 develop: $(TOOLS_READY)
 	cargo build --workspace
 	$(call light-venv,$(VENV))
+	ln -sfn $(TOOLS)/streaming $(VENV)/streaming
 	install $(TARGET)/debug/libreshuffle_native.so python/reshuffle/_native.abi3.so
 	install $(addprefix $(TARGET)/debug/,reshuffle reshuffle-bench-worker libreshuffle_test_disk.so \
 		libreshuffle_test_names.so) $(VENV)/bin
@@ -114,6 +115,10 @@ wheel: $(TOOLS_READY)
 
 $(TOOLS)/bin/prometheus: | $(TOOLS_READY)
 	tests/install-prometheus.sh $(TOOLS)/bin
+
+# Tests use only Streaming's writer and reader. Its dependencies would take gigabytes, and change numpy.
+$(TOOLS)/streaming: | $(TOOLS_READY)
+	$(TOOLS)/bin/python -m pip install --no-cache-dir --no-deps --target $@ -r benchmarks/compare/requirements.txt
 
 $(TOOLS)/bin/pip:
 	$(PYTHON) -m venv $(TOOLS)

@@ -24,6 +24,15 @@ def corpus(tmp_path):
 
 
 @pytest.fixture
+def folder(tmp_path, monkeypatch):
+    """An empty folder for a corpus. Its manifests and staged copies stay out of the user's cache."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setenv("HF_HOME", str(tmp_path / "huggingface"))
+    (tmp_path / "data").mkdir()
+    return tmp_path / "data"
+
+
+@pytest.fixture
 def disks():
     """Disks that fail on demand, for processes that are given its `environment`."""
     with Disks() as disks:

@@ -10,6 +10,7 @@ PyTorch users want `reshuffle.torch.Dataset`.
 """
 
 from reshuffle._progress import Progress
+from reshuffle._row import row
 from reshuffle._slice import Slice
 from reshuffle._webdataset import fields
 from reshuffle._worker import Job, Worker, connect
@@ -45,4 +46,5 @@ __all__ = [
     "Worker",
     "connect",
     "fields",
+    "row",
 ]

@@ -1,7 +1,9 @@
 from collections.abc import Callable
-from typing import final
+from typing import Any, final
 
 from typing_extensions import Self
+
+def unpack_row(packed: bytes, decode: Callable[[str, bytes], Any]) -> Any: ...
 
 @final
 class Worker:

@@ -1,32 +1,65 @@
 //! The corpus of a job as the command line names it: where it is, and which samples it holds.
 
-use std::path::{Path, PathBuf};
+use std::{
+    num::NonZeroU32,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Result, ensure};
-use reshuffle_corpus::{Format, IndexOptions, Location, Selection, default_manifest_path};
+use reshuffle_corpus::{
+    Format, IndexOptions, Location, Selection, TokenWindow, default_manifest_path, default_staging_root,
+    staging_path,
+};
 use reshuffle_wire::status::CorpusPaths;
+
+use crate::host::path_text;
 
 /// These go wherever `--corpus` goes.
 #[derive(clap::Args, Clone, Debug)]
 pub struct SelectionFlags {
-    /// What a sample is: auto, files (each file, whatever it holds) or tar (WebDataset shards only)
+    /// How files divide into samples: auto (by their names), files (each is one, whatever it holds), tar,
+    /// parquet, arrow, jsonl, mds or tokens
     #[arg(long, default_value = "auto")]
     format: Format,
     /// Leave out files and folders that match; may be repeated
     #[arg(long, value_name = "GLOB")]
     exclude: Vec<String>,
+    /// The columns that rows keep, separated by commas [default: all]
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    columns: Vec<String>,
+    /// With --format tokens: how many tokens make a sample
+    #[arg(long, value_name = "TOKENS", requires = "token_bytes")]
+    window: Option<NonZeroU32>,
+    /// With --format tokens: 2 for uint16, 4 for uint32 or int32
+    #[arg(long, value_name = "BYTES", requires = "window")]
+    token_bytes: Option<NonZeroU32>,
+    /// Where senders unpack rows and compressed shards. A master that is given it stages as it indexes, for a
+    /// sender on its machine [default: in the job's folder under `up` and `bench`, else in the user's cache]
+    #[arg(long, value_name = "DIR")]
+    staging: Option<PathBuf>,
 }
 
 impl SelectionFlags {
     pub fn of(&self, location: &Location) -> CorpusSpec {
-        let selection = Selection { format: self.format, exclude: self.exclude.iter().cloned().collect() };
-        CorpusSpec { location: location.absolute(), selection }
+        let selection = Selection {
+            format: self.format,
+            exclude: self.exclude.iter().cloned().collect(),
+            columns: self.columns.iter().cloned().collect(),
+            window: self
+                .window
+                .zip(self.token_bytes)
+                .map(|(tokens, token_bytes)| TokenWindow { tokens, token_bytes }),
+        };
+        CorpusSpec { location: location.absolute(), selection, staging_root: self.staging.clone() }
     }
 }
 
+#[derive(Clone)]
 pub struct CorpusSpec {
     pub location: Location,
     pub selection: Selection,
+    /// `--staging`. Without it, indexing stages nothing.
+    pub staging_root: Option<PathBuf>,
 }
 
 impl CorpusSpec {
@@ -34,14 +67,31 @@ impl CorpusSpec {
         default_manifest_path(&self.location, &self.selection)
     }
 
+    /// This corpus's folder under `--staging`, or in the user's cache.
+    pub fn staging_path(&self) -> PathBuf {
+        let root = self.staging_root.clone().unwrap_or_else(default_staging_root);
+        staging_path(&root, &self.location, &self.selection)
+    }
+
+    /// The same, set to stage under `root` unless `--staging` was given.
+    pub fn staged_by_default_in(&self, root: PathBuf) -> Self {
+        Self { staging_root: self.staging_root.clone().or(Some(root)), ..self.clone() }
+    }
+
     /// For a job, which refuses a corpus that has changed since it was indexed.
     pub fn index_options(&self) -> IndexOptions {
-        IndexOptions { refresh: false, selection: self.selection.clone() }
+        let staging = self.staging_root.is_some().then(|| self.staging_path());
+        IndexOptions { refresh: false, selection: self.selection.clone(), staging }
     }
 
     /// The same flags again, for a node's command line.
-    pub fn to_args(&self) -> Vec<String> {
-        [vec!["--corpus".into(), self.location.to_string()], self.selection.to_args()].concat()
+    pub fn to_args(&self) -> Result<Vec<String>> {
+        let mut args =
+            [vec!["--corpus".into(), self.location.to_string()], self.selection.to_args()].concat();
+        if let Some(root) = &self.staging_root {
+            args.extend(["--staging".into(), path_text(&std::path::absolute(root)?)?]);
+        }
+        Ok(args)
     }
 
     /// What the job record and `status` say of the corpus.

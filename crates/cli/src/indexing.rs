@@ -1,4 +1,4 @@
-//! Indexing, with progress for whoever is watching.
+//! Indexing and staging, with progress for whoever is watching.
 
 use std::{
     io::{IsTerminal, stderr},
@@ -10,18 +10,28 @@ use std::{
 use indicatif::{ProgressBar, ProgressStyle};
 use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest};
 
-use crate::units::show_bytes;
+use crate::{corpus::CorpusSpec, units::show_bytes};
 
 /// A log gets a line this often, where a terminal gets a bar.
 const LOG_EVERY: Duration = Duration::from_secs(5);
 
 pub fn index(location: &Location, manifest: &Path, options: &IndexOptions) -> Result<Manifest, CorpusError> {
+    with_progress(|progress| reshuffle_corpus::index(location, manifest, options, progress))
+}
+
+pub fn stage(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
+    with_progress(|progress| {
+        reshuffle_corpus::stage(&corpus.location, manifest, &corpus.staging_path(), progress)
+    })
+}
+
+fn with_progress<T>(work: impl FnOnce(&(dyn Fn(IndexProgress) + Sync)) -> T) -> T {
     // What indexing skips must be seen. In a node this fails, and the warnings go to its log.
     let warnings = tracing_subscriber::fmt().with_writer(stderr).with_max_level(tracing::Level::WARN);
     _ = warnings.without_time().with_target(false).try_init();
     let bar = progress_bar();
     let logged_at = Mutex::new(Instant::now());
-    let outcome = reshuffle_corpus::index(location, manifest, options, &|progress| {
+    let outcome = work(&|progress| {
         let text = describe(progress);
         if stderr().is_terminal() {
             bar.set_length(progress.total_bytes.max(1));
@@ -43,16 +53,13 @@ pub fn progress_bar() -> ProgressBar {
 }
 
 fn describe(IndexProgress { stage, files, total_files, bytes, total_bytes }: IndexProgress) -> String {
+    let done =
+        format!("{files} of {total_files} files, {} of {}", show_bytes(bytes), show_bytes(total_bytes));
     match stage {
-        IndexStage::Waiting => "waiting for another process to finish indexing".into(),
+        IndexStage::Waiting => "waiting for another process to finish indexing or staging".into(),
         IndexStage::Listing => format!("listing the corpus: {files} files"),
-        IndexStage::Hashing => {
-            format!(
-                "hashing: {files} of {total_files} files, {} of {}",
-                show_bytes(bytes),
-                show_bytes(total_bytes)
-            )
-        }
+        IndexStage::Hashing => format!("hashing: {done}"),
         IndexStage::Writing => "writing the manifest".into(),
+        IndexStage::Staging => format!("staging: {done}"),
     }
 }

@@ -281,5 +281,6 @@ fn files_that_were_hardly_meant_as_samples_are_named() {
     assert!(warnings(&["--exclude", "*.jsn"]).contains("--exclude '*.jsn' matches nothing"));
 
     fs::write(site.path("bucket/train/1.tar.gz"), "{}").unwrap();
-    assert_refused(site.run(&["index", "bucket/train"]), &["train/1.tar.gz looks like a compressed tar"]);
+    let index = site.run(&["index", "bucket/train", "--exclude", "*.json"]);
+    assert_refused(index, &["train/1.tar.gz is damaged, or is not a compressed tar"]);
 }

@@ -23,7 +23,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (samples, bytes) = (manifest.sizes().samples(), manifest.sizes().bytes());
     println!("{samples} samples, {bytes} bytes, manifest of {} bytes", path.metadata()?.len());
 
-    let corpus = open(&location, manifest)?;
+    let corpus = open(&location, manifest, &path.with_extension("staged"))?;
     let reads = samples.min(MOST_READS);
     // A large prime stride visits the samples in no useful order, as a shuffle does.
     let order: Vec<u32> =

@@ -13,7 +13,7 @@ use crate::key::printable;
 /// `name` is always the full, printable path or URL of a file or object.
 #[derive(Debug, thiserror::Error)]
 pub enum CorpusError {
-    #[error("corpus {corpus} does not exist; name a folder, a .tar file or s3://bucket/prefix")]
+    #[error("corpus {corpus} does not exist; name a folder, a file of samples or s3://bucket/prefix")]
     NoCorpus { corpus: String },
 
     #[error("corpus {corpus} holds no samples; put at least one file in it")]
@@ -21,7 +21,7 @@ pub enum CorpusError {
 
     #[error(
         "{name} {change} after the corpus was indexed; undo that, or run `reshuffle index {corpus}` with \
-         the job's --format and --exclude and start a new job"
+         the job's settings and start a new job"
     )]
     Changed { name: String, change: Change, corpus: String },
 
@@ -57,6 +57,14 @@ pub enum CorpusError {
     )]
     Write { path: PathBuf, cause: io::Error },
 
+    /// `shortage` says what did not fit.
+    #[error(
+        "no room in {} to stage the corpus: {shortage}; make room there, or give --staging a folder on a larger \
+         disk, and staging goes on from where it stopped",
+        shown(folder)
+    )]
+    NoRoomToStage { folder: PathBuf, shortage: String },
+
     #[error("sample {sample} has no {part}; check that all nodes use the same corpus")]
     OutOfRange { sample: SampleId, part: String },
 }
@@ -76,9 +84,12 @@ impl CorpusError {
         matches!(self, Self::Unavailable { .. })
     }
 
-    /// Whether the same call may succeed once somebody has put a file back, or made it readable.
+    /// Whether the same call may succeed once somebody has put a file back, made it readable, or made room.
     pub fn can_be_undone(&self) -> bool {
-        matches!(self, Self::Changed { .. } | Self::Unusable { .. })
+        matches!(
+            self,
+            Self::Changed { .. } | Self::Unusable { .. } | Self::NoRoomToStage { .. } | Self::Write { .. }
+        )
     }
 
     pub(crate) fn unusable(name: String, problem: impl Into<String>, remedy: &'static str) -> Self {

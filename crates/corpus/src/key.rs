@@ -3,6 +3,38 @@
 use std::fmt::Write;
 
 use reshuffle_plan::Label;
+use serde::{Deserialize, Serialize};
+
+/// Which part of its file a sample is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SampleName {
+    /// The key is the file's path.
+    WholeFile,
+    /// The key is `path/stem`.
+    Stem(Box<[u8]>),
+    /// The key is `path#number`, counting from 0.
+    Row(u64),
+}
+
+impl SampleName {
+    pub fn key(&self, path: &[u8]) -> Vec<u8> {
+        match self {
+            Self::WholeFile => path.into(),
+            Self::Stem(stem) => [path, b"/", stem].concat(),
+            Self::Row(number) => [path, b"#", number.to_string().as_bytes()].concat(),
+        }
+    }
+
+    /// The name in a key, given what follows the file's path there.
+    pub fn from_key_suffix(suffix: &[u8]) -> Option<Self> {
+        match suffix {
+            [] => Some(Self::WholeFile),
+            [b'/', stem @ ..] => Some(Self::Stem(stem.into())),
+            [b'#', number @ ..] => str::from_utf8(number).ok()?.parse().ok().map(Self::Row),
+            _ => None,
+        }
+    }
+}
 
 /// Whether `key` is a relative path that stays inside whatever folder it is joined to.
 pub fn is_contained(key: &[u8]) -> bool {

@@ -3,57 +3,45 @@
 //! [`index()`] reads a [`Location`] once and leaves a [`Manifest`] of keys, sizes and hashes. [`open`] joins
 //! the two into a [`Corpus`] for a sender. Calls block, and nothing here writes into a corpus.
 //!
-//! # Samples in tar shards
+//! Whole files, entries of plain tar shards and token windows are read *in place*, by range. Rows, and entries
+//! of compressed shards, are *staged*: unpacked once into a local folder, each sample compressed by itself.
 //!
-//! A file named `*.tar` is a WebDataset shard, in which consecutive entries with one stem make one sample.
-//! Its key is `path/of/shard.tar/stem`, and its bytes are those entries as they lie in the shard, headers
-//! and padding included, so that one ranged read fetches it and any tar reader splits it into fields.
-//! A client knows such a sample by two signs together: the key contains `.tar/`, and the bytes begin with a
-//! tar header whose checksum is right.
+//! Each module imports only from those above it:
+//!
+//! | module | holds |
+//! |---|---|
+//! | `key`, `seal`, `error`, `progress`, `parallel` | keys, checksummed records, errors, progress, threads |
+//! | `selection`, `file_kind`, `filter` | the settings that say which samples a corpus holds, and what they make of a file |
+//! | `synthetic`, `location`, `source` | where files are, and how to list and read them |
+//! | `formats` | one module a format, each dividing a file into samples |
+//! | `manifest` | the record of all samples |
+//! | `staging` | the folder of staged files |
+//! | `index`, `reader` | making a manifest, and reading by it |
 
 mod error;
-mod format;
+mod file_kind;
+mod filter;
+mod formats;
 mod index;
 mod key;
 mod location;
 mod manifest;
+mod parallel;
+mod progress;
 mod reader;
+mod seal;
 mod selection;
-mod shard;
 mod source;
+mod staging;
 mod synthetic;
 
 pub use error::{Change, CorpusError};
-pub use format::Format;
-pub use index::{IndexOptions, IndexProgress, IndexStage, index};
-pub use location::{Location, S3Prefix, default_manifest_path};
+pub use index::{IndexOptions, index};
+pub use location::{Location, S3Prefix, default_manifest_path, default_staging_root, staging_path};
 pub use manifest::Manifest;
-pub use reader::{DistantCorpus, open};
-use reshuffle_plan::{Label, SampleId};
-pub use selection::Selection;
+pub use progress::{IndexProgress, IndexStage};
+pub use reader::{Corpus, DistantCorpus, open};
+pub use selection::{Format, Selection, TokenWindow};
+pub use source::Reads;
+pub use staging::stage;
 pub use synthetic::Synthetic;
-
-/// What a sender needs of a corpus.
-pub trait Corpus: Send + Sync {
-    /// Covers every key, size and hash.
-    fn digest(&self) -> [u8; 32];
-
-    fn label(&self, sample: SampleId) -> Result<Label, CorpusError>;
-
-    /// Fills all of `into` from `offset` in the sample. The bytes are unverified: the caller hashes them.
-    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError>;
-
-    /// The error for a sample that failed its hash, naming the file or object.
-    fn changed(&self, label: &Label) -> CorpusError;
-
-    /// How many threads are worth keeping in [`read_at`](Self::read_at).
-    fn useful_concurrency(&self) -> usize;
-
-    /// `Some` if a read is mostly waiting, so that it pays to have hundreds under way.
-    fn distant(&self) -> Option<DistantCorpus<'_>> {
-        None
-    }
-}
-
-/// Unverified bytes, in the order in which they were asked for. They end at the first error.
-pub type Reads = Vec<Result<Vec<u8>, CorpusError>>;

@@ -5,19 +5,19 @@ use std::{
     ffi::{OsStr, OsString},
     fmt,
     os::unix::ffi::{OsStrExt, OsStringExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
     str::FromStr,
 };
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
 
-use crate::{Selection, Synthetic, key};
+use crate::{CorpusError, Selection, Synthetic, error::shown, key, seal::VERSION};
 
 /// Written `PATH`, `s3://bucket/prefix` or `synthetic:samples=N,size=BYTES,sigma=S,seed=X`. A path that is
 /// not plain text is written as a percent-encoded `file://` URL.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Location {
-    /// A folder tree, or one tar shard.
+    /// A folder tree, or one file of samples.
     Folder(PathBuf),
     S3(S3Prefix),
     Synthetic(Synthetic),
@@ -27,7 +27,7 @@ pub enum Location {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct S3Prefix {
     pub bucket: String,
-    /// A folder of objects or one tar shard, with no slash at either end. Empty for the whole bucket.
+    /// A folder of objects or one file of samples, with no slash at either end. Empty for the whole bucket.
     pub prefix: String,
 }
 
@@ -51,25 +51,56 @@ impl Location {
             other => other.clone(),
         }
     }
+
+    /// Refuses to write `what` at a path inside the corpus, where it would become a sample.
+    pub(crate) fn refuse_path_inside(&self, what: &str, path: &Path) -> Result<(), CorpusError> {
+        let Self::Folder(corpus) = self.absolute() else { return Ok(()) };
+        let absolute = std::path::absolute(path).map_err(CorpusError::writing(path))?;
+        match absolute.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()) {
+            Some(nearest) if nearest.starts_with(corpus) => Err(CorpusError::unusable(
+                format!("{what} {}", shown(path)),
+                "would lie inside the corpus",
+                "keep the run's folder, --staging and $XDG_CACHE_HOME outside it",
+            )),
+            _ => Ok(()),
+        }
+    }
 }
 
-/// Where `reshuffle index` leaves a corpus's manifest, and where a job looks for it. Each selection has
-/// its own, and so has each version of the format, so that jobs with different ones can share a cache.
+/// Where `reshuffle index` leaves a corpus's manifest, and where a job looks for it.
 pub fn default_manifest_path(location: &Location, selection: &Selection) -> PathBuf {
+    cache().join("manifests").join(format!("{}.manifest", local_name(location, selection)))
+}
+
+/// The default of `--staging`.
+pub fn default_staging_root() -> PathBuf {
+    cache().join("staged")
+}
+
+/// The folder under `root` for one corpus's staged files. Staging deletes files there, but nowhere else.
+pub fn staging_path(root: &Path, location: &Location, selection: &Selection) -> PathBuf {
+    root.join(local_name(location, selection))
+}
+
+fn cache() -> PathBuf {
+    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    cache.or_else(|| Some(env::home_dir()?.join(".cache"))).unwrap_or_else(env::temp_dir).join("reshuffle")
+}
+
+/// Each selection and each version of the format has its own, so that unlike jobs can share a cache.
+fn local_name(location: &Location, selection: &Selection) -> String {
     let mut hasher = blake3::Hasher::new();
     hasher
         .update(location.absolute().to_string().as_bytes())
         .update(&selection.identity())
-        .update(&[crate::manifest::VERSION]);
+        .update(&[VERSION]);
     if let Location::S3(_) = location {
         // Two stores may each have a bucket of this name.
         for variable in ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"] {
             hasher.update(env::var_os(variable).unwrap_or_default().as_bytes());
         }
     }
-    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-    let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache"))).unwrap_or_else(env::temp_dir);
-    cache.join("reshuffle/manifests").join(format!("{}.manifest", &hasher.finalize().to_hex()[..32]))
+    hasher.finalize().to_hex()[..32].into()
 }
 
 impl FromStr for Location {

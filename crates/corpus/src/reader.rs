@@ -1,19 +1,53 @@
 //! A manifest joined to its storage.
 
-use std::sync::Arc;
+use std::{fs, os::unix::fs::FileExt, path::Path, sync::Arc};
 
 use reshuffle_plan::{Label, SampleId};
 
 use crate::{
-    Change, Corpus, CorpusError, Location, Manifest, Reads, Synthetic,
-    manifest::{Entry, Origin},
-    source::{self, DistantSource, File, Part, Source, Stamp, Storage},
+    Change, CorpusError, Location, Manifest, Synthetic,
+    error::shown,
+    manifest::{Entry, Files, Origin, StagedFile},
+    progress::Meter,
+    source::{self, DistantSource, File, Part, Reads, Source, Stamp, Storage},
+    staging::{StagingFolder, restore},
 };
 
-/// Does not list the corpus: a file that has changed is found out when it is read.
-pub fn open(location: &Location, manifest: Manifest) -> Result<Arc<dyn Corpus>, CorpusError> {
+/// What a sender needs of a corpus.
+pub trait Corpus: Send + Sync {
+    /// Covers every key, size and hash.
+    fn digest(&self) -> [u8; 32];
+
+    fn label(&self, sample: SampleId) -> Result<Label, CorpusError>;
+
+    /// Fills all of `into` from `offset` in the sample. The bytes are unverified: the caller hashes them.
+    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError>;
+
+    /// Reports that a sample failed its hash. Returns the error, which names the file or object.
+    fn changed(&self, label: &Label) -> CorpusError;
+
+    /// How many threads are worth keeping in [`read_at`](Self::read_at).
+    fn useful_concurrency(&self) -> usize;
+
+    /// `Some` if a read is mostly waiting, so that it pays to have hundreds under way.
+    fn distant(&self) -> Option<DistantCorpus<'_>> {
+        None
+    }
+}
+
+/// For a disk of this machine.
+const LOCAL_CONCURRENCY: usize = 4;
+
+/// Does not list the corpus: a file that has changed is found out when it is read. A copy that `staging` lacks is
+/// made when it is first read, which holds up that read; [`stage`](crate::stage) makes them all beforehand.
+pub fn open(location: &Location, manifest: Manifest, staging: &Path) -> Result<Arc<dyn Corpus>, CorpusError> {
     match (source::connect(location)?, manifest.origin()) {
-        (Storage::Files(source), Origin::Files { .. }) => Ok(Arc::new(Stored { source, manifest })),
+        (Storage::Files(source), Origin::Files(files)) => Ok(Arc::new(Stored {
+            source,
+            files: files.clone(),
+            staging: StagingFolder::new(staging),
+            manifest,
+        })),
         (Storage::Synthetic(&synthetic), Origin::Synthetic(indexed)) if synthetic == *indexed => {
             Ok(Arc::new(Generated { synthetic, manifest }))
         }
@@ -24,6 +58,8 @@ pub fn open(location: &Location, manifest: Manifest) -> Result<Arc<dyn Corpus>, 
 struct Stored {
     source: Box<dyn Source>,
     manifest: Manifest,
+    files: Files,
+    staging: StagingFolder,
 }
 
 impl Stored {
@@ -36,6 +72,30 @@ impl Stored {
             File { path, stamp: Stamp::of_any_version(place.stamp.bytes) },
             place.offset..place.offset + size,
         ))
+    }
+
+    /// Makes the copy again if it is gone or cut short.
+    fn read_staged(&self, staged: &StagedFile, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+        let path = self.staging.path_of(&staged.copy);
+        let mut read = || fs::File::open(&path)?.read_exact_at(into, offset);
+        let Err(cause) = read() else { return Ok(()) };
+        tracing::warn!(
+            "staging {} again, since {} cannot be read: {cause}",
+            self.source.name(&staged.file.path),
+            shown(&path)
+        );
+        restore(
+            &*self.source,
+            &self.files,
+            std::slice::from_ref(staged),
+            &self.staging,
+            &Meter::new(&|_| ()),
+        )?;
+        read().map_err(|cause| CorpusError::reading(&path, cause))
+    }
+
+    fn is_all_staged(&self) -> bool {
+        self.files.staged.iter().map(|staged| staged.copy.bytes).sum::<u64>() >= self.manifest.sizes().bytes()
     }
 }
 
@@ -64,22 +124,33 @@ impl Corpus for Stored {
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
         let (file, range) = self.find(label.sample)?;
         check_range(label.sample, range.end - range.start, offset, into.len())?;
-        self.source.read_at(&file, range.start + offset, into)
+        match self.files.staged_file(&file.path) {
+            Some(staged) => self.read_staged(staged, range.start + offset, into),
+            None => self.source.read_at(&file, range.start + offset, into),
+        }
     }
 
-    /// Names the file, since that is what has to be put back, and not the sample inside a shard.
+    /// Names the file, since that is what has to be put back, and not the sample inside a shard. A damaged
+    /// staged copy is deleted, so that the next read makes it again.
     fn changed(&self, label: &Label) -> CorpusError {
         let place = self.manifest.entry(label.sample).ok().and_then(|entry| entry.place);
-        let path = place.and_then(|place| label.key.get(..place.path_bytes));
-        self.source.changed(path.unwrap_or(&label.key), Change::Modified)
+        let path = place.and_then(|place| label.key.get(..place.path_bytes)).unwrap_or(&label.key);
+        let Some(staged) = self.files.staged_file(path) else {
+            return self.source.changed(path, Change::Modified);
+        };
+        let copy = self.staging.path_of(&staged.copy);
+        _ = fs::remove_file(&copy);
+        let problem = format!("is damaged, and is being staged again from {}", self.source.name(path));
+        CorpusError::unusable(shown(&copy), problem, "check that disk if this happens often")
     }
 
     fn useful_concurrency(&self) -> usize {
-        self.source.useful_concurrency()
+        if self.is_all_staged() { LOCAL_CONCURRENCY } else { self.source.useful_concurrency() }
     }
 
     fn distant(&self) -> Option<DistantCorpus<'_>> {
-        self.source.distant().map(|source| DistantCorpus { corpus: self, source })
+        let source = self.source.distant().filter(|_| self.files.staged.is_empty())?;
+        Some(DistantCorpus { corpus: self, source })
     }
 }
 
@@ -110,7 +181,7 @@ impl Corpus for Generated {
     }
 
     fn useful_concurrency(&self) -> usize {
-        4
+        LOCAL_CONCURRENCY
     }
 }
 

@@ -1,17 +1,10 @@
-//! The settings of a job that decide which samples a corpus holds: `--format` and `--exclude`.
+//! The settings of a job that decide which samples a corpus holds: `--format`, `--exclude` and the like.
 
-use std::{
-    collections::BTreeSet,
-    ffi::OsStr,
-    fmt,
-    os::unix::ffi::OsStrExt,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::{collections::BTreeSet, fmt, num::NonZeroU32, str::FromStr};
 
-use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
 use serde::{Deserialize, Serialize};
 
-use crate::{CorpusError, Format, key::printable};
+use crate::key::printable;
 
 /// Always comes from the caller. A manifest records the selection that it was made under, but only so that
 /// it can be refused under another.
@@ -20,13 +13,41 @@ pub struct Selection {
     pub format: Format,
     /// Globs for files and folders to leave out. One without a slash matches a name at any depth.
     pub exclude: BTreeSet<String>,
+    /// The columns that rows keep. Empty for all.
+    pub columns: BTreeSet<String>,
+    /// Needed by [`Format::Tokens`], and refused by the others.
+    pub window: Option<TokenWindow>,
+}
+
+/// The value of `--format`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    /// The files' names decide.
+    #[default]
+    Auto,
+    /// Every file is one sample, whatever it holds.
+    Files,
+    /// Every file is a WebDataset shard.
+    Tar,
+    Parquet,
+    Arrow,
+    Jsonl,
+    Mds,
+    /// Every file is a flat array of tokens.
+    Tokens,
+}
+
+/// How many tokens make a sample, and how wide each is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenWindow {
+    pub tokens: NonZeroU32,
+    pub token_bytes: NonZeroU32,
 }
 
 impl Selection {
     /// The flags that give this selection, for a command line.
     pub fn to_args(&self) -> Vec<String> {
-        let globs = self.exclude.iter().map(|glob| format!("--exclude={glob}"));
-        [format!("--format={}", self.format)].into_iter().chain(globs).collect()
+        self.flags().into_iter().map(|(flag, value)| format!("--{flag}={value}")).collect()
     }
 
     /// Bytes that tell this selection from any other, for the digest and the cache. The default has none.
@@ -34,63 +55,78 @@ impl Selection {
         if *self == Self::default() { Vec::new() } else { self.to_args().join("\0").into() }
     }
 
-    pub(crate) fn filter(&self) -> Result<Filter, CorpusError> {
-        let exclusions = self.exclude.iter().map(|pattern| {
-            let globs = compile(pattern).map_err(|error| {
-                let name = format!("--exclude {}", printable(pattern.as_bytes()));
-                let problem = format!("is not a glob: {}", error.kind());
-                CorpusError::unusable(name, problem, "write one like '*.json'")
-            })?;
-            Ok(Exclusion { pattern: pattern.clone(), globs, has_matched: false.into() })
-        });
-        exclusions.collect::<Result<_, _>>().map(Filter)
+    /// All that decides the samples of one file. Earlier results for a file hold while this is the same.
+    pub(crate) fn within_a_file(&self) -> Self {
+        Self { exclude: BTreeSet::new(), ..self.clone() }
+    }
+
+    fn flags(&self) -> Vec<(&'static str, String)> {
+        let mut flags = vec![("format", self.format.to_string())];
+        flags.extend(self.exclude.iter().map(|glob| ("exclude", glob.clone())));
+        flags.extend(self.columns.iter().map(|column| ("columns", column.clone())));
+        if let Some(TokenWindow { tokens, token_bytes }) = self.window {
+            flags.extend([("window", tokens.to_string()), ("token-bytes", token_bytes.to_string())]);
+        }
+        flags
     }
 }
 
 /// The flags as a user would type them.
 impl fmt::Display for Selection {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "--format {}", self.format)?;
-        for glob in &self.exclude {
-            write!(f, " --exclude '{}'", printable(glob.as_bytes()).replace('\'', r"'\''"))?;
+        let typed = self.flags().into_iter().map(|(flag, value)| match flag {
+            "exclude" | "columns" => {
+                format!("--{flag} '{}'", printable(value.as_bytes()).replace('\'', r"'\''"))
+            }
+            _ => format!("--{flag} {value}"),
+        });
+        f.write_str(&typed.collect::<Vec<_>>().join(" "))
+    }
+}
+
+impl Format {
+    const ALL: [Self; 8] = [
+        Self::Auto,
+        Self::Files,
+        Self::Tar,
+        Self::Parquet,
+        Self::Arrow,
+        Self::Jsonl,
+        Self::Mds,
+        Self::Tokens,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Auto => "auto",
+            Self::Files => "files",
+            Self::Tar => "tar",
+            Self::Parquet => "parquet",
+            Self::Arrow => "arrow",
+            Self::Jsonl => "jsonl",
+            Self::Mds => "mds",
+            Self::Tokens => "tokens",
         }
-        Ok(())
     }
 }
 
-/// Matches the paths that `pattern` names, and all that lies under them, since a bucket has no folders to prune.
-fn compile(pattern: &str) -> Result<GlobSet, globset::Error> {
-    let pattern = pattern.trim_end_matches('/');
-    let depth = if pattern.contains('/') { "" } else { "**/" };
-    let mut globs = GlobSetBuilder::new();
-    for under in ["", "/**"] {
-        let glob = format!("{depth}{}{under}", pattern.trim_start_matches("./").trim_start_matches('/'));
-        globs.add(GlobBuilder::new(&glob).literal_separator(true).build()?);
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
     }
-    globs.build()
 }
 
-/// The `--exclude` globs, ready to be applied to one listing.
-pub struct Filter(Vec<Exclusion>);
+impl FromStr for Format {
+    type Err = &'static str;
 
-struct Exclusion {
-    pattern: String,
-    globs: GlobSet,
-    has_matched: AtomicBool,
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let known = Self::ALL.into_iter().find(|format| format.name() == name);
+        known.ok_or("use auto, files, tar, parquet, arrow, jsonl, mds or tokens")
+    }
 }
 
-impl Filter {
-    pub fn excludes(&self, path: &[u8]) -> bool {
-        let mut is_excluded = false;
-        for exclusion in self.0.iter().filter(|exclusion| exclusion.globs.is_match(OsStr::from_bytes(path))) {
-            exclusion.has_matched.store(true, Relaxed);
-            is_excluded = true;
-        }
-        is_excluded
-    }
-
-    /// The globs that have matched no path so far. A mistyped one would let the wrong samples in.
-    pub fn unmatched(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().filter(|exclusion| !exclusion.has_matched.load(Relaxed)).map(|it| it.pattern.as_str())
+impl TokenWindow {
+    pub(crate) fn bytes(self) -> u64 {
+        u64::from(self.tokens.get()) * u64::from(self.token_bytes.get())
     }
 }

@@ -1,6 +1,8 @@
 //! `reshuffle._native`: the client's calls, which give up the GIL while they block. python/reshuffle wraps
 //! them in the public API.
 
+mod row;
+
 use std::{ops::ControlFlow, path::PathBuf, time::Duration};
 
 use pyo3::{
@@ -23,7 +25,7 @@ import_exception!(reshuffle.errors, Unreadable);
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Slice, Worker};
+    use super::{Slice, Worker, row::unpack_row};
 }
 
 #[pyclass(frozen, module = "reshuffle._native")]
@@ -126,9 +128,15 @@ impl Slice {
     /// Reads straight into the new `bytes`, which no other thread can see yet, to save a copy.
     fn read<'py>(&self, py: Python<'py>, position: usize) -> PyResult<Bound<'py, PyBytes>> {
         let size = blocking(py, None, |on_wait| self.0.size(position, on_wait))?;
-        PyBytes::new_with(py, size, |buffer| {
-            blocking(py, None, |on_wait| self.0.read_into(position, buffer, on_wait))
-        })
+        let mut decompressed = None;
+        let stored = PyBytes::new_with(py, size, |buffer| {
+            decompressed = blocking(py, None, |on_wait| {
+                self.0.read_into(position, buffer, on_wait)?;
+                self.0.decompress(position, buffer)
+            })?;
+            Ok(())
+        })?;
+        Ok(decompressed.map_or(stored, |sample| PyBytes::new(py, &sample)))
     }
 
     fn discard(&self, py: Python, positions: Vec<usize>) -> PyResult<()> {

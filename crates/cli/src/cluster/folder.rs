@@ -1,7 +1,7 @@
 //! The folder of a job that runs on one machine.
 //!
 //! ```text
-//! RUN/cluster.json  manifest  logs/NAME.log  masters/m0/job.json  workers/w0/
+//! RUN/cluster.json  manifest  staged/  logs/NAME.log  masters/m0/job.json  workers/w0/
 //! ```
 
 use std::{
@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail};
-use reshuffle_corpus::{CorpusError, Location, Manifest};
+use reshuffle_corpus::{CorpusError, Location, Manifest, default_staging_root};
 use reshuffle_folder::{ClaimError, Folder};
 
 use crate::{corpus::CorpusSpec, host, indexing};
@@ -40,6 +40,16 @@ impl RunFolder {
             ClaimError::Unusable(error) => unusable(error),
         })?;
         Ok(Self { path: path.canonicalize().map_err(unusable)?, _lock: lock })
+    }
+
+    /// The job stages in its own folder, unless `reshuffle index` has done that work in the user's cache.
+    pub fn with_staging(&self, corpus: &CorpusSpec) -> CorpusSpec {
+        let in_cache = corpus.staged_by_default_in(default_staging_root());
+        if in_cache.staging_path().exists() {
+            in_cache
+        } else {
+            corpus.staged_by_default_in(self.path.join("staged"))
+        }
     }
 
     /// The job keeps a manifest of its own, which a later `reshuffle index` cannot change under it.

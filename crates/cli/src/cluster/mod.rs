@@ -36,7 +36,7 @@ use crate::{
     corpus::CorpusSpec,
     flags::{JobFlags, NodeFlags},
     host::{self, path_text},
-    logging, settings,
+    indexing, logging, settings,
 };
 
 /// Of `cluster.json`. It rises when a field is removed or changes its meaning.
@@ -68,7 +68,9 @@ impl Cluster {
         masters::check_election(nodes)?;
         let folder = RunFolder::claim(dir)?;
         let workers_before = workers_of_last_run(&folder)?;
+        let corpus = &folder.with_staging(corpus);
         let manifest = folder.index(corpus)?;
+        indexing::stage(corpus, &manifest)?;
         check_disk(&manifest, nodes)?;
         let key_bytes = KeyBytes::of(&manifest.some_keys()?);
         for warning in warnings(&job.spec(&manifest), key_bytes, &nodes.workers, nodes.disk) {
@@ -95,7 +97,7 @@ impl Cluster {
         _ = fs::remove_file(cluster.folder.description());
 
         let corpus_args =
-            [corpus.to_args(), vec!["--manifest".into(), path_text(&cluster.folder.manifest())?]].concat();
+            [corpus.to_args()?, vec!["--manifest".into(), path_text(&cluster.folder.manifest())?]].concat();
         let first_members = ["--workers".to_owned(), nodes.workers.count().to_string()];
         let election = masters::election_args(nodes, &cluster.folder)?;
         let launch_master = |cluster: &mut Self, number: usize| {

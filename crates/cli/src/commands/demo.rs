@@ -48,8 +48,11 @@ pub fn run(args: Args) -> Result<()> {
     );
 
     let training = Training { epochs: 0..EPOCHS, time: Duration::ZERO, spread: 0.0, discard: false };
-    let corpus =
-        CorpusSpec { location: Location::Folder(folder.path().into()), selection: Selection::default() };
+    let corpus = CorpusSpec {
+        location: Location::Folder(folder.path().into()),
+        selection: Selection::default(),
+        staging_root: None,
+    };
     let mut rows = Vec::new();
     for scheme in [SchemeKind::Uncoded, args.scheme] {
         println!("\nReshuffling {EPOCHS} times with `{scheme}`, checking every sample delivered:");

@@ -1,27 +1,34 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use reshuffle_corpus::{IndexOptions, Location};
+use reshuffle_corpus::{IndexOptions, Location, default_staging_root};
 
 use crate::{corpus::SelectionFlags, flags, indexing, units::show_bytes};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A folder, a tar shard or s3://bucket/prefix
+    /// A folder, one file of many samples, or s3://bucket/prefix
     #[arg(value_parser = flags::location())]
     corpus: Location,
     /// Where to put the manifest [default: in the user's cache, where jobs look for it]
     #[arg(long, value_name = "PATH")]
     manifest: Option<PathBuf>,
+    /// Make only the manifest, where no sender will run on this machine
+    #[arg(long)]
+    no_staging: bool,
     #[command(flatten)]
     selection: SelectionFlags,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let corpus = args.selection.of(&args.corpus);
+    let corpus = args.selection.of(&args.corpus).staged_by_default_in(default_staging_root());
     let path = args.manifest.unwrap_or_else(|| corpus.default_manifest_path());
-    let options = IndexOptions { refresh: true, selection: corpus.selection };
+    let staging = (!args.no_staging).then(|| corpus.staging_path());
+    let options = IndexOptions { refresh: true, selection: corpus.selection.clone(), staging };
     let manifest = indexing::index(&corpus.location, &path, &options)?;
+    if !args.no_staging {
+        indexing::stage(&corpus, &manifest)?;
+    }
     let sizes = manifest.sizes();
     println!(
         "{} samples, {}; the manifest is {}",
@@ -29,5 +36,8 @@ pub fn run(args: Args) -> Result<()> {
         show_bytes(sizes.bytes()),
         path.display()
     );
+    if options.staging.is_some_and(|folder| folder.exists()) {
+        println!("the staged samples are in {}", corpus.staging_path().display());
+    }
     Ok(())
 }

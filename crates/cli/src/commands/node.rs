@@ -41,7 +41,7 @@ impl FollowerFlags {
 
 #[derive(clap::Args)]
 pub struct CorpusFlags {
-    /// A folder, a tar shard or s3://bucket/prefix
+    /// A folder, one file of many samples, or s3://bucket/prefix
     #[arg(long, value_parser = flags::location())]
     corpus: Location,
     #[command(flatten)]

@@ -1,7 +1,7 @@
 use std::num::NonZeroU16;
 
 use anyhow::Result;
-use reshuffle_corpus::Manifest;
+use reshuffle_corpus::{Manifest, default_staging_root};
 use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::SenderThreads;
 use reshuffle_wire::access::Role;
@@ -26,12 +26,14 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (identity, network, masters) = args.node.begin(Role::Sender, args.name)?;
     let (corpus, manifest) = args.corpus.resolve()?;
+    let corpus = corpus.staged_by_default_in(default_staging_root());
     // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
     let manifest = Manifest::open(&manifest)
         .or_else(|_| indexing::index(&corpus.location, &manifest, &corpus.index_options()))?;
     manifest.check_selection(&corpus.selection)?;
+    indexing::stage(&corpus, &manifest)?;
     let sizes = manifest.sizes().clone();
-    let corpus = reshuffle_corpus::open(&corpus.location, manifest)?;
+    let corpus = reshuffle_corpus::open(&corpus.location, manifest, &corpus.staging_path())?;
 
     let threads = args.threads.map_or(corpus.useful_concurrency(), |threads| threads.get().into());
     let config = SenderConfig { masters, corpus: corpus.digest(), sizes, memory: host::memory(), identity };

@@ -13,7 +13,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A folder, a tar shard or s3://bucket/prefix
+    /// A folder, one file of many samples, or s3://bucket/prefix
     #[arg(long, value_parser = flags::location())]
     corpus: Location,
     #[command(flatten)]

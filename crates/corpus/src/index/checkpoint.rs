@@ -1,6 +1,6 @@
 //! A log of the files hashed so far, from which an interrupted run resumes.
 //!
-//! After a magic line and the version, each record is a length and a sealed [`Hashed`]. The log is never
+//! After a magic line and the version, each record is a length and a sealed [`IndexedFile`]. The log is never
 //! synced: a lost or torn tail is hashed again.
 
 use std::{
@@ -9,10 +9,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::files::Hashed;
+use super::indexed_file::IndexedFile;
 use crate::{
-    CorpusError,
-    manifest::{VERSION, beside, seal, unseal},
+    CorpusError, Selection,
+    manifest::beside,
+    seal::{VERSION, seal, unseal},
 };
 
 const MAGIC: &[u8; 21] = b"reshuffle checkpoint\n";
@@ -20,11 +21,19 @@ const MAGIC: &[u8; 21] = b"reshuffle checkpoint\n";
 pub struct Checkpoint {
     path: PathBuf,
     file: fs::File,
+    /// Keys the checksums, so that records made under other settings or by another compressor fail them.
+    seed: u64,
 }
 
 impl Checkpoint {
     /// Hands over what earlier runs logged, oldest first.
-    pub fn open(manifest_path: &Path, mut logged: impl FnMut(Hashed)) -> Result<Self, CorpusError> {
+    pub fn open(
+        manifest_path: &Path,
+        selection: &Selection,
+        mut logged: impl FnMut(IndexedFile),
+    ) -> Result<Self, CorpusError> {
+        let settings = (selection.within_a_file(), reshuffle_compression::compressor());
+        let seed = twox_hash::XxHash3_64::oneshot(&seal(&settings, 0));
         let path = beside(manifest_path, ".checkpoint");
         let file = fs::File::options().read(true).append(true).create(true).open(&path);
         let file = file.map_err(CorpusError::writing(&path))?;
@@ -37,21 +46,21 @@ impl Checkpoint {
                 file.set_len(0)
                     .and_then(|()| (&file).write_all(&header))
                     .map_err(CorpusError::writing(&path))?;
-                return Ok(Self { path, file });
+                return Ok(Self { path, file, seed });
             }
         }
         let mut good_bytes = MAGIC.len() as u64 + 1;
-        while let Some((hashed, bytes)) = read_record(&mut reader) {
-            logged(hashed);
+        while let Some((indexed, bytes)) = read_record(&mut reader, seed) {
+            logged(indexed);
             good_bytes += bytes;
         }
         file.set_len(good_bytes).map_err(CorpusError::writing(&path))?;
-        Ok(Self { path, file })
+        Ok(Self { path, file, seed })
     }
 
     /// One write in append mode, so threads need no lock.
-    pub fn record(&self, hashed: &Hashed) -> Result<(), CorpusError> {
-        let sealed = seal(hashed, 0);
+    pub fn record(&self, indexed: &IndexedFile) -> Result<(), CorpusError> {
+        let sealed = seal(indexed, self.seed);
         let record = [&(sealed.len() as u64).to_le_bytes()[..], &sealed].concat();
         (&self.file).write_all(&record).map_err(CorpusError::writing(&self.path))
     }
@@ -69,10 +78,10 @@ fn read_version(reader: &mut impl Read) -> Option<u8> {
     header.strip_prefix(MAGIC).map(|version| version[0])
 }
 
-fn read_record(reader: &mut impl Read) -> Option<(Hashed, u64)> {
+fn read_record(reader: &mut impl Read, seed: u64) -> Option<(IndexedFile, u64)> {
     let (mut length, mut sealed) = ([0; 8], Vec::new());
     reader.read_exact(&mut length).ok()?;
     let length = u64::from_le_bytes(length);
     reader.take(length).read_to_end(&mut sealed).ok().filter(|&read| read as u64 == length)?;
-    Some((unseal(&sealed, 0)?, 8 + length))
+    Some((unseal(&sealed, seed)?, 8 + length))
 }

@@ -8,23 +8,25 @@
 //! postcard. A slot's checksum is keyed by its manifest and id, so a misplaced slot fails like a damaged one.
 
 use reshuffle_plan::{Label, SampleId, SizeProfile};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use twox_hash::XxHash3_64;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Selection, Synthetic, key,
+    Selection, Synthetic,
+    key::{self, SampleName},
+    seal::{VERSION, seal},
     source::{File, Stamp},
 };
 
-/// The last byte is the format's version, as a digit.
-pub const MAGIC: &[u8; 20] = b"reshuffle manifest\n2";
-/// Of the manifest and of the checkpoint, which holds the same entries.
-pub const VERSION: u8 = MAGIC[MAGIC.len() - 1];
+/// The last byte is the format's version.
+pub const MAGIC: &[u8; 20] = &{
+    let mut magic = *b"reshuffle manifest\n?";
+    magic[19] = VERSION;
+    magic
+};
 pub const MAX_SUMMARY_BYTES: u64 = 64 << 20;
 pub const MAX_ENTRY_BYTES: usize = 2 * Label::MAX_KEY_BYTES;
 /// Room for a sealed [`Slot::Spilled`].
 pub const MIN_SLOT_BYTES: usize = 32;
-const CHECKSUM_BYTES: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub struct Summary {
@@ -40,20 +42,54 @@ pub struct Summary {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Origin {
     Synthetic(Synthetic),
-    Files {
-        selection: Selection,
-        /// The wrapping sum of the files' fingerprints, which a listing in any order can check.
-        fingerprint: u128,
-        /// The only files that no entry speaks for.
-        empty_shards: Vec<File>,
-    },
+    Files(Files),
+}
+
+/// What a manifest knows of its corpus's files, beyond what the entries say.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Files {
+    pub selection: Selection,
+    /// Whether files such as a README were passed over, as they are among rows and tokens.
+    pub skips_metadata: bool,
+    /// The wrapping sum of the other files' fingerprints, which a listing in any order can check.
+    pub fingerprint: u128,
+    /// Those that are read in place and hold no sample, so that no entry speaks for them.
+    pub without_samples: Vec<File>,
+    /// Sorted by path.
+    pub staged: Vec<StagedFile>,
+    /// What compressed the staged samples.
+    pub compressor: String,
+    /// The columns of all rows, if their format has a schema.
+    pub schema: Option<String>,
+}
+
+/// A file whose samples are read from its staged copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StagedFile {
+    pub file: File,
+    pub copy: StagedCopy,
+}
+
+/// The stored samples of one file, one after another.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StagedCopy {
+    pub bytes: u64,
+    /// Of its samples' hashes. It names the copy in the staging folder.
+    pub hash: [u8; 16],
+}
+
+impl Files {
+    pub fn staged_file(&self, path: &[u8]) -> Option<&StagedFile> {
+        let found = self.staged.binary_search_by(|staged| staged.file.path[..].cmp(path));
+        found.ok().map(|index| &self.staged[index])
+    }
 }
 
 impl Origin {
     pub fn selection(&self) -> Selection {
         match self {
             Self::Synthetic(_) => Selection::default(),
-            Self::Files { selection, .. } => selection.clone(),
+            Self::Files(files) => files.selection.clone(),
         }
     }
 }
@@ -67,13 +103,16 @@ pub enum Slot {
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
     pub size: u64,
+    /// Absent if it is the same.
+    pub uncompressed_size: Option<u64>,
     pub hash: [u8; 32],
     pub key: Vec<u8>,
     /// A synthetic sample has none.
     pub place: Option<Place>,
 }
 
-/// Where a sample lies. Its file's path is the start of its key.
+/// Where a sample lies. Its file's path is the start of its key. The offset and the stamp are those of the
+/// staged copy, if the file has one.
 #[derive(Serialize, Deserialize)]
 pub struct Place {
     pub path_bytes: usize,
@@ -85,8 +124,9 @@ impl Entry {
     /// Anyone can forge a checksum, so what would lead outside the corpus is refused on its own account.
     pub fn is_valid(&self) -> bool {
         let inside_its_file = |place: &Place| {
-            (place.path_bytes == self.key.len() || self.key.get(place.path_bytes) == Some(&b'/'))
-                && place.offset.checked_add(self.size).is_some_and(|end| end <= place.stamp.bytes)
+            self.key.split_at_checked(place.path_bytes).is_some_and(|(path, suffix)| {
+                key::is_contained(path) && SampleName::from_key_suffix(suffix).is_some()
+            }) && place.offset.checked_add(self.size).is_some_and(|end| end <= place.stamp.bytes)
         };
         key::is_contained(&self.key) && self.place.as_ref().is_none_or(inside_its_file)
     }
@@ -103,21 +143,4 @@ pub fn slot_offset(sample: SampleId, slot_bytes: usize) -> u64 {
 
 pub fn slot_seed(salt: u64, sample: SampleId) -> u64 {
     salt.wrapping_add(sample.into())
-}
-
-pub fn seal(value: &impl Serialize, seed: u64) -> Vec<u8> {
-    let mut sealed = Vec::with_capacity(128);
-    sealed.extend([0; CHECKSUM_BYTES]);
-    let mut sealed = postcard::to_extend(value, sealed).expect("these types always encode");
-    let checksum = XxHash3_64::oneshot_with_seed(seed, &sealed[CHECKSUM_BYTES..]);
-    sealed[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
-    sealed
-}
-
-/// Ignores padding after the value.
-pub fn unseal<T: DeserializeOwned>(sealed: &[u8], seed: u64) -> Option<T> {
-    let (checksum, body) = sealed.split_first_chunk::<CHECKSUM_BYTES>()?;
-    let (value, padding) = postcard::take_from_bytes(body).ok()?;
-    (XxHash3_64::oneshot_with_seed(seed, &body[..body.len() - padding.len()]).to_le_bytes() == *checksum)
-        .then_some(value)
 }

@@ -1,18 +1,27 @@
 //! Manifests that were damaged by accident, and ones forged with good checksums.
 
-use proptest::prelude::*;
+use std::{fs, path::Path};
 
-use super::*;
-use crate::{Location, Selection, source::Stamp};
+use proptest::prelude::*;
+use reshuffle_plan::{Label, SampleId, SizeProfile};
+
+use super::{format::*, *};
+use crate::{CorpusError, Location, seal::seal, source::Stamp};
 
 fn forge(path: &Path, samples: u32, entry: &(dyn Fn(SampleId) -> Entry + Sync)) -> Manifest {
-    let origin = Origin::Files { selection: Selection::default(), fingerprint: 0, empty_shards: Vec::new() };
+    let origin = Origin::Files(Files::default());
     Draft { origin, sizes: SizeProfile::of(samples, |_| 6), slot_bytes: 64, entry }.write(path).unwrap()
 }
 
 fn entry(key: &[u8], path_bytes: usize, offset: u64) -> Entry {
     let stamp = Stamp { bytes: 6, version: Vec::new() };
-    Entry { size: 6, hash: [7; 32], key: key.into(), place: Some(Place { path_bytes, offset, stamp }) }
+    Entry {
+        size: 6,
+        uncompressed_size: None,
+        hash: [7; 32],
+        key: key.into(),
+        place: Some(Place { path_bytes, offset, stamp }),
+    }
 }
 
 /// Its last entry spills.
@@ -68,7 +77,8 @@ fn a_forged_manifest_reads_nothing_outside_the_corpus() {
     fs::write(root.join("fine"), "public").unwrap();
     let read = |key: &str, path_bytes, offset| {
         let manifest = forge(&dir.path().join("manifest"), 1, &|_| entry(key.as_bytes(), path_bytes, offset));
-        let corpus = crate::open(&Location::Folder(root.clone()), manifest).unwrap();
+        let corpus =
+            crate::open(&Location::Folder(root.clone()), manifest, &dir.path().join("staged")).unwrap();
         let label = Label { sample: 0, size: 6, hash: [7; 32], key: key.into() };
         corpus.read_at(&label, 0, &mut [0; 6])
     };
@@ -76,7 +86,8 @@ fn a_forged_manifest_reads_nothing_outside_the_corpus() {
     for key in ["../secret", "sub/../../secret", secret.to_str().unwrap(), "", "fine\0"] {
         assert!(matches!(read(key, key.len(), 0), Err(CorpusError::BadManifest { .. })), "{key}");
     }
-    for (key, path_bytes, offset) in [("..x/y", 2, 0), ("fine", 99, 0), ("fine", 4, u64::MAX)] {
+    for (key, path_bytes, offset) in [("..x/y", 2, 0), ("..#0", 2, 0), ("fine", 99, 0), ("fine", 4, u64::MAX)]
+    {
         assert!(matches!(read(key, path_bytes, offset), Err(CorpusError::BadManifest { .. })), "{key}");
     }
 }

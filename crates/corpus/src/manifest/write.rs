@@ -11,12 +11,10 @@ use rayon::prelude::*;
 use reshuffle_plan::{SampleId, SizeProfile};
 
 use super::{
-    Manifest,
-    format::{
-        Entry, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary, seal, slot_offset, slot_seed,
-    },
+    format::{Entry, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary, slot_offset, slot_seed},
+    read::Manifest,
 };
-use crate::CorpusError;
+use crate::{CorpusError, seal::seal};
 
 /// The digest is a hash of the hashes of blocks of this many labels. Changing it changes every job's id.
 const BLOCK_SAMPLES: u32 = 4096;

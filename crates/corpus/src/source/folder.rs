@@ -1,4 +1,4 @@
-//! A folder tree on a local or mounted disk, or one shard there.
+//! A folder tree on a local or mounted disk, or one file there.
 
 use std::{
     ffi::OsStr,
@@ -13,14 +13,14 @@ use std::{
 
 use rayon::prelude::*;
 
-use super::{File, Source, Stamp};
-use crate::{Change, CorpusError, Location, error::shown, selection::Filter, shard};
+use super::interface::{File, Source, Stamp};
+use crate::{Change, CorpusError, Location, error::shown, file_kind::may_hold_many_samples, filter::Filter};
 
 pub struct Folder {
     location: Location,
     /// Keys are relative to this.
     root: PathBuf,
-    /// The shard's name, if the corpus is one shard and not all of `root`.
+    /// The file's name, if the corpus is one file and not all of `root`.
     only: Option<Vec<u8>>,
 }
 
@@ -38,12 +38,12 @@ impl Folder {
         })?;
         match (path.parent(), path.file_name().map(OsStr::as_bytes)) {
             _ if metadata.is_dir() => Ok(Self { location, root: path.into(), only: None }),
-            (Some(root), Some(name)) if metadata.is_file() && shard::is_shard(name) => {
+            (Some(root), Some(name)) if metadata.is_file() && may_hold_many_samples(name) => {
                 Ok(Self { location, root: root.into(), only: Some(name.into()) })
             }
             _ => Err(CorpusError::unusable(
                 format!("corpus {}", shown(path)),
-                "is neither a folder nor a .tar file",
+                "is neither a folder nor a file of many samples",
                 "name the folder that holds the samples",
             )),
         }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use reshuffle_corpus::{Format, IndexOptions, Selection};
+use reshuffle_corpus::{Format, IndexOptions, Selection, TokenWindow};
 
 use crate::support::*;
 
@@ -37,6 +37,10 @@ for_every_source!(
     indexing_resumes,
     a_manifest_serves_only_the_selection_that_it_was_made_under,
     collections_of_samples_are_not_taken_whole_unasked,
+    rows_come_back_from_their_staged_copies,
+    compressed_shards_come_back_as_plain_ones_do,
+    tokens_come_back_in_windows,
+    a_file_that_changed_before_it_was_staged_is_named,
 );
 
 fn files_come_back_whole(corpus: Fixture) {
@@ -175,7 +179,7 @@ fn a_manifest_serves_only_the_selection_that_it_was_made_under(corpus: Fixture) 
     corpus.put("0.tar", shard(&[&entries(&[("a.txt", b"1")])]));
     ["deep/0.json", ".git/objects/x", "val/a", "deep/val/a"].iter().for_each(|path| corpus.put(path, "x"));
     let exclude = ["*.json", ".git", "/val/"].map(String::from).into();
-    let options = IndexOptions { refresh: false, selection: Selection { format: Format::Files, exclude } };
+    let options = selecting(Selection { format: Format::Files, exclude, ..Selection::default() });
     corpus.index_with(&options).0.unwrap();
     corpus.put("1.json", "left out, so no change");
     let manifest = corpus.index_with(&options).0.unwrap();
@@ -190,8 +194,11 @@ fn a_manifest_serves_only_the_selection_that_it_was_made_under(corpus: Fixture) 
 }
 
 fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
-    let in_format =
-        |format| IndexOptions { refresh: true, selection: Selection { format, ..Default::default() } };
+    let in_format = |format| IndexOptions {
+        refresh: true,
+        selection: Selection { format, ..Default::default() },
+        staging: None,
+    };
     corpus.put("plain.json", "{\"a\":\n{\"b\": 1}\n}\n");
     for (path, start, what) in [
         ("a.parquet", "", "Parquet"),
@@ -205,8 +212,6 @@ fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
         ("c4-train.json.gz", "", "JSONL"),
         ("shard.00000.mds", "", "MDS"),
         ("shard.00000.mds.zstd", "", "MDS"),
-        ("0.tar.gz", "", "compressed tar"),
-        ("0.tgz", "", "compressed tar"),
     ] {
         corpus.put(path, start);
         assert_refused(corpus.refresh().0, &[&corpus.name(path), what, "--format files"]);
@@ -215,4 +220,58 @@ fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
         fs::remove_file(corpus.root.join(path)).unwrap();
     }
     assert_refused(corpus.index_with(&in_format(Format::Tar)).0, &[&corpus.name("plain.json"), "--exclude"]);
+}
+
+fn rows_come_back_from_their_staged_copies(corpus: Fixture) {
+    corpus.put("a.jsonl", format!("{}\n\n{}", json_line(0), json_line(1)));
+    corpus.put("deep/b.json.gz", [gzip(format!("{}\r\n", json_line(2))), gzip(json_line(3))].concat());
+    corpus.put("c.jsonl.zst", zstd::encode_all(json_line(4).as_bytes(), 1).unwrap());
+    corpus.put("empty.jsonl", "");
+    ["README.md", "_SUCCESS", ".cache/a.jsonl"].iter().for_each(|path| corpus.put(path, "no rows"));
+    let keys = ["a.jsonl#0", "a.jsonl#1", "deep/b.json.gz#0", "deep/b.json.gz#1", "c.jsonl.zst#0"];
+    let expected: Samples = (0..).zip(keys).map(|(n, key)| (key.into(), json_line(n).into())).collect();
+    assert!(corpus.samples() == expected);
+
+    let manifest = corpus.index().unwrap();
+    assert!(manifest.sizes().bytes() < manifest.sizes().uncompressed().bytes() / 2);
+    corpus.put("README.md", "edited, which is no change");
+    let (refreshed, hashed) = corpus.refresh();
+    assert_eq!((refreshed.unwrap().digest(), hashed), (manifest.digest(), 0));
+    fs::remove_file(corpus.root.join("a.jsonl")).unwrap();
+    assert!(read_all(&corpus.location, &manifest) == expected, "the copy is read, not the file");
+}
+
+fn compressed_shards_come_back_as_plain_ones_do(corpus: Fixture) {
+    let (first, second) =
+        (entries(&[("a.txt", b"1"), ("a.cls", b"3")]), entries(&[("b.bin", &noise(1, 300_000))]));
+    let plain = shard(&[&first, &second]);
+    corpus.put("0.tar", &plain);
+    corpus.put("1.tgz", gzip(&plain));
+    corpus.put("2.tar.zst", zstd::encode_all(&plain[..], 1).unwrap());
+    let in_shard =
+        |name| [(format!("{name}/a").into(), first.clone()), (format!("{name}/b").into(), second.clone())];
+    assert!(corpus.samples() == ["0.tar", "1.tgz", "2.tar.zst"].into_iter().flat_map(in_shard).collect());
+}
+
+fn tokens_come_back_in_windows(corpus: Fixture) {
+    let tokens = noise(1, 50);
+    corpus.put("0.bin", &tokens);
+    corpus.put("1.bin", "ab");
+    let window = Some(TokenWindow { tokens: 10.try_into().unwrap(), token_bytes: 2.try_into().unwrap() });
+    let options = selecting(Selection { format: Format::Tokens, window, ..Selection::default() });
+    let samples = read_all(&corpus.location, &corpus.index_with(&options).0.unwrap());
+    assert_eq!(
+        samples,
+        [("0.bin#0".into(), tokens[..20].into()), ("0.bin#1".into(), tokens[20..40].into())].into()
+    );
+    assert!(!corpus.staging_path().exists());
+}
+
+fn a_file_that_changed_before_it_was_staged_is_named(corpus: Fixture) {
+    corpus.put("a.jsonl", r#"{"n": 1}"#);
+    let (opened, label) = corpus.open("a.jsonl#0");
+    corpus.put("a.jsonl", r#"{"n": 2}"#);
+    assert_refused(read(&*opened, &label), &[&corpus.name("a.jsonl"), "changed after"]);
+    corpus.put("a.jsonl", r#"{"n": 1}"#);
+    assert!(label.matches(&read(&*opened, &label).unwrap()));
 }

@@ -4,5 +4,6 @@ mod conformance;
 mod folders;
 mod s3;
 mod shards;
+mod staging;
 mod support;
 mod synthetic;

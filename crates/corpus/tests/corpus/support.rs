@@ -3,12 +3,15 @@ use std::{
     env,
     fmt::Debug,
     fs,
+    io::Write,
     path::{Path, PathBuf},
     process::Command,
     sync::Mutex,
 };
 
-use reshuffle_corpus::{Corpus, CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest};
+use reshuffle_corpus::{
+    Corpus, CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Selection,
+};
 use reshuffle_plan::Label;
 use reshuffle_test_s3::{Fault, S3Server};
 
@@ -77,6 +80,10 @@ impl Fixture {
         self.scratch.join("cache/manifest")
     }
 
+    pub fn staging_path(&self) -> PathBuf {
+        self.scratch.join("cache/staged")
+    }
+
     pub fn index(&self) -> Result<Manifest, CorpusError> {
         self.index_with(&IndexOptions::default()).0
     }
@@ -109,7 +116,7 @@ impl Fixture {
     pub fn open(&self, key: &str) -> (std::sync::Arc<dyn Corpus>, Label) {
         let manifest = self.index().unwrap();
         let label = labels(&manifest).into_iter().find(|label| label.key == key.as_bytes()).unwrap();
-        (reshuffle_corpus::open(&self.location, manifest).unwrap(), label)
+        (reshuffle_corpus::open(&self.location, manifest, &self.staging_path()).unwrap(), label)
     }
 }
 
@@ -124,10 +131,11 @@ pub fn read(corpus: &dyn Corpus, label: &Label) -> Result<Vec<u8>, CorpusError> 
 
 /// Reads every sample, checking all that any corpus must keep to.
 pub fn read_all(location: &Location, manifest: &Manifest) -> Samples {
-    let corpus = reshuffle_corpus::open(location, Manifest::open(manifest.path()).unwrap()).unwrap();
+    let staging = manifest.path().with_file_name("staged");
+    let corpus =
+        reshuffle_corpus::open(location, Manifest::open(manifest.path()).unwrap(), &staging).unwrap();
     let labels = labels(manifest);
     assert_eq!(corpus.digest(), manifest.digest());
-    assert!(labels.is_sorted_by_key(|label| label.size));
     assert_eq!(labels.iter().map(|label| label.size).sum::<u64>(), manifest.sizes().bytes());
     assert!(corpus.label(labels.len() as u32).is_err());
 
@@ -143,7 +151,7 @@ pub fn read_all(location: &Location, manifest: &Manifest) -> Samples {
         // In a shard, these would be the next sample's bytes.
         assert!(corpus.read_at(label, label.size, &mut [0]).is_err());
         assert!(corpus.read_at(label, u64::MAX, &mut [0]).is_err());
-        (label.key.clone(), bytes)
+        (label.key.clone(), reshuffle_compression::decompress(&label.key, &bytes).unwrap().unwrap_or(bytes))
     };
     let samples: Samples = std::thread::scope(|scope| {
         let shares = labels.chunks(labels.len().div_ceil(corpus.useful_concurrency()));
@@ -152,6 +160,7 @@ pub fn read_all(location: &Location, manifest: &Manifest) -> Samples {
         readers.into_iter().flat_map(|reader| reader.join().unwrap()).collect()
     });
     assert_eq!(samples.len(), labels.len(), "keys repeat");
+    assert!(labels.is_sorted_by_key(|label| samples[&label.key].len()));
     samples
 }
 
@@ -187,4 +196,19 @@ pub fn entries(files: &[(&str, &[u8])]) -> Vec<u8> {
 
 pub fn shard(runs: &[&[u8]]) -> Vec<u8> {
     [&runs.concat()[..], &[0; 1024]].concat()
+}
+
+pub fn selecting(selection: Selection) -> IndexOptions {
+    IndexOptions { selection, ..IndexOptions::default() }
+}
+
+pub fn gzip(bytes: impl AsRef<[u8]>) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(bytes.as_ref()).unwrap();
+    encoder.finish().unwrap()
+}
+
+/// A row that compresses well, and is longer for a greater `number`.
+pub fn json_line(number: usize) -> String {
+    format!(r#"{{"id": {number}, "text": "{}"}}"#, "again and ".repeat(50 + number))
 }

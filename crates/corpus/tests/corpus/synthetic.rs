@@ -28,7 +28,7 @@ fn another_corpuss_manifest_is_refused() {
             std::mem::replace(&mut corpus.location, "synthetic:samples=9,size=9,seed=1".parse().unwrap());
         let manifest = corpus.index().unwrap();
         for other in [folder, "synthetic:samples=9,size=9,seed=2".parse().unwrap()] {
-            assert_refused(open(&other, manifest.clone()), &["another corpus"]);
+            assert_refused(open(&other, manifest.clone(), &corpus.staging_path()), &["another corpus"]);
             corpus.location = other;
             assert_refused(corpus.index(), &["another corpus"]);
         }

@@ -98,7 +98,7 @@ type SummaryHead = ([u8; 32], SizeProfile, usize, u64);
 #[derive(Deserialize)]
 #[expect(dead_code)]
 enum ManifestSlot {
-    Inline(u64, [u8; 32], Vec<u8>, Option<(usize, u64, u64, Vec<u8>)>),
+    Inline(u64, Option<u64>, [u8; 32], Vec<u8>, Option<(usize, u64, u64, Vec<u8>)>),
     Spilled(u64, usize),
 }
 

@@ -17,8 +17,8 @@ use object_store::{
 };
 
 use self::traffic::Traffic;
-use super::{DistantSource, File, Part, Source, Stamp};
-use crate::{Change, CorpusError, Location, Reads, S3Prefix, key::printable, selection::Filter, shard};
+use super::interface::{DistantSource, File, Part, Reads, Source, Stamp};
+use crate::{Change, CorpusError, Location, S3Prefix, file_kind::FileKind, filter::Filter, key::printable};
 
 /// Threads for reads of megabytes, each of which holds that much memory.
 const LARGE_READS: usize = 32;
@@ -52,7 +52,7 @@ impl Bucket {
                 failure::SETTINGS,
             )
         })?;
-        let (root, only) = if shard::is_shard(at.prefix.as_bytes()) {
+        let (root, only) = if FileKind::by_name(at.prefix.as_bytes()) == FileKind::Tar {
             let (root, name) = at.prefix.split_at(at.prefix.rfind('/').map_or(0, |slash| slash + 1));
             (root.into(), Some(name.into()))
         } else {

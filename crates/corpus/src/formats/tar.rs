@@ -1,56 +1,48 @@
-//! Finds and hashes the samples of a WebDataset tar shard in one pass. Nothing is ever extracted.
+//! A WebDataset tar shard, in which consecutive entries with one stem make one sample.
+//!
+//! A sample's bytes are those entries as they lie in the shard, headers and padding included. So one ranged read
+//! fetches it, and any tar reader splits it into fields.
+
+use std::io::BufRead;
 
 use rustc_hash::FxHashSet;
 use tar::{EntryType, Header, PaxExtensions};
 
-use crate::{
-    CorpusError,
-    index::Extent,
-    key::{self, printable},
-    source::Scan,
-};
+use super::{error::FormatError, input::read_pieces, sink::Sink};
+use crate::key::{self, SampleName, printable};
 
 const BLOCK_BYTES: u64 = 512;
 /// All the headers of one entry are held in memory until its name says which sample they belong to.
 const MAX_HEADER_BYTES: u64 = 1 << 20;
 
-const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
 const REPACK: &str = "repack it from inside its folder with `tar --sort=name --dereference \
                       --hard-dereference`, or make each tar one sample with --format files";
 
-pub fn is_shard(path: &[u8]) -> bool {
-    path.ends_with(b".tar")
-}
-
-/// `name` is the shard's, for errors.
-pub fn samples(scan: Scan, name: &str) -> Result<Vec<Extent>, CorpusError> {
-    let mut shard = Shard { scan, name, at_end_marker: false };
-    let (mut samples, mut stems) = (Vec::<Extent>::new(), FxHashSet::default());
-    let mut hasher = blake3::Hasher::new();
+pub fn divide(reader: impl BufRead, sink: &mut dyn Sink) -> Result<(), FormatError> {
+    let mut shard = Shard { reader, position: 0, at_end_marker: false };
+    let (mut current, mut stems) = (None::<Sample>, FxHashSet::<Box<[u8]>>::default());
     while let Some(member) = shard.next_file()? {
         let stem = stem(&member.name);
-        let continues = |last: &Extent| last.stem == stem && last.offset + last.size == member.offset;
-        if !samples.last().is_some_and(continues) {
-            if !stems.insert(stem.to_vec()) {
-                let problem = format!("has the files of sample {} apart from each other", printable(stem));
-                return Err(shard.error(problem, REPACK));
-            }
-            finish(&mut samples, &mut hasher);
-            samples.push(Extent { stem: stem.into(), offset: member.offset, size: 0, hash: [0; 32] });
+        if let Some(ended) = current.take_if(|sample| *sample.stem != *stem || sample.end != member.offset) {
+            sink.end_sample(SampleName::Stem(ended.stem), ended.start)?;
         }
-        hasher.update(&member.headers);
-        shard.read_blocks(member.bytes, |piece| _ = hasher.update(piece))?;
-        samples.last_mut().expect("pushed above").size = hasher.count();
+        if current.is_none() && !stems.insert(stem.into()) {
+            let problem = format!("has the files of sample {} apart from each other", printable(stem));
+            return Err(FormatError::refused(problem, REPACK));
+        }
+        sink.write(&member.headers)?;
+        shard.read_blocks(member.bytes, |piece| sink.write(piece))?;
+        let start = current.map_or(member.offset, |sample| sample.start);
+        current = Some(Sample { stem: stem.into(), start, end: shard.position });
     }
-    finish(&mut samples, &mut hasher);
-    Ok(samples)
+    current.map_or(Ok(()), |last| sink.end_sample(SampleName::Stem(last.stem), last.start))
 }
 
-fn finish(samples: &mut [Extent], hasher: &mut blake3::Hasher) {
-    if let Some(last) = samples.last_mut() {
-        last.hash = hasher.finalize().into();
-        hasher.reset();
-    }
+/// The entries with one stem that have been read so far.
+struct Sample {
+    stem: Box<[u8]>,
+    start: u64,
+    end: u64,
 }
 
 /// The path up to the first dot of the file's name, as in WebDataset. A leading dot is part of the stem.
@@ -77,16 +69,16 @@ struct Overrides {
     sparse: bool,
 }
 
-struct Shard<'a> {
-    scan: Scan<'a>,
-    name: &'a str,
+struct Shard<R> {
+    reader: R,
+    position: u64,
     at_end_marker: bool,
 }
 
-impl Shard<'_> {
+impl<R: BufRead> Shard<R> {
     /// Reads on past an end marker, so that shards joined with `cat` lose nothing.
-    fn next_file(&mut self) -> Result<Option<Member>, CorpusError> {
-        while !(self.at_end_marker && self.scan.remaining() == 0) {
+    fn next_file(&mut self) -> Result<Option<Member>, FormatError> {
+        while !(self.at_end_marker && self.reader.fill_buf()?.is_empty()) {
             if let Some(member) = self.next_entry()? {
                 return Ok(Some(member));
             }
@@ -95,18 +87,18 @@ impl Shard<'_> {
     }
 
     /// `None` for an entry that holds no data: a folder, a global header or an end marker.
-    fn next_entry(&mut self) -> Result<Option<Member>, CorpusError> {
-        let (offset, mut headers, mut overrides) = (self.scan.position(), Vec::new(), Overrides::default());
+    fn next_entry(&mut self) -> Result<Option<Member>, FormatError> {
+        let (offset, mut headers, mut overrides) = (self.position, Vec::new(), Overrides::default());
         let header = loop {
             let start = headers.len();
-            self.read_blocks(BLOCK_BYTES, |piece| headers.extend(piece))?;
+            self.append_blocks(BLOCK_BYTES, &mut headers)?;
             self.at_end_marker = headers.iter().all(|&byte| byte == 0);
             if self.at_end_marker {
                 return Ok(None);
             }
             let header = Header::from_byte_slice(&headers[start..]).clone();
             let bytes = header.entry_size().ok().filter(|_| has_good_checksum(&header));
-            let bytes = bytes.ok_or_else(|| self.damaged_at(offset))?;
+            let bytes = bytes.ok_or_else(|| damaged_at(offset))?;
             let kind = header.entry_type();
             if !(kind.is_gnu_longname() || kind.is_gnu_longlink() || kind.is_pax_local_extensions()) {
                 overrides.bytes.get_or_insert(bytes);
@@ -114,21 +106,20 @@ impl Shard<'_> {
             }
             let start = headers.len();
             if bytes.saturating_add(start as u64) > MAX_HEADER_BYTES {
-                return Err(self.damaged_at(offset));
+                return Err(damaged_at(offset));
             }
-            self.read_blocks(bytes, |piece| headers.extend(piece))?;
-            overrides
-                .add(kind, &headers[start..][..bytes as usize])
-                .ok_or_else(|| self.damaged_at(offset))?;
+            self.append_blocks(bytes, &mut headers)?;
+            overrides.add(kind, &headers[start..][..bytes as usize]).ok_or_else(|| damaged_at(offset))?;
         };
 
         let (written, bytes) =
             (overrides.name.unwrap_or_else(|| header.path_bytes().into()), overrides.bytes.unwrap_or(0));
-        let refuse =
-            |what| Err(self.error(format!("has an entry {} that {what}", printable(&written)), REPACK));
+        let refuse = |what| {
+            Err(FormatError::refused(format!("has an entry {} that {what}", printable(&written)), REPACK))
+        };
         match header.entry_type() {
             EntryType::Directory => Ok(None),
-            EntryType::XGlobalHeader => self.read_blocks(bytes, |_| ()).map(|()| None),
+            EntryType::XGlobalHeader => self.read_blocks(bytes, |_| Ok(())).map(|()| None),
             EntryType::Regular | EntryType::Continuous if !overrides.sparse => match relative(&written) {
                 Some(name) => Ok(Some(Member { offset, headers, name, bytes })),
                 None => refuse("is not a path inside the shard"),
@@ -139,23 +130,27 @@ impl Shard<'_> {
     }
 
     /// Reads `bytes` and the padding that fills their last block.
-    fn read_blocks(&mut self, bytes: u64, take: impl FnMut(&[u8])) -> Result<(), CorpusError> {
-        match bytes.checked_next_multiple_of(BLOCK_BYTES) {
-            Some(padded) if padded <= self.scan.remaining() => self.scan.read(padded, take),
-            _ => {
-                let end = self.scan.position() + self.scan.remaining();
-                Err(self.error(format!("is truncated: it stops at byte {end} with no end marker"), REPLACE))
-            }
-        }
+    fn read_blocks(
+        &mut self,
+        bytes: u64,
+        take: impl FnMut(&[u8]) -> Result<(), FormatError>,
+    ) -> Result<(), FormatError> {
+        let padded = bytes.checked_next_multiple_of(BLOCK_BYTES).ok_or(FormatError::Truncated)?;
+        read_pieces(&mut self.reader, padded, take)?;
+        self.position += padded;
+        Ok(())
     }
 
-    fn damaged_at(&self, offset: u64) -> CorpusError {
-        self.error(format!("is damaged or not a tar file: byte {offset} starts no valid header"), REPLACE)
+    fn append_blocks(&mut self, bytes: u64, to: &mut Vec<u8>) -> Result<(), FormatError> {
+        self.read_blocks(bytes, |piece| {
+            to.extend_from_slice(piece);
+            Ok(())
+        })
     }
+}
 
-    fn error(&self, problem: String, remedy: &'static str) -> CorpusError {
-        CorpusError::unusable(format!("shard {}", self.name), problem, remedy)
-    }
+fn damaged_at(offset: u64) -> FormatError {
+    FormatError::damaged(format!("byte {offset} starts no valid header"))
 }
 
 impl Overrides {

@@ -1,16 +1,18 @@
 //! Progress, counted from many threads and reported at a pace that a person can read.
 
 use std::{
+    fs, io,
+    path::Path,
     sync::{
         Mutex,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Instant,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum IndexStage {
-    /// Another process is indexing to the same path.
+    /// Another process is indexing or staging to the same path.
     Waiting,
     /// The totals are not known yet, and are zero.
     #[default]
@@ -18,6 +20,8 @@ pub enum IndexStage {
     /// The totals leave out files whose hashes are already known.
     Hashing,
     Writing,
+    /// Files that are indexed already are read for their staged copies.
+    Staging,
 }
 
 /// How far the current stage has come.
@@ -31,6 +35,12 @@ pub struct IndexProgress {
 }
 
 const REPORT_EVERY_MS: u64 = 100;
+
+static THREADS: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    static THREAD_NUMBER: usize = THREADS.fetch_add(1, Relaxed);
+}
 
 pub struct Meter<'a> {
     listener: &'a (dyn Fn(IndexProgress) + Sync),
@@ -70,7 +80,7 @@ impl<'a> Meter<'a> {
     }
 
     pub fn add(&self, files: u64, bytes: u64) {
-        let count = &self.counts[rayon::current_thread_index().unwrap_or(0) % self.counts.len()];
+        let count = &self.counts[THREAD_NUMBER.with(|number| number % self.counts.len())];
         count.files.fetch_add(files, Relaxed);
         count.bytes.fetch_add(bytes, Relaxed);
         let now_ms = self.started.elapsed().as_millis() as u64;
@@ -78,6 +88,17 @@ impl<'a> Meter<'a> {
         if self.next_report_ms.fetch_update(Relaxed, Relaxed, claim).is_ok() {
             self.report();
         }
+    }
+
+    /// Takes the lock on this file, and reports if that means waiting. It is held until dropped.
+    pub fn lock(&self, path: &Path) -> io::Result<fs::File> {
+        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        let file = fs::File::create(path)?;
+        if file.try_lock().is_err() {
+            self.begin(IndexStage::Waiting, 0, 0);
+            file.lock()?;
+        }
+        Ok(file)
     }
 
     pub fn report(&self) {

@@ -1,0 +1,61 @@
+//! Applies `--exclude` to a listing.
+
+use std::{
+    collections::BTreeSet,
+    ffi::OsStr,
+    os::unix::ffi::OsStrExt,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
+
+use crate::{CorpusError, key::printable};
+
+/// The `--exclude` globs, ready to be applied to one listing.
+pub struct Filter(Vec<Exclusion>);
+
+struct Exclusion {
+    pattern: String,
+    globs: GlobSet,
+    has_matched: AtomicBool,
+}
+
+impl Filter {
+    pub fn new(patterns: &BTreeSet<String>) -> Result<Self, CorpusError> {
+        let exclusions = patterns.iter().map(|pattern| {
+            let globs = compile(pattern).map_err(|error| {
+                let name = format!("--exclude {}", printable(pattern.as_bytes()));
+                let problem = format!("is not a glob: {}", error.kind());
+                CorpusError::unusable(name, problem, "write one like '*.json'")
+            })?;
+            Ok(Exclusion { pattern: pattern.clone(), globs, has_matched: false.into() })
+        });
+        exclusions.collect::<Result<_, _>>().map(Self)
+    }
+
+    pub fn excludes(&self, path: &[u8]) -> bool {
+        let mut is_excluded = false;
+        for exclusion in self.0.iter().filter(|exclusion| exclusion.globs.is_match(OsStr::from_bytes(path))) {
+            exclusion.has_matched.store(true, Relaxed);
+            is_excluded = true;
+        }
+        is_excluded
+    }
+
+    /// The globs that have matched no path so far. A mistyped one would let the wrong samples in.
+    pub fn unmatched(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().filter(|exclusion| !exclusion.has_matched.load(Relaxed)).map(|it| it.pattern.as_str())
+    }
+}
+
+/// Matches the paths that `pattern` names, and all that lies under them, since a bucket has no folders to prune.
+fn compile(pattern: &str) -> Result<GlobSet, globset::Error> {
+    let pattern = pattern.trim_end_matches('/');
+    let depth = if pattern.contains('/') { "" } else { "**/" };
+    let mut globs = GlobSetBuilder::new();
+    for under in ["", "/**"] {
+        let glob = format!("{depth}{}{under}", pattern.trim_start_matches("./").trim_start_matches('/'));
+        globs.add(GlobBuilder::new(&glob).literal_separator(true).build()?);
+    }
+    globs.build()
+}

@@ -1,0 +1,166 @@
+//! One file of the corpus, read by range or from end to end, and decompressed within a limit.
+
+use std::{
+    io::{self, BufRead, BufReader, Read},
+    ops::Range,
+};
+
+use super::error::FormatError;
+use crate::{
+    CorpusError,
+    file_kind::split_compression,
+    progress::Meter,
+    source::{File, Source},
+};
+
+/// A file may unpack to so many times its size, plus the largest sample. Text reaches about 10, and gzip's
+/// limit, which only a run of one byte reaches, is 1,032.
+const MAX_EXPANSION: u64 = 500;
+/// The most that the format allows, which `zstd --long=31` uses.
+const ZSTD_WINDOW_LOG: u32 = 31;
+const DECOMPRESSED_BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy)]
+pub struct Input<'a> {
+    pub source: &'a dyn Source,
+    pub file: &'a File,
+    /// Is told of all bytes that are read from the storage.
+    pub meter: &'a Meter<'a>,
+}
+
+impl<'a> Input<'a> {
+    pub fn size(self) -> u64 {
+        self.file.stamp.bytes
+    }
+
+    /// The range may come from the file itself, and so lie outside it.
+    pub fn read(self, range: Range<u64>) -> Result<Vec<u8>, FormatError> {
+        if range.start > range.end || range.end > self.size() {
+            return Err(FormatError::Truncated);
+        }
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.read_into(range.start, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    /// The last `bytes` before `end`.
+    pub fn read_before(self, end: u64, bytes: u64) -> Result<Vec<u8>, FormatError> {
+        self.read(end.checked_sub(bytes).ok_or(FormatError::Truncated)?..end)
+    }
+
+    pub fn reader(self) -> impl BufRead + 'a {
+        let capacity = self.size().min(self.source.scan_bytes() as u64) as usize;
+        BufReader::with_capacity(capacity, Sequential { input: self, position: 0 })
+    }
+
+    /// Like [`reader`](Self::reader), through gzip or zstd if the file starts as they do.
+    pub fn decompressed(self) -> Result<Box<dyn BufRead + 'a>, FormatError> {
+        let mut reader = self.reader();
+        let decoder: Box<dyn Read> = match (reader.fill_buf()?, split_compression(&self.file.path).1) {
+            ([0x1f, 0x8b, 8, ..], _) => Box::new(flate2::bufread::MultiGzDecoder::new(reader)),
+            // Parallel compressors start with a frame that is to be skipped.
+            ([0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..], _) => {
+                let mut decoder = zstd::Decoder::with_buffer(reader)?;
+                decoder.window_log_max(ZSTD_WINDOW_LOG)?;
+                Box::new(decoder)
+            }
+            (_, None) => return Ok(Box::new(reader)),
+            (_, Some(ending @ ("gz" | "gzip" | "zst" | "zstd"))) => {
+                return Err(FormatError::damaged(format!("it does not start as a .{ending} file does")));
+            }
+            (_, Some(ending)) => {
+                let problem = format!("is compressed as .{ending}, which reshuffle does not read");
+                return Err(FormatError::refused(problem, "compress it with zstd or gzip instead"));
+            }
+        };
+        Ok(Box::new(BufReader::with_capacity(
+            DECOMPRESSED_BUFFER_BYTES,
+            Limited { input: self, decoder, bytes: 0 },
+        )))
+    }
+
+    /// Refuses the file if it unpacks to `bytes`, and that is more than real data does.
+    pub fn check_expansion(self, bytes: u64) -> Result<(), CorpusError> {
+        let largest_sample = reshuffle_compression::MAX_SAMPLE_BYTES as u64;
+        if bytes <= self.size().saturating_mul(MAX_EXPANSION).saturating_add(largest_sample) {
+            return Ok(());
+        }
+        Err(CorpusError::unusable(
+            self.source.name(&self.file.path),
+            format!("unpacks to over {MAX_EXPANSION} times its size, and may be a decompression bomb"),
+            "leave it out with --exclude, or write it again with no compression",
+        ))
+    }
+
+    fn read_into(self, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+        self.source.read_at(self.file, offset, into)?;
+        self.meter.add(0, into.len() as u64);
+        Ok(())
+    }
+}
+
+/// Hands the next `bytes` to `take` in pieces.
+pub fn read_pieces(
+    reader: &mut impl BufRead,
+    mut bytes: u64,
+    mut take: impl FnMut(&[u8]) -> Result<(), FormatError>,
+) -> Result<(), FormatError> {
+    while bytes > 0 {
+        let buffer = reader.fill_buf()?;
+        let length = bytes.min(buffer.len() as u64) as usize;
+        if length == 0 {
+            return Err(FormatError::Truncated);
+        }
+        take(&buffer[..length])?;
+        reader.consume(length);
+        bytes -= length as u64;
+    }
+    Ok(())
+}
+
+/// The next `bytes`. Memory is taken as they come, since the number may be a damaged file's.
+pub fn read_vec(reader: &mut impl BufRead, bytes: u64) -> Result<Vec<u8>, FormatError> {
+    let mut read = Vec::new();
+    read_pieces(reader, bytes, |piece| {
+        read.extend_from_slice(piece);
+        Ok(())
+    })?;
+    Ok(read)
+}
+
+pub fn read_u32(reader: &mut impl Read) -> Result<u32, FormatError> {
+    let mut bytes = [0; 4];
+    reader.read_exact(&mut bytes)?;
+    Ok(u32::from_le_bytes(bytes))
+}
+
+struct Sequential<'a> {
+    input: Input<'a>,
+    position: u64,
+}
+
+impl Read for Sequential<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let length = (self.input.size() - self.position).min(into.len() as u64) as usize;
+        if length > 0 {
+            self.input.read_into(self.position, &mut into[..length]).map_err(io::Error::other)?;
+            self.position += length as u64;
+        }
+        Ok(length)
+    }
+}
+
+struct Limited<'a> {
+    input: Input<'a>,
+    decoder: Box<dyn Read + 'a>,
+    bytes: u64,
+}
+
+impl Read for Limited<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let length = self.decoder.read(into)?;
+        self.bytes += length as u64;
+        self.input.check_expansion(self.bytes).map_err(io::Error::other)?;
+        Ok(length)
+    }
+}

@@ -1,0 +1,92 @@
+//! Parquet, a row group at a time. Only the footer and the chosen columns are read, each byte once.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use parquet::{
+    DecodeResult,
+    arrow::{ProjectionMask, push_decoder::ParquetPushDecoderBuilder},
+    basic::Compression,
+    file::metadata::{ParquetMetaData, ParquetMetaDataReader},
+};
+
+use super::{
+    arrow_rows::{Projection, RowWriter},
+    error::FormatError,
+    input::Input,
+    sink::Sink,
+};
+
+/// The footer's length, and the magic bytes.
+const TRAILER_BYTES: u64 = 8;
+/// A batch has as many rows as make about so many bytes, within a limit.
+const BATCH_BYTES: u64 = 4 << 20;
+const MAX_BATCH_ROWS: u64 = 256;
+
+pub fn divide(input: Input, columns: &BTreeSet<String>, sink: &mut dyn Sink) -> Result<String, FormatError> {
+    let builder = ParquetPushDecoderBuilder::try_new_decoder(read_footer(input)?.into())?;
+    let projection = Projection::new(builder.schema(), columns)?;
+    let mask = ProjectionMask::roots(builder.parquet_schema(), projection.indices);
+    let rows = builder.metadata().file_metadata().num_rows() as u64;
+    let unpacked_bytes = unpacked_bytes(builder.metadata(), &mask)?;
+    input.check_expansion(unpacked_bytes)?;
+
+    let batch_rows = (BATCH_BYTES / (unpacked_bytes / rows.max(1)).max(1)).clamp(1, MAX_BATCH_ROWS);
+    let mut decoder = builder.with_projection(mask).with_batch_size(batch_rows as usize).build()?;
+    let mut writer = RowWriter::new(sink);
+    loop {
+        match decoder.try_decode()? {
+            DecodeResult::NeedsData(ranges) => {
+                decoder.clear_all_ranges();
+                for range in joined(ranges) {
+                    decoder.push_range(range.clone(), input.read(range)?.into())?;
+                }
+            }
+            DecodeResult::Data(batch) => writer.write(&batch)?,
+            DecodeResult::Finished if writer.rows == rows => return Ok(projection.description),
+            DecodeResult::Finished => {
+                return Err(FormatError::damaged(format!("it holds {} of its {rows} rows", writer.rows)));
+            }
+        }
+    }
+}
+
+fn read_footer(input: Input) -> Result<ParquetMetaData, FormatError> {
+    let footer_bytes = match input.read_before(input.size(), TRAILER_BYTES)?[..] {
+        [a, b, c, d, b'P', b'A', b'R', b'1'] => u32::from_le_bytes([a, b, c, d]),
+        [.., b'P', b'A', b'R', b'E'] => return Err(FormatError::refused("is encrypted", "decrypt it first")),
+        _ => return Err(FormatError::Truncated),
+    };
+    let footer = input.read_before(input.size() - TRAILER_BYTES, footer_bytes.into())?;
+    Ok(ParquetMetaDataReader::decode_metadata(&footer)?)
+}
+
+/// The least that the chosen columns unpack to, by the footer. Refuses codecs that are not built in.
+fn unpacked_bytes(metadata: &ParquetMetaData, mask: &ProjectionMask) -> Result<u64, FormatError> {
+    let mut bytes = 0u64;
+    for (leaf, chunk) in metadata.row_groups().iter().flat_map(|group| group.columns().iter().enumerate()) {
+        if !mask.leaf_included(leaf) {
+            continue;
+        }
+        if matches!(chunk.compression(), Compression::BROTLI(_) | Compression::LZO) {
+            let problem = "is compressed with Brotli or LZO, which reshuffle does not read";
+            return Err(FormatError::refused(problem, "write it with zstd, snappy, gzip or LZ4"));
+        }
+        // Runs and dictionaries make pages far smaller than the values in them.
+        let texts = chunk.unencoded_byte_array_data_bytes().unwrap_or(0);
+        bytes = bytes.saturating_add(chunk.uncompressed_size().max(chunk.num_values()).max(texts) as u64);
+    }
+    Ok(bytes)
+}
+
+/// Joins ranges that touch, since each costs a request.
+fn joined(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        if touches {
+            last.end = last.end.max(next.end);
+        }
+        touches
+    });
+    ranges
+}

@@ -1,0 +1,67 @@
+//! Where a format puts the samples that it finds.
+
+use reshuffle_compression::{MARK_BYTES, is_compressed};
+use serde::{Deserialize, Serialize};
+
+use super::error::FormatError;
+use crate::key::SampleName;
+
+/// Takes one sample after another.
+pub trait Sink {
+    /// Adds to the current sample.
+    fn write(&mut self, bytes: &[u8]) -> Result<(), FormatError>;
+
+    /// Ends the current sample. `offset` is where it starts in the file, and matters only if it is read in place.
+    fn end_sample(&mut self, name: SampleName, offset: u64) -> Result<(), FormatError>;
+
+    fn write_row(&mut self, number: u64, row: &[u8]) -> Result<(), FormatError> {
+        self.write(row)?;
+        self.end_sample(SampleName::Row(number), 0)
+    }
+}
+
+/// One sample's part of a file, or of that file's staged copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Extent {
+    pub name: SampleName,
+    pub offset: u64,
+    pub size: u64,
+    pub uncompressed_size: u64,
+    pub hash: [u8; 32],
+}
+
+/// Hashes samples that will be read in place.
+pub struct InPlace<'a> {
+    path: &'a [u8],
+    hasher: blake3::Hasher,
+    /// The first bytes of the current sample.
+    start: Vec<u8>,
+    pub samples: Vec<Extent>,
+}
+
+impl<'a> InPlace<'a> {
+    pub fn new(path: &'a [u8]) -> Self {
+        Self { path, hasher: blake3::Hasher::new(), start: Vec::new(), samples: Vec::with_capacity(1) }
+    }
+}
+
+impl Sink for InPlace<'_> {
+    fn write(&mut self, bytes: &[u8]) -> Result<(), FormatError> {
+        self.start.extend(bytes.iter().take(MARK_BYTES - self.start.len()));
+        self.hasher.update(bytes);
+        Ok(())
+    }
+
+    fn end_sample(&mut self, name: SampleName, offset: u64) -> Result<(), FormatError> {
+        // The odds are 1 in 2^64, but a trainer would get other bytes than the file's.
+        if is_compressed(&name.key(self.path), &self.start) {
+            let problem = "has a sample that starts with the mark of those that reshuffle has compressed";
+            return Err(FormatError::refused(problem, "rename the file"));
+        }
+        let (size, hash) = (self.hasher.count(), self.hasher.finalize().into());
+        self.samples.push(Extent { name, offset, size, uncompressed_size: size, hash });
+        self.hasher.reset();
+        self.start.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,89 @@
+//! What indexing learns of one file, by reading it or from an earlier manifest.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CorpusError, Manifest, Selection,
+    file_kind::FileKind,
+    formats::{self, Extent, InPlace, Input},
+    key::{self, SampleName},
+    manifest::{Entry, Files, Place, StagedCopy},
+    source::File,
+    staging::{LockedFolder, stage_file},
+};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct IndexedFile {
+    pub file: File,
+    /// In the order in which they lie in the file.
+    pub samples: Vec<Extent>,
+    /// Absent if the file is read in place.
+    pub copy: Option<StagedCopy>,
+    pub schema: Option<String>,
+}
+
+pub type ByPath = FxHashMap<Vec<u8>, IndexedFile>;
+
+impl IndexedFile {
+    /// Reads the file. If it is one to be staged, its copy goes into `staging` on the way.
+    pub fn read(
+        input: Input,
+        selection: &Selection,
+        staging: Option<&LockedFolder>,
+    ) -> Result<Self, CorpusError> {
+        let file = input.file.clone();
+        let indexed = if FileKind::of(&file.path, selection.format).is_staged() {
+            let staged = stage_file(input, selection, staging)?;
+            Self { file, samples: staged.samples, copy: Some(staged.copy), schema: staged.schema }
+        } else {
+            let mut sink = InPlace::new(&input.file.path);
+            formats::divide(input, selection, &mut sink)?;
+            Self { file, samples: sink.samples, copy: None, schema: None }
+        };
+        if let Some(key) =
+            indexed.samples.iter().map(|sample| indexed.key(sample)).find(|key| !key::is_contained(key))
+        {
+            let problem = "cannot be a key, which is a plain relative path of at most 4,096 bytes";
+            return Err(CorpusError::unusable(input.source.name(&key), problem, "rename it"));
+        }
+        Ok(indexed)
+    }
+
+    pub fn key(&self, sample: &Extent) -> Vec<u8> {
+        sample.name.key(&self.file.path)
+    }
+
+    /// Reads a manifest back into the files that it was made from.
+    pub fn all_in(manifest: &Manifest, files: &Files) -> Result<ByPath, CorpusError> {
+        let empty = |file: File, copy| Self {
+            file,
+            samples: Vec::with_capacity(1),
+            copy,
+            schema: files.schema.clone(),
+        };
+        let staged = files.staged.iter().map(|staged| empty(staged.file.clone(), Some(staged.copy)));
+        let in_place = files.without_samples.iter().map(|file| empty(file.clone(), None));
+        let mut all: ByPath =
+            staged.chain(in_place).map(|indexed| (indexed.file.path.clone(), indexed)).collect();
+        for sample in 0..manifest.sizes().samples() {
+            let Entry { size, uncompressed_size, hash, key, place } = manifest.entry(sample)?;
+            let Place { path_bytes, offset, stamp } = place.ok_or_else(|| manifest.damaged_at(sample))?;
+            let (path, suffix) = key.split_at(path_bytes);
+            let name = SampleName::from_key_suffix(suffix).ok_or_else(|| manifest.damaged_at(sample))?;
+            let indexed =
+                all.entry(path.into()).or_insert_with(|| empty(File { path: path.into(), stamp }, None));
+            indexed.samples.push(Extent {
+                name,
+                offset,
+                size,
+                uncompressed_size: uncompressed_size.unwrap_or(size),
+                hash,
+            });
+        }
+        for indexed in all.values_mut() {
+            indexed.samples.sort_unstable_by_key(|sample| sample.offset);
+        }
+        Ok(all)
+    }
+}

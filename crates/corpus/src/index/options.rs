@@ -1,0 +1,34 @@
+//! What the caller asks of indexing.
+
+use std::path::PathBuf;
+
+use crate::{CorpusError, Format, Location, Selection};
+
+#[derive(Clone, Debug, Default)]
+pub struct IndexOptions {
+    /// Accept changes to the corpus or the selection, hashing only the files concerned.
+    pub refresh: bool,
+    pub selection: Selection,
+    /// Where to stage the files that are read anyway, so that a sender on this machine need not read them again.
+    pub staging: Option<PathBuf>,
+}
+
+impl IndexOptions {
+    /// Refuses settings that contradict each other or the location.
+    pub(super) fn check(&self, location: &Location) -> Result<(), CorpusError> {
+        let Selection { format, window, .. } = self.selection;
+        let (problem, remedy) = match (location, format, window) {
+            (Location::Synthetic(_), ..) if self.selection != Selection::default() => {
+                ("is generated, and has no files to select from", "drop --format, --exclude and --columns")
+            }
+            (_, Format::Tokens, None) => {
+                ("is to be cut into windows of tokens", "give --window and --token-bytes")
+            }
+            (_, _, Some(_)) if format != Format::Tokens => {
+                ("has a --window only if it holds tokens", "give --format tokens")
+            }
+            _ => return Ok(()),
+        };
+        Err(CorpusError::unusable(location.to_string(), problem, remedy))
+    }
+}

@@ -1,0 +1,59 @@
+//! Gives the samples their ids, and writes the manifest.
+//!
+//! Ids go by size, so that a scheme can match sizes without a table of the corpus. It is the size before
+//! compression, so that no slice depends on the compressor.
+
+use std::path::Path;
+
+use rayon::prelude::*;
+use reshuffle_plan::SizeProfile;
+
+use super::indexed_file::IndexedFile;
+use crate::{
+    CorpusError, Location, Manifest, key,
+    manifest::{Draft, Entry, Files, Origin, Place},
+    source::Stamp,
+};
+
+pub fn write_manifest(
+    corpus: &Location,
+    indexed: &[IndexedFile],
+    files: Files,
+    path: &Path,
+) -> Result<Manifest, CorpusError> {
+    let mut ranked: Vec<_> = indexed
+        .par_iter()
+        .flat_map_iter(|file| {
+            file.samples.iter().map(move |sample| {
+                ((sample.uncompressed_size, key::tie_break(&file.key(sample))), file, sample)
+            })
+        })
+        .collect();
+    ranked.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.key(a.2).cmp(&b.1.key(b.2))));
+    let corpus = corpus.to_string();
+    let samples = match u32::try_from(ranked.len()) {
+        Ok(0) => return Err(CorpusError::Empty { corpus }),
+        Ok(samples) => samples,
+        Err(_) => return Err(CorpusError::unusable(corpus, "has 2^32 samples or more", "split it")),
+    };
+    let entry = |id: u32| {
+        let (_, indexed, sample) = ranked[id as usize];
+        let stamp =
+            indexed.copy.map_or_else(|| indexed.file.stamp.clone(), |copy| Stamp::of_any_version(copy.bytes));
+        Entry {
+            size: sample.size,
+            uncompressed_size: Some(sample.uncompressed_size).filter(|&size| size != sample.size),
+            hash: sample.hash,
+            key: indexed.key(sample),
+            place: Some(Place { path_bytes: indexed.file.path.len(), offset: sample.offset, stamp }),
+        }
+    };
+    // A few very long keys spill instead of widening every slot.
+    let widths = (0..samples).into_par_iter().map(|id| entry(id).slot_bytes()).map(|width| (width, width));
+    let (widest, total) = widths.reduce(|| (0, 0), |a, b| (a.0.max(b.0), a.1 + b.1));
+    let slot_bytes = widest.min(total / ranked.len() * 3 / 2);
+
+    let sample = |id: u32| ranked[id as usize].2;
+    let sizes = SizeProfile::of(samples, |id| sample(id).uncompressed_size).compressed(|id| sample(id).size);
+    Draft { origin: Origin::Files(files), sizes, slot_bytes, entry: &entry }.write(path)
+}

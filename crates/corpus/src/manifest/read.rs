@@ -1,0 +1,167 @@
+//! Opening a manifest, and reading one entry at a time.
+
+use std::{
+    fmt, fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use reshuffle_plan::{Label, SampleId, SizeProfile};
+
+use super::format::{
+    Entry, MAGIC, MAX_ENTRY_BYTES, MAX_SUMMARY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary, slot_offset,
+    slot_seed,
+};
+use crate::{
+    CorpusError, Selection,
+    error::shown,
+    key::spread,
+    seal::{VERSION, unseal},
+    source::open_without_blocking,
+};
+
+/// An open manifest. It stays the same even if the corpus is indexed again meanwhile.
+#[derive(Clone)]
+pub struct Manifest(pub(super) Arc<Opened>);
+
+pub(super) struct Opened {
+    path: PathBuf,
+    file: fs::File,
+    pub summary: Summary,
+}
+
+impl Manifest {
+    /// Reads only the summary, whatever the number of samples.
+    pub fn open(path: &Path) -> Result<Self, CorpusError> {
+        let file = open_without_blocking(path).map_err(|cause| {
+            let remedy = "run `reshuffle index` on the corpus";
+            CorpusError::unusable(
+                format!("manifest {}", shown(path)),
+                format!("cannot be opened: {cause}"),
+                remedy,
+            )
+        })?;
+        let mut magic = [0; MAGIC.len()];
+        let version = MAGIC.len() - 1;
+        if file.read_exact_at(&mut magic, 0).is_err() || magic[..version] != MAGIC[..version] {
+            return Err(CorpusError::unusable(
+                shown(path),
+                "is not a manifest",
+                "move it away, or use another path",
+            ));
+        }
+        let bad = |problem: &str| CorpusError::BadManifest { path: path.into(), problem: problem.into() };
+        if magic != *MAGIC {
+            return Err(CorpusError::OtherVersion {
+                path: path.into(),
+                found: magic[version],
+                ours: VERSION,
+            });
+        }
+        let summary = read_summary(&file).ok_or_else(|| bad("is damaged or cut short"))?;
+        Ok(Self(Arc::new(Opened { path: path.into(), file, summary })))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0.path
+    }
+
+    /// Covers the selection and every key, size and hash, but no file's place or time. So a copy of the
+    /// corpus makes the same job, and other settings make another.
+    pub fn digest(&self) -> [u8; 32] {
+        self.0.summary.digest
+    }
+
+    /// Refuses a manifest that was made under other settings, since it would list other samples.
+    pub fn check_selection(&self, wanted: &Selection) -> Result<(), CorpusError> {
+        let made_with = self.origin().selection();
+        if made_with == *wanted {
+            return Ok(());
+        }
+        let (made_with, wanted) = (made_with.to_string(), wanted.to_string());
+        Err(CorpusError::OtherSelection { path: self.path().into(), made_with, wanted })
+    }
+
+    pub fn sizes(&self) -> &SizeProfile {
+        &self.0.summary.sizes
+    }
+
+    /// For forecasts: where [`label`](Self::label) would fail, this gives the profile's estimate.
+    pub fn size(&self, sample: SampleId) -> u64 {
+        match self.origin() {
+            Origin::Synthetic(synthetic) if sample < synthetic.samples => synthetic.size(sample),
+            _ => self.entry(sample).map_or_else(|_| self.sizes().estimate(sample), |entry| entry.size),
+        }
+    }
+
+    /// For forecasts: a few keys, spread over the corpus.
+    pub fn some_keys(&self) -> Result<Vec<Vec<u8>>, CorpusError> {
+        spread(self.sizes().samples()).map(|sample| Ok(self.label(sample)?.key)).collect()
+    }
+
+    pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
+        self.entry(sample).map(|Entry { size, hash, key, .. }| Label { sample, size, hash, key })
+    }
+
+    pub(crate) fn origin(&self) -> &Origin {
+        &self.0.summary.origin
+    }
+
+    pub(crate) fn entry(&self, sample: SampleId) -> Result<Entry, CorpusError> {
+        let Summary { sizes, slot_bytes, salt, .. } = &self.0.summary;
+        if sample >= sizes.samples() {
+            return Err(CorpusError::OutOfRange { sample, part: "entry in the manifest".into() });
+        }
+        let read = |offset, bytes| {
+            let mut sealed = vec![0; bytes];
+            match self.0.file.read_exact_at(&mut sealed, offset) {
+                Ok(()) => Ok(unseal(&sealed, slot_seed(*salt, sample))),
+                Err(cause) if cause.kind() == std::io::ErrorKind::UnexpectedEof => Ok(None),
+                Err(cause) => Err(CorpusError::reading(self.path(), cause)),
+            }
+        };
+        let slot = match read(slot_offset(sample, *slot_bytes), *slot_bytes)? {
+            Some(Slot::Spilled { offset, bytes }) if bytes <= MAX_ENTRY_BYTES => read(offset, bytes)?,
+            slot => slot,
+        };
+        match slot {
+            Some(Slot::Inline(entry)) if entry.is_valid() && entry.size <= sizes.bounds(sample).1 => {
+                Ok(entry)
+            }
+            _ => Err(self.damaged_at(sample)),
+        }
+    }
+
+    pub(crate) fn damaged_at(&self, sample: SampleId) -> CorpusError {
+        CorpusError::BadManifest {
+            path: self.path().into(),
+            problem: format!("is damaged at sample {sample}"),
+        }
+    }
+
+    pub(crate) fn of_another_corpus(&self) -> CorpusError {
+        CorpusError::BadManifest { path: self.path().into(), problem: "belongs to another corpus".into() }
+    }
+}
+
+fn read_summary(file: &fs::File) -> Option<Summary> {
+    let mut length = [0; 8];
+    let end = file.metadata().ok()?.len().checked_sub(8)?;
+    file.read_exact_at(&mut length, end).ok()?;
+    let length = Some(u64::from_le_bytes(length)).filter(|&length| length <= MAX_SUMMARY_BYTES)?;
+    let start = end.checked_sub(length)?;
+    let mut sealed = vec![0; length as usize];
+    file.read_exact_at(&mut sealed, start).ok()?;
+    unseal(&sealed, 0).filter(|summary: &Summary| {
+        summary.sizes.is_valid()
+            && (MIN_SLOT_BYTES..=MAX_ENTRY_BYTES).contains(&summary.slot_bytes)
+            && slot_offset(summary.sizes.samples(), summary.slot_bytes) <= start
+    })
+}
+
+impl fmt::Debug for Manifest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Manifest({}, {} samples)", shown(self.path()), self.sizes().samples())
+    }
+}

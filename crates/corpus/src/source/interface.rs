@@ -1,0 +1,80 @@
+//! What every kind of storage offers.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, CorpusError, Location, filter::Filter, seal::seal};
+
+/// A file or an object, as it was when listed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    /// Inside the corpus.
+    pub path: Vec<u8>,
+    pub stamp: Stamp,
+}
+
+/// While this stays the same, the contents are taken to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub bytes: u64,
+    /// A hash of a file's times, or an object's ETag.
+    pub version: Vec<u8>,
+}
+
+impl Stamp {
+    /// For a reader that checks hashes, to which the same bytes under another version are the same file.
+    pub fn of_any_version(bytes: u64) -> Self {
+        Self { bytes, version: Vec::new() }
+    }
+
+    pub fn admits(&self, found: &Self) -> bool {
+        self.bytes == found.bytes && (self.version.is_empty() || self.version == found.version)
+    }
+}
+
+impl File {
+    pub fn fingerprint(&self) -> u128 {
+        twox_hash::XxHash3_128::oneshot(&seal(self, 0))
+    }
+}
+
+pub trait Source: Send + Sync {
+    fn location(&self) -> &Location;
+
+    /// Reports every file that passes the filter, in any order and from any thread.
+    fn list(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError>;
+
+    /// Fills all of `into`, or says how the file has changed.
+    fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError>;
+
+    /// The file's full path or URL, for a message.
+    fn name(&self, path: &[u8]) -> String;
+
+    fn useful_concurrency(&self) -> usize;
+
+    fn distant(&self) -> Option<&dyn DistantSource> {
+        None
+    }
+
+    /// How much to ask for at once when reading a file from end to end.
+    fn scan_bytes(&self) -> usize;
+
+    fn changed(&self, path: &[u8], change: Change) -> CorpusError {
+        CorpusError::Changed { name: self.name(path), change, corpus: self.location().to_string() }
+    }
+}
+
+/// A source whose reads are mostly waiting.
+pub trait DistantSource {
+    /// How many small reads it will have in flight.
+    fn most_reads(&self) -> usize;
+
+    /// Starts to read these parts side by side, and calls `done` on any thread. A part that could not be found fails in its turn.
+    fn read_ahead(&self, parts: Vec<Result<Part, CorpusError>>, done: Box<dyn FnOnce(Reads) + Send>);
+}
+
+pub type Part = (File, Range<u64>);
+
+/// Unverified bytes, in the order in which they were asked for. They end at the first error.
+pub type Reads = Vec<Result<Vec<u8>, CorpusError>>;

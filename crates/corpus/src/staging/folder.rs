@@ -1,0 +1,111 @@
+//! The files in a staging folder, and the lock under which they change.
+
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    mem,
+    os::fd::AsRawFd,
+    path::{Path, PathBuf},
+};
+
+use rustc_hash::FxHashSet;
+
+use crate::{
+    CorpusError, Location,
+    manifest::{StagedCopy, StagedFile},
+    progress::Meter,
+    source::File,
+};
+
+const COPY_EXTENSION: &str = "samples";
+const UNFINISHED_EXTENSION: &str = "unfinished";
+
+pub struct StagingFolder(PathBuf);
+
+/// Only one process or thread has this at a time.
+pub struct LockedFolder<'a> {
+    pub folder: &'a StagingFolder,
+    lock: fs::File,
+}
+
+impl StagingFolder {
+    /// Touches nothing, since most corpora need no staging.
+    pub fn new(path: &Path) -> Self {
+        Self(path.into())
+    }
+
+    pub fn path_of(&self, copy: &StagedCopy) -> PathBuf {
+        self.0.join(format!("{:032x}.{COPY_EXTENSION}", u128::from_be_bytes(copy.hash)))
+    }
+
+    /// Goes by the size. A sender checks each sample's hash as it reads.
+    pub fn holds(&self, copy: &StagedCopy) -> bool {
+        fs::metadata(self.path_of(copy)).is_ok_and(|metadata| metadata.len() == copy.bytes)
+    }
+
+    /// Waits for whoever else is staging here, and clears away what a process that died left unfinished.
+    pub fn lock(&self, corpus: &Location, meter: &Meter) -> Result<LockedFolder<'_>, CorpusError> {
+        corpus.refuse_path_inside("the staging folder", &self.0)?;
+        let lock = meter.lock(&self.0.join("lock")).map_err(CorpusError::writing(&self.0))?;
+        let locked = LockedFolder { folder: self, lock };
+        locked.remove_files(UNFINISHED_EXTENSION, |_| true);
+        Ok(locked)
+    }
+}
+
+impl LockedFolder<'_> {
+    /// Where the copy of `file` is written, until its hash is known.
+    pub fn unfinished_path(&self, file: &File) -> PathBuf {
+        self.folder.0.join(format!("{:032x}.{UNFINISHED_EXTENSION}", file.fingerprint()))
+    }
+
+    /// Frees the room of copies that were made of an earlier state of the corpus.
+    pub fn keep_only(&self, staged: &[StagedFile]) {
+        let wanted: FxHashSet<_> = staged.iter().map(|staged| self.folder.path_of(&staged.copy)).collect();
+        self.remove_files(COPY_EXTENSION, |path| !wanted.contains(path));
+    }
+
+    pub fn check_room(&self, bytes: u64) -> Result<(), CorpusError> {
+        match free_bytes(&self.lock) {
+            Some(free) if free < bytes => {
+                Err(self.no_room(format!("it takes {bytes} bytes more, and {free} are free")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The error for a write that failed while the file `name` was being staged.
+    pub fn write_error(&self, name: &str, cause: io::Error) -> CorpusError {
+        match cause.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+                self.no_room(format!(
+                    "{name} did not fit ({cause}), and a corpus takes about 1.5 times its compressed size"
+                ))
+            }
+            _ => CorpusError::writing(&self.folder.0)(cause),
+        }
+    }
+
+    fn no_room(&self, shortage: String) -> CorpusError {
+        CorpusError::NoRoomToStage { folder: self.folder.0.clone(), shortage }
+    }
+
+    /// A file that cannot be removed costs only its room.
+    fn remove_files(&self, extension: &str, is_unwanted: impl Fn(&Path) -> bool) {
+        for path in fs::read_dir(&self.folder.0).into_iter().flatten().flatten().map(|entry| entry.path()) {
+            if path.extension().is_some_and(|found| found == extension) && is_unwanted(&path) {
+                _ = fs::remove_file(path);
+            }
+        }
+    }
+}
+
+/// Of the file system that holds `file`.
+fn free_bytes(file: &fs::File) -> Option<u64> {
+    // SAFETY: the descriptor is open, and `statvfs` is plain numbers, for which zeros are valid.
+    let counts = unsafe {
+        let mut counts: libc::statvfs = mem::zeroed();
+        (libc::fstatvfs(file.as_raw_fd(), &mut counts) == 0).then_some(counts)?
+    };
+    Some(counts.f_bavail.saturating_mul(counts.f_frsize))
+}

@@ -1,0 +1,12 @@
+//! Staged copies of the files that cannot be read sample by sample, on the sender's own disk.
+//!
+//! A copy follows from its file, and is named by its hash. So the folder is only a cache: whatever is missing or
+//! damaged there is made again, and nothing needs a sync.
+
+mod folder;
+mod restore;
+mod writer;
+
+pub use folder::{LockedFolder, StagingFolder};
+pub use restore::{restore, stage};
+pub use writer::{FILES_AT_ONCE, stage_file};

@@ -1,0 +1,124 @@
+//! Makes the staged copy of one file: compresses, hashes and writes its samples.
+
+use std::{
+    fs,
+    io::{self, BufWriter, Write},
+    mem,
+};
+
+use rayon::prelude::*;
+use reshuffle_compression::{MAX_SAMPLE_BYTES, compress};
+
+use super::folder::LockedFolder;
+use crate::{
+    CorpusError, Selection,
+    formats::{self, Extent, FormatError, Input, Sink},
+    key::SampleName,
+    manifest::StagedCopy,
+};
+
+/// Each may hold a whole row group in memory. Compression, which is most of the work, uses all cores anyway.
+pub const FILES_AT_ONCE: usize = 8;
+/// So much is gathered before it is compressed on all cores.
+const BATCH_BYTES: u64 = 4 << 20;
+/// About what indexing keeps in memory for each sample. Counting it catches a bomb made of tiny rows.
+const BYTES_A_SAMPLE: u64 = 128;
+
+pub struct Staged {
+    pub samples: Vec<Extent>,
+    pub copy: StagedCopy,
+    pub schema: Option<String>,
+}
+
+/// With no folder nothing is written, which is all that a master needs to make the manifest.
+pub fn stage_file(
+    input: Input,
+    selection: &Selection,
+    folder: Option<&LockedFolder>,
+) -> Result<Staged, CorpusError> {
+    let Some(folder) = folder else { return write_copy(input, selection, &mut |_| Ok(())) };
+    let (name, unfinished) = (input.source.name(&input.file.path), folder.unfinished_path(input.file));
+    let failed = |cause: io::Error| folder.write_error(&name, cause);
+    let write_and_rename = || {
+        let mut file = BufWriter::with_capacity(1 << 20, fs::File::create(&unfinished).map_err(failed)?);
+        let staged = write_copy(input, selection, &mut |bytes| file.write_all(bytes).map_err(failed))?;
+        file.flush()
+            .and_then(|()| fs::rename(&unfinished, folder.folder.path_of(&staged.copy)))
+            .map_err(failed)?;
+        Ok(staged)
+    };
+    write_and_rename().inspect_err(|_| _ = fs::remove_file(&unfinished))
+}
+
+type Output<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), CorpusError>;
+
+fn write_copy<'a>(
+    input: Input<'a>,
+    selection: &Selection,
+    output: Output<'a>,
+) -> Result<Staged, CorpusError> {
+    let (current, batch, samples) = Default::default();
+    let mut writer =
+        Writer { input, output, current, batch, samples, bytes: 0, unpacked_bytes: 0, flushed_at: 0 };
+    let schema = formats::divide(input, selection, &mut writer)?;
+    writer.flush()?;
+    let (mut hasher, mut hash) = (blake3::Hasher::new(), [0; 16]);
+    for sample in &writer.samples {
+        hasher.update(&sample.hash);
+    }
+    hasher.finalize_xof().fill(&mut hash);
+    Ok(Staged { samples: writer.samples, copy: StagedCopy { bytes: writer.bytes, hash }, schema })
+}
+
+struct Writer<'a> {
+    input: Input<'a>,
+    output: Output<'a>,
+    current: Vec<u8>,
+    /// Samples that have ended, and are not yet compressed.
+    batch: Vec<(SampleName, Vec<u8>)>,
+    samples: Vec<Extent>,
+    /// Of the copy so far.
+    bytes: u64,
+    unpacked_bytes: u64,
+    /// What `unpacked_bytes` was when the batch began.
+    flushed_at: u64,
+}
+
+impl Writer<'_> {
+    fn flush(&mut self) -> Result<(), CorpusError> {
+        let path = &self.input.file.path;
+        let store = |(name, sample): (SampleName, Vec<u8>)| {
+            let uncompressed_size = sample.len() as u64;
+            let stored = compress(&name.key(path), &sample).unwrap_or(sample);
+            let (size, hash) = (stored.len() as u64, blake3::hash(&stored).into());
+            (Extent { name, offset: 0, size, uncompressed_size, hash }, stored)
+        };
+        for (extent, stored) in self.batch.par_drain(..).map(store).collect::<Vec<_>>() {
+            (self.output)(&stored)?;
+            self.samples.push(Extent { offset: self.bytes, ..extent });
+            self.bytes += stored.len() as u64;
+        }
+        self.flushed_at = self.unpacked_bytes;
+        Ok(())
+    }
+}
+
+impl Sink for Writer<'_> {
+    fn write(&mut self, bytes: &[u8]) -> Result<(), FormatError> {
+        if self.current.len() + bytes.len() > MAX_SAMPLE_BYTES {
+            return Err(FormatError::sample_too_large());
+        }
+        self.current.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn end_sample(&mut self, name: SampleName, _: u64) -> Result<(), FormatError> {
+        self.unpacked_bytes += self.current.len() as u64 + BYTES_A_SAMPLE;
+        self.input.check_expansion(self.unpacked_bytes)?;
+        self.batch.push((name, mem::take(&mut self.current)));
+        if self.unpacked_bytes - self.flushed_at >= BATCH_BYTES {
+            self.flush()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+# Rows that stay compressed
+
+**The problem.** Most text comes as Parquet or compressed JSONL, and we could only refuse it. Repacked as tar, 23 MB of text became 102 MB,
+which throws away most of a gain of 6. Three things were wanted at once: rows as samples, compressed on the link and on disk, and slices that no update of a
+compressor can change. The last is the hard one. `ring` draws ring-mates of like size, so ids go by size, and a slice depends on every sample's size.
+
+## Keeping slices apart from the compressor
+
+| option | slices | cost |
+|---|---|---|
+| rank by compressed size, and pin zstd for ever | fixed only by a promise never to update | none today |
+| write our own encoder, frozen by test vectors | fixed | a compressor to maintain, for no idea of ours |
+| rank by uncompressed size, and give nodes only those sizes | fixed | every budget and forecast is about twice too large |
+| **rank by uncompressed size, and carry both sets of sizes** | fixed | ring-mates pad a little more |
+
+The size profile keeps its runs by uncompressed size, and says for each run what its samples weigh when stored. Only `ring`'s lanes read the first; disks, streams and
+forecasts read the second. Bounds on a stored size are then wide, which makes a worker more careful with its room, and is never wrong.
+
+What is left: the digest covers stored bytes, since XOR needs every sender to make the same ones. So new zstd output means a new job id with the same slices.
+A test pins that output, so that an update cannot change it unnoticed.
+
+## A row's bytes
+
+| option | why not |
+|---|---|
+| one row of Arrow IPC | its framing is hundreds of bytes, its layout is the library's to change, and trainers would need pyarrow |
+| JSON | no bytes, no dates, and images grow by a third |
+| values only, with the schema sent once | every node would have to carry the schema to trainers |
+| **MessagePack, with the columns' names** | names cost a few bytes a column, which is much only for wide tables of numbers |
+
+Each row is compressed alone, with no dictionary. On English in rows of 2 KB a dictionary would shrink a row 2.76 times instead of 2.09. But every trainer would need it,
+and training it is one more thing that depends on zstd's version.
+
+No node knows that a sample is compressed. The trainer's library sees it from the first eight bytes: four from a hash of the key, then zstd's own magic. The magic alone would
+have unpacked a user's `.zst` files. Indexing checks that no other sample starts with those eight, so this is a rule and not a guess.
+
+## Staging
+
+A row of Parquet lies in a compressed page among thousands, so reading rows in shuffled order would read the corpus thousands of times. Senders keep a copy instead.
+
+- **The copy is made while indexing,** or the storage would be read twice. A master on its own machine has no room for it, so it stages only when told where.
+- **A copy is named by its hash, and never synced.** Senders hash all that they read anyway. One that is lost or rotten is made again, so there is no state to recover.
+- **Plain JSONL and MDS are staged too,** though they could be read by range. That is one path instead of two, and their text is compressed. The cost falls on
+  uncompressed MDS of images, which needs room that it could do without. Token files are read in place.
+
+## What the real writers taught
+
+- `datasets` leaves the results of `map` as `cache-*.arrow` beside the data, and Streaming leaves an unpacked shard beside the compressed one. Either would have repeated every row.
+- An Arrow stream that is cut between two batches reads as a shorter one in the library, so we require its end marker.
+- Python writes `NaN` into JSON, which a strict parser refuses.
+- My own test data had a changed schema: a file whose lists are all empty gets `list<null>` from pyarrow.
+- `datetime + pandas.Timedelta` drops nanoseconds without a word. Only comparing every type with pyarrow's own reader showed it.

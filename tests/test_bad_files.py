@@ -1,0 +1,188 @@
+"""A file that cannot be divided into samples is refused in one line, which names it."""
+
+import gzip
+import io
+import json
+import random
+import subprocess
+import tarfile
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyarrow import feather
+
+from cluster import PATIENCE_S
+from test_bad_input import assert_refused
+from test_formats import text_rows, write_mds, write_stream, write_text_parquet
+
+pytestmark = pytest.mark.usefixtures("folder")
+
+TABLE = pa.Table.from_pylist(text_rows(range(20)))
+LINES = "".join(json.dumps(row) + "\n" for row in TABLE.to_pylist()).encode()
+TOKENS = ("--format", "tokens", "--window", 8, "--token-bytes", 2)
+
+
+def tar_of(files):
+    with tarfile.open(fileobj=(written := io.BytesIO()), mode="w") as archive:
+        for name, contents in files.items():
+            entry = tarfile.TarInfo(name)
+            entry.size = len(contents)
+            archive.addfile(entry, io.BytesIO(contents))
+    return written.getvalue()
+
+
+def zstd(contents):
+    return pa.compress(contents, "zstd", asbytes=True)
+
+
+WRITERS = {
+    "a.parquet": lambda path: pq.write_table(TABLE, path, write_page_checksum=True, write_statistics=False),
+    "a.feather": lambda path: feather.write_feather(TABLE, path, "zstd"),
+    "a.arrow": lambda path: write_stream(TABLE, path),
+    "a.jsonl": lambda path: path.write_bytes(LINES),
+    "a.jsonl.gz": lambda path: path.write_bytes(gzip.compress(LINES)),
+    "a.jsonl.zst": lambda path: path.write_bytes(zstd(LINES)),
+    "a.tar.gz": lambda path: path.write_bytes(gzip.compress(tar_of({"a.txt": LINES, "b.txt": LINES}))),
+    "shard.00000.mds": lambda path: write_mds(path.parent, samples=5),
+    "shard.00000.mds.zstd": lambda path: write_mds(path.parent, samples=5, compression="zstd"),
+}
+
+
+@pytest.mark.parametrize("name", WRITERS)
+def test_a_truncated_file_is_named(folder, name):
+    WRITERS[name](path := folder / name)
+    whole = path.read_bytes()
+    # The last of these takes only the marker that ends an Arrow stream, or gzip's checksum.
+    for length in [3, len(whole) // 3, len(whole) - 8]:
+        path.write_bytes(whole[:length])
+        assert_refused(["index", folder], path)
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "a.jsonl.gz", "a.tar.gz"])
+def test_a_flipped_bit_is_found_where_the_format_has_checksums(folder, name):
+    WRITERS[name](path := folder / name)
+    damaged = bytearray(path.read_bytes())
+    damaged[len(damaged) // 2] ^= 1
+    path.write_bytes(damaged)
+    assert_refused(["index", folder], path, "damaged")
+
+
+@pytest.mark.parametrize("name", WRITERS)
+def test_no_damage_makes_indexing_crash(folder, name):
+    WRITERS[name](path := folder / name)
+    whole, rng = path.read_bytes(), random.Random(name)
+    for _ in range(40):
+        damaged = bytearray(whole)
+        for _ in range(3):  # lengths and offsets lie near the ends
+            damaged[rng.randrange(-600, 600)] = rng.choice([0, 0x7F, 0xFF, rng.randrange(256)])
+        path.write_bytes(damaged)
+        done = subprocess.run(["reshuffle", "index", folder], capture_output=True, timeout=PATIENCE_S)
+        assert done.returncode == 0 or str(path).encode() in done.stderr.splitlines()[-1], done.stderr
+
+
+@pytest.mark.parametrize("line", [b'{"a": 1', b"[1, 2]", b'{"a": "\xff"}', b'{"a": 1} {"a": 2}'])
+def test_a_bad_line_is_named_by_its_number(folder, line):
+    (folder / "a.jsonl").write_bytes(b"{}\n\n" + line + b"\n{}\n")
+    assert_refused(["index", folder], folder / "a.jsonl", "line 3")
+
+
+def test_a_mixture_of_formats_is_refused(folder):
+    for name in ["a.parquet", "a.jsonl"]:
+        WRITERS[name](folder / name)
+    assert_refused(["index", folder], folder / "a.jsonl", folder / "a.parquet", "--exclude")
+    assert_refused(["index", folder, "--format", "jsonl"], folder / "a.parquet", "not JSONL")
+    assert_refused(["index", folder, "--format", "parquet"], folder / "a.jsonl", "not Parquet")
+
+
+@pytest.mark.parametrize("write", [pq.write_table, write_stream])
+def test_a_changed_schema_is_refused_unless_its_column_is_left_out(folder, write):
+    paths = [folder / f"{name}.{'parquet' if write is pq.write_table else 'arrow'}" for name in "ab"]
+    write(pa.table({"text": ["a"], "label": [1]}), paths[0])
+    subprocess.run(["reshuffle", "index", folder], check=True)
+    write(pa.table({"label": ["one"], "text": pa.array(["b"], pa.large_string())}), paths[1])
+    assert_refused(["index", folder], *paths, "label: int64", "label: string", "--columns")
+    subprocess.run(["reshuffle", "index", folder, "--columns", "text"], check=True)
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "a.arrow", "a.jsonl", "shard.00000.mds"])
+def test_a_mistyped_column_is_refused(folder, name):
+    WRITERS[name](folder / name)
+    assert_refused(["index", folder, "--columns", "txet"], folder / name, "txet", "--columns")
+
+
+def test_mds_shards_are_held_to_their_index(folder):
+    write_mds(folder)
+    (folder / "shard.00001.mds").rename(folder / "stray.mds")
+    assert_refused(["index", folder], folder / "shard.00001.mds", "missing")
+    (folder / "shard.00001.mds").write_bytes(b"left out")
+    assert_refused(["index", folder, "--exclude", "shard.00001.*"], folder / "stray.mds", "index.json")
+
+
+def test_what_is_not_read_is_refused_with_the_remedy(tmp_path):
+    pq.write_table(TABLE, tmp_path / "a.parquet", compression="brotli")
+    assert_refused(["index", tmp_path / "a.parquet"], "a.parquet", "Brotli", "zstd")
+    (tmp_path / "a.jsonl.xz").write_bytes(b"\xfd7zXZ\0")
+    assert_refused(["index", tmp_path / "a.jsonl.xz"], "a.jsonl.xz", "zstd or gzip")
+    write_stream(
+        pa.table({"span": pa.array([(1, 2, 3)], pa.month_day_nano_interval())}), tmp_path / "a.arrow"
+    )
+    assert_refused(["index", tmp_path / "a.arrow"], "a.arrow", "span", "--columns")
+
+
+def test_token_files_are_held_to_their_settings(folder):
+    np.save(path := folder / "a.npy", np.arange(100, dtype=np.uint32))
+    assert_refused(["index", folder, *TOKENS], path, "<u4", "--token-bytes")
+    assert_refused(["index", folder, "--format", "tokens"], "--window")
+    assert_refused(["index", folder, *TOKENS[2:]], "--format tokens")
+    assert_refused(["index", folder, "--columns", "a"], "--columns")
+    np.save(path, np.arange(100, dtype=np.uint16))
+    path.write_bytes(path.read_bytes()[:-16])
+    assert_refused(["index", folder, *TOKENS], path, "truncated")
+    path.write_bytes(b"odd")
+    assert_refused(["index", folder, *TOKENS], path, "truncated")
+    (folder / "a.idx").write_bytes(b"no tokens!")
+    assert_refused(["index", folder, *TOKENS], folder / "a.idx", "--exclude")
+
+
+def huge_tar_entry(path):
+    entry = tarfile.TarInfo("a.bin")
+    entry.size = 8 << 30
+    path.write_bytes(gzip.compress(entry.tobuf()) + gzip.compress(bytes(16 << 20)) * 512)
+
+
+def zeros(megabytes):
+    return pa.table({"zeros": pa.chunked_array([pa.array([bytes(1 << 20)] * 64)] * (megabytes // 64))})
+
+
+BOMBS = {
+    "one-line.jsonl.gz": lambda path: path.write_bytes(gzip.compress(b" " * (16 << 20)) * 512),
+    "tiny-rows.jsonl.zst": lambda path: path.write_bytes(zstd(b"{}\n" * 1_000_000) * 1000),
+    "no-rows.jsonl.zst": lambda path: path.write_bytes(zstd((b" " * 9999 + b"\n") * 1000) * 100),
+    "one-entry.tar.gz": huge_tar_entry,
+    "zeros.parquet": lambda path: pq.write_table(zeros(512), path, compression="zstd"),
+    "zeros.feather": lambda path: feather.write_feather(zeros(512), path, "zstd"),
+}
+
+
+@pytest.mark.parametrize("name", BOMBS)
+def test_a_decompression_bomb_is_named(folder, name):
+    BOMBS[name](folder / name)
+    assert_refused(["index", folder], folder / name, "bomb")
+
+
+def test_staging_says_when_room_is_short_and_resumes_when_there_is_more(tmp_path, folder, disks, monkeypatch):
+    write_text_parquet(folder)
+    (staging := tmp_path / "staging").mkdir()
+    for name, value in disks.environment.items():
+        monkeypatch.setenv(name, value)
+    index = ["index", folder, "--staging", staging]
+    disks.set_capacity(staging, 100_000)
+    assert_refused(index, "no room", staging, ".parquet", "--staging")
+    # With a manifest the size is known, and nothing need be read to see that it does not fit.
+    subprocess.run(["reshuffle", *index, "--no-staging"], check=True)
+    assert_refused(index, "no room", staging, "are free")
+    disks.set_capacity(staging, 10_000_000)
+    subprocess.run(["reshuffle", *index], check=True)
+    assert len(list(staging.glob("*/*.samples"))) == 3
