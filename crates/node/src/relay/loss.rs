@@ -1,4 +1,5 @@
-//! Frame loss on the path to one worker: a two-state chain whose bad state drops every frame.
+//! Imitates frame loss on the path to one worker, for `--loss`. It is a Gilbert model: whether a frame is lost
+//! depends only on whether the last one was.
 
 use std::ops::Range;
 
@@ -31,7 +32,7 @@ impl LossyPath {
         let own = loss.by_worker.iter().find(|(name, _)| name == worker);
         let rate = own.map_or(loss.rate, |(_, rate)| *rate);
         (self.chance_after_delivery, self.chance_after_loss) = if loss.burst_frames > 1.0 && rate < 1.0 {
-            // Bursts start just often enough for the long-run rate to be `rate`.
+            // Runs of losses start just often enough for the long-run rate to be `rate`.
             (rate / (1.0 - rate) / loss.burst_frames, 1.0 - 1.0 / loss.burst_frames)
         } else {
             (rate, rate)
@@ -45,8 +46,11 @@ impl LossyPath {
         }
         let (_, sent) = decode_head::<FromRelay>(&message[LENGTH_BYTES..]).ok()?;
         let (mut runs, mut run) = (Pieces::new(), 0..0);
-        let mut keep =
-            |run: Range<usize>| runs.extend((!run.is_empty()).then(|| message.slice_ref(&sent[run])));
+        let mut keep = |run: Range<usize>| {
+            if !run.is_empty() {
+                runs.push(message.slice_ref(&sent[run]));
+            }
+        };
         for frame in frames(sent).flatten() {
             let end = run.end + frame.bytes.len();
             if self.loses_next() {

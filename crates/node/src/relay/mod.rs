@@ -1,37 +1,46 @@
 //! The relay stands for the shared link and the broadcast fabric behind it. It paces bursts to the cap,
-//! charges each once, and copies it to its receivers. It keeps nothing that matters if it dies.
+//! counts each once, and copies it to its receivers. It keeps nothing that matters if it dies.
+//!
+//! ```text
+//! senders -> shared_link -> workers
+//!    ^                         |
+//!    +--- fetches, repairs ----+
+//! ```
 
-mod audience;
+mod counters;
 mod loss;
+mod senders;
+mod shared_link;
 #[cfg(test)]
 mod tests;
-mod wire;
+mod workers;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_plan::JobId;
 use reshuffle_wire::{
     control::{Charge, Order, Role, ToMaster},
-    frame::{BlockId, Incarnation},
+    frame::BlockId,
     message::{self, DecodeError, Malformed},
-    relay::{Address, Caller, Envelope, FromRelay, MAX_UNCONFIRMED_BYTES, Purpose, ToRelay, Wanted},
+    relay::{Address, Caller, FromRelay, Purpose, ToRelay},
     version::OtherVersion,
 };
 
 use self::{
-    audience::Audience,
-    wire::{Cargo, Parcel, Wire},
+    counters::Counters,
+    senders::Senders,
+    shared_link::{Cap, Content, SharedLink, Waiting},
+    workers::Workers,
 };
 use crate::{Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
 
-/// Senders ping twice a second, so one this quiet is paused or cut off.
-const SENDER_GONE_AFTER: Duration = ms(3000);
-const MAX_FETCHES_A_WORKER: usize = 8;
-/// How long a relay that has just appeared holds the stream for workers that have yet to find it.
-const GATHER_FOR: Duration = ms(1000);
-const TALLY_EVERY: Duration = ms(20);
-const COMPLAIN_EVERY: Duration = ms(50);
+/// How long a new relay pauses the link for workers that have yet to find it.
+const WAIT_FOR_WORKERS: Duration = ms(1000);
+/// How soon to look whether a paused link can go on.
+const RECHECK_PAUSE_AFTER: Duration = ms(2);
+const REPORT_COUNTS_EVERY: Duration = ms(20);
+const REPORT_HINDERED_EVERY: Duration = ms(50);
 
 pub struct RelayConfig {
     pub identity: Identity,
@@ -44,60 +53,41 @@ pub struct RelayConfig {
 pub struct Relay {
     master: MasterLink,
     address: String,
+    /// Absent until a master has welcomed this relay. Until then all callers are turned away.
     job: Option<JobId>,
-    senders: BTreeMap<LinkId, Feeder>,
-    audience: Audience,
-    wire: Wire,
-    /// By ticket.
-    fetches: BTreeMap<u64, Fetch>,
-    tickets: u64,
+    senders: Senders,
+    link: SharedLink,
+    workers: Workers,
+    counters: Counters,
     /// Each worker's latest probe, until no burst of the stream is left waiting.
     probes: BTreeMap<LinkId, u64>,
-    expected_workers: usize,
-    /// Counts from the first sender's hello.
-    gather_until: Option<Time>,
-    tally_at: Time,
-    complain_at: Time,
+    /// How many workers and relays the job has, by the master's word.
+    job_workers: usize,
+    job_relays: u64,
+    /// The wait for workers counts from here.
+    first_sender_at: Option<Time>,
+    report_counts_at: Time,
+    report_hindered_at: Time,
     /// The last that was logged, since such a caller keeps calling.
     other_version: Option<OtherVersion>,
-}
-
-struct Feeder {
-    incarnation: Incarnation,
-    heard_at: Time,
-    received_bytes: u64,
-    forwarded_bytes: u64,
-    ack_is_due: bool,
-}
-
-struct Fetch {
-    worker: LinkId,
-    number: u64,
-    sender: LinkId,
-}
-
-impl Feeder {
-    fn new(incarnation: Incarnation, now: Time) -> Self {
-        Self { incarnation, heard_at: now, received_bytes: 0, forwarded_bytes: 0, ack_is_due: true }
-    }
 }
 
 impl Relay {
     pub fn new(config: RelayConfig) -> Self {
         Self {
-            audience: Audience::new(config.identity.incarnation.into(), config.memory),
+            workers: Workers::new(config.identity.incarnation.into(), config.memory),
             master: MasterLink::new(config.identity, config.masters, 0),
             address: config.address,
             job: None,
-            senders: BTreeMap::new(),
-            wire: Wire::default(),
-            fetches: BTreeMap::new(),
-            tickets: 0,
+            senders: Senders::default(),
+            link: SharedLink::default(),
+            counters: Counters::default(),
             probes: BTreeMap::new(),
-            expected_workers: 0,
-            gather_until: None,
-            tally_at: Time::ZERO,
-            complain_at: Time::ZERO,
+            job_workers: 0,
+            job_relays: 1,
+            first_sender_at: None,
+            report_counts_at: Time::ZERO,
+            report_hindered_at: Time::ZERO,
             other_version: None,
         }
     }
@@ -106,24 +96,23 @@ impl Relay {
         match order {
             Order::Welcome { spec, link } => {
                 self.job = Some(spec.id());
-                self.audience.set_loss(link.loss);
+                self.workers.set_loss(link.loss);
             }
             Order::Charge(Charge { bits_per_second, serial, epoch, workers, relays }) => {
-                // Later windows go with the next answer. A sender that is told something all the time never
-                // pings, and if it is idle it would be taken for dead.
-                if !self.wire.knows_its_cap() {
-                    self.senders.values_mut().for_each(|feeder| feeder.ack_is_due = true);
+                // Announce the first window at once, and later ones with the next acknowledgement. A sender that
+                // is told something all the time never pings, and if it is idle it would be taken for dead.
+                if self.link.cap() == Cap::Unknown {
+                    self.senders.make_all_acks_due();
                 }
-                self.wire.charge(bits_per_second, serial);
-                epoch.into_iter().for_each(|epoch| self.wire.work_towards(serial, epoch));
-                self.expected_workers = workers as usize;
-                self.audience.share_with(relays);
+                self.link.set_cap(bits_per_second);
+                self.counters.follow_master(serial, epoch);
+                (self.job_workers, self.job_relays) = (workers as usize, relays.max(1).into());
             }
             _ => {}
         }
     }
 
-    fn hear_stranger(
+    fn receive_hello(
         &mut self,
         now: Time,
         link: LinkId,
@@ -132,14 +121,16 @@ impl Relay {
     ) -> Result<(), Malformed> {
         match hello {
             ToRelay::Hello { job, caller: Caller::Sender { incarnation }, .. } if Some(job) == self.job => {
-                self.gather_until.get_or_insert(now + GATHER_FOR);
-                self.senders.insert(link, Feeder::new(incarnation, now));
+                tracing::debug!(?link, "a sender has connected");
+                self.first_sender_at.get_or_insert(now);
+                self.senders.add(now, link, incarnation);
             }
             ToRelay::Hello { job, caller: Caller::Worker { name }, .. } if Some(job) == self.job => {
-                if let Some(old) = self.audience.link_of(&name) {
+                if let Some(old) = self.workers.link_of(&name) {
+                    tracing::debug!(worker = name, "replaced a worker's old link");
                     self.hang_up(old, out);
                 }
-                self.audience.attach(now, link, name);
+                self.workers.add(now, link, name);
                 self.tell_worker(link, &FromRelay::Probed { number: 0 }, out);
             }
             _ => return Err(Malformed("hello")),
@@ -147,54 +138,51 @@ impl Relay {
         Ok(())
     }
 
-    fn hear_sender(
+    fn receive_from_sender(
         &mut self,
         now: Time,
         link: LinkId,
         message: ToRelay,
-        tail: Bytes,
+        frames: Bytes,
         out: &mut Outbox,
     ) -> Result<(), Malformed> {
-        let Some(feeder) = self.senders.get_mut(&link) else { return Ok(()) };
-        feeder.heard_at = now;
-        let cargo = match message {
-            ToRelay::Ping => {
-                feeder.ack_is_due = true;
-                return Ok(());
-            }
+        let sender = self.senders.get(link).expect("the link is a sender's");
+        sender.heard_at = now;
+        match message {
+            ToRelay::Ping => sender.ack_is_due = true,
             ToRelay::Withdraw => {
-                // This may overtake the sender's fetches, but never confirms a burst that comes after it.
-                feeder.forwarded_bytes += self.wire.withdraw_stream(link);
-                feeder.ack_is_due = true;
-                return Ok(());
+                // Confirm the bursts at once. That may overtake the sender's fetches, but never a later burst.
+                let bytes = self.link.withdraw_stream(link);
+                tracing::debug!(?link, bytes, "a sender has withdrawn its stream");
+                sender.count_forwarded(bytes);
             }
-            ToRelay::Towards { serial } => {
-                self.wire.foresee(serial);
-                return Ok(());
-            }
-            ToRelay::Fetched { ticket } => Cargo::Fetched { ticket },
-            ToRelay::Repaired { asker, block } => Cargo::Repaired { asker, block },
+            ToRelay::Towards { serial } => self.counters.follow_sender(serial),
             ToRelay::Burst(envelope) => {
                 if envelope.purpose != Purpose::Repair {
-                    if feeder.received_bytes - feeder.forwarded_bytes > MAX_UNCONFIRMED_BYTES {
-                        return Err(Malformed("burst beyond the window"));
-                    }
-                    feeder.received_bytes += tail.len() as u64;
+                    sender.count_received(frames.len() as u64)?;
                 }
-                Cargo::burst(envelope, tail)?
+                self.enqueue(now, link, Content::burst(envelope, frames)?, out);
+            }
+            ToRelay::Fetched { ticket } => self.enqueue(now, link, Content::EndOfFetch { ticket }, out),
+            ToRelay::Repaired { asker, block } => {
+                self.enqueue(now, link, Content::EndOfRepair { asker, block }, out)
             }
             _ => return Err(Malformed("message from a sender")),
-        };
-        // An answer that is early costs some parity, where one that never came would stall its worker.
-        if let Some(Cargo::Repaired { asker, block }) =
-            self.wire.load(Parcel { sender: link, arrived: now, cargo })
-        {
-            self.tell_repaired(asker, block, out);
         }
         Ok(())
     }
 
-    fn hear_worker(
+    /// Queues a message for the link. With no room, the end of a repair is passed on at once: an early end costs
+    /// some parity, where one that never came would stall its worker.
+    fn enqueue(&mut self, now: Time, sender: LinkId, content: Content, out: &mut Outbox) {
+        let Some(refused) = self.link.push(Waiting { sender, arrived: now, content }) else { return };
+        tracing::debug!(?sender, "the link's queue is full");
+        if let Content::EndOfRepair { asker, block } = refused {
+            self.end_repair(asker, block, out);
+        }
+    }
+
+    fn receive_from_worker(
         &mut self,
         now: Time,
         link: LinkId,
@@ -203,48 +191,32 @@ impl Relay {
         out: &mut Outbox,
     ) -> Result<(), Malformed> {
         match message {
-            ToRelay::Consumed { bytes } => self.audience.consumed(now, link, bytes),
+            ToRelay::Consumed { bytes } => self.workers.consumed(now, link, bytes),
             ToRelay::Ping => self.tell_worker(link, &FromRelay::Probed { number: 0 }, out),
             ToRelay::Probe { number } => _ = self.probes.insert(link, number),
-            ToRelay::Repair(request) => {
-                let origin =
-                    self.senders.iter().find(|(_, feeder)| feeder.incarnation == request.block.sender);
-                match origin {
-                    Some((&sender, _)) => _ = out.send(sender, &FromRelay::Repair { from, request }),
-                    None => self.tell_worker(link, &FromRelay::Repaired { block: request.block }, out),
+            ToRelay::Repair(request) => match self.senders.link_of(request.block.sender) {
+                Some(sender) => _ = out.send(sender, &FromRelay::Repair { from, request }),
+                None => self.tell_worker(link, &FromRelay::Repaired { block: request.block }, out),
+            },
+            ToRelay::Fetch { number, wanted } => match self.senders.open_fetch(link, number) {
+                Some((sender, ticket)) => _ = out.send(sender, &FromRelay::Fetch { from, ticket, wanted }),
+                None => {
+                    tracing::debug!(?link, senders = self.senders.len(), "turned a fetch away");
+                    self.tell_worker(link, &FromRelay::Fetched { number }, out);
                 }
-            }
-            ToRelay::Fetch { number, wanted } => self.pass_on_fetch(link, from, number, wanted, out),
+            },
             _ => return Err(Malformed("message from a worker")),
         }
         Ok(())
     }
 
-    fn pass_on_fetch(
-        &mut self,
-        worker: LinkId,
-        from: Address,
-        number: u64,
-        wanted: Wanted,
-        out: &mut Outbox,
-    ) {
-        self.tickets += 1;
-        let open = self.fetches.values().filter(|fetch| fetch.worker == worker).count();
-        match self.senders.keys().nth(self.tickets as usize % self.senders.len().max(1)) {
-            Some(&sender) if open < MAX_FETCHES_A_WORKER => {
-                self.fetches.insert(self.tickets, Fetch { worker, number, sender });
-                out.send(sender, &FromRelay::Fetch { from, ticket: self.tickets, wanted });
-            }
-            _ => self.tell_worker(worker, &FromRelay::Fetched { number }, out),
-        }
-    }
-
+    /// Sends a worker a message of the relay's own, which counts as link bytes too.
     fn tell_worker(&mut self, link: LinkId, message: &FromRelay, out: &mut Outbox) {
-        self.wire.tally().link_bytes += out.send(link, message);
+        self.counters.tally().link_bytes += out.send(link, message);
     }
 
-    fn tell_repaired(&mut self, asker: Address, block: BlockId, out: &mut Outbox) {
-        for link in self.audience.links_at(asker) {
+    fn end_repair(&mut self, asker: Address, block: BlockId, out: &mut Outbox) {
+        for link in self.workers.links_at(asker) {
             self.tell_worker(link, &FromRelay::Repaired { block }, out);
         }
     }
@@ -254,51 +226,85 @@ impl Relay {
         self.forget(link, out);
     }
 
+    /// Forgets whoever was on a link. If that was a sender, ends all that workers were waiting for from it.
     fn forget(&mut self, link: LinkId, out: &mut Outbox) {
-        self.audience.detach(link);
-        self.probes.remove(&link);
-        if let Some(feeder) = self.senders.remove(&link) {
-            self.wire.unload(link);
-            for worker in self.audience.links() {
-                self.tell_worker(worker, &FromRelay::SenderGone { sender: feeder.incarnation }, out);
-            }
+        let Some((incarnation, unanswered)) = self.senders.remove(link) else {
+            self.workers.remove(link);
+            self.probes.remove(&link);
+            self.senders.forget_fetches_of(link);
+            return;
+        };
+        tracing::debug!(?link, open_fetches = unanswered.len(), "a sender has gone");
+        self.link.drop_sender(link);
+        for worker in self.workers.links() {
+            self.tell_worker(worker, &FromRelay::SenderGone { sender: incarnation }, out);
         }
-        let ended = self.fetches.extract_if(.., |_, fetch| fetch.sender == link || fetch.worker == link);
-        for (_, fetch) in ended.filter(|(_, fetch)| fetch.sender == link).collect::<Vec<_>>() {
+        for fetch in unanswered {
             self.tell_worker(fetch.worker, &FromRelay::Fetched { number: fetch.number }, out);
         }
     }
 
-    /// Delivers what has crossed the link by now, and returns when the next parcel will have.
+    /// Whether the stream and the fetches must wait, because workers would miss them or drop them.
+    fn is_paused(&mut self, now: Time) -> bool {
+        let is_new = self.first_sender_at.is_some_and(|at| now < at + WAIT_FOR_WORKERS);
+        (is_new && self.workers.len() < self.job_workers) || self.workers.is_congested(now, self.job_relays)
+    }
+
+    /// Delivers what has crossed the link by now, and returns when to look again, unless the link is idle.
     fn forward(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
-        let gathering =
-            self.gather_until.is_some_and(|until| now < until) && self.audience.len() < self.expected_workers;
-        let mut held = gathering || self.audience.is_swamped(now);
-        while let Some(Parcel { sender, cargo, .. }) = self.wire.take_crossed(now, held) {
-            match cargo {
-                Cargo::Burst { envelope: Envelope { to, purpose, .. }, message, .. } => {
-                    if let Some(feeder) = self.senders.get_mut(&sender).filter(|_| purpose != Purpose::Repair)
-                    {
-                        feeder.forwarded_bytes += message.len() as u64;
-                        feeder.ack_is_due = true;
-                    }
-                    self.wire.tally().overflows += self.audience.deliver(now, &to, &message, out);
-                    held = held || self.audience.is_swamped(now);
-                }
-                Cargo::Repaired { asker, block } => self.tell_repaired(asker, block, out),
-                Cargo::Fetched { ticket } => {
-                    if let Some(Fetch { worker, number, .. }) = self.fetches.remove(&ticket) {
-                        self.tell_worker(worker, &FromRelay::Fetched { number }, out);
-                    }
-                }
-            }
+        let mut paused = self.is_paused(now);
+        while let Some(crossed) = self.link.pop_crossed(now, paused) {
+            self.deliver(now, crossed, out);
+            paused = paused || self.is_paused(now);
         }
-        if !self.probes.is_empty() && !self.wire.has_stream_waiting() {
-            for (link, number) in std::mem::take(&mut self.probes) {
+        if !self.probes.is_empty() && !self.link.has_stream_waiting() {
+            for (link, number) in mem::take(&mut self.probes) {
                 self.tell_worker(link, &FromRelay::Probed { number }, out);
             }
         }
-        self.wire.next_crossing().map(|at| if held { now + ms(2) } else { at })
+        self.link.next_crossing().map(|at| if paused { now + RECHECK_PAUSE_AFTER } else { at })
+    }
+
+    fn deliver(&mut self, now: Time, crossed: Waiting, out: &mut Outbox) {
+        match crossed.content {
+            Content::Burst { envelope, frames, link_bytes } => {
+                if envelope.purpose != Purpose::Repair {
+                    let sender = self.senders.get(crossed.sender).expect("only repairs outlast their sender");
+                    sender.count_forwarded(frames.len() as u64);
+                }
+                self.counters.count_burst(&envelope, link_bytes);
+                self.counters.tally().overflows += self.workers.deliver(now, &envelope.to, &frames, out);
+            }
+            Content::EndOfRepair { asker, block } => self.end_repair(asker, block, out),
+            Content::EndOfFetch { ticket } => {
+                if let Some(fetch) = self.senders.close_fetch(ticket) {
+                    self.tell_worker(fetch.worker, &FromRelay::Fetched { number: fetch.number }, out);
+                }
+            }
+        }
+    }
+
+    /// Tells the master, again and again, while this relay cannot use its part of the cap. The master then gives
+    /// some of that to the others. Returns when to tell it next.
+    fn report_hindered(&mut self, now: Time, is_idle: bool, out: &mut Outbox) -> Option<Time> {
+        let is_hindered =
+            self.senders.is_empty() || (!is_idle && self.workers.is_congested(now, self.job_relays));
+        if is_hindered && now >= self.report_hindered_at {
+            self.master.send(&ToMaster::Hindered, out);
+            self.report_hindered_at = now + REPORT_HINDERED_EVERY;
+        }
+        is_hindered.then_some(self.report_hindered_at)
+    }
+
+    /// Sends the master the counts, which are also the heartbeat, and returns when the rest is due. An idle link
+    /// is reported at once, so that an epoch's figures are whole by its release.
+    fn report_counts(&mut self, now: Time, is_idle: bool, out: &mut Outbox) -> Option<Time> {
+        let is_due = self.counters.has_unreported() && (is_idle || now >= self.report_counts_at);
+        if is_due || self.master.heartbeat_is_due(now) {
+            self.master.report(now, &ToMaster::Tallies(self.counters.report()), out);
+            self.report_counts_at = now + REPORT_COUNTS_EVERY;
+        }
+        self.counters.has_unreported().then_some(self.report_counts_at)
     }
 }
 
@@ -311,12 +317,12 @@ impl Machine for Relay {
             return;
         }
         let heard = message::decode_head(&body).and_then(|(message, tail)| {
-            let heard = if self.senders.contains_key(&link) {
-                self.hear_sender(now, link, message, body.slice_ref(tail), out)
-            } else if let Some(address) = self.audience.address_of(link) {
-                self.hear_worker(now, link, address, message, out)
+            let heard = if self.senders.get(link).is_some() {
+                self.receive_from_sender(now, link, message, body.slice_ref(tail), out)
+            } else if let Some(address) = self.workers.address_of(link) {
+                self.receive_from_worker(now, link, address, message, out)
             } else {
-                self.hear_stranger(now, link, message, out)
+                self.receive_hello(now, link, message, out)
             };
             Ok(heard?)
         });
@@ -336,36 +342,19 @@ impl Machine for Relay {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        let gone = self.senders.iter().filter(|(_, feeder)| now >= feeder.heard_at + SENDER_GONE_AFTER);
-        for link in gone.map(|(&link, _)| link).collect::<Vec<_>>() {
+        for link in self.senders.silent(now) {
+            tracing::debug!(?link, "hung up on a silent sender");
             self.hang_up(link, out);
         }
-        let next_crossing = self.forward(now, out);
-        let window_bytes = self.wire.window_bytes(self.senders.len() as u64, self.audience.relays());
-        for (&link, feeder) in &mut self.senders {
-            if std::mem::take(&mut feeder.ack_is_due) {
-                out.send(link, &FromRelay::Forwarded { bytes: feeder.forwarded_bytes, window_bytes });
-            }
-        }
+        let forward_at = self.forward(now, out);
+        let window_bytes = self.link.window_bytes(self.senders.len() as u64, self.job_relays);
+        self.senders.send_due_acks(window_bytes, out);
 
-        let mut wake = self.master.poll(now, out, || Role::Relay { address: self.address.clone() });
-        if self.senders.is_empty() || (next_crossing.is_some() && self.audience.is_swamped(now)) {
-            if now >= self.complain_at {
-                self.master.send(&ToMaster::Hindered, out);
-                self.complain_at = now + COMPLAIN_EVERY;
-            }
-            wake = wake.min(self.complain_at);
-        }
-        // An idle link is tallied at once, so that an epoch's figures are whole by its release.
-        let tally_is_due = self.wire.has_news() && (now >= self.tally_at || next_crossing.is_none());
-        if tally_is_due || self.master.heartbeat_is_due(now) {
-            self.master.report(now, &ToMaster::Tallies(self.wire.take_tallies()), out);
-            self.tally_at = now + TALLY_EVERY;
-        }
-        if self.wire.has_news() {
-            wake = wake.min(self.tally_at);
-        }
-        next_crossing.map_or(wake, |at| at.min(wake))
+        let wake = self.master.poll(now, out, || Role::Relay { address: self.address.clone() });
+        let is_idle = forward_at.is_none();
+        let hindered_at = self.report_hindered(now, is_idle, out);
+        let counts_at = self.report_counts(now, is_idle, out);
+        [forward_at, hindered_at, counts_at].into_iter().flatten().fold(wake, Time::min)
     }
 
     fn vitals(&self, _: Time) -> Option<Vitals> {

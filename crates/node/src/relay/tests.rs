@@ -1,7 +1,7 @@
 use reshuffle_wire::{
     control::RelayAddress,
     message::LENGTH_BYTES,
-    relay::{Receivers, address_of, frames_head},
+    relay::{Envelope, MAX_UNCONFIRMED_BYTES, Receivers, address_of, frames_head},
     repair::RepairRequest,
 };
 
@@ -28,19 +28,26 @@ fn withdrawn_bursts_free_the_window_and_only_they_do_not_cross() {
     let envelope = |purpose| Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 };
     let burst = |purpose| ToRelay::Burst(envelope(purpose));
     for link in [ours, other] {
-        relay.senders.insert(link, Feeder::new(2, now));
+        relay.senders.add(now, link, 2);
         for purpose in [Purpose::Stream, Purpose::Fetch, Purpose::Stream] {
-            relay.hear_sender(now, link, burst(purpose), message.clone(), &mut Outbox::default()).unwrap();
+            relay
+                .receive_from_sender(now, link, burst(purpose), message.clone(), &mut Outbox::default())
+                .unwrap();
         }
     }
-    relay.hear_sender(now, ours, ToRelay::Withdraw, Bytes::new(), &mut Outbox::default()).unwrap();
-    relay.hear_sender(now, ours, burst(Purpose::Stream), message, &mut Outbox::default()).unwrap();
-    let confirmed = |relay: &Relay| [ours, other].map(|link| relay.senders[&link].forwarded_bytes / bytes);
-    assert_eq!(confirmed(&relay), [2, 0]);
+    relay.receive_from_sender(now, ours, ToRelay::Withdraw, Bytes::new(), &mut Outbox::default()).unwrap();
+    relay.receive_from_sender(now, ours, burst(Purpose::Stream), message, &mut Outbox::default()).unwrap();
+    let confirmed = |relay: &mut Relay| {
+        [ours, other].map(|link| relay.senders.get(link).unwrap().forwarded_bytes / bytes)
+    };
+    assert_eq!(confirmed(&mut relay), [2, 0]);
     relay.forward(now, &mut Outbox::default());
-    assert_eq!(confirmed(&relay), [4, 3]);
+    assert_eq!(confirmed(&mut relay), [4, 3]);
     let charged = bytes + envelope(Purpose::Stream).link_bytes() as u64;
-    assert_eq!((relay.wire.tally().link_bytes, relay.wire.tally().fetch_bytes), (5 * charged, 2 * charged));
+    assert_eq!(
+        (relay.counters.tally().link_bytes, relay.counters.tally().fetch_bytes),
+        (5 * charged, 2 * charged)
+    );
 }
 
 #[test]
@@ -49,8 +56,8 @@ fn a_stream_that_overtakes_the_word_of_a_release_counts_towards_the_next() {
     let charge = |serial| Order::Charge(Charge { serial, epoch: Some(serial), ..CHARGE });
     let burst_towards = |relay: &mut Relay, serial, out: &mut Outbox| {
         let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Stream, payload_bytes: 1 };
-        relay.hear_sender(now, SENDER, ToRelay::Towards { serial }, Bytes::new(), out).unwrap();
-        relay.hear_sender(now, SENDER, ToRelay::Burst(envelope), frames_head(0).into(), out).unwrap();
+        relay.receive_from_sender(now, SENDER, ToRelay::Towards { serial }, Bytes::new(), out).unwrap();
+        relay.receive_from_sender(now, SENDER, ToRelay::Burst(envelope), frames_head(0).into(), out).unwrap();
         relay.forward(now, out);
     };
     relay.obey(charge(5));
@@ -61,8 +68,7 @@ fn a_stream_that_overtakes_the_word_of_a_release_counts_towards_the_next() {
     relay.obey(charge(5));
     burst_towards(&mut relay, 6, out);
     relay.obey(charge(6));
-    let counted =
-        relay.wire.take_tallies().map(|(serial, it)| (serial, it.payload_bytes, it.abandoned_bytes));
+    let counted = relay.counters.report().map(|(serial, it)| (serial, it.payload_bytes, it.abandoned_bytes));
     assert_eq!(counted, [(6, 2, 0), (5, 3, 0)]);
 }
 
@@ -71,11 +77,11 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
     let mut relay = relay();
     let (link, now) = (LinkId(1), Time::ZERO);
     // A sender's last burst may reach past the window's end.
-    let received_bytes = MAX_UNCONFIRMED_BYTES + 1;
-    relay.senders.insert(link, Feeder { received_bytes, ..Feeder::new(2, now) });
+    relay.senders.add(now, link, 2);
+    relay.senders.get(link).unwrap().received_bytes = MAX_UNCONFIRMED_BYTES + 1;
     let mut send = |purpose| {
         let burst = ToRelay::Burst(Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 });
-        relay.hear_sender(now, link, burst, frames_head(0).into(), &mut Outbox::default())
+        relay.receive_from_sender(now, link, burst, frames_head(0).into(), &mut Outbox::default())
     };
     assert!(send(Purpose::Repair).is_ok());
     assert!(send(Purpose::Stream).is_err());
@@ -86,19 +92,19 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
 fn bursts_taken(relays: u32, memory: Memory) -> (u64, bool) {
     let (mut relay, now, sender, out) = (relay_within(memory), Time::ZERO, LinkId(0), &mut Outbox::default());
     relay.obey(Order::Charge(Charge { relays, ..CHARGE }));
-    (1..=240).for_each(|worker| relay.audience.attach(now, LinkId(worker), format!("w{worker}")));
-    relay.senders.insert(sender, Feeder::new(2, now));
+    (1..=240).for_each(|worker| relay.workers.add(now, LinkId(worker), format!("w{worker}")));
+    relay.senders.add(now, sender, 2);
     let mut message = frames_head((256 << 10) - frames_head(0).len());
     message.resize(256 << 10, 0);
     for message in vec![Bytes::from(message); 64] {
         let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Stream, payload_bytes: 0 };
-        relay.hear_sender(now, sender, ToRelay::Burst(envelope), message, out).unwrap();
+        relay.receive_from_sender(now, sender, ToRelay::Burst(envelope), message, out).unwrap();
     }
     relay.poll(now, out);
-    (relay.senders[&sender].forwarded_bytes >> 18, complains(out))
+    (relay.senders.get(sender).unwrap().forwarded_bytes >> 18, reports_hindered(out))
 }
 
-fn complains(out: &mut Outbox) -> bool {
+fn reports_hindered(out: &mut Outbox) -> bool {
     let hindered = message::encode(&ToMaster::Hindered);
     out.actions.drain(..).any(|it| matches!(it, Action::Send { head, .. } if head == hindered))
 }
@@ -108,13 +114,13 @@ fn a_relay_yields_its_share_for_as_long_as_no_sender_reaches_it() {
     let (mut relay, mut now, out) = (relay(), Time::ZERO, &mut Outbox::default());
     while now < ms(1000) {
         let wake = relay.poll(now, out);
-        assert!(complains(out) || now < relay.complain_at);
-        assert!(wake <= now + COMPLAIN_EVERY);
+        assert!(reports_hindered(out) || now < relay.report_hindered_at);
+        assert!(wake <= now + REPORT_HINDERED_EVERY);
         now = wake;
     }
-    relay.senders.insert(SENDER, Feeder::new(2, now));
-    relay.poll(now + COMPLAIN_EVERY, out);
-    assert!(!complains(out));
+    relay.senders.add(now, SENDER, 2);
+    relay.poll(now + REPORT_HINDERED_EVERY, out);
+    assert!(!reports_hindered(out));
 }
 
 #[test]
@@ -136,8 +142,8 @@ const BLOCK: BlockId = BlockId { sender: 2, number: 7 };
 
 fn relay_with_a_sender_and_a_worker() -> Relay {
     let mut relay = relay();
-    relay.senders.insert(SENDER, Feeder::new(BLOCK.sender, Time::ZERO));
-    relay.audience.attach(Time::ZERO, WORKER, "w0".into());
+    relay.senders.add(Time::ZERO, SENDER, BLOCK.sender);
+    relay.workers.add(Time::ZERO, WORKER, "w0".into());
     relay
 }
 
@@ -156,13 +162,13 @@ fn the_answer_to_a_request_for_repair_follows_its_frames_and_is_never_dropped() 
     let (mut relay, now, out) = (relay_with_a_sender_and_a_worker(), Time::ZERO, &mut Outbox::default());
     let parity = Envelope { to: Receivers::Everybody, purpose: Purpose::Repair, payload_bytes: 0 };
     let answer = || ToRelay::Repaired { asker: address_of("w0"), block: BLOCK };
-    relay.hear_sender(now, SENDER, ToRelay::Burst(parity), frames_head(0).into(), out).unwrap();
-    relay.hear_sender(now, SENDER, answer(), Bytes::new(), out).unwrap();
+    relay.receive_from_sender(now, SENDER, ToRelay::Burst(parity), frames_head(0).into(), out).unwrap();
+    relay.receive_from_sender(now, SENDER, answer(), Bytes::new(), out).unwrap();
     relay.forward(now, out);
     assert_eq!(told_to_the_worker(out), [FromRelay::Frames, FromRelay::Repaired { block: BLOCK }]);
 
-    let too_many = wire::MAX_WAITING_REPAIRS + 1;
-    (0..too_many).for_each(|_| relay.hear_sender(now, SENDER, answer(), Bytes::new(), out).unwrap());
+    let too_many = shared_link::MAX_WAITING_REPAIRS + 1;
+    (0..too_many).for_each(|_| relay.receive_from_sender(now, SENDER, answer(), Bytes::new(), out).unwrap());
     relay.forward(now, out);
     assert_eq!(told_to_the_worker(out).len(), too_many);
 }
@@ -171,12 +177,35 @@ fn the_answer_to_a_request_for_repair_follows_its_frames_and_is_never_dropped() 
 fn no_request_for_repair_is_left_open_by_a_sender_that_has_gone() {
     let (mut relay, now, out) = (relay_with_a_sender_and_a_worker(), Time::ZERO, &mut Outbox::default());
     let request = || ToRelay::Repair(RepairRequest { block: BLOCK, missing: vec![0], parity_from: 0 });
-    relay.hear_worker(now, WORKER, address_of("w0"), request(), out).unwrap();
+    relay.receive_from_worker(now, WORKER, address_of("w0"), request(), out).unwrap();
     assert_eq!(told_to_the_worker(out), []);
     relay.closed(now, SENDER, out);
     assert_eq!(told_to_the_worker(out), [FromRelay::SenderGone { sender: BLOCK.sender }]);
-    relay.hear_worker(now, WORKER, address_of("w0"), request(), out).unwrap();
+    relay.receive_from_worker(now, WORKER, address_of("w0"), request(), out).unwrap();
     assert_eq!(told_to_the_worker(out), [FromRelay::Repaired { block: BLOCK }]);
+}
+
+#[test]
+fn a_probe_is_answered_behind_the_stream_even_if_more_of_that_comes_after_it() {
+    let (mut relay, out) = (relay_with_a_sender_and_a_worker(), &mut Outbox::default());
+    relay.link.set_cap(Some(8000));
+    let send_burst = |relay: &mut Relay, out: &mut Outbox| {
+        let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Stream, payload_bytes: 0 };
+        relay
+            .receive_from_sender(ms(0), SENDER, ToRelay::Burst(envelope), frames_head(0).into(), out)
+            .unwrap();
+    };
+    send_burst(&mut relay, out);
+    relay.receive_from_worker(ms(0), WORKER, address_of("w0"), ToRelay::Probe { number: 1 }, out).unwrap();
+    send_burst(&mut relay, out);
+    let mut now = ms(0);
+    while let Some(next) = relay.forward(now, out) {
+        now = next;
+    }
+    assert_eq!(
+        told_to_the_worker(out),
+        [FromRelay::Frames, FromRelay::Frames, FromRelay::Probed { number: 1 }]
+    );
 }
 
 /// A sender pings only a relay that has gone quiet, and a relay hangs up on a sender that has.
@@ -184,7 +213,7 @@ fn no_request_for_repair_is_left_open_by_a_sender_that_has_gone() {
 fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
     let (mut relay, mut links) = (relay(), RelayLinks::<()>::new());
     links.list(vec![RelayAddress { address: "r0".into(), incarnation: 1 }], &mut Outbox::default());
-    relay.senders.insert(SENDER, Feeder::new(2, Time::ZERO));
+    relay.senders.add(Time::ZERO, SENDER, 2);
     let (sender_out, out) = (&mut Outbox::default(), &mut Outbox::default());
     // The relay's own dials must not be given the sender's link.
     (0..2).for_each(|_| _ = out.dial_master("m0"));
@@ -201,6 +230,6 @@ fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
         if out.actions.drain(..).any(|action| matches!(action, Action::Send { link: SENDER, .. })) {
             links.heard(now, SENDER).unwrap();
         }
-        assert!(relay.senders.contains_key(&SENDER), "hung up after {now:?}");
+        assert!(relay.senders.get(SENDER).is_some(), "hung up after {now:?}");
     }
 }

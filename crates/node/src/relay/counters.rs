@@ -1,0 +1,76 @@
+//! Counts the link's bytes for each release, for the master's accounts.
+
+use reshuffle_plan::Epoch;
+use reshuffle_wire::{
+    control::Tally,
+    relay::{Envelope, Purpose},
+};
+
+/// A tally, with the serial of the release that it counts towards.
+type Count = (u64, Tally);
+
+#[derive(Default)]
+pub struct Counters {
+    /// The current release's, then the one before, which may not have reached the master yet.
+    counts: [Count; 2],
+    reported: [Count; 2],
+    /// The serial that the master last named. The current one is this, or the next.
+    masters_serial: Option<u64>,
+    /// The epoch that the current release's bytes have been for.
+    epoch: Option<Epoch>,
+}
+
+impl Counters {
+    /// Takes the master's word on the coming release. If its epoch has changed, the bytes so far were abandoned.
+    pub fn follow_master(&mut self, serial: u64, epoch: Option<Epoch>) {
+        if self.masters_serial.replace(serial) != Some(serial) {
+            self.count_towards(serial);
+        }
+        if serial == self.counts[0].0
+            && let Some(epoch) = epoch
+            && self.epoch.replace(epoch).is_some_and(|before| before != epoch)
+        {
+            self.tally().abandoned_bytes = self.tally().link_bytes;
+        }
+    }
+
+    /// Takes a sender's word, but only for the release after the master's. A sender may hear of that one first,
+    /// and for any other it may be long out of date.
+    pub fn follow_sender(&mut self, serial: u64) {
+        if self.masters_serial.is_some_and(|masters| masters.checked_add(1) == Some(serial)) {
+            self.count_towards(serial);
+        }
+    }
+
+    fn count_towards(&mut self, serial: u64) {
+        if serial != self.counts[0].0 {
+            self.counts = [(serial, Tally::default()), self.counts[0]];
+            self.epoch = None;
+        }
+    }
+
+    pub fn count_burst(&mut self, envelope: &Envelope, link_bytes: u64) {
+        let tally = self.tally();
+        tally.link_bytes += link_bytes;
+        tally.payload_bytes += u64::from(envelope.payload_bytes).min(link_bytes);
+        match envelope.purpose {
+            Purpose::Stream => {}
+            Purpose::Fetch => tally.fetch_bytes += link_bytes,
+            Purpose::Repair => tally.repair_bytes += link_bytes,
+        }
+    }
+
+    /// The current release's.
+    pub fn tally(&mut self) -> &mut Tally {
+        &mut self.counts[0].1
+    }
+
+    pub fn has_unreported(&self) -> bool {
+        self.counts != self.reported
+    }
+
+    pub fn report(&mut self) -> [Count; 2] {
+        self.reported = self.counts;
+        self.counts
+    }
+}

@@ -1,0 +1,219 @@
+//! The workers behind a relay, each with its own queue.
+//!
+//! A full queue drops, so one slow worker never stalls the others. But when many queues are long it is the link
+//! that is too fast, and dropping would only send the same bytes twice. The relay is then *congested*, and pauses.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reshuffle_wire::{
+    control::Loss,
+    message::LENGTH_BYTES,
+    relay::{Address, Receivers, address_of, aliases},
+};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::loss::LossyPath;
+use crate::{LinkId, Memory, Outbox, Time, machine::ms};
+
+/// A worker that takes nothing in for this long is not waited for, and one that is sent nothing for this
+/// long has no say in whether the link is too fast.
+const INACTIVE_AFTER: Duration = ms(1000);
+/// Congestion is checked after this long or this many bytes, since a check takes a pass over all workers.
+/// The time alone would not do: with no cap, all that the senders have waiting could cross in one instant.
+const CHECK_EVERY: Duration = ms(1);
+const CHECK_EVERY_BYTES: u64 = 8 << 20;
+/// A queue is long from somewhere between these, by the memory and the number of workers.
+const MIN_LONG_QUEUE_BYTES: u64 = 1 << 20;
+const MAX_LONG_QUEUE_BYTES: u64 = 8 << 20;
+/// A queue is full when it is this many times as long.
+const FULL_PER_LONG: u64 = 8;
+const MAX_ALL_QUEUES_BYTES: u64 = 1 << 30;
+
+pub struct Workers {
+    queues: FxHashMap<LinkId, WorkerQueue>,
+    /// Under each of their aliases.
+    by_address: FxHashMap<Address, SmallVec<[LinkId; 1]>>,
+    loss: Loss,
+    loss_seed: u64,
+    /// What the queues come to when all are long. At twice this, links are cut for want of memory.
+    all_queues_bytes: u64,
+    /// As of the last check.
+    is_congested: bool,
+    check_at: Time,
+    unchecked_bytes: u64,
+}
+
+/// The bytes themselves wait in the shell and the kernel. Only their count is here.
+struct WorkerQueue {
+    name: String,
+    address: Address,
+    path: LossyPath,
+    sent_bytes: u64,
+    consumed_bytes: u64,
+    sent_at: Time,
+    /// When it last got shorter, or was empty.
+    moved_at: Time,
+}
+
+impl WorkerQueue {
+    fn queued_bytes(&self) -> u64 {
+        self.sent_bytes - self.consumed_bytes
+    }
+
+    /// Sends the frames that this worker's path does not lose.
+    fn send(&mut self, now: Time, link: LinkId, frames: &Bytes, out: &mut Outbox) {
+        let Some((head, tail)) = self.path.carry(frames) else { return };
+        if self.queued_bytes() == 0 {
+            self.moved_at = now;
+        }
+        self.sent_bytes += (head.len() - LENGTH_BYTES + tail.iter().map(Bytes::len).sum::<usize>()) as u64;
+        out.send_parts(link, head, tail);
+    }
+}
+
+impl Workers {
+    pub fn new(loss_seed: u64, memory: Memory) -> Self {
+        Self {
+            queues: FxHashMap::default(),
+            by_address: FxHashMap::default(),
+            loss: Loss::default(),
+            loss_seed,
+            all_queues_bytes: (memory.bytes / 4).min(MAX_ALL_QUEUES_BYTES),
+            is_congested: false,
+            check_at: Time::ZERO,
+            unchecked_bytes: 0,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.queues.len()
+    }
+
+    pub fn set_loss(&mut self, loss: Loss) {
+        for worker in self.queues.values_mut() {
+            worker.path.configure(&loss, &worker.name);
+        }
+        self.loss = loss;
+    }
+
+    pub fn add(&mut self, now: Time, link: LinkId, name: String) {
+        let address = address_of(&name);
+        for alias in aliases(address) {
+            self.by_address.entry(alias).or_default().push(link);
+        }
+        let mut path = LossyPath::new(self.loss_seed << 32 ^ link.0);
+        path.configure(&self.loss, &name);
+        let queue = WorkerQueue {
+            name,
+            address,
+            path,
+            sent_bytes: 0,
+            consumed_bytes: 0,
+            sent_at: Time::ZERO,
+            moved_at: now,
+        };
+        let old = self.queues.insert(link, queue);
+        assert!(old.is_none(), "two workers on one link");
+    }
+
+    pub fn remove(&mut self, link: LinkId) {
+        let Some(WorkerQueue { address, .. }) = self.queues.remove(&link) else { return };
+        for alias in aliases(address) {
+            let links = self.by_address.entry(alias).or_default();
+            links.retain(|other| *other != link);
+            if links.is_empty() {
+                self.by_address.remove(&alias);
+            }
+        }
+    }
+
+    pub fn address_of(&self, link: LinkId) -> Option<Address> {
+        Some(self.queues.get(&link)?.address)
+    }
+
+    pub fn links(&self) -> Vec<LinkId> {
+        self.queues.keys().copied().collect()
+    }
+
+    pub fn links_at(&self, address: Address) -> SmallVec<[LinkId; 1]> {
+        self.by_address.get(&address).cloned().unwrap_or_default()
+    }
+
+    pub fn link_of(&self, name: &str) -> Option<LinkId> {
+        self.by_address.get(&address_of(name))?.iter().copied().find(|link| self.queues[link].name == name)
+    }
+
+    /// Takes a worker's word that it has dealt with `bytes` in all, as far as that can be true.
+    pub fn consumed(&mut self, now: Time, link: LinkId, bytes: u64) {
+        if let Some(worker) = self.queues.get_mut(&link).filter(|worker| bytes > worker.consumed_bytes) {
+            worker.consumed_bytes = bytes.min(worker.sent_bytes);
+            worker.moved_at = now;
+        }
+    }
+
+    /// Copies a burst to its receivers, and returns how many of them had a full queue.
+    pub fn deliver(&mut self, now: Time, to: &Receivers, frames: &Bytes, out: &mut Outbox) -> u64 {
+        let full_bytes = FULL_PER_LONG * self.long_queue_bytes();
+        let mut overflows = 0;
+        let mut deliver = |link: LinkId, worker: &mut WorkerQueue| {
+            worker.sent_at = now;
+            self.unchecked_bytes += frames.len() as u64;
+            if worker.queued_bytes() < full_bytes {
+                worker.send(now, link, frames, out);
+            } else {
+                tracing::debug!(worker = worker.name, "dropped a burst, as the worker's queue is full");
+                overflows += 1;
+            }
+        };
+        match to {
+            Receivers::Everybody => {
+                for (&link, worker) in &mut self.queues {
+                    deliver(link, worker);
+                }
+            }
+            Receivers::These(addresses) => {
+                for link in addresses.iter().filter_map(|address| self.by_address.get(address)).flatten() {
+                    deliver(*link, self.queues.get_mut(link).expect("an address goes with its worker"));
+                }
+            }
+        }
+        overflows
+    }
+
+    /// Whether the workers at large, and not just a few, are falling behind.
+    pub fn is_congested(&mut self, now: Time, relays: u64) -> bool {
+        if now >= self.check_at || self.unchecked_bytes >= CHECK_EVERY_BYTES {
+            (self.check_at, self.unchecked_bytes) = (now + CHECK_EVERY, 0);
+            let (active, behind) = self.count_active_and_behind(now, relays);
+            let is_congested = behind > (active / 4).max(1) || (behind == active && active > 0);
+            if is_congested != self.is_congested {
+                tracing::debug!(is_congested, active, behind, "the workers' queues have changed");
+            }
+            self.is_congested = is_congested;
+        }
+        self.is_congested
+    }
+
+    /// How many workers are taking part in the stream, and how many of those have a long queue.
+    fn count_active_and_behind(&self, now: Time, relays: u64) -> (usize, usize) {
+        // The relays divide the length, since what waits at one can no longer go through a faster one.
+        let long_bytes = (self.long_queue_bytes() / relays).max(MIN_LONG_QUEUE_BYTES);
+        let (mut active, mut behind) = (0, 0);
+        for worker in self.queues.values() {
+            if worker.queued_bytes() <= long_bytes {
+                active += usize::from(now < worker.sent_at + INACTIVE_AFTER);
+            } else if now < worker.moved_at + INACTIVE_AFTER {
+                active += 1;
+                behind += 1;
+            }
+        }
+        (active, behind)
+    }
+
+    fn long_queue_bytes(&self) -> u64 {
+        (self.all_queues_bytes / self.queues.len().max(1) as u64)
+            .clamp(MIN_LONG_QUEUE_BYTES, MAX_LONG_QUEUE_BYTES)
+    }
+}
