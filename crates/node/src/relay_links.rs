@@ -1,6 +1,7 @@
-//! A sender's or a worker's links to every relay that the master lists.
+//! A sender's or a worker's links to every relay that the master lists: dials them, greets them, pings the quiet
+//! ones and gives up the dead.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use reshuffle_wire::{control::RelayAddress, relay::ToRelay};
 
@@ -8,10 +9,12 @@ use crate::{LinkId, Outbox, Time, machine::ms};
 
 const REDIAL_AFTER: Duration = ms(100);
 const PING_AFTER: Duration = ms(500);
-/// A relay that has not answered a hello by then is not waited for, though it still may.
+/// A relay that has not answered a hello by then is not waited for, though it still may answer.
 const GREETING_TAKES: Duration = ms(500);
+/// A link is closed when a hello or a ping has had no answer for this long.
 const GIVE_UP_AFTER: Duration = ms(4000);
-/// Time enough for a relay to give up on two silent masters, and find the one that leads.
+/// How long an unlisted relay is still heard. It is time enough for the relay to give up on two silent masters,
+/// and find the one that leads.
 const OVERHEAR_FOR: Duration = ms(10_000);
 const MAX_RELAYS: usize = 256;
 
@@ -26,22 +29,66 @@ pub(crate) struct RelayLinks<S> {
 
 struct Relay<S> {
     listed: RelayAddress,
-    dial_at: Time,
-    link: Option<RelayLink<S>>,
+    connection: Connection<S>,
+}
+
+enum Connection<S> {
+    Down { dial_at: Time },
+    Up(RelayLink<S>),
 }
 
 pub(crate) struct RelayLink<S> {
     pub id: LinkId,
     pub state: S,
-    /// The relay has answered, so it knows who we are.
-    confirmed: bool,
-    heard_at: Time,
-    pinged_at: Option<Time>,
+    phase: Phase,
+}
+
+/// A link is *confirmed* once the relay has answered its hello, and so knows who we are.
+#[derive(Clone, Copy)]
+enum Phase {
+    Greeting { dialled_at: Time },
+    Heard { at: Time },
+    Pinged { at: Time },
+}
+
+impl<S> RelayLink<S> {
+    fn is_confirmed(&self) -> bool {
+        !matches!(self.phase, Phase::Greeting { .. })
+    }
 }
 
 impl<S> Relay<S> {
+    fn link(&self) -> Option<&RelayLink<S>> {
+        match &self.connection {
+            Connection::Up(link) => Some(link),
+            Connection::Down { .. } => None,
+        }
+    }
+
+    fn link_mut(&mut self) -> Option<&mut RelayLink<S>> {
+        match &mut self.connection {
+            Connection::Up(link) => Some(link),
+            Connection::Down { .. } => None,
+        }
+    }
+
     fn is_confirmed(&self) -> bool {
-        self.link.as_ref().is_some_and(|link| link.confirmed)
+        self.link().is_some_and(RelayLink::is_confirmed)
+    }
+
+    /// Marks the relay as down, and returns the link that it had.
+    fn take_link(&mut self, dial_at: Time) -> Option<RelayLink<S>> {
+        match mem::replace(&mut self.connection, Connection::Down { dial_at }) {
+            Connection::Up(link) => Some(link),
+            Connection::Down { .. } => None,
+        }
+    }
+
+    /// Closes the link, if there is one, and returns its state. The relay may be dialled again at once.
+    fn hang_up(&mut self, out: &mut Outbox) -> Option<S> {
+        let link = self.take_link(Time::ZERO)?;
+        out.close(link.id);
+        Some(link.state)
     }
 }
 
@@ -50,16 +97,16 @@ impl<S: Default> RelayLinks<S> {
         Self { relays: Vec::new(), overheard: Vec::new(), lost: Vec::new() }
     }
 
+    /// Takes the master's list of relays, and hangs up on those that it leaves out.
     pub fn list(&mut self, mut listed: Vec<RelayAddress>, out: &mut Outbox) {
         listed.truncate(MAX_RELAYS);
-        let unlisted = self.relays.extract_if(.., |relay| !listed.contains(&relay.listed));
-        for link in unlisted.filter_map(|relay| relay.link) {
-            out.close(link.id);
-            self.lost.push(link.state);
+        for mut relay in self.relays.extract_if(.., |relay| !listed.contains(&relay.listed)) {
+            tracing::debug!(relay = relay.listed.address, "hung up on a relay that is no longer listed");
+            self.lost.extend(relay.hang_up(out));
         }
         for listed in listed {
             if self.relays.iter().all(|relay| relay.listed != listed) {
-                self.relays.push(Relay { listed, dial_at: Time::ZERO, link: None });
+                self.relays.push(Relay { listed, connection: Connection::Down { dial_at: Time::ZERO } });
             }
         }
     }
@@ -77,100 +124,106 @@ impl<S: Default> RelayLinks<S> {
         self.list(listed, out);
     }
 
-    /// Dials, and checks on each quiet link that `matters`. Idle links are left in peace, because
-    /// answers to workers cross the shared link.
+    /// Dials, gives up dead links, and pings each quiet link for which `is_awaited` holds. The others are not
+    /// pinged, because answers to workers cross the shared link.
     pub fn poll(
         &mut self,
         now: Time,
         out: &mut Outbox,
         hello: impl Fn() -> ToRelay,
-        matters: impl Fn(&S) -> bool,
+        is_awaited: impl Fn(&S) -> bool,
     ) {
-        let given_up = self.overheard.extract_if(.., |(until, _)| now >= *until);
-        for link in given_up.filter_map(|(_, relay)| relay.link) {
-            out.close(link.id);
-            self.lost.push(link.state);
+        for (_, mut relay) in self.overheard.extract_if(.., |(until, _)| now >= *until) {
+            tracing::debug!(relay = relay.listed.address, "stopped listening to an unlisted relay");
+            self.lost.extend(relay.hang_up(out));
         }
         for relay in &mut self.relays {
-            match &mut relay.link {
-                None if now >= relay.dial_at => {
+            match &mut relay.connection {
+                Connection::Down { dial_at } if now >= *dial_at => {
                     let id = out.dial_relay(&relay.listed.address);
                     out.send(id, &hello());
-                    let state = S::default();
-                    relay.link =
-                        Some(RelayLink { id, state, confirmed: false, heard_at: now, pinged_at: Some(now) });
+                    let phase = Phase::Greeting { dialled_at: now };
+                    relay.connection = Connection::Up(RelayLink { id, state: S::default(), phase });
                 }
-                Some(link) if link.pinged_at.is_some_and(|at| now >= at + GIVE_UP_AFTER) => {
-                    tracing::warn!(relay = relay.listed.address, "no answer from a relay");
-                    out.close(link.id);
-                    self.lost.extend(relay.link.take().map(|link| link.state));
-                }
-                Some(link)
-                    if link.pinged_at.is_none()
-                        && matters(&link.state)
-                        && now >= link.heard_at + PING_AFTER =>
-                {
-                    out.send(link.id, &ToRelay::Ping);
-                    link.pinged_at = Some(now);
-                }
-                _ => {}
+                Connection::Down { .. } => {}
+                Connection::Up(link) => match link.phase {
+                    Phase::Greeting { dialled_at: at } | Phase::Pinged { at }
+                        if now >= at + GIVE_UP_AFTER =>
+                    {
+                        tracing::warn!(relay = relay.listed.address, "no answer from a relay");
+                        self.lost.extend(relay.hang_up(out));
+                    }
+                    Phase::Heard { at } if now >= at + PING_AFTER && is_awaited(&link.state) => {
+                        out.send(link.id, &ToRelay::Ping);
+                        link.phase = Phase::Pinged { at: now };
+                    }
+                    _ => {}
+                },
             }
         }
     }
 
     /// When the link was dialled, if it has yet to be answered.
     pub fn awaiting_since(&self, id: LinkId) -> Option<Time> {
-        let mut links = self.relays.iter().filter_map(|relay| relay.link.as_ref());
-        links.find(|link| link.id == id && !link.confirmed)?.pinged_at
+        match self.links().find(|link| link.id == id)?.phase {
+            Phase::Greeting { dialled_at } => Some(dialled_at),
+            Phase::Heard { .. } | Phase::Pinged { .. } => None,
+        }
     }
 
-    /// The link's state, if it is one of ours.
+    /// Records that a message has come, and returns the link's state if it is one of ours.
     pub fn heard(&mut self, now: Time, id: LinkId) -> Option<&mut S> {
-        let link = self.behind(id)?.link.as_mut()?;
-        (link.confirmed, link.heard_at, link.pinged_at) = (true, now, None);
+        let link = self.relay_on(id)?.link_mut()?;
+        link.phase = Phase::Heard { at: now };
         Some(&mut link.state)
     }
 
-    /// Whether the link was one of ours.
+    /// Records that a link has broken, and returns whether it was one of ours.
     pub fn closed(&mut self, now: Time, id: LinkId) -> bool {
-        let Some(relay) = self.behind(id) else { return false };
-        relay.dial_at = now + REDIAL_AFTER;
-        let link = relay.link.take();
-        self.lost.extend(link.map(|link| link.state));
+        let Some(link) = self.relay_on(id).and_then(|relay| relay.take_link(now + REDIAL_AFTER)) else {
+            return false;
+        };
+        self.lost.push(link.state);
         true
     }
 
-    fn behind(&mut self, id: LinkId) -> Option<&mut Relay<S>> {
+    /// The relay at the other end of a link, listed or overheard.
+    fn relay_on(&mut self, id: LinkId) -> Option<&mut Relay<S>> {
         let mut relays = self.relays.iter_mut().chain(self.overheard.iter_mut().map(|(_, relay)| relay));
-        relays.find(|relay| relay.link.as_ref().is_some_and(|link| link.id == id))
+        relays.find(|relay| relay.link().is_some_and(|link| link.id == id))
     }
 
+    /// The links to listed relays.
+    fn links(&self) -> impl Iterator<Item = &RelayLink<S>> {
+        self.relays.iter().filter_map(Relay::link)
+    }
+
+    /// The states of the links that have ended since the last call.
     pub fn take_lost(&mut self) -> Vec<S> {
-        std::mem::take(&mut self.lost)
+        mem::take(&mut self.lost)
     }
 
     pub fn confirmed(&mut self) -> impl Iterator<Item = &mut RelayLink<S>> {
-        self.relays.iter_mut().filter_map(|relay| relay.link.as_mut()).filter(|link| link.confirmed)
+        self.relays.iter_mut().filter_map(Relay::link_mut).filter(|link| link.is_confirmed())
     }
 
     /// Whether some link is confirmed and passes the `test`.
     pub fn any_confirmed(&self, test: impl Fn(&RelayLink<S>) -> bool) -> bool {
-        self.relays.iter().filter_map(|relay| relay.link.as_ref()).any(|link| link.confirmed && test(link))
+        self.links().any(|link| link.is_confirmed() && test(link))
     }
 
     pub fn state_of(&self, id: LinkId) -> Option<&S> {
-        let mut links = self.relays.iter().filter_map(|relay| relay.link.as_ref());
-        Some(&links.find(|link| link.id == id)?.state)
+        Some(&self.links().find(|link| link.id == id)?.state)
     }
 
     pub fn overheard(&mut self) -> impl Iterator<Item = &mut S> {
-        self.overheard.iter_mut().filter_map(|(_, relay)| Some(&mut relay.link.as_mut()?.state))
+        self.overheard.iter_mut().filter_map(|(_, relay)| Some(&mut relay.link_mut()?.state))
     }
 
     /// Whether some relay is likely to answer a hello soon.
     pub fn is_greeting(&self, now: Time) -> bool {
-        let mut links = self.relays.iter().filter_map(|relay| relay.link.as_ref());
-        links.any(|link| !link.confirmed && now < link.heard_at + GREETING_TAKES)
+        self.links()
+            .any(|it| matches!(it.phase, Phase::Greeting { dialled_at } if now < dialled_at + GREETING_TAKES))
     }
 
     pub fn all_confirmed(&self) -> bool {
