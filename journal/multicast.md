@@ -42,6 +42,8 @@ that a socket filter can drop the fifteen datagrams in sixteen that are for othe
 - **A fixed list of twelve receivers** would make the filter shorter, and cost 11 bytes more on most datagrams. The list has a count
   instead, and the filter is unrolled to 32 places.
 
+`make fuzz-datagrams SECONDS_EACH=60` tried 536,000 inputs, and found no panic and no forgery.
+
 ## What the fabric carried
 
 | run, with credentials | delivered | lost | `tc`'s bytes over ours | CPU s for a GB: sent, received |
