@@ -53,4 +53,5 @@ a second cost at most 3 ms a second more. A worker's reports do not count on the
 
 The fuzzer's mutations knew postcard's numbers, so that a message mostly still parsed and then lied. On MessagePack they would mostly have hit field
 names, and the tests would have stayed green while reaching nothing. They now change one value in the decoded tree. And skipping an unknown field
-recurses as deep as the peer likes, so nesting is bounded at 32.
+recurses as deep as the peer likes, so nesting is bounded at 32. I also trusted that a relay's hello always begins with a zero, but postcard reads a
+tag that is padded to two bytes as well, which got round the check of the version until that form was refused.
