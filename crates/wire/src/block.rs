@@ -37,13 +37,18 @@ const LISTED: u8 = 3 * CHAIN;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
     pub labels: Vec<Label>,
+    /// Each packet is the XOR of the samples whose bits are set.
     pub packets: SmallVec<[Mask; 4]>,
     pub stripe: u32,
 }
 
 impl Header {
-    /// There must be 1 to [`MAX_GROUP_SAMPLES`] labels.
+    /// Appends the header. There must be 1 to [`MAX_GROUP_SAMPLES`] labels.
     pub fn write(&self, out: &mut Vec<u8>) {
+        assert!(
+            (1..=MAX_GROUP_SAMPLES).contains(&self.labels.len()),
+            "the count shares a byte with the form"
+        );
         let (form, mut before) = (self.form(), &[][..]);
         out.push(form + (self.labels.len() - 1) as u8);
         for label in &self.labels {
@@ -57,7 +62,10 @@ impl Header {
         }
         if form == LISTED {
             put_varint(self.packets.len() as u64, out);
-            self.packets.iter().chain([&self.stripe]).for_each(|&number| put_varint(number.into(), out));
+            for &packet in &self.packets {
+                put_varint(packet.into(), out);
+            }
+            put_varint(self.stripe.into(), out);
         }
     }
 
@@ -100,6 +108,7 @@ impl Header {
         }
     }
 
+    /// How many blocks the group takes.
     pub fn stripes(&self) -> u32 {
         self.longest(Mask::MAX).div_ceil(MAX_PAYLOAD_BYTES / self.packets.len() as u64).max(1) as u32
     }
@@ -128,6 +137,7 @@ impl Header {
         bits(among).map_while(|sample| self.labels.get(sample)).map(|label| label.size).max().unwrap_or(0)
     }
 
+    /// Where each packet lies in the payload. A packet is as long as its longest sample.
     fn packet_ranges(&self) -> SmallVec<[Range<usize>; 4]> {
         let mut end = 0;
         let lengths = self.packets.iter().map(|&packet| self.span_bytes(self.longest(packet)));
@@ -182,7 +192,9 @@ pub fn encode<'a, E>(
     for sample in (0..header.labels.len()).filter(|sample| placed >> sample & 1 == 0) {
         let bytes = grown(scratch, length(sample));
         read(sample, header.span(sample).start, bytes)?;
-        parts(sample).for_each(|(_, range)| xor(&mut payload[range.clone()], bytes));
+        for (_, range) in parts(sample) {
+            xor(&mut payload[range.clone()], bytes);
+        }
     }
     Ok(block)
 }
@@ -256,6 +268,7 @@ impl<'a> Block<'a> {
     }
 }
 
+/// The first `length` bytes of the buffer, which is grown if need be.
 fn grown(scratch: &mut Vec<u8>, length: usize) -> &mut [u8] {
     if scratch.len() < length {
         scratch.resize(length, 0);
@@ -263,7 +276,7 @@ fn grown(scratch: &mut Vec<u8>, length: usize) -> &mut [u8] {
     &mut scratch[..length]
 }
 
-/// Stops at the end of the shorter, which is what padding with zeros comes to.
+/// XORs `source` into `target`. It stops at the end of the shorter, which is the same as padding with zeros.
 pub(crate) fn xor(target: &mut [u8], source: &[u8]) {
     target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
 }

@@ -1,5 +1,5 @@
-//! The links that end at the master. Both sides send state, not changes of state, so a link that breaks
-//! and is made again needs no memory of the old one.
+//! The messages to and from the master. Both sides send state, not changes of state, so a link
+//! that breaks and is made again needs no memory of the old one.
 //!
 //! Fields travel under their names, and a reader skips those that it does not know. So to add one, make it an
 //! `Option` or mark it `#[serde(default)]`, and nodes with and without it still work together. Renaming or
@@ -15,98 +15,16 @@ use crate::{
     election::{Poll, Standing, Voter},
     frame::Incarnation,
     message::{DecodeError, Message, read_named, write_named},
-    repair::RepairMode,
     status::Status,
     version,
 };
-
-/// Each master that takes over has a higher one. Orders of an older term are refused.
-pub type Term = u64;
+pub use crate::{
+    job_state::{JobState, Release, Roster, Term},
+    shared_link::{LinkSettings, Loss, Tally},
+};
 
 /// Numbers a master's goals, so that a report on an old goal is never taken for the present one.
 pub type GoalId = u64;
-
-/// What the master decides and must not forget. Workers keep a copy, from which it can be restored.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct JobState {
-    pub spec: JobSpec,
-    pub roster: Roster,
-    pub release: Option<Release>,
-    /// The goal's epoch, if it is not the one after the release. Trainers may be down when a new master
-    /// comes, and turning away from what they had asked for would throw away all that has come for it.
-    pub jump: Option<Epoch>,
-}
-
-impl JobState {
-    pub fn new(spec: JobSpec, roster: Roster, release: Option<Release>) -> Self {
-        Self { spec, roster, release, jump: None }
-    }
-
-    /// How many releases there have been.
-    pub fn serial(&self) -> u64 {
-        self.release.as_ref().map_or(0, |release| release.serial)
-    }
-
-    /// Of two copies, the one with the greater key is the later.
-    pub fn key(&self) -> (u64, Term, u64) {
-        (self.serial(), self.roster.term, self.roster.version)
-    }
-
-    /// Takes the release that a [`Directive`] tells of, if any. Its roster must have been taken first.
-    pub fn hear_release(&mut self, told: Option<(u64, Epoch, Option<Membership>)>) {
-        if let Some((serial, epoch, members)) = told {
-            let members = members.unwrap_or_else(|| self.roster.members.clone());
-            self.begin(Release { serial, epoch, members });
-        }
-    }
-
-    /// A release ends any jump.
-    pub fn begin(&mut self, release: Release) {
-        (self.release, self.jump) = (Some(release), None);
-    }
-
-    /// The epoch to work towards, until trainers ask for another.
-    pub fn coming_epoch(&self) -> Option<Epoch> {
-        self.jump.or(self.epoch_after_the_release())
-    }
-
-    pub fn turn_to(&mut self, epoch: Epoch) {
-        self.jump = (Some(epoch) != self.epoch_after_the_release()).then_some(epoch);
-    }
-
-    fn epoch_after_the_release(&self) -> Option<Epoch> {
-        self.release.as_ref()?.epoch.checked_add(1)
-    }
-}
-
-/// The membership of epochs not yet released.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Roster {
-    /// In which it was last changed. Two masters may each make a version with the same number.
-    pub term: Term,
-    pub version: u64,
-    pub members: Membership,
-    /// Former members, whose trainers are told so instead of being left to wait.
-    pub removed: Vec<String>,
-    /// Those that were removed for their silence and not by an operator, while they still have a vote.
-    pub evicted: Vec<String>,
-    /// Who votes on the first release, if the members have changed before it.
-    pub first_members: Option<Membership>,
-}
-
-impl Roster {
-    pub fn first(members: Membership) -> Self {
-        Self { term: 0, version: 1, members, removed: Vec::new(), evicted: Vec::new(), first_members: None }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Release {
-    /// Counts from 1. Epochs may repeat or go back; this never does.
-    pub serial: u64,
-    pub epoch: Epoch,
-    pub members: Membership,
-}
 
 /// The epoch that the link is working towards, for the roster's members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,27 +35,10 @@ pub struct Goal {
 }
 
 impl Goal {
-    /// No step leads to epoch 0, and no honest master names one.
+    /// Whether its stream exists. No step leads to epoch 0, and no honest master names one.
     pub fn is_reachable(&self) -> bool {
         self.epoch > 0 || self.stream != Stream::Step
     }
-}
-
-/// How the shared link behaves. Unlike the spec, this may differ from one run of a job to the next.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LinkSettings {
-    pub bits_per_second: Option<u64>,
-    pub loss: Loss,
-    pub repair: RepairMode,
-}
-
-/// Frame loss that the relays inflict, on each receiver apart.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Loss {
-    pub rate: f64,
-    /// The mean length of a run of lost frames; up to 1 means independent losses.
-    pub burst_frames: f64,
-    pub by_worker: Vec<(String, f64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,52 +50,35 @@ pub struct RelayAddress {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToMaster {
     /// The first message of every node.
-    Hello {
-        term_seen: Term,
-        name: String,
-        incarnation: Incarnation,
-        role: Box<Role>,
-        voter: Box<Voter>,
-    },
+    Hello { term_seen: Term, name: String, incarnation: Incarnation, role: Box<Role>, voter: Box<Voter> },
+    /// A worker's heartbeat.
     Worker(WorkerReport),
-    /// Describes only what is durable.
-    Needs {
-        goal: GoalId,
-        needs: Needs,
-    },
+    /// How a worker's disk departs from the layout. It counts only what is durable.
+    Needs { goal: GoalId, needs: Needs },
+    /// A sender's heartbeat.
     Sender(SenderReport),
-    /// These segments have crossed the link.
-    Sent {
-        goal: GoalId,
-        segments: Range<u32>,
-    },
-    /// A relay's running totals, by the serial of the release that they lead up to.
+    /// From a sender: these segments have crossed the link.
+    Sent { goal: GoalId, segments: Range<u32> },
+    /// A relay's heartbeat: its running totals, by the serial of the release that they lead up to.
     Tallies([(u64, Tally); 2]),
-    /// Answered by `Status`.
+    /// From an operator. Answered by `Status`.
     AskStatus,
-    /// Answered by `Status` once the change is durable, or by `Refused`.
-    ChangeMembers {
-        add: Vec<String>,
-        remove: Vec<String>,
-    },
-    Present {
-        number: u64,
-    },
-    /// Said again and again while a relay cannot use its share of the cap: its workers' queues are long, or
+    /// From an operator. Answered by `Status` once the change is durable, or by `Refused`.
+    ChangeMembers { add: Vec<String>, remove: Vec<String> },
+    /// A worker's answer to `RollCall`.
+    Present { number: u64 },
+    /// Said again and again while a relay cannot use its part of the cap: its workers' queues are long, or
     /// no sender reaches it.
     Hindered,
     /// A worker's answer to a `Poll`.
-    Vote {
-        round: u64,
-    },
+    Vote { round: u64 },
     /// From a node that looks for a better master. Answered by `Standing`.
     AskStanding,
     /// A node's last word to a master that it leaves for one of this term.
-    Leaving {
-        term: Term,
-    },
+    Leaving { term: Term },
 }
 
+/// A node's role, with what the master needs to know of a node in that role.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a hello holds it in a box")]
 pub enum Role {
@@ -215,7 +99,7 @@ pub struct WorkerReport {
     /// A trainer is waiting, and would like to be told for whom.
     pub curious: bool,
     pub progress: Option<GoalProgress>,
-    /// Zero until its store is open.
+    /// Changes when the store is wiped. Zero until the store is open.
     pub store_identity: u64,
     pub disk_used_bytes: u64,
     /// Samples that failed their hash since the worker started.
@@ -248,45 +132,18 @@ pub struct SenderReport {
     pub is_blocked: bool,
 }
 
+/// What the master tells a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charge {
-    /// This relay's share of the cap.
+    /// This relay's part of the cap.
     pub bits_per_second: Option<u64>,
     /// The release that bytes now count towards.
     pub serial: u64,
-    /// The goal's.
+    /// The goal's epoch.
     pub epoch: Option<Epoch>,
+    /// How many workers and relays to expect.
     pub workers: u32,
     pub relays: u32,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
-    /// Everything, including what follows.
-    pub link_bytes: u64,
-    /// The packets of the stream and of fetches, without any header.
-    pub payload_bytes: u64,
-    /// Answers to requests for lost frames.
-    pub repair_bytes: u64,
-    /// Samples that single workers asked for plain.
-    pub fetch_bytes: u64,
-    /// All that had crossed when the link last turned from one epoch to another that was asked for.
-    pub abandoned_bytes: u64,
-    /// Bursts that found a worker's queue full.
-    pub overflows: u64,
-}
-
-impl Tally {
-    pub fn plus(self, other: Self) -> Self {
-        Self {
-            link_bytes: self.link_bytes.saturating_add(other.link_bytes),
-            payload_bytes: self.payload_bytes.saturating_add(other.payload_bytes),
-            repair_bytes: self.repair_bytes.saturating_add(other.repair_bytes),
-            fetch_bytes: self.fetch_bytes.saturating_add(other.fetch_bytes),
-            abandoned_bytes: self.abandoned_bytes.saturating_add(other.abandoned_bytes),
-            overflows: self.overflows.saturating_add(other.overflows),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -297,52 +154,43 @@ pub struct FromMaster {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
+    /// The master's heartbeat.
     Alive,
     /// One line with the cause and the remedy. A node that is refused exits.
     Refused(String),
     /// The first order to every node.
-    Welcome {
-        spec: Box<JobSpec>,
-        link: LinkSettings,
-    },
-    /// To workers and senders.
+    Welcome { spec: Box<JobSpec>, link: LinkSettings },
+    /// To workers and senders: the relays to connect to.
     Relays(Vec<RelayAddress>),
 
     /// To a worker.
     Direct(Box<Directive>),
     /// To a worker: the whole stream for this goal has crossed the link.
-    StreamOver {
-        goal: GoalId,
-    },
+    StreamOver { goal: GoalId },
+    /// To a worker whose trainer is waiting: one line that says for whom.
     WaitingFor(String),
 
-    /// To a sender: forget all earlier work.
+    /// To a sender: forget all earlier work, and plan for this goal.
     Pursue {
         goal: Goal,
         members: Membership,
-        /// Of the release that the goal leads up to.
+        /// The serial of the release that the goal leads up to.
         serial: u64,
     },
-    Map {
-        worker: WorkerIx,
-        needs: Needs,
-    },
-    Send {
-        segments: Range<u32>,
-    },
+    /// To a sender: one worker's needs for the goal.
+    Map { worker: WorkerIx, needs: Needs },
+    /// To a sender: send these segments of the goal's stream. Answered by `Sent`.
+    Send { segments: Range<u32> },
 
     /// To a relay.
     Charge(Charge),
 
+    /// To an operator.
     Status(Box<Status>),
     /// To a worker whose name another process claims. Answered by `Present` with the same number.
-    RollCall {
-        number: u64,
-    },
+    RollCall { number: u64 },
     /// To a worker that missed much of the stream: it will not be sent again.
-    FetchTheRest {
-        goal: GoalId,
-    },
+    FetchTheRest { goal: GoalId },
 
     /// This master runs another job or version, as the line says. The node waits for its own.
     WrongJob(String),
@@ -354,7 +202,8 @@ pub enum Order {
     CaughtUp,
 }
 
-/// Names are the bulk of a directive, so those that this link has carried already are left out.
+/// The job's state and goal, as a worker is told them. Names are the bulk of it, so a roster or a release that
+/// this link has carried already is left out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directive {
     pub roster: Option<Roster>,

@@ -7,7 +7,7 @@
 use reshuffle_plan::{Epoch, JobId, Membership};
 use serde::{Deserialize, Serialize};
 
-use crate::{control::Term, frame::Incarnation};
+use crate::{frame::Incarnation, job_state::Term};
 
 /// A term, and who claims it. Two masters that cannot hear each other may choose the same term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

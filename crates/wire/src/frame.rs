@@ -21,15 +21,17 @@ use crate::{
 
 pub const MAX_FRAME_BYTES: usize = 9000;
 const HEADER_BYTES: usize = 19;
-const LONE_HEADER_BYTES: usize = 7;
-const LONE: u16 = 0x8000;
+const SINGLE_HEADER_BYTES: usize = 7;
+/// Marks the second form.
+const SINGLE_FRAME: u16 = 0x8000;
 /// Where the checksum lies. It covers all that follows it.
 const CHECKSUM: Range<usize> = 1..5;
 /// Parity is worked out in pieces of this size.
 pub(crate) const SHARD_UNIT_BYTES: usize = 64;
 const MAX_SHARD_BYTES: usize = (MAX_FRAME_BYTES - HEADER_BYTES) / SHARD_UNIT_BYTES * SHARD_UNIT_BYTES;
 
-/// Drawn at random when a process starts, so that a restarted node never passes for its old self.
+/// Names one process of a node. Drawn at random when it starts, so that a restarted node never passes
+/// for its old self.
 pub type Incarnation = u32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,6 +42,7 @@ pub struct BlockId {
 }
 
 impl BlockId {
+    /// Every id that this sender could use.
     pub fn all_from(sender: Incarnation) -> RangeInclusive<Self> {
         Self { sender, number: 0 }..=Self { sender, number: u32::MAX }
     }
@@ -61,7 +64,8 @@ impl Cut {
         Self { block_bytes, originals: originals as u16, shard_bytes }
     }
 
-    /// Enough for a tenth of the frames lost at every receiver; beyond that, repair falls back to resending.
+    /// How many parity shards the block can have: enough for a tenth of the frames lost at every receiver.
+    /// Beyond that, repair falls back to resending.
     pub fn parities(&self) -> u16 {
         (self.originals / 4).max(4).next_power_of_two()
     }
@@ -71,13 +75,13 @@ impl Cut {
         if is_last { self.block_bytes - usize::from(shard) * self.shard_bytes } else { self.shard_bytes }
     }
 
-    /// What the block's original frames weigh on the link.
+    /// The bytes of the block's original frames, headers included.
     pub fn framed_bytes(&self) -> usize {
         self.block_bytes + usize::from(self.originals) * self.header_bytes()
     }
 
     pub fn header_bytes(&self) -> usize {
-        if self.originals == 1 { LONE_HEADER_BYTES } else { HEADER_BYTES }
+        if self.originals == 1 { SINGLE_HEADER_BYTES } else { HEADER_BYTES }
     }
 }
 
@@ -91,12 +95,14 @@ pub struct Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
+    /// Appends the frame that carries this shard.
     pub fn write(out: &mut Vec<u8>, block: BlockId, cut: Cut, shard: u16, content: &[u8]) {
+        assert_eq!(content.len(), cut.bytes_of(shard), "a reader takes a shard's length from its number");
         let start = out.len();
         out.push(version::FRAMES.version);
         out.resize(start + CHECKSUM.end, 0);
         if cut.originals == 1 {
-            out.extend((LONE + cut.block_bytes as u16).to_le_bytes());
+            out.extend((SINGLE_FRAME + cut.block_bytes as u16).to_le_bytes());
         } else {
             out.extend(shard.to_le_bytes());
             out.extend(
@@ -118,12 +124,12 @@ impl<'a> Frame<'a> {
         let mut fields = bytes.get(CHECKSUM.end..)?;
         let lead = fields.try_get_u16_le().ok()?;
         let mut word = || fields.try_get_u32_le().ok();
-        let (block, block_bytes, shard) = match lead.checked_sub(LONE) {
+        let (block, block_bytes, shard) = match lead.checked_sub(SINGLE_FRAME) {
             Some(block_bytes) => (BlockId::default(), block_bytes.into(), 0),
             None => (BlockId { sender: word()?, number: word()? }, word()? as usize, lead),
         };
         let cut = (1..=MAX_BLOCK_BYTES).contains(&block_bytes).then(|| Cut::of(block_bytes))?;
-        if (cut.originals == 1) != (lead >= LONE) || shard >= cut.originals + cut.parities() {
+        if (cut.originals == 1) != (lead >= SINGLE_FRAME) || shard >= cut.originals + cut.parities() {
             return None;
         }
         Some(Self { block, cut, shard, bytes: bytes.get(..cut.header_bytes() + cut.bytes_of(shard))? })
@@ -133,6 +139,7 @@ impl<'a> Frame<'a> {
         &self.bytes[self.cut.header_bytes()..]
     }
 
+    /// Whether the checksum holds.
     pub fn is_intact(&self) -> bool {
         self.bytes[CHECKSUM] == checksum_of(self.bytes)
     }
@@ -142,7 +149,7 @@ fn checksum_of(frame: &[u8]) -> [u8; 4] {
     (XxHash3_64::oneshot(&frame[CHECKSUM.end..]) as u32).to_le_bytes()
 }
 
-/// Splits frames that lie end to end. Checksums are the receiver's business.
+/// Splits frames that lie end to end, and stops after the first error. It does not check their checksums.
 pub fn frames(mut bytes: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, DecodeError>> {
     std::iter::from_fn(move || {
         if bytes.is_empty() {

@@ -2,8 +2,11 @@
 //! nothing allocates more than a small multiple of what the peer actually sent.
 //!
 //! Payload goes through three layers: a group's packets are cut into [`block`]s, a block into
-//! [`frame`]s, and frames that were lost are made good by [`repair`]. The other modules hold the
-//! messages of each kind of link.
+//! [`frame`]s, and frames that were lost are made good by [`repair`].
+//!
+//! Each kind of link has a module of messages: [`control`] to and from the master, with [`election`] and
+//! [`status`]; [`relay`]; and [`local`], between trainer and worker. [`message`] encodes them, [`version`]
+//! names their versions, and [`access`] says which role may send which.
 
 pub mod access;
 mod address;
@@ -11,11 +14,13 @@ pub mod block;
 pub mod control;
 pub mod election;
 pub mod frame;
+mod job_state;
 pub mod key;
 pub mod local;
 pub mod message;
 pub mod pool;
 pub mod relay;
 pub mod repair;
+mod shared_link;
 pub mod status;
 pub mod version;

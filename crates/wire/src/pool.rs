@@ -1,4 +1,4 @@
-//! Memory for long messages, used over and over. A fresh buffer costs a page fault and a zero-fill for
+//! Reuses the buffers of long messages. A fresh buffer costs a page fault and a zero-fill for
 //! every page, which is more than the copy that then fills it.
 
 use std::{
@@ -8,33 +8,34 @@ use std::{
 
 use bytes::Bytes;
 
-/// The allocator does as well below this.
-const LEAST_POOLED_BYTES: usize = 16 << 10;
-const USUAL_IDLE_BYTES: usize = 24 << 20;
+/// Shorter buffers are not pooled, since the allocator does as well with them.
+const MIN_POOLED_BYTES: usize = 16 << 10;
+const DEFAULT_IDLE_BYTES: usize = 24 << 20;
 const MAX_IDLE_BUFFERS: usize = 64;
 
 /// Clones share their buffers, across threads too.
 #[derive(Clone)]
 pub struct Pool {
-    /// The warmest last.
+    /// The most recently used is last.
     idle: Arc<Mutex<VecDeque<Vec<u8>>>>,
-    most_idle_bytes: usize,
+    max_idle_bytes: usize,
 }
 
 impl Default for Pool {
     fn default() -> Self {
-        Self::keeping(USUAL_IDLE_BYTES)
+        Self::keeping(DEFAULT_IDLE_BYTES)
     }
 }
 
 impl Pool {
-    pub fn keeping(most_idle_bytes: usize) -> Self {
-        Self { idle: Arc::default(), most_idle_bytes }
+    /// A pool that keeps at most this much unused memory.
+    pub fn keeping(max_idle_bytes: usize) -> Self {
+        Self { idle: Arc::default(), max_idle_bytes }
     }
 
     /// A buffer of this length, which holds whatever its last user left in it.
     pub fn take(&self, bytes: usize) -> Vec<u8> {
-        if bytes < LEAST_POOLED_BYTES {
+        if bytes < MIN_POOLED_BYTES {
             return vec![0; bytes];
         }
         let mut idle = self.idle();
@@ -47,12 +48,12 @@ impl Pool {
         buffer
     }
 
-    /// The buffer comes back to the pool when the last slice of it is dropped.
+    /// Turns a buffer into `Bytes`. It comes back to the pool when the last slice of that is dropped.
     pub fn share(&self, buffer: Vec<u8>) -> Bytes {
-        if buffer.len() < LEAST_POOLED_BYTES {
+        if buffer.len() < MIN_POOLED_BYTES {
             return buffer.into();
         }
-        Bytes::from_owner(Loan { buffer, pool: self.clone() })
+        Bytes::from_owner(PooledBuffer { buffer, pool: self.clone() })
     }
 
     fn idle(&self) -> MutexGuard<'_, VecDeque<Vec<u8>>> {
@@ -60,23 +61,23 @@ impl Pool {
     }
 }
 
-struct Loan {
+struct PooledBuffer {
     buffer: Vec<u8>,
     pool: Pool,
 }
 
-impl AsRef<[u8]> for Loan {
+impl AsRef<[u8]> for PooledBuffer {
     fn as_ref(&self) -> &[u8] {
         &self.buffer
     }
 }
 
-impl Drop for Loan {
+impl Drop for PooledBuffer {
     fn drop(&mut self) {
         let mut idle = self.pool.idle();
         idle.push_back(std::mem::take(&mut self.buffer));
         while idle.len() > MAX_IDLE_BUFFERS
-            || idle.iter().map(Vec::capacity).sum::<usize>() > self.pool.most_idle_bytes
+            || idle.iter().map(Vec::capacity).sum::<usize>() > self.pool.max_idle_bytes
         {
             idle.pop_front();
         }
@@ -101,11 +102,11 @@ mod tests {
     #[test]
     fn idle_memory_is_bounded() {
         let pool = Pool::default();
-        for bytes in [LEAST_POOLED_BYTES, 1 << 20] {
+        for bytes in [MIN_POOLED_BYTES, 1 << 20] {
             drop(Vec::from_iter((0..100).map(|_| pool.share(pool.take(bytes)))));
             let idle = pool.idle();
             assert!(idle.len() <= MAX_IDLE_BUFFERS);
-            assert!(idle.iter().map(Vec::capacity).sum::<usize>() <= USUAL_IDLE_BYTES);
+            assert!(idle.iter().map(Vec::capacity).sum::<usize>() <= DEFAULT_IDLE_BYTES);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The links that end at a relay: from senders on one side, from workers on the other.
+//! The messages to and from a relay: with senders on one side, and with workers on the other.
 
 use bytes::Bytes;
 use reshuffle_plan::{JobId, SampleId};
@@ -84,6 +84,7 @@ impl Message for ToRelay {
     }
 }
 
+/// What a relay must know about a burst, which is one message of frames.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Envelope {
     pub to: Receivers,
@@ -109,7 +110,7 @@ pub enum Purpose {
     Repair,
 }
 
-/// What a fetch is for.
+/// The samples that a fetch asks for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Wanted {
     #[serde(deserialize_with = "at_most::<_, _, MAX_FETCH_SAMPLES>")]
@@ -122,37 +123,23 @@ pub struct Wanted {
 pub enum FromRelay {
     /// To a worker. Its tail is frames, end to end.
     Frames,
-    Probed {
-        number: u64,
-    },
-    Fetched {
-        number: u64,
-    },
+    /// To a worker: the answer to its `Probe`.
+    Probed { number: u64 },
+    /// To a worker, behind whatever was sent for its `Fetch`.
+    Fetched { number: u64 },
 
     /// To a sender: the bytes of its bursts' tails that have crossed the link or were withdrawn, repairs
     /// aside, and how many more it should have waiting. A sender that is far away needs more than that.
-    Forwarded {
-        bytes: u64,
-        window_bytes: u64,
-    },
-    Repair {
-        from: Address,
-        request: RepairRequest,
-    },
-    Fetch {
-        from: Address,
-        ticket: u64,
-        wanted: Wanted,
-    },
+    Forwarded { bytes: u64, window_bytes: u64 },
+    /// To the sender of a block: a worker's request for its lost frames.
+    Repair { from: Address, request: RepairRequest },
+    /// To a sender: a worker's fetch. Answered by `Fetched` with the same ticket.
+    Fetch { from: Address, ticket: u64, wanted: Wanted },
 
     /// To a worker, behind whatever was sent for its request.
-    Repaired {
-        block: BlockId,
-    },
+    Repaired { block: BlockId },
     /// To all workers: the requests that this sender had will not be answered.
-    SenderGone {
-        sender: Incarnation,
-    },
+    SenderGone { sender: Incarnation },
 }
 
 impl Message for FromRelay {

@@ -3,7 +3,10 @@
 use reshuffle_plan::{Epoch, JobSpec, Membership};
 use serde::{Deserialize, Serialize};
 
-use crate::control::{LinkSettings, Tally, Term};
+use crate::{
+    job_state::Term,
+    shared_link::{LinkSettings, Tally},
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {

@@ -1,4 +1,4 @@
-//! The receiver's side: putting blocks together from frames, and asking for what is missing.
+//! The receiver's side: puts blocks together from frames, and asks for what is missing.
 //!
 //! A request is repeated only once it has been answered, never because time has passed. A receiver that was
 //! held up cannot tell a lost repair from one that waits in its queue, and each repeat costs fresh parity.
@@ -15,36 +15,42 @@ use crate::frame::{BlockId, Cut, Frame};
 /// Past these limits the oldest unfinished block is given up; its samples are fetched later.
 const MAX_PARTIAL_BYTES: usize = 64 << 20;
 const MAX_PARTIAL_BLOCKS: usize = 1024;
-const MAX_SILENT_REQUESTS: u32 = 6;
+/// A block is also given up after this many requests in a row have brought nothing new.
+const MAX_FRUITLESS_REQUESTS: u32 = 6;
 const REMEMBERED_BLOCKS: usize = 1024;
 
 #[derive(Default)]
 pub struct Assembler {
     partial: BTreeMap<BlockId, Partial>,
     partial_bytes: usize,
-    /// Repairs meant for others must not reopen a block that is done with.
+    /// Recent blocks that were finished or given up, so that repairs meant for others do not reopen them.
     closed: BTreeSet<BlockId>,
     closed_order: VecDeque<BlockId>,
+    /// Memory for the next block.
     recycled: Vec<u8>,
 }
 
+/// A block that still lacks shards.
 struct Partial {
     cut: Cut,
     /// Padded to whole shards.
     bytes: Vec<u8>,
+    /// Which original shards have come.
     present: Vec<bool>,
     parity: BTreeMap<u16, Vec<u8>>,
-    short_by: u16,
+    shards_needed: u16,
+    /// One past the last parity shard that has come.
     parity_from: u16,
-    opened: Duration,
+    opened_at: Duration,
     awaits_answer: bool,
     /// Requests since the last useful frame.
-    silent_requests: u32,
-    asked_to: u16,
+    fruitless_requests: u32,
+    /// One past the last parity shard that was asked for.
+    parity_asked_to: u16,
 }
 
 impl Assembler {
-    /// Returns the block if this frame completes it.
+    /// Takes in a frame, and returns the block if that completes it. A damaged frame counts as lost.
     pub fn accept(&mut self, now: Duration, frame: Frame<'_>) -> Option<Vec<u8>> {
         let cut = frame.cut;
         if !frame.is_intact() {
@@ -64,7 +70,7 @@ impl Assembler {
         }
         let partial = self.partial.get_mut(&frame.block).filter(|partial| partial.cut == cut)?;
         partial.add(frame);
-        if partial.short_by > 0 { None } else { self.close(frame.block).map(Partial::into_block) }
+        if partial.shards_needed > 0 { None } else { self.close(frame.block).map(Partial::into_block) }
     }
 
     /// Hands a block's memory back, which spares the next one an allocation.
@@ -78,32 +84,41 @@ impl Assembler {
             self.partial.iter().filter(|(_, p)| !p.awaits_answer).map(|(&block, _)| block).collect();
         let mut requests = Vec::new();
         for block in due {
-            match self.partial.get_mut(&block).filter(|partial| partial.silent_requests < MAX_SILENT_REQUESTS)
+            match self
+                .partial
+                .get_mut(&block)
+                .filter(|partial| partial.fruitless_requests < MAX_FRUITLESS_REQUESTS)
             {
                 Some(partial) => requests.push(partial.ask(block)),
-                None => drop(self.close(block)),
+                None => {
+                    tracing::debug!(?block, "gave up a block whose repairs never come");
+                    self.close(block);
+                }
             }
         }
         requests
     }
 
-    /// Nothing more will come of the requests for these blocks, so what they still lack is lost.
+    /// Notes that the requests for these blocks have been answered. What they still lack is asked for again.
     pub fn answered(&mut self, blocks: impl RangeBounds<BlockId>) {
-        self.partial.range_mut(blocks).for_each(|(_, partial)| partial.awaits_answer = false);
+        for (_, partial) in self.partial.range_mut(blocks) {
+            partial.awaits_answer = false;
+        }
     }
 
     /// Whether a block begun at or before `time` may still be completed.
     pub fn is_repairing_since(&self, time: Duration) -> bool {
-        self.partial.values().any(|partial| partial.opened <= time)
+        self.partial.values().any(|partial| partial.opened_at <= time)
     }
 
     fn open(&mut self, now: Duration, block: BlockId, cut: Cut) {
         while self.partial_bytes + cut.block_bytes > MAX_PARTIAL_BYTES
             || self.partial.len() >= MAX_PARTIAL_BLOCKS
         {
-            let Some((&oldest, _)) = self.partial.iter().min_by_key(|(_, partial)| partial.opened) else {
+            let Some((&oldest, _)) = self.partial.iter().min_by_key(|(_, partial)| partial.opened_at) else {
                 break;
             };
+            tracing::debug!(block = ?oldest, "gave up the oldest unfinished block, to make room");
             self.close(oldest);
         }
         let mut bytes = std::mem::take(&mut self.recycled);
@@ -115,12 +130,12 @@ impl Assembler {
             bytes,
             present: vec![false; cut.originals.into()],
             parity: BTreeMap::new(),
-            short_by: cut.originals,
+            shards_needed: cut.originals,
             parity_from: 0,
-            opened: now,
+            opened_at: now,
             awaits_answer: false,
-            silent_requests: 0,
-            asked_to: 0,
+            fruitless_requests: 0,
+            parity_asked_to: 0,
         };
         self.partial.insert(block, partial);
     }
@@ -152,23 +167,25 @@ impl Partial {
             }
         };
         if is_new {
-            self.short_by -= 1;
-            self.silent_requests = 0;
+            self.shards_needed -= 1;
+            self.fruitless_requests = 0;
         }
     }
 
     fn ask(&mut self, block: BlockId) -> RepairRequest {
-        // It may have been given a far longer block's memory, which the limits do not count.
+        // Shrink it while it waits: it may have a far longer block's memory, which the limits do not count.
         self.bytes.shrink_to(2 * self.bytes.len());
-        let parity_from = self.parity_from.max(self.asked_to);
-        self.asked_to = parity_from.saturating_add(self.short_by);
+        let parity_from = self.parity_from.max(self.parity_asked_to);
+        self.parity_asked_to = parity_from.saturating_add(self.shards_needed);
         self.awaits_answer = true;
-        self.silent_requests += 1;
+        self.fruitless_requests += 1;
         let missing = (0..self.cut.originals).filter(|&shard| !self.present[usize::from(shard)]);
-        RepairRequest { block, missing: missing.take(self.short_by.into()).collect(), parity_from }
+        RepairRequest { block, missing: missing.take(self.shards_needed.into()).collect(), parity_from }
     }
 
+    /// Works out the lost shards from parity, and returns the whole block.
     fn into_block(mut self) -> Vec<u8> {
+        assert_eq!(self.shards_needed, 0, "a block needs as many shards as it has originals");
         if !self.parity.is_empty() {
             let shards = (0..).zip(self.bytes.chunks_mut(self.cut.shard_bytes));
             let (heard, lost): (Vec<_>, Vec<_>) =
@@ -177,7 +194,9 @@ impl Partial {
             let parity =
                 self.parity.iter().map(|(index, content)| (self.cut.originals + index, &content[..]));
             let basis = Basis::new(&heard.chain(parity).collect::<Vec<_>>());
-            lost.into_iter().for_each(|(shard, into)| basis.derive(shard, into));
+            for (shard, into) in lost {
+                basis.derive(shard, into);
+            }
         }
         self.bytes.truncate(self.cut.block_bytes);
         self.bytes

@@ -1,4 +1,4 @@
-//! Making good lost frames. Only a block's own receivers ask, and only for that block.
+//! Repairs lost frames. Only a block's own receivers ask, and only for that block.
 //!
 //! Receivers lose different frames, so resending pays for the sum of their losses. Any parity frame
 //! stands in for any lost one, so parity pays only for the worst receiver's.
@@ -28,7 +28,7 @@ pub enum RepairMode {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RepairRequest {
     pub block: BlockId,
-    /// Original shards, any of which parity can replace. As many as the receiver is short of.
+    /// As many lost original shards as the receiver is short of. Any parity shard can replace any of them.
     pub missing: Vec<u16>,
     /// Parity shards before this one have been received or given up for lost. Naming a range, not a
     /// count, lets the sender merge the requests of several receivers without waiting for them all.

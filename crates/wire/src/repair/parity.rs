@@ -34,6 +34,7 @@ impl<'a> Basis<'a> {
 
     /// Works out a shard that is not in the basis. `into` is a whole number of units long.
     pub fn derive(&self, shard: u16, into: &mut [u8]) {
+        assert!(self.shards.iter().all(|known| known.point != shard), "the formula would divide by zero");
         let log_all = log_distances(shard, self.shards.iter().map(|known| known.point));
         let log_weight =
             |known: &Known| log_quotient(log_all, log_distances(shard, [known.point]) + known.log_spread);
@@ -50,7 +51,8 @@ impl<'a> Basis<'a> {
     }
 }
 
-/// In this field the distance between two points is their XOR.
+/// The logarithm of the product of the point's distances from the others. In this field the distance
+/// between two points is their XOR.
 fn log_distances(point: u16, others: impl IntoIterator<Item = u16>) -> u64 {
     let log = &get_exp_log().log;
     others.into_iter().map(|other| u64::from(log[usize::from(point ^ other)])).sum()

@@ -1,4 +1,4 @@
-//! The sender's side: framing a block, and answering requests for it.
+//! The sender's side: frames a block, and answers requests to repair it.
 
 use std::ops::Range;
 
@@ -18,16 +18,18 @@ pub enum Audience {
     Asker,
 }
 
-enum Remedy {
+enum RepairKind {
     Resend,
     ParityUpTo(u16),
 }
 
+/// A block that was sent, kept so that it can be repaired.
 pub struct SentBlock {
     pub id: BlockId,
     cut: Cut,
     /// The message that carries all original frames to a worker. Empty while the block is shed.
     message: Bytes,
+    /// How many parity shards have been sent.
     parity_sent: u16,
 }
 
@@ -48,7 +50,8 @@ impl SentBlock {
         &self.message
     }
 
-    /// A block of one frame is either received or never heard of, so nobody will ask about it.
+    /// Whether it has several frames. A block of one is either received or never heard of, so nobody will ask
+    /// about it.
     pub fn is_repairable(&self) -> bool {
         self.cut.originals > 1
     }
@@ -67,17 +70,17 @@ impl SentBlock {
 
     /// Whether the request calls for frames, and the block must be refilled first.
     pub fn lacks_frames_for(&self, request: &RepairRequest, mode: RepairMode) -> bool {
-        self.message.is_empty() && self.remedy(request, mode).is_some()
+        self.message.is_empty() && self.repair_kind(request, mode).is_some()
     }
 
     /// A message of frames, or nothing if what was asked for is already on its way.
     pub fn repair(&mut self, request: &RepairRequest, mode: RepairMode) -> Option<(Audience, Bytes)> {
-        match self.remedy(request, mode).filter(|_| !self.message.is_empty())? {
-            Remedy::Resend => {
+        match self.repair_kind(request, mode).filter(|_| !self.message.is_empty())? {
+            RepairKind::Resend => {
                 let shards = request.missing.iter().map(|&shard| (shard, self.original(shard)));
                 Some((Audience::Asker, self.frame(shards)))
             }
-            Remedy::ParityUpTo(end) => {
+            RepairKind::ParityUpTo(end) => {
                 let originals = self.cut.originals;
                 let shards = originals + std::mem::replace(&mut self.parity_sent, end)..originals + end;
                 let parity = self.parity(shards.clone());
@@ -86,11 +89,12 @@ impl SentBlock {
         }
     }
 
-    fn remedy(
+    /// How to answer the request. Nothing if it is impossible, or if its parity has been sent already.
+    fn repair_kind(
         &self,
         RepairRequest { missing, parity_from, .. }: &RepairRequest,
         mode: RepairMode,
-    ) -> Option<Remedy> {
+    ) -> Option<RepairKind> {
         let originals = self.cut.originals;
         if !(1..=originals.into()).contains(&missing.len()) || missing.iter().any(|&shard| shard >= originals)
         {
@@ -98,9 +102,9 @@ impl SentBlock {
         }
         let end = parity_from.saturating_add(missing.len() as u16);
         if mode == RepairMode::Resend || end > self.cut.parities() {
-            return Some(Remedy::Resend);
+            return Some(RepairKind::Resend);
         }
-        (end > self.parity_sent).then_some(Remedy::ParityUpTo(end))
+        (end > self.parity_sent).then_some(RepairKind::ParityUpTo(end))
     }
 
     fn original(&self, shard: u16) -> &[u8] {
@@ -110,21 +114,24 @@ impl SentBlock {
         &frames[start..][..self.cut.bytes_of(shard)]
     }
 
-    /// These shards end to end.
+    /// Works out these parity shards, and returns them end to end.
     fn parity(&self, shards: Range<u16>) -> Vec<u8> {
         let originals: Vec<_> = (0..self.cut.originals).map(|shard| (shard, self.original(shard))).collect();
         let (basis, mut parity) = (Basis::new(&originals), vec![0; shards.len() * self.cut.shard_bytes]);
-        shards
-            .zip(parity.chunks_mut(self.cut.shard_bytes))
-            .for_each(|(shard, into)| basis.derive(shard, into));
+        for (shard, into) in shards.zip(parity.chunks_mut(self.cut.shard_bytes)) {
+            basis.derive(shard, into);
+        }
         parity
     }
 
+    /// A message with a frame for each of these shards.
     fn frame<'a>(&self, shards: impl Iterator<Item = (u16, &'a [u8])> + Clone) -> Bytes {
         let bytes = shards.clone().map(|(_, content)| self.cut.header_bytes() + content.len()).sum();
         let mut message = frames_head(bytes);
         message.reserve_exact(bytes);
-        shards.for_each(|(shard, content)| Frame::write(&mut message, self.id, self.cut, shard, content));
+        for (shard, content) in shards {
+            Frame::write(&mut message, self.id, self.cut, shard, content);
+        }
         message.into()
     }
 }
