@@ -37,3 +37,13 @@ tried `moto` over TLS by hand, because it behaves more like Amazon. Between them
 
 Not measured: Amazon itself. The 4 MiB reads while indexing are a customary value, not a tuned one; the requests in flight
 have [since been measured](a-store-that-answers-late.md). A listing is one chain of pages of 1,000 objects, so millions of loose objects will be slow to check; shards will not.
+
+## Other stores
+
+`gs://`, `az://` and `http(s)://` share all of S3's code but the client's set-up and the listing, so its retries, hedging and errors came with them.
+
+- **A web server cannot be listed.** Parsing its HTML index was left aside: a page that is cut short or paged would drop samples with no error. So a URL names its files, with a range in
+  braces as WebDataset's users write it, or the server speaks WebDAV.
+- **A file or a folder?** Spark writes a folder called `x.parquet`. Asking the store would make keys depend on its answer, and a sender's start on its being up. So the URL alone decides, and a slash at its end means a folder.
+- **Weak ETags,** which proxies give, satisfy no `If-Match`. There the time of modification stands in, and is compared in each reply.
+- **Not tried:** Azure's emulator, which is neither on PyPI nor in Debian, and any real cloud. So signing for Google and Azure rests on `object_store`'s own tests.

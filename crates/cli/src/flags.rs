@@ -84,7 +84,7 @@ impl JobFlags {
 #[derive(clap::Args, Clone, Debug)]
 #[command(next_help_heading = "Corpus")]
 pub struct CorpusFlags {
-    /// A folder, one file of many samples, or s3://bucket/prefix
+    /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
     #[arg(long, value_parser = location(), required_unless_present = "samples", conflicts_with_all = ["samples", "sample_size", "sigma"])]
     pub corpus: Option<Location>,
     #[command(flatten)]

@@ -12,7 +12,7 @@
 //! |---|---|
 //! | `key`, `seal`, `error`, `progress`, `parallel` | keys, checksummed records, errors, progress, threads |
 //! | `selection`, `file_kind`, `filter` | the settings that say which samples a corpus holds, and what they make of a file |
-//! | `synthetic`, `location`, `source` | where files are, and how to list and read them |
+//! | `synthetic`, `object_url`, `location`, `source` | where files are, and how to list and read them |
 //! | `formats` | one module a format, each dividing a file into samples |
 //! | `manifest` | the record of all samples |
 //! | `staging` | the folder of staged files |
@@ -26,6 +26,7 @@ mod index;
 mod key;
 mod location;
 mod manifest;
+mod object_url;
 mod parallel;
 mod progress;
 mod reader;
@@ -37,8 +38,9 @@ mod synthetic;
 
 pub use error::{Change, CorpusError};
 pub use index::{IndexOptions, index};
-pub use location::{Location, S3Prefix, default_manifest_path, default_staging_root, staging_path};
+pub use location::{Location, default_manifest_path, default_staging_root, staging_path};
 pub use manifest::Manifest;
+pub use object_url::ObjectUrl;
 pub use progress::{IndexProgress, IndexStage};
 pub use reader::{Corpus, DistantCorpus, open};
 pub use selection::{Format, Selection, TokenWindow};

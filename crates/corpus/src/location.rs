@@ -11,26 +11,27 @@ use std::{
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
 
-use crate::{CorpusError, Selection, Synthetic, error::shown, key, seal::VERSION};
+use crate::{CorpusError, ObjectUrl, Selection, Synthetic, error::shown, seal::VERSION};
 
-/// Written `PATH`, `s3://bucket/prefix` or `synthetic:samples=N,size=BYTES,sigma=S,seed=X`. A path that is
+/// Written `PATH`, a URL such as `s3://bucket/prefix`, or `synthetic:samples=N,size=BYTES,sigma=S,seed=X`. A path that is
 /// not plain text is written as a percent-encoded `file://` URL.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Location {
     /// A folder tree, or one file of samples.
     Folder(PathBuf),
-    S3(S3Prefix),
+    Objects(ObjectUrl),
     Synthetic(Synthetic),
 }
 
-/// Credentials and the endpoint come from the `AWS_*` environment, so a location is safe to log.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct S3Prefix {
-    pub bucket: String,
-    /// A folder of objects or one file of samples, with no slash at either end. Empty for the whole bucket.
-    pub prefix: String,
-}
-
+/// These choose among stores of one kind.
+const STORE_VARIABLES: [&str; 6] = [
+    "AWS_ENDPOINT",
+    "AWS_ENDPOINT_URL",
+    "AWS_ENDPOINT_URL_S3",
+    "AZURE_STORAGE_ACCOUNT_NAME",
+    "AZURE_STORAGE_ENDPOINT",
+    "GOOGLE_BASE_URL",
+];
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
 
 impl Location {
@@ -94,9 +95,9 @@ fn local_name(location: &Location, selection: &Selection) -> String {
         .update(location.absolute().to_string().as_bytes())
         .update(&selection.identity())
         .update(&[VERSION]);
-    if let Location::S3(_) = location {
+    if let Location::Objects(_) = location {
         // Two stores may each have a bucket of this name.
-        for variable in ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"] {
+        for variable in STORE_VARIABLES {
             hasher.update(env::var_os(variable).unwrap_or_default().as_bytes());
         }
     }
@@ -111,13 +112,10 @@ impl FromStr for Location {
             return settings.parse().map(Self::Synthetic);
         }
         match url_parts(text) {
-            Some(("s3", rest)) => rest.parse().map(Self::S3),
             Some(("file", path)) => {
                 Ok(Self::Folder(OsString::from_vec(percent_decode_str(path).collect()).into()))
             }
-            Some((scheme, _)) => {
-                Err(format!("{scheme}:// is not supported; use a path or s3://bucket/prefix"))
-            }
+            Some(_) => text.parse().map(Self::Objects),
             None if text.is_empty() => Err("the corpus has no name; use a path or s3://bucket/prefix".into()),
             None => Ok(Self::Folder(text.into())),
         }
@@ -126,23 +124,6 @@ impl FromStr for Location {
 
 fn url_parts(text: &str) -> Option<(&str, &str)> {
     text.split_once("://").filter(|(scheme, _)| !scheme.contains('/'))
-}
-
-impl FromStr for S3Prefix {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let (bucket, prefix) = text.split_once('/').unwrap_or((text, ""));
-        let prefix = prefix.trim_end_matches('/');
-        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
-        if !key::is_contained(bucket.as_bytes()) || !bucket.bytes().all(allowed) {
-            return Err("write s3://bucket/prefix, and put credentials in the AWS_* environment".into());
-        }
-        if !prefix.is_empty() && !key::is_contained(prefix.as_bytes()) {
-            return Err("write s3://bucket/prefix with no `.`, `..` or `//` in the prefix".into());
-        }
-        Ok(Self { bucket: bucket.into(), prefix: prefix.into() })
-    }
 }
 
 impl fmt::Display for Location {
@@ -155,8 +136,7 @@ impl fmt::Display for Location {
                 Some(text) => f.write_str(text),
                 None => write!(f, "file://{}", percent_encode(path.as_os_str().as_bytes(), ESCAPED)),
             },
-            Self::S3(S3Prefix { bucket, prefix }) if prefix.is_empty() => write!(f, "s3://{bucket}"),
-            Self::S3(S3Prefix { bucket, prefix }) => write!(f, "s3://{bucket}/{prefix}"),
+            Self::Objects(url) => url.fmt(f),
             Self::Synthetic(synthetic) => write!(f, "synthetic:{synthetic}"),
         }
     }
@@ -175,6 +155,9 @@ mod tests {
             "/a/b://c",
             "s3://b",
             "s3://b/x/y.tar",
+            "gs://b/x.parquet/",
+            "az://b/x",
+            "https://h:8443/a%20b/{0..9}.tar",
             "synthetic:samples=5,size=9,sigma=0.1,seed=7",
         ] {
             assert_eq!(text.parse::<Location>().unwrap().to_string(), text);
@@ -189,7 +172,11 @@ mod tests {
     fn nonsense_is_refused() {
         for text in [
             "",
-            "gs://b",
+            "ftp://b",
+            "https://id:secret@h/x",
+            "https://h/x?token=secret",
+            "https://h:port/x",
+            "https://h/{9..0}.tar",
             "s3://",
             "s3://id:secret@b/x",
             "s3://b/../x",

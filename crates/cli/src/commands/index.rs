@@ -7,7 +7,7 @@ use crate::{corpus::SelectionFlags, flags, indexing, units::show_bytes};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A folder, one file of many samples, or s3://bucket/prefix
+    /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
     #[arg(value_parser = flags::location())]
     corpus: Location,
     /// Where to put the manifest [default: in the user's cache, where jobs look for it]

@@ -41,7 +41,7 @@ impl FollowerFlags {
 
 #[derive(clap::Args)]
 pub struct CorpusFlags {
-    /// A folder, one file of many samples, or s3://bucket/prefix
+    /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
     #[arg(long, value_parser = flags::location())]
     corpus: Location,
     #[command(flatten)]

@@ -2,7 +2,7 @@
 
 mod folder;
 mod interface;
-mod s3;
+mod objects;
 
 pub use folder::open_without_blocking;
 pub use interface::{DistantSource, File, Part, Reads, Source, Stamp};
@@ -18,7 +18,7 @@ pub enum Storage<'a> {
 pub fn connect(location: &Location) -> Result<Storage<'_>, CorpusError> {
     Ok(match location {
         Location::Folder(path) => Storage::Files(Box::new(folder::Folder::new(path)?)),
-        Location::S3(prefix) => Storage::Files(Box::new(s3::Bucket::new(prefix)?)),
+        Location::Objects(url) => Storage::Files(Box::new(objects::Objects::new(url)?)),
         Location::Synthetic(synthetic) => Storage::Synthetic(synthetic),
     })
 }

@@ -1,24 +1,26 @@
-//! A prefix in an S3-compatible bucket, or one shard there.
-
-mod client;
-mod failure;
-mod traffic;
+//! Lists objects and reads ranges of them, the same way in every kind of store.
 
 use std::{sync::Arc, time::Duration};
 
-use client::block_on;
-use failure::Failure;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{
-    GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
-    aws::AmazonS3,
-    list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore},
+    GetOptions, GetResult, ObjectMeta, ObjectStoreExt,
+    list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 
-use self::traffic::Traffic;
-use super::interface::{DistantSource, File, Part, Reads, Source, Stamp};
-use crate::{Change, CorpusError, Location, S3Prefix, file_kind::FileKind, filter::Filter, key::printable};
+use super::{
+    client::{self, Client, block_on},
+    failure::{Failure, settings_remedy},
+    traffic::Traffic,
+};
+use crate::{
+    Change, CorpusError, Location, ObjectUrl,
+    filter::Filter,
+    key::printable,
+    object_url::Store,
+    source::interface::{DistantSource, File, Part, Reads, Source, Stamp},
+};
 
 /// Threads for reads of megabytes, each of which holds that much memory.
 const LARGE_READS: usize = 32;
@@ -27,52 +29,49 @@ const BEGUN_READS: usize = 128;
 /// For a listing that lacks ETags.
 const LISTING_HEADS: usize = 32;
 const CUT_SHORT_ATTEMPTS: u32 = 3;
+/// Starts a version that is a time, where a web server gives no ETag that a request may depend on.
+const BY_TIME: &str = "modified ";
+
+type Found<'a> = &'a (dyn Fn(File) + Sync);
 
 #[derive(Clone)]
-pub struct Bucket {
+pub struct Objects {
     location: Location,
-    store: AmazonS3,
+    store: Store,
+    client: Client,
     traffic: Arc<Traffic>,
     /// `s3://bucket/`
     url: String,
     /// Keys are relative to this. Empty, or ends in a slash.
     root: String,
-    /// The shard's name, if the corpus is one shard and not all of `root`.
-    only: Option<String>,
+    /// The files, sorted, if the corpus is those and not all of `root`.
+    only: Option<Arc<[String]>>,
 }
 
-impl Bucket {
-    pub fn new(at: &S3Prefix) -> Result<Self, CorpusError> {
-        let location = Location::S3(at.clone());
-        let traffic = Arc::new(Traffic::new());
-        let store = client::connect(&at.bucket, traffic.most_reads).map_err(|cause| {
+impl Objects {
+    pub fn new(url: &ObjectUrl) -> Result<Self, CorpusError> {
+        let (location, store, traffic) =
+            (Location::Objects(url.clone()), url.store, Arc::new(Traffic::new()));
+        let client = client::connect(url, traffic.most_reads).map_err(|cause| {
             CorpusError::unusable(
-                location.to_string(),
+                url.to_string(),
                 format!("cannot be opened: {cause}"),
-                failure::SETTINGS,
+                settings_remedy(store),
             )
         })?;
-        let (root, only) = if FileKind::by_name(at.prefix.as_bytes()) == FileKind::Tar {
-            let (root, name) = at.prefix.split_at(at.prefix.rfind('/').map_or(0, |slash| slash + 1));
-            (root.into(), Some(name.into()))
-        } else {
-            (if at.prefix.is_empty() { String::new() } else { format!("{}/", at.prefix) }, None)
-        };
-        Ok(Self { location, store, traffic, url: format!("s3://{}/", at.bucket), root, only })
+        let (root, only) = url.root_and_files();
+        Ok(Self { location, store, client, traffic, url: url.base(), root, only: only.map(Arc::from) })
     }
 
     fn object(&self, path: &[u8]) -> Result<Path, CorpusError> {
-        let path_text =
-            str::from_utf8(path).ok().filter(|&text| self.only.as_ref().is_none_or(|only| only == text));
-        let object = path_text.and_then(|text| Path::parse(format!("{}{text}", self.root)).ok());
+        let is_named = |text: &&str| {
+            self.only
+                .as_ref()
+                .is_none_or(|only| only.binary_search_by(|name| name.as_str().cmp(text)).is_ok())
+        };
+        let text = str::from_utf8(path).ok().filter(is_named);
+        let object = text.and_then(|text| Path::parse(format!("{}{text}", self.root)).ok());
         object.ok_or_else(|| self.changed(path, Change::Removed))
-    }
-
-    async fn page(&self, page_token: Option<String>) -> Result<PaginatedListResult, CorpusError> {
-        let options = PaginatedListOptions { page_token, ..Default::default() };
-        let prefix = Some(self.root.as_str()).filter(|root| !root.is_empty());
-        let page = again_if_cut_short(|| self.store.list_paginated(prefix, options.clone())).await;
-        page.map_err(|error| Failure::from(error).about(self.location.to_string()))
     }
 
     /// `None` for what is not a file of the corpus.
@@ -81,34 +80,92 @@ impl Bucket {
         if path.is_empty() || filter.excludes(path) {
             return Ok(None);
         }
-        if listed.size > 0 && listed.e_tag.is_some() {
+        if listed.size > 0 && listed.e_tag.is_some() && !self.store.is_web() {
             return Ok(Some(File { path: path.into(), stamp: stamp(&listed) }));
         }
-        // Some stores list no ETags. And the marker "folder/" that consoles create is listed as an empty
+        // Some stores list no ETags, and WebDAV may list others than it serves. And the marker "folder/" that consoles create is listed as an empty
         // object "folder"; only asking for it tells it from a real one.
         Ok(self.head(path).await?.filter(|file| file.stamp.bytes == listed.size || listed.size > 0))
     }
 
     async fn head(&self, path: &[u8]) -> Result<Option<File>, CorpusError> {
-        match self.store.head(&self.object(path)?).await.map_err(Failure::from) {
+        match self.client.objects.head(&self.object(path)?).await.map_err(Failure::from) {
             Ok(meta) => Ok(Some(File { path: path.into(), stamp: stamp(&meta) })),
             Err(Failure { status: Some(404), .. }) => Ok(None),
-            Err(failure) => Err(failure.about(self.name(path))),
+            Err(failure) => Err(failure.about(self.name(path), self.store)),
         }
     }
 
-    async fn list_prefix(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
-        let mut token = None;
+    async fn report(
+        &self,
+        listed: Vec<ObjectMeta>,
+        filter: &Filter,
+        found: Found<'_>,
+    ) -> Result<(), CorpusError> {
+        let files = stream::iter(listed).map(|listed| self.describe(listed, filter));
+        let files: Vec<_> = files.buffer_unordered(LISTING_HEADS).try_collect().await?;
+        for file in files.into_iter().flatten() {
+            found(file);
+        }
+        Ok(())
+    }
+
+    async fn list_pages(
+        &self,
+        pages: &dyn PaginatedListStore,
+        filter: &Filter,
+        found: Found<'_>,
+    ) -> Result<(), CorpusError> {
+        let (prefix, mut options) =
+            (Some(&self.root[..]).filter(|root| !root.is_empty()), PaginatedListOptions::default());
         loop {
-            let page = self.page(token).await?;
-            let files = stream::iter(page.result.objects).map(|listed| self.describe(listed, filter));
-            let files: Vec<_> = files.buffer_unordered(LISTING_HEADS).try_collect().await?;
-            files.into_iter().flatten().for_each(found);
-            token = page.page_token;
-            if token.is_none() {
+            let page = again_if_cut_short(|| pages.list_paginated(prefix, options.clone())).await;
+            let page =
+                page.map_err(|error| Failure::from(error).about(self.location.to_string(), self.store))?;
+            self.report(page.result.objects, filter, found).await?;
+            options.page_token = page.page_token.filter(|token| !token.is_empty());
+            if options.page_token.is_none() {
                 return Ok(());
             }
         }
+    }
+
+    /// Goes one folder at a time, since most WebDAV servers refuse to list a whole tree.
+    async fn list_webdav(&self, filter: &Filter, found: Found<'_>) -> Result<(), CorpusError> {
+        let failed = |error| match Failure::from(error) {
+            Failure { status: Some(200 | 400 | 403 | 405 | 501), .. } => CorpusError::unusable(
+                self.location.to_string(),
+                "cannot be listed, which takes a server with WebDAV",
+                "name the files, as in https://host/data/train-{000..127}.parquet",
+            ),
+            failure => failure.about(self.location.to_string(), self.store),
+        };
+        let mut folders = vec![Path::parse(&self.root).map_err(|error| failed(error.into()))?];
+        while let Some(folder) = folders.pop() {
+            let listing = again_if_cut_short(|| self.client.objects.list_with_delimiter(Some(&folder)))
+                .await
+                .map_err(failed)?;
+            self.report(listing.objects, filter, found).await?;
+            folders.extend(listing.common_prefixes);
+        }
+        Ok(())
+    }
+
+    async fn list_named(
+        &self,
+        names: &[String],
+        filter: &Filter,
+        found: Found<'_>,
+    ) -> Result<(), CorpusError> {
+        let head = async |name: &String| {
+            let missing = || {
+                let remedy = "check the URL, and end it with a slash if it is a folder";
+                CorpusError::unusable(self.name(name.as_bytes()), "does not exist", remedy)
+            };
+            self.head(name.as_bytes()).await?.map(found).ok_or_else(missing)
+        };
+        let wanted = names.iter().filter(|name| !filter.excludes(name.as_bytes()));
+        stream::iter(wanted).map(head).buffered(LISTING_HEADS).try_collect().await
     }
 
     /// A store that turns this request away while it serves others is not down, only busy.
@@ -117,7 +174,7 @@ impl Bucket {
             let served = self.traffic.served();
             match self
                 .traffic
-                .hedged(|| again_if_cut_short(|| self.store.get_opts(object, options.clone())))
+                .hedged(|| again_if_cut_short(|| self.client.objects.get_opts(object, options.clone())))
                 .await
                 .map_err(Failure::from)
             {
@@ -136,12 +193,14 @@ impl Bucket {
             Failure { status: Some(404), .. } => self.changed(&file.path, Change::Removed),
             Failure { status: Some(412), .. } => self.changed(&file.path, Change::Modified),
             Failure { status: Some(416), .. } => self.changed(&file.path, Change::Truncated),
-            failure => failure.about(self.name(&file.path)),
+            failure => failure.about(self.name(&file.path), self.store),
         };
         let etag = str::from_utf8(&file.stamp.version).ok();
         let options = GetOptions {
             if_match: etag
-                .filter(|etag| !etag.is_empty() && !etag.contains(char::is_control))
+                .filter(|etag| {
+                    !etag.is_empty() && !etag.starts_with(BY_TIME) && !etag.contains(char::is_control)
+                })
                 .map(|etag| format!("\"{etag}\"")),
             range: Some((offset..offset + into.len() as u64).into()),
             ..Default::default()
@@ -186,16 +245,16 @@ where
     }
 }
 
-impl DistantSource for Bucket {
+impl DistantSource for Objects {
     fn most_reads(&self) -> usize {
         self.traffic.most_reads
     }
 
     fn read_ahead(&self, parts: Vec<Result<Part, CorpusError>>, done: Box<dyn FnOnce(Reads) + Send>) {
-        let bucket = self.clone();
+        let objects = self.clone();
         client::spawn(async move {
             let mut reads = Reads::with_capacity(parts.len());
-            let mut replies = stream::iter(parts).map(|part| bucket.read_part(part)).buffered(BEGUN_READS);
+            let mut replies = stream::iter(parts).map(|part| objects.read_part(part)).buffered(BEGUN_READS);
             while !reads.last().is_some_and(Result::is_err)
                 && let Some(read) = replies.next().await
             {
@@ -208,18 +267,24 @@ impl DistantSource for Bucket {
 
 /// Some stores quote an ETag in a reply's header but not in a listing.
 fn stamp(meta: &ObjectMeta) -> Stamp {
-    Stamp { bytes: meta.size, version: meta.e_tag.as_deref().unwrap_or_default().trim_matches('"').into() }
+    let version = match meta.e_tag.as_deref().filter(|etag| !etag.starts_with("W/")) {
+        Some(etag) => etag.trim_matches('"').into(),
+        None => format!("{BY_TIME}{}", meta.last_modified.timestamp()),
+    };
+    Stamp { bytes: meta.size, version: version.into() }
 }
 
-impl Source for Bucket {
+impl Source for Objects {
     fn location(&self) -> &Location {
         &self.location
     }
 
     fn list(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
-        let Some(name) = &self.only else { return block_on(self.list_prefix(filter, found)) };
-        let shard = block_on(self.head(name.as_bytes()))?;
-        shard.map(found).ok_or_else(|| CorpusError::NoCorpus { corpus: self.location.to_string() })
+        match (&self.only, &self.client.pages) {
+            (Some(names), _) => block_on(self.list_named(names, filter, found)),
+            (None, Some(pages)) => block_on(self.list_pages(&**pages, filter, found)),
+            (None, None) => block_on(self.list_webdav(filter, found)),
+        }
     }
 
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {

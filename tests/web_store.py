@@ -1,0 +1,97 @@
+"""A small server for a folder: plain HTTP with ranges, and the part of Azure's blob API that reads."""
+
+import contextlib
+import re
+import threading
+from email.utils import formatdate
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, unquote, urlsplit
+from xml.sax.saxutils import escape
+
+BLOBS_A_PAGE = 2
+
+
+@contextlib.contextmanager
+def serving(root, signature=None, has_ranges=True):
+    """Yields the server, which has `url` and `bytes_sent`. With a `signature` it stands in for Azure."""
+    with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
+        server.root, server.signature, server.has_ranges = root, signature, has_ranges
+        server.url, server.bytes_sent, server.lock = (
+            f"http://127.0.0.1:{server.server_port}",
+            0,
+            threading.Lock(),
+        )
+        threading.Thread(target=server.serve_forever, args=[0.05]).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
+
+
+class _Handler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        url = urlsplit(self.path)
+        path = self.server.root / unquote(url.path).lstrip("/")
+        query = {name: value for name, (value,) in parse_qs(url.query).items()}
+        if query.get("sig") != self.server.signature:
+            self._reply(403, f"<Error><Code>AuthenticationFailed</Code>{self.path}</Error>".encode())
+        elif query.get("comp") == "list":
+            self._reply(200, _blob_listing(path, query.get("prefix", ""), query.get("marker", "")))
+        elif path.is_file():
+            self._send_file(path)
+        else:
+            self._reply(404, b"")
+
+    do_HEAD = do_GET
+
+    def do_PROPFIND(self):
+        self._reply(405, b"")
+
+    def _send_file(self, path):
+        modified, etag = _version(path)
+        # As behind a proxy that compresses, plain HTTP gets only a weak ETag, which no If-Match satisfies.
+        headers = {"Last-Modified": modified, "ETag": f'"{etag}"' if self.server.signature else f'W/"{etag}"'}
+        wanted = re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", ""))
+        if self.headers.get("If-Match") not in (None, self.server.signature and headers["ETag"]):
+            self._reply(412, b"")
+        elif wanted and self.server.has_ranges:
+            first, last = map(int, wanted.groups())
+            with path.open("rb") as file:
+                file.seek(first)
+                body = file.read(last + 1 - first)
+            self._reply(206, body, headers | {"Content-Range": f"bytes {first}-{last}/{path.stat().st_size}"})
+        else:
+            self._reply(200, path.read_bytes(), headers)
+
+    def _reply(self, status, body, headers=None):
+        self.send_response(status)
+        for name, value in {"Content-Length": len(body), **(headers or {})}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        if self.command != "HEAD":
+            with self.server.lock:
+                self.server.bytes_sent += len(body)
+            self.wfile.write(body)
+
+    def log_message(self, *_):
+        pass
+
+
+def _version(path):
+    return formatdate(path.stat().st_mtime, usegmt=True), hex(path.stat().st_mtime_ns)
+
+
+def _blob_listing(container, prefix, marker):
+    names = sorted(str(path.relative_to(container)) for path in container.rglob("*") if path.is_file())
+    names = [name for name in names if name.startswith(prefix) and name >= marker]
+    blobs = ""
+    for name in names[:BLOBS_A_PAGE]:
+        modified, etag = _version(container / name)
+        blobs += (
+            f"<Blob><Name>{escape(name)}</Name><Properties><Last-Modified>{modified}</Last-Modified>"
+            f"<Etag>{etag}</Etag><Content-Length>{(container / name).stat().st_size}</Content-Length>"
+            "<Content-Type>application/octet-stream</Content-Type></Properties></Blob>"
+        )
+    next_marker = escape("".join(names[BLOBS_A_PAGE:][:1]))
+    listing = f"<Blobs>{blobs}</Blobs><NextMarker>{next_marker}</NextMarker>"
+    return f"<EnumerationResults>{listing}</EnumerationResults>".encode()
