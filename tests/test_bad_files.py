@@ -3,6 +3,7 @@
 import gzip
 import io
 import json
+import lzma
 import random
 import subprocess
 import tarfile
@@ -86,6 +87,31 @@ def test_no_damage_makes_indexing_crash(folder, name):
 def test_a_bad_line_is_named_by_its_number(folder, line):
     (folder / "a.jsonl").write_bytes(b"{}\n\n" + line + b"\n{}\n")
     assert_refused(["index", folder], folder / "a.jsonl", "line 3")
+
+
+def test_a_file_of_many_samples_is_not_taken_whole_under_another_name(folder):
+    shard, long_line = tar_of({"a.txt": b"1"}), json.dumps({"text": "a" * 2_000_000}).encode()
+    write_stream(TABLE, folder / "stream")
+    for name, contents, word in [
+        ("stream", (folder / "stream").read_bytes(), "--format arrow"),
+        ("part-0000.gz", gzip.compress(LINES), "--format jsonl"),
+        ("part-0000", zstd(long_line + b"\n" + LINES), "--format jsonl"),
+        ("long.json", long_line + b"\r\n" + LINES, "--format jsonl"),
+        ("shard.gz", gzip.compress(shard), "tar shard"),
+        ("shard.txz", lzma.compress(shard), "zstd or gzip"),
+        ("shard.tar.lzma", lzma.compress(shard), "zstd or gzip"),
+        ("shard.00000.mds.zip", b"PK", "zstd or gzip"),
+        ("train.tfrecord", b"", "--format files"),
+    ]:
+        (folder / name).write_bytes(contents)
+        assert_refused(["index", folder], folder / name, word)
+        (folder / name).unlink()
+
+    two_entries = tar_of({"a.txt": b"1", "b.txt": b"2"})
+    one_each = {"a.json": long_line + b"\n", "b.gz": gzip.compress(long_line), "c.rtf": b"{\\rtf}\n{}"}
+    for name, contents in (one_each | {"d.TAR": two_entries, "e.tzst": zstd(two_entries)}).items():
+        (folder / name).write_bytes(contents)
+    assert subprocess.check_output(["reshuffle", "index", folder]).startswith(b"7 samples")
 
 
 def test_a_mixture_of_formats_is_refused(folder):

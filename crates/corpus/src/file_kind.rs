@@ -17,7 +17,10 @@ pub enum FileKind {
     Tokens,
 }
 
-const COMPRESSIONS: [&str; 9] = ["gz", "gzip", "zst", "zstd", "bz2", "xz", "lz4", "br", "snappy"];
+const COMPRESSIONS: [&str; 11] =
+    ["gz", "gzip", "zst", "zstd", "br", "bz2", "lz4", "lzma", "snappy", "xz", "zip"];
+/// Each stands for `.tar` and a compression.
+const COMPRESSED_TARS: [&str; 6] = ["tgz", "tzst", "tbz", "tbz2", "tlz", "txz"];
 
 /// What Hugging Face's tools and Streaming leave beside the data.
 const METADATA_NAMES: [&str; 6] =
@@ -37,16 +40,15 @@ impl FileKind {
     }
 
     pub fn by_name(path: &[u8]) -> Self {
-        if path.ends_with(b".tar") {
-            return Self::Tar;
-        }
         let (inner, compression) = split_compression(path);
         match (&extension(inner).to_ascii_lowercase()[..], compression) {
             (b"parquet" | b"pq", _) => Self::Parquet,
-            (b"arrow" | b"arrows" | b"feather", _) => Self::Arrow,
+            (b"arrow" | b"arrows" | b"feather" | b"ipc", _) => Self::Arrow,
             (b"jsonl" | b"ndjson", _) | (b"json", Some(_)) => Self::Jsonl,
             (b"mds", _) => Self::Mds,
-            (b"tar", Some(_)) | (b"tgz", _) => Self::CompressedTar,
+            (b"tar", None) => Self::Tar,
+            (b"tar", Some(_)) => Self::CompressedTar,
+            (_, Some(ending)) if COMPRESSED_TARS.contains(&ending) => Self::CompressedTar,
             _ => Self::Whole,
         }
     }
@@ -100,7 +102,11 @@ pub fn is_metadata(path: &[u8]) -> bool {
 
 /// The path without an ending such as `.gz`, and that ending without its dot.
 pub fn split_compression(path: &[u8]) -> (&[u8], Option<&'static str>) {
-    match COMPRESSIONS.into_iter().find(|known| known.as_bytes().eq_ignore_ascii_case(extension(path))) {
+    match COMPRESSIONS
+        .into_iter()
+        .chain(COMPRESSED_TARS)
+        .find(|known| known.as_bytes().eq_ignore_ascii_case(extension(path)))
+    {
         Some(ending) => (&path[..path.len() - ending.len() - 1], Some(ending)),
         None => (path, None),
     }

@@ -55,17 +55,10 @@ impl<'a> Input<'a> {
 
     /// Like [`reader`](Self::reader), through gzip or zstd if the file starts as they do.
     pub fn decompressed(self) -> Result<Box<dyn BufRead + 'a>, FormatError> {
-        let mut reader = self.reader();
-        let decoder: Box<dyn Read> = match (reader.fill_buf()?, split_compression(&self.file.path).1) {
-            ([0x1f, 0x8b, 8, ..], _) => Box::new(flate2::bufread::MultiGzDecoder::new(reader)),
-            // Parallel compressors start with a frame that is to be skipped.
-            ([0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..], _) => {
-                let mut decoder = zstd::Decoder::with_buffer(reader)?;
-                decoder.window_log_max(ZSTD_WINDOW_LOG)?;
-                Box::new(decoder)
-            }
-            (_, None) => return Ok(Box::new(reader)),
-            (_, Some(ending @ ("gz" | "gzip" | "zst" | "zstd"))) => {
+        let decoder = match (decompressor(self.reader())?, split_compression(&self.file.path).1) {
+            (Ok(decoder), _) => decoder,
+            (Err(reader), None) => return Ok(Box::new(reader)),
+            (_, Some(ending @ ("gz" | "gzip" | "tgz" | "tzst" | "zst" | "zstd"))) => {
                 return Err(FormatError::damaged(format!("it does not start as a .{ending} file does")));
             }
             (_, Some(ending)) => {
@@ -97,6 +90,20 @@ impl<'a> Input<'a> {
         self.meter.add(0, into.len() as u64);
         Ok(())
     }
+}
+
+/// Gives the reader back if it does not start as gzip or zstd do.
+pub fn decompressor<'a, R: BufRead + 'a>(mut reader: R) -> io::Result<Result<Box<dyn Read + 'a>, R>> {
+    Ok(match reader.fill_buf()? {
+        [0x1f, 0x8b, 8, ..] => Ok(Box::new(flate2::bufread::MultiGzDecoder::new(reader))),
+        // Parallel compressors start with a frame that is to be skipped.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            let mut decoder = zstd::Decoder::with_buffer(reader)?;
+            decoder.window_log_max(ZSTD_WINDOW_LOG)?;
+            Ok(Box::new(decoder))
+        }
+        _ => Err(reader),
+    })
 }
 
 /// Hands the next `bytes` to `take` in pieces.

@@ -1,44 +1,113 @@
-//! A file that is one sample.
+//! A file that is one sample, and the signs that it is not one whatever its name says.
 
-use std::io::BufRead;
-
-use serde::de::IgnoredAny;
+use std::io::{BufRead, Read};
 
 use super::{
     error::FormatError,
-    input::{Input, read_pieces},
+    input::{Input, decompressor, read_pieces},
     sink::Sink,
 };
-use crate::{Format, key::SampleName};
+use crate::{
+    Format,
+    file_kind::{extension, split_compression},
+    key::SampleName,
+};
+
+const OR_ELSE: &str = "leave it out with --exclude, or give --format files to make each file one sample";
+/// Enough for a tar header.
+const START_BYTES: u64 = 512;
+/// How far a compressed file is searched for the end of its first line.
+const MAX_FIRST_LINE_BYTES: u64 = 16 << 20;
 
 pub fn divide(input: Input, format: Format, sink: &mut dyn Sink) -> Result<(), FormatError> {
-    let mut reader = input.reader();
+    let (mut reader, mut lines) = (input.reader(), JsonLines::No);
     if format != Format::Files {
-        refuse_rows(reader.fill_buf()?)?;
+        refuse_collection(&input.file.path, reader.fill_buf()?)?;
+        lines = JsonLines::at(reader.fill_buf()?);
     }
-    read_pieces(&mut reader, input.size(), |piece| sink.write(piece))?;
+    read_pieces(&mut reader, input.size(), |piece| {
+        lines.scan(piece)?;
+        sink.write(piece)
+    })?;
     sink.end_sample(SampleName::WholeFile, 0)
 }
 
-/// Refuses a file of rows whose name does not show it. Hive and Athena give Parquet files no extension, and
-/// Spark calls JSON lines `.json`.
-fn refuse_rows(start: &[u8]) -> Result<(), FormatError> {
-    let (kind, format) = match start {
-        [b'P', b'A', b'R', b'1', 0x15, ..] => ("Parquet", Format::Parquet),
-        [b'A', b'R', b'R', b'O', b'W', b'1', 0, 0, ..] => ("Arrow", Format::Arrow),
-        _ if is_json_lines(start) => ("JSONL", Format::Jsonl),
-        _ => return Ok(()),
-    };
-    Err(FormatError::refused(
-        format!("looks like {kind}, whose rows are samples under --format {format}"),
-        "give that, leave it out with --exclude, or give --format files to make each file one sample",
-    ))
+/// Goes by the file's first bytes, since Hive and Athena, for example, give their files no extension.
+fn refuse_collection(path: &[u8], start: &[u8]) -> Result<(), FormatError> {
+    if matches!(extension(split_compression(path).0), b"avro" | b"orc" | b"tfrecord" | b"tfrecords") {
+        return Err(FormatError::refused(
+            "holds many samples, in a format that reshuffle does not read",
+            OR_ELSE,
+        ));
+    }
+    match start {
+        [b'P', b'A', b'R', b'1', 0x15, ..] => Err(looks_like("Parquet", Format::Parquet)),
+        _ if start.starts_with(b"ARROW1\0\0") || is_arrow_stream(start) => {
+            Err(looks_like("Arrow", Format::Arrow))
+        }
+        _ => decompressor(start).ok().and_then(Result::ok).map_or(Ok(()), refuse_compressed_collection),
+    }
 }
 
-/// Whether a line with a whole JSON object is followed by another object, which no JSON document allows.
-fn is_json_lines(start: &[u8]) -> bool {
-    let mut lines = start.split(|&byte| byte == b'\n');
-    start.starts_with(b"{")
-        && lines.next().is_some_and(|line| serde_json::from_slice::<IgnoredAny>(line).is_ok())
-        && lines.next().is_some_and(|line| line.starts_with(b"{"))
+/// `unpacked` has only the start of the file to go on, so it may fail anywhere.
+fn refuse_compressed_collection(mut unpacked: impl Read) -> Result<(), FormatError> {
+    let mut start = Vec::new();
+    _ = (&mut unpacked).take(START_BYTES).read_to_end(&mut start);
+    if start.get(257..262) == Some(b"ustar") {
+        return Err(FormatError::refused(
+            "looks like a compressed tar shard, but is not named .tar.gz or .tar.zst",
+            OR_ELSE,
+        ));
+    }
+    let mut lines = JsonLines::at(&start);
+    if lines != JsonLines::No {
+        _ = unpacked.take(MAX_FIRST_LINE_BYTES).read_to_end(&mut start);
+    }
+    lines.scan(&start)
+}
+
+fn is_arrow_stream(start: &[u8]) -> bool {
+    let header = start.strip_prefix(&[0xff; 4]).and_then(|rest| rest.get(4..));
+    let message = header.and_then(|header| arrow_ipc::root_as_message(header).ok());
+    message.is_some_and(|message| message.header_as_schema().is_some())
+}
+
+fn looks_like(kind: &str, format: Format) -> FormatError {
+    FormatError::refused(
+        format!("looks like {kind}, whose rows are samples only under --format {format}"),
+        OR_ELSE,
+    )
+}
+
+/// Looks for a first line that ends an object and a second that begins one, which no JSON document allows.
+/// Spark and `datasets` write such files under the name `.json`.
+#[derive(Clone, Copy, PartialEq)]
+enum JsonLines {
+    InFirstLine { ends_in_brace: bool },
+    AfterFirstLine,
+    No,
+}
+
+impl JsonLines {
+    fn at(start: &[u8]) -> Self {
+        let members =
+            start.strip_prefix(b"\xef\xbb\xbf").unwrap_or(start).trim_ascii_start().strip_prefix(b"{");
+        let is_object = members.is_some_and(|members| members.trim_ascii_start().starts_with(b"\""));
+        if is_object { Self::InFirstLine { ends_in_brace: false } } else { Self::No }
+    }
+
+    fn scan(&mut self, piece: &[u8]) -> Result<(), FormatError> {
+        for &byte in piece {
+            *self = match (*self, byte) {
+                (Self::No, _) => break,
+                (Self::InFirstLine { ends_in_brace: true }, b'\n') => Self::AfterFirstLine,
+                (Self::InFirstLine { .. }, b'\n') => Self::No,
+                (state, _) if byte.is_ascii_whitespace() => state,
+                (Self::InFirstLine { .. }, _) => Self::InFirstLine { ends_in_brace: byte == b'}' },
+                (Self::AfterFirstLine, b'{') => return Err(looks_like("JSONL", Format::Jsonl)),
+                (Self::AfterFirstLine, _) => Self::No,
+            };
+        }
+        Ok(())
+    }
 }
