@@ -7,7 +7,7 @@ use reshuffle_wire::{
     block::Header,
     control::{Directive, FromMaster, Goal, Order, Roster},
     election::{Poll, ProposedRelease},
-    frame::Cut,
+    frame::Sharding,
     key, message,
     relay::{Address, AddressBook, Envelope, Purpose, Receivers, frames_head},
 };
@@ -153,16 +153,16 @@ impl<'a> Scales<'a> {
         let payload = self.header.payload_bytes();
         envelope.payload_bytes = payload as u32;
         let envelope_bytes = envelope.link_bytes() + self.message_head_bytes;
-        let cut = Cut::of(self.written.len() + key_bytes as usize + payload);
-        let sent = (envelope_bytes + cut.framed_bytes()) as f64 + key_bytes.fract();
+        let sharding = Sharding::of(self.written.len() + key_bytes as usize + payload);
+        let sent = (envelope_bytes + sharding.framed_bytes()) as f64 + key_bytes.fract();
         let loss = self.job.loss;
         let mut repair = 0.0;
         if loss > 0.0 {
-            let frames = self.repair_frames.entry((cut.originals, receivers));
-            let frames = *frames.or_insert_with(|| repair_frames(cut, receivers, loss));
+            let frames = self.repair_frames.entry((sharding.originals, receivers));
+            let frames = *frames.or_insert_with(|| repair_frames(sharding, receivers, loss));
             // A receiver that loses every frame never hears of the block, and later asks for its samples.
-            let unheard = loss.powi(cut.originals.into());
-            repair = frames * (envelope_bytes + cut.header_bytes() + cut.shard_bytes) as f64
+            let unheard = loss.powi(sharding.originals.into());
+            repair = frames * (envelope_bytes + sharding.header_bytes() + sharding.shard_bytes) as f64
                 + receivers as f64 * unheard / (1.0 - unheard) * sent;
         }
         Traffic { link: sent + repair, payload: payload as f64, repair }
@@ -171,15 +171,15 @@ impl<'a> Scales<'a> {
 
 /// The frames that a block can expect to need beyond its own. Any parity frame stands in for any lost
 /// one, so parity pays for the unluckiest receiver alone. Once it runs out, each is served by itself.
-fn repair_frames(cut: Cut, receivers: usize, loss: f64) -> f64 {
-    if cut.originals == 1 {
+fn repair_frames(sharding: Sharding, receivers: usize, loss: f64) -> f64 {
+    if sharding.originals == 1 {
         return 0.0;
     }
     // The frames that one receiver loses before it has enough follow a negative binomial law.
-    let (needed, receivers) = (f64::from(cut.originals), receivers as f64);
+    let (needed, receivers) = (f64::from(sharding.originals), receivers as f64);
     let (mut exactly, mut at_most) = ((1.0 - loss).powf(needed), 0.0);
     let (mut parity, mut left_to_each) = (0.0, needed * loss / (1.0 - loss));
-    for lost in (0..cut.parities()).map(f64::from) {
+    for lost in (0..sharding.parities()).map(f64::from) {
         at_most += exactly;
         parity += 1.0 - f64::powf(at_most, receivers);
         left_to_each -= 1.0 - at_most;
@@ -197,15 +197,16 @@ mod tests {
     #[test]
     fn expected_repair_matches_drawn_losses() {
         for (block_bytes, receivers, percent) in [(250_000, 6, 1), (2_000_000, 6, 1), (125_000, 1, 5)] {
-            let (cut, key, mut draws) = (Cut::of(block_bytes), Key::new(0, "loss"), 0..);
+            let (sharding, key, mut draws) = (Sharding::of(block_bytes), Key::new(0, "loss"), 0..);
             let mut lost_before_enough = || {
                 let heard = draws.by_ref().map(|draw| key.draw_below(draw, 100) >= percent);
-                let last = heard.enumerate().filter(|(_, heard)| *heard).nth(usize::from(cut.originals) - 1);
-                last.unwrap().0 + 1 - usize::from(cut.originals)
+                let last =
+                    heard.enumerate().filter(|(_, heard)| *heard).nth(usize::from(sharding.originals) - 1);
+                last.unwrap().0 + 1 - usize::from(sharding.originals)
             };
             let drawn: usize =
                 (0..20_000).map(|_| (0..receivers).map(|_| lost_before_enough()).max().unwrap()).sum();
-            let expected = repair_frames(cut, receivers, f64::from(percent) / 100.0);
+            let expected = repair_frames(sharding, receivers, f64::from(percent) / 100.0);
             assert!((drawn as f64 / 20_000.0 / expected - 1.0).abs() < 0.02, "{drawn} against {expected}");
         }
     }

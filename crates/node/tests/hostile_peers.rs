@@ -202,7 +202,7 @@ fn a_sender_believes_its_own_manifest_and_refuses_tables_that_it_could_not_hold(
 
     let mut sender = Victim::sender(spec.sizes.clone(), spec);
     let goal = Goal { id: 1, epoch: 1, stream: Stream::Step };
-    sender.order(Order::Pursue { goal, members: Membership::numbered(60_000).unwrap(), serial: 1 });
+    sender.order(Order::StartGoal { goal, members: Membership::numbered(60_000).unwrap(), serial: 1 });
     assert!(sender.last_line.is_some_and(|line| line.contains("MB of memory")));
 }
 
@@ -227,9 +227,12 @@ fn a_sender_keeps_only_so_many_exceptions() {
     let spec = job(SchemeKind::Ring, 2.0, 10_000);
     let mut sender = Victim::sender(spec.sizes.clone(), spec);
     let goal = Goal { id: 1, epoch: 1, stream: Stream::Step };
-    sender.order(Order::Pursue { goal, members: Membership::numbered(100).unwrap(), serial: 1 });
+    sender.order(Order::StartGoal { goal, members: Membership::numbered(100).unwrap(), serial: 1 });
     for worker in 0..100 {
-        sender.order(Order::Map { worker, needs: Needs { lacks: vec![0; 1 << 20], ..Needs::NO_EXCEPTIONS } });
+        sender.order(Order::WorkerNeeds {
+            worker,
+            needs: Needs { lacks: vec![0; 1 << 20], ..Needs::NO_EXCEPTIONS },
+        });
     }
     assert!(HELD_BYTES.get() > 16 << 20, "the sender took the exceptions in");
     assert_eq!(sender.complaint(), None);

@@ -19,7 +19,7 @@ fn clash() -> Stage {
 fn the_second_is_refused_if_the_first_answers() {
     let mut clash = clash();
     let answer = clash.orders_to(FIRST).find_map(|order| match order {
-        Order::RollCall { number } => Some(ToMaster::Present { number }),
+        Order::Ping { number } => Some(ToMaster::Pong { number }),
         _ => None,
     });
     clash.say(FIRST, &answer.unwrap());

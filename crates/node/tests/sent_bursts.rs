@@ -236,16 +236,16 @@ fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
 
 fn pursue(id: u64, epoch: u64) -> Order {
     let members = Membership::numbered(1).unwrap();
-    Order::Pursue { goal: Goal { id, epoch, stream: Stream::Fill }, members, serial: 4 }
+    Order::StartGoal { goal: Goal { id, epoch, stream: Stream::Fill }, members, serial: 4 }
 }
 
 #[test]
 fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch() {
     let mut rig = Rig::on_a_lossy_link();
     rig.order(pursue(1, 1001));
-    rig.order(Order::Map { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    let sent = rig.order(Order::Send { segments: 0..SEGMENTS / 8 });
-    assert!(matches!(sent[..], [ToRelay::Towards { serial: 4 }, ToRelay::Burst(_), ..]));
+    rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
+    let sent = rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8 });
+    assert!(matches!(sent[..], [ToRelay::CountTowards { serial: 4 }, ToRelay::Burst(_), ..]));
     assert!(rig.order(pursue(2, 1001)).is_empty());
     assert!(matches!(rig.order(pursue(3, 5))[..], [ToRelay::Withdraw]));
 }
@@ -254,8 +254,8 @@ fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch(
 fn bursts_are_withdrawn_when_the_master_takes_their_segments_back() {
     let mut rig = Rig::on_a_lossy_link();
     rig.order(pursue(1, 1001));
-    rig.order(Order::Map { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    rig.order(Order::Send { segments: 0..SEGMENTS / 8 });
+    rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
+    rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8 });
     assert!(matches!(rig.order(pursue(1, 1001))[..], [ToRelay::Withdraw]));
 }
 
@@ -264,8 +264,8 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
     let mut rig = Rig::on_a_lossy_link();
     rig.tasks.borrow_mut().held_plans = Some(Vec::new());
     rig.order(pursue(1, 1001));
-    rig.order(Order::Map { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    assert_eq!(rig.order(Order::Send { segments: 0..SEGMENTS / 8 }), []);
+    rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
+    assert_eq!(rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8 }), []);
 
     rig.now += Duration::from_millis(300);
     assert!(matches!(rig.reports_after(Order::Alive)[..], [ToMaster::Sender(_)]));
@@ -275,13 +275,16 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
     // The worker wants one sample under the next goal. That is sent, and nothing of the last goal's plan.
     rig.order(pursue(2, 5));
     let needs = Needs { wanted: reshuffle_plan::Wanted::Only(vec![3]), lacks: Vec::new() };
-    rig.order(Order::Map { worker: 0, needs });
-    assert_eq!(rig.order(Order::Send { segments: 0..SEGMENTS }), []);
+    rig.order(Order::WorkerNeeds { worker: 0, needs });
+    assert_eq!(rig.order(Order::SendSegments { segments: 0..SEGMENTS }), []);
     let held = rig.tasks.borrow_mut().held_plans.take().unwrap();
     assert_eq!(held.len(), 1);
     rig.tasks.borrow_mut().finished.extend(held);
     let sent = rig.order(Order::Alive);
-    assert!(matches!(sent[..], [ToRelay::Towards { .. }, ToRelay::Burst(_), ToRelay::Burst(_)]), "{sent:?}");
+    assert!(
+        matches!(sent[..], [ToRelay::CountTowards { .. }, ToRelay::Burst(_), ToRelay::Burst(_)]),
+        "{sent:?}"
+    );
 }
 
 fn window_bytes_of(bursts: &[Bytes]) -> impl Iterator<Item = u64> {

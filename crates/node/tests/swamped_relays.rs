@@ -14,7 +14,7 @@ fn a_swamped_relay_yields_part_of_the_cap_and_a_lone_one_has_it_all() {
     let (slow, fast) = (LinkId(1), LinkId(2));
     let share = |stage: &Stage, relay| {
         let shares = stage.orders_to(relay).filter_map(|order| match order {
-            Order::Charge(charge) => charge.bits_per_second,
+            Order::RelayAssignment(charge) => charge.bits_per_second,
             _ => None,
         });
         shares.last().unwrap()
@@ -25,11 +25,11 @@ fn a_swamped_relay_yields_part_of_the_cap_and_a_lone_one_has_it_all() {
     stage.greet(fast, "r1", Role::Relay { address: "r1".into() });
     assert_eq!([share(&stage, slow), share(&stage, fast)], [CAP / 2; 2]);
 
-    (0..10).for_each(|_| stage.say(slow, &ToMaster::Hindered));
+    (0..10).for_each(|_| stage.say(slow, &ToMaster::CannotUseRate));
     assert!(share(&stage, slow) < CAP / 3);
     assert!((CAP - 1..=CAP).contains(&(share(&stage, slow) + share(&stage, fast))));
 
     // By now the other has been silent for too long.
-    (0..10).for_each(|_| stage.say(slow, &ToMaster::Hindered));
+    (0..10).for_each(|_| stage.say(slow, &ToMaster::CannotUseRate));
     assert_eq!(share(&stage, slow), CAP);
 }

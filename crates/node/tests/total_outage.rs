@@ -23,8 +23,8 @@ fn only_the_sender_speaks(stage: &mut Stage, ticks: usize) {
 /// The sender's latest goal, and whether it has been given segments of that.
 fn senders_work(stage: &Stage) -> (GoalId, bool) {
     stage.orders_to(SENDER).fold((0, false), |work, order| match order {
-        Order::Pursue { goal, .. } => (goal.id, false),
-        Order::Send { .. } => (work.0, true),
+        Order::StartGoal { goal, .. } => (goal.id, false),
+        Order::SendSegments { .. } => (work.0, true),
         _ => work,
     })
 }

@@ -141,7 +141,7 @@ impl Network {
 
     /// Runs `work` on another thread, and meanwhile hangs up on every caller, so that they try another
     /// master at once.
-    pub fn turn_away_during<T: Send>(&mut self, work: impl FnOnce() -> T + Send) -> io::Result<T> {
+    pub fn reject_callers_during<T: Send>(&mut self, work: impl FnOnce() -> T + Send) -> io::Result<T> {
         thread::scope(|scope| {
             let (working, mut events) = (scope.spawn(work), Events::with_capacity(16));
             while !working.is_finished() {

@@ -104,12 +104,12 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
             control::Role::Sender { .. } => ACT_AS_SENDER,
             control::Role::Relay { .. } => ACT_AS_RELAY,
         },
-        ToMaster::Worker(_) | ToMaster::Needs { .. } | ToMaster::Present { .. } | ToMaster::Vote { .. } => {
+        ToMaster::Worker(_) | ToMaster::Needs { .. } | ToMaster::Pong { .. } | ToMaster::Vote { .. } => {
             ACT_AS_WORKER
         }
         ToMaster::AskStanding | ToMaster::Leaving { .. } => CHOOSE_MASTER,
         ToMaster::Sender(_) | ToMaster::Sent { .. } => ACT_AS_SENDER,
-        ToMaster::Tallies(_) | ToMaster::Hindered => ACT_AS_RELAY,
+        ToMaster::Tallies(_) | ToMaster::CannotUseRate => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,
         ToMaster::ChangeMembers { .. } => CHANGE_MEMBERS,
     }
@@ -122,7 +122,7 @@ fn needed_at_relay(message: &ToRelay) -> Permission {
         | ToRelay::Fetched { .. }
         | ToRelay::Withdraw
         | ToRelay::Repaired { .. }
-        | ToRelay::Towards { .. } => ACT_AS_SENDER,
+        | ToRelay::CountTowards { .. } => ACT_AS_SENDER,
         ToRelay::Hello { caller: Caller::Worker { .. }, .. }
         | ToRelay::Consumed { .. }
         | ToRelay::Probe { .. }

@@ -65,11 +65,11 @@ pub enum ToMaster {
     AskStatus,
     /// From an operator. Answered by `Status` once the change is durable, or by `Refused`.
     ChangeMembers { add: Vec<String>, remove: Vec<String> },
-    /// A worker's answer to `RollCall`.
-    Present { number: u64 },
+    /// A worker's answer to `Ping`.
+    Pong { number: u64 },
     /// Said again and again while a relay cannot use its part of the cap: its workers' queues are long, or
     /// no sender reaches it.
-    Hindered,
+    CannotUseRate,
     /// A worker's answer to a `Poll`.
     Vote { round: u64 },
     /// From a node that looks for a better master. Answered by `Standing`.
@@ -134,7 +134,7 @@ pub struct SenderReport {
 
 /// What the master tells a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charge {
+pub struct RelayAssignment {
     /// This relay's part of the cap.
     pub bits_per_second: Option<u64>,
     /// The release that bytes now count towards.
@@ -171,24 +171,24 @@ pub enum Order {
     WaitingFor(String),
 
     /// To a sender: forget all earlier work, and plan for this goal.
-    Pursue {
+    StartGoal {
         goal: Goal,
         members: Membership,
         /// The serial of the release that the goal leads up to.
         serial: u64,
     },
     /// To a sender: one worker's needs for the goal.
-    Map { worker: WorkerIx, needs: Needs },
+    WorkerNeeds { worker: WorkerIx, needs: Needs },
     /// To a sender: send these segments of the goal's stream. Answered by `Sent`.
-    Send { segments: Range<u32> },
+    SendSegments { segments: Range<u32> },
 
     /// To a relay.
-    Charge(Charge),
+    RelayAssignment(RelayAssignment),
 
     /// To an operator.
     Status(Box<Status>),
-    /// To a worker whose name another process claims. Answered by `Present` with the same number.
-    RollCall { number: u64 },
+    /// To a worker whose name another process claims. Answered by `Pong` with the same number.
+    Ping { number: u64 },
     /// To a worker that missed much of the stream: it will not be sent again.
     FetchTheRest { goal: GoalId },
 

@@ -51,13 +51,13 @@ impl BlockId {
 /// How a block of some length is cut up. The first `originals` shards are the block itself, in equal
 /// parts but for a shorter last one; those after are parity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Cut {
+pub struct Sharding {
     pub block_bytes: usize,
     pub originals: u16,
     pub shard_bytes: usize,
 }
 
-impl Cut {
+impl Sharding {
     pub fn of(block_bytes: usize) -> Self {
         let originals = block_bytes.div_ceil(MAX_SHARD_BYTES).max(1);
         let shard_bytes = block_bytes.div_ceil(originals).next_multiple_of(SHARD_UNIT_BYTES);
@@ -88,7 +88,7 @@ impl Cut {
 #[derive(Clone, Copy, Debug)]
 pub struct Frame<'a> {
     pub block: BlockId,
-    pub cut: Cut,
+    pub sharding: Sharding,
     pub shard: u16,
     /// The whole frame, header included.
     pub bytes: &'a [u8],
@@ -96,17 +96,23 @@ pub struct Frame<'a> {
 
 impl<'a> Frame<'a> {
     /// Appends the frame that carries this shard.
-    pub fn write(out: &mut Vec<u8>, block: BlockId, cut: Cut, shard: u16, content: &[u8]) {
-        assert_eq!(content.len(), cut.bytes_of(shard), "a reader takes a shard's length from its number");
+    pub fn write(out: &mut Vec<u8>, block: BlockId, sharding: Sharding, shard: u16, content: &[u8]) {
+        assert_eq!(
+            content.len(),
+            sharding.bytes_of(shard),
+            "a reader takes a shard's length from its number"
+        );
         let start = out.len();
         out.push(version::FRAMES.version);
         out.resize(start + CHECKSUM.end, 0);
-        if cut.originals == 1 {
-            out.extend((SINGLE_FRAME + cut.block_bytes as u16).to_le_bytes());
+        if sharding.originals == 1 {
+            out.extend((SINGLE_FRAME + sharding.block_bytes as u16).to_le_bytes());
         } else {
             out.extend(shard.to_le_bytes());
             out.extend(
-                [block.sender, block.number, cut.block_bytes as u32].map(u32::to_le_bytes).as_flattened(),
+                [block.sender, block.number, sharding.block_bytes as u32]
+                    .map(u32::to_le_bytes)
+                    .as_flattened(),
             );
         }
         out.extend_from_slice(content);
@@ -128,15 +134,22 @@ impl<'a> Frame<'a> {
             Some(block_bytes) => (BlockId::default(), block_bytes.into(), 0),
             None => (BlockId { sender: word()?, number: word()? }, word()? as usize, lead),
         };
-        let cut = (1..=MAX_BLOCK_BYTES).contains(&block_bytes).then(|| Cut::of(block_bytes))?;
-        if (cut.originals == 1) != (lead >= SINGLE_FRAME) || shard >= cut.originals + cut.parities() {
+        let sharding = (1..=MAX_BLOCK_BYTES).contains(&block_bytes).then(|| Sharding::of(block_bytes))?;
+        if (sharding.originals == 1) != (lead >= SINGLE_FRAME)
+            || shard >= sharding.originals + sharding.parities()
+        {
             return None;
         }
-        Some(Self { block, cut, shard, bytes: bytes.get(..cut.header_bytes() + cut.bytes_of(shard))? })
+        Some(Self {
+            block,
+            sharding,
+            shard,
+            bytes: bytes.get(..sharding.header_bytes() + sharding.bytes_of(shard))?,
+        })
     }
 
     pub fn content(&self) -> &'a [u8] {
-        &self.bytes[self.cut.header_bytes()..]
+        &self.bytes[self.sharding.header_bytes()..]
     }
 
     /// Whether the checksum holds.
@@ -168,11 +181,11 @@ mod tests {
     #[test]
     fn a_frame_of_either_form_reads_back_and_shows_any_flipped_bit() {
         for (block_bytes, header_bytes) in [(1, 7), (MAX_SHARD_BYTES, 7), (MAX_SHARD_BYTES + 1, 19)] {
-            let (cut, mut bytes) = (Cut::of(block_bytes), Vec::new());
-            let content = vec![9; cut.bytes_of(0)];
-            Frame::write(&mut bytes, BlockId { sender: 1, number: 2 }, cut, 0, &content);
+            let (sharding, mut bytes) = (Sharding::of(block_bytes), Vec::new());
+            let content = vec![9; sharding.bytes_of(0)];
+            Frame::write(&mut bytes, BlockId { sender: 1, number: 2 }, sharding, 0, &content);
             let frame = Frame::read(&bytes).unwrap();
-            assert!(frame.is_intact() && frame.cut == cut && frame.content() == content);
+            assert!(frame.is_intact() && frame.sharding == sharding && frame.content() == content);
             assert_eq!(bytes.len(), header_bytes + content.len());
             for bit in 0..(header_bytes + 1) * 8 {
                 let mut damaged = bytes.clone();

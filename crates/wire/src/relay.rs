@@ -47,7 +47,7 @@ pub enum ToRelay {
     Repaired { asker: Address, block: BlockId },
     /// From a sender: what follows leads up to the release with this serial. The master says so too, but
     /// the next stream can overtake its word.
-    Towards { serial: u64 },
+    CountTowards { serial: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use reshuffle_plan::{JobId, Stream};
 use reshuffle_wire::{
     control::{Directive, FromMaster, Goal, GoalProgress, Order, Role, ToMaster, WorkerReport},
-    frame::{BlockId, Cut, Frame, frames},
+    frame::{BlockId, Frame, Sharding, frames},
     local::{Request, Response},
     message::{self, DecodeError, LENGTH_BYTES, Malformed, Message},
     relay::ToRelay,
@@ -108,7 +108,7 @@ fn another_version_is_recognised_whatever_follows_it() {
 #[test]
 fn a_frame_of_another_version_is_not_taken_for_a_damaged_one() {
     let mut bytes = Vec::new();
-    Frame::write(&mut bytes, BlockId::default(), Cut::of(3), 0, b"abc");
+    Frame::write(&mut bytes, BlockId::default(), Sharding::of(3), 0, b"abc");
     bytes[0] += 1;
     let outcomes: Vec<_> = frames(&bytes).collect();
     assert!(matches!(outcomes[..], [Err(DecodeError::OtherVersion(other))] if other.ours == version::FRAMES));

@@ -12,7 +12,7 @@ use reshuffle_shell::{
     Network,
     ledger::{
         FileLedger,
-        etcd::{Candidate, Etcd, Victory, WhileLeading},
+        etcd::{Candidate, Etcd, Leadership, WhileLeading},
     },
 };
 use reshuffle_wire::access::Role;
@@ -82,7 +82,7 @@ pub fn run(args: Args) -> Result<()> {
         _ => indexing::index(&corpus.location, &manifest_path, &corpus.index_options()),
     };
     let manifest =
-        if etcd_urls.is_empty() { open_manifest() } else { network.turn_away_during(open_manifest)? }?;
+        if etcd_urls.is_empty() { open_manifest() } else { network.reject_callers_during(open_manifest)? }?;
     let members = args.workers.or(args.members).context("give --workers or --members")?;
     let config = MasterConfig {
         incarnation: identity.incarnation,
@@ -126,7 +126,7 @@ fn lead_alone(
 
 fn lead_when_elected(mut network: Network, config: &MasterConfig, mut candidate: Candidate) -> Result<()> {
     loop {
-        let Victory { lease, ledger, found } = network.turn_away_during(|| candidate.win())??;
+        let Leadership { lease, ledger, found } = network.reject_callers_during(|| candidate.win())??;
         let exit = match Master::take_over(config.clone(), found, Box::new(ledger), network.now()) {
             Ok(master) => network.run(&mut WhileLeading { lease: &lease, master })?,
             Err(exit) => exit,
@@ -141,5 +141,5 @@ fn step_down(network: &mut Network, exit: Exit) -> Result<()> {
         Exit::Fatal(line) => return Err(anyhow!(line)),
         Exit::Deposed(cause) => tracing::warn!("stepped down: {cause}"),
     }
-    Ok(network.turn_away_during(|| thread::sleep(STAND_AGAIN_AFTER))?)
+    Ok(network.reject_callers_during(|| thread::sleep(STAND_AGAIN_AFTER))?)
 }

@@ -14,7 +14,7 @@ use std::{
 use reshuffle_wire::{
     access::Role,
     control::{self, FromMaster, Order, ToMaster},
-    frame::{BlockId, Cut, Frame},
+    frame::{BlockId, Frame, Sharding},
     message,
     relay::{Envelope, FromRelay, Purpose, Receivers, ToRelay, Wanted, burst_head, frames_head},
     status::Status,
@@ -234,9 +234,9 @@ impl Drop for Process {
 
 /// A whole burst for all workers, of one frame that holds `payload`.
 pub fn burst(payload: &[u8]) -> Vec<u8> {
-    let cut = Cut::of(payload.len());
-    let mut frames = frames_head(cut.framed_bytes());
-    Frame::write(&mut frames, BlockId { sender: 1, number: 0 }, cut, 0, payload);
+    let sharding = Sharding::of(payload.len());
+    let mut frames = frames_head(sharding.framed_bytes());
+    Frame::write(&mut frames, BlockId { sender: 1, number: 0 }, sharding, 0, payload);
     let frames = frames.into();
     let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Repair, payload_bytes: 0 };
     [&burst_head(envelope, &frames)[..], &frames].concat()

@@ -50,7 +50,7 @@ impl Master {
         self.take_work_back(|link| !able.is_empty() && !able.contains(link));
         let Some(delivery) = &mut self.delivery else { return };
         for (link, segments) in delivery.segments.hand_out(&able, horizon) {
-            self.order(link, Order::Send { segments }, out);
+            self.order(link, Order::SendSegments { segments }, out);
         }
     }
 

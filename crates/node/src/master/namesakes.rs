@@ -23,7 +23,7 @@ impl Master {
         let slot = self.workers.get(&applicant.name);
         let holder = slot.filter(|slot| slot.incarnation != Some(applicant.incarnation));
         if let Some(holder) = holder.and_then(|holder| holder.link) {
-            self.order(holder, Order::RollCall { number: link.0 }, out);
+            self.order(holder, Order::Ping { number: link.0 }, out);
             self.spare_from_eviction(&applicant.name);
             self.peers.insert(link, Peer::Challenger(Box::new(applicant)));
         } else {
@@ -46,7 +46,7 @@ impl Master {
         let rivals =
             self.peers.iter().filter(|(_, peer)| matches!(peer, Peer::Challenger(it) if it.name == name));
         for number in rivals.map(|(rival, _)| rival.0).collect::<Vec<_>>() {
-            self.order(link, Order::RollCall { number }, out);
+            self.order(link, Order::Ping { number }, out);
         }
         self.peers.insert(link, Peer::Worker(name));
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reshuffle_wire::control::{Charge, Directive, Order, RelayAddress, Release};
+use reshuffle_wire::control::{Directive, Order, RelayAddress, RelayAssignment, Release};
 
 use super::{
     Master,
@@ -71,15 +71,15 @@ impl Master {
                 orders.extend(news_of_relays(told, &self.relays).map(|order| (link, order)));
             }
             let bits_per_second = self.record.link.bits_per_second.map(|cap| self.relay_rates.of(link, cap));
-            let charge = Charge { bits_per_second, serial, epoch, workers, relays };
-            if !is_sender && told.charge.replace(charge) != Some(charge) {
-                orders.push((link, Order::Charge(charge)));
+            let assignment = RelayAssignment { bits_per_second, serial, epoch, workers, relays };
+            if !is_sender && told.assignment.replace(assignment) != Some(assignment) {
+                orders.push((link, Order::RelayAssignment(assignment)));
             }
             if let Some(goal) = goal.filter(|goal| is_sender && !told.has_goal(goal.id)) {
                 told.directive = Some((state.roster.version, state.serial(), Some(goal.id)));
-                orders.push((link, Order::Pursue { goal, members: state.roster.members.clone(), serial }));
+                orders.push((link, Order::StartGoal { goal, members: state.roster.members.clone(), serial }));
                 let map = self.workers.values().filter_map(|slot| slot.index.zip(slot.needs.clone()));
-                orders.extend(map.map(|(worker, needs)| (link, Order::Map { worker, needs })));
+                orders.extend(map.map(|(worker, needs)| (link, Order::WorkerNeeds { worker, needs })));
             }
         }
         // Relays first, so that none of a jump's bytes counts as abandoned.

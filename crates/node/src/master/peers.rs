@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reshuffle_plan::{Needs, WorkerIx};
 use reshuffle_wire::{
-    control::{Charge, GoalId, GoalProgress, RelayAddress, SenderReport, WorkerReport},
+    control::{GoalId, GoalProgress, RelayAddress, RelayAssignment, SenderReport, WorkerReport},
     election::Standing,
     frame::Incarnation,
     status::Presence,
@@ -96,7 +96,7 @@ pub struct Told {
     pub directive: Option<(u64, u64, Option<GoalId>)>,
     pub stream_over: Option<GoalId>,
     pub fetch_the_rest: Option<GoalId>,
-    pub charge: Option<Charge>,
+    pub assignment: Option<RelayAssignment>,
     pub waiting_for: String,
     /// Alternates, so that a quiet link carries a word every other time that the master speaks.
     pub is_heartbeat_due: bool,

@@ -46,7 +46,7 @@ impl Master {
             }
             ToMaster::Vote { round } => slot.votes.answer(round),
             ToMaster::Leaving { term } => self.observe_term(now, term),
-            ToMaster::Present { number } => self.refuse_challenger(now, LinkId(number), name, out),
+            ToMaster::Pong { number } => self.refuse_challenger(now, LinkId(number), name, out),
             ToMaster::Needs { goal, needs }
                 if self.delivery.as_ref().is_some_and(|delivery| delivery.goal.id == goal) =>
             {
@@ -54,7 +54,7 @@ impl Master {
                     slot.needs = Some(needs.clone());
                     let senders = self.nodes.iter().filter(|(_, node)| node.told.has_goal(goal));
                     for link in senders.map(|(&link, _)| link).collect::<Vec<_>>() {
-                        self.order(link, Order::Map { worker, needs: needs.clone() }, out);
+                        self.order(link, Order::WorkerNeeds { worker, needs: needs.clone() }, out);
                     }
                 }
             }
@@ -89,7 +89,7 @@ impl Master {
                 }
             }
             (ToMaster::Leaving { term }, _) => self.observe_term(now, term),
-            (ToMaster::Hindered, NodeKind::Relay { .. }) => self.relay_rates.hindered(link),
+            (ToMaster::CannotUseRate, NodeKind::Relay { .. }) => self.relay_rates.hindered(link),
             _ => {}
         }
     }

@@ -175,7 +175,7 @@ impl MasterLink {
             Order::Alive => {}
             Order::Refused(line) => out.fail(line),
             Order::WrongJob(line) => self.pass_over(now, line, out),
-            Order::RollCall { number } => self.send(&ToMaster::Present { number }, out),
+            Order::Ping { number } => self.send(&ToMaster::Pong { number }, out),
             Order::Standing(Standing { job, .. }) if self.is_other_job(job) => {
                 self.pass_over(now, OTHER_JOB.into(), out)
             }

@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use bytes::Bytes;
 use reshuffle_plan::JobId;
 use reshuffle_wire::{
-    control::{Charge, Order, Role, ToMaster},
+    control::{Order, RelayAssignment, Role, ToMaster},
     frame::BlockId,
     message::{self, DecodeError, Malformed},
     relay::{Address, Caller, FromRelay, Purpose, ToRelay},
@@ -98,7 +98,7 @@ impl Relay {
                 self.job = Some(spec.id());
                 self.workers.set_loss(link.loss);
             }
-            Order::Charge(Charge { bits_per_second, serial, epoch, workers, relays }) => {
+            Order::RelayAssignment(RelayAssignment { bits_per_second, serial, epoch, workers, relays }) => {
                 // Announce the first window at once, and later ones with the next acknowledgement. A sender that
                 // is told something all the time never pings, and if it is idle it would be taken for dead.
                 if self.link.cap() == Cap::Unknown {
@@ -156,7 +156,7 @@ impl Relay {
                 tracing::debug!(?link, bytes, "a sender has withdrawn its stream");
                 sender.count_forwarded(bytes);
             }
-            ToRelay::Towards { serial } => self.counters.follow_sender(serial),
+            ToRelay::CountTowards { serial } => self.counters.follow_sender(serial),
             ToRelay::Burst(envelope) => {
                 if envelope.purpose != Purpose::Repair {
                     sender.count_received(frames.len() as u64)?;
@@ -290,7 +290,7 @@ impl Relay {
         let is_hindered =
             self.senders.is_empty() || (!is_idle && self.workers.is_congested(now, self.job_relays));
         if is_hindered && now >= self.report_hindered_at {
-            self.master.send(&ToMaster::Hindered, out);
+            self.master.send(&ToMaster::CannotUseRate, out);
             self.report_hindered_at = now + REPORT_HINDERED_EVERY;
         }
         is_hindered.then_some(self.report_hindered_at)

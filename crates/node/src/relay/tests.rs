@@ -8,7 +8,8 @@ use reshuffle_wire::{
 use super::*;
 use crate::{Action, relay_links::RelayLinks};
 
-const CHARGE: Charge = Charge { bits_per_second: None, serial: 1, epoch: None, workers: 240, relays: 1 };
+const ASSIGNMENT: RelayAssignment =
+    RelayAssignment { bits_per_second: None, serial: 1, epoch: None, workers: 240, relays: 1 };
 
 const AMPLE: Memory = Memory { bytes: u64::MAX };
 
@@ -53,21 +54,22 @@ fn withdrawn_bursts_free_the_window_and_only_they_do_not_cross() {
 #[test]
 fn a_stream_that_overtakes_the_word_of_a_release_counts_towards_the_next() {
     let (mut relay, now, out) = (relay_with_a_sender_and_a_worker(), Time::ZERO, &mut Outbox::default());
-    let charge = |serial| Order::Charge(Charge { serial, epoch: Some(serial), ..CHARGE });
+    let assignment =
+        |serial| Order::RelayAssignment(RelayAssignment { serial, epoch: Some(serial), ..ASSIGNMENT });
     let burst_towards = |relay: &mut Relay, serial, out: &mut Outbox| {
         let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Stream, payload_bytes: 1 };
-        relay.receive_from_sender(now, SENDER, ToRelay::Towards { serial }, Bytes::new(), out).unwrap();
+        relay.receive_from_sender(now, SENDER, ToRelay::CountTowards { serial }, Bytes::new(), out).unwrap();
         relay.receive_from_sender(now, SENDER, ToRelay::Burst(envelope), frames_head(0).into(), out).unwrap();
         relay.forward(now, out);
     };
-    relay.obey(charge(5));
+    relay.obey(assignment(5));
     // Neither an old word nor a wild one moves the count.
     [5, 4, 900].into_iter().for_each(|serial| burst_towards(&mut relay, serial, out));
     burst_towards(&mut relay, 6, out);
     // This was sent before the release, as the relay's share moved.
-    relay.obey(charge(5));
+    relay.obey(assignment(5));
     burst_towards(&mut relay, 6, out);
-    relay.obey(charge(6));
+    relay.obey(assignment(6));
     let counted = relay.counters.report().map(|(serial, it)| (serial, it.payload_bytes, it.abandoned_bytes));
     assert_eq!(counted, [(6, 2, 0), (5, 3, 0)]);
 }
@@ -91,7 +93,7 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
 /// of 64 bursts of 256 KiB for all of them it takes in one instant, and whether it then tells the master.
 fn bursts_taken(relays: u32, memory: Memory) -> (u64, bool) {
     let (mut relay, now, sender, out) = (relay_within(memory), Time::ZERO, LinkId(0), &mut Outbox::default());
-    relay.obey(Order::Charge(Charge { relays, ..CHARGE }));
+    relay.obey(Order::RelayAssignment(RelayAssignment { relays, ..ASSIGNMENT }));
     (1..=240).for_each(|worker| relay.workers.add(now, LinkId(worker), format!("w{worker}")));
     relay.senders.add(now, sender, 2);
     let mut message = frames_head((256 << 10) - frames_head(0).len());
@@ -105,7 +107,7 @@ fn bursts_taken(relays: u32, memory: Memory) -> (u64, bool) {
 }
 
 fn reports_hindered(out: &mut Outbox) -> bool {
-    let hindered = message::encode(&ToMaster::Hindered);
+    let hindered = message::encode(&ToMaster::CannotUseRate);
     out.actions.drain(..).any(|it| matches!(it, Action::Send { head, .. } if head == hindered))
 }
 
@@ -225,7 +227,10 @@ fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
                 relay.receive(now, SENDER, head.slice(LENGTH_BYTES..), out);
             }
         }
-        relay.obey(Order::Charge(Charge { bits_per_second: Some(80_000_000 + step), ..CHARGE }));
+        relay.obey(Order::RelayAssignment(RelayAssignment {
+            bits_per_second: Some(80_000_000 + step),
+            ..ASSIGNMENT
+        }));
         relay.poll(now, out);
         if out.actions.drain(..).any(|action| matches!(action, Action::Send { link: SENDER, .. })) {
             links.heard(now, SENDER).unwrap();

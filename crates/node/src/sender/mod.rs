@@ -108,15 +108,15 @@ impl Sender {
                 self.repairs.configure(&link);
                 self.stream.abandon();
             }
-            Order::Pursue { goal, members, serial } => {
+            Order::StartGoal { goal, members, serial } => {
                 let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
                 if let Err(line) = self.memory.admit(spec.sender_memory_bytes(members.count(), goal.stream)) {
                     return out.fail(format!("this sender {line}"));
                 }
                 self.stream.begin_goal(goal, serial, spec, members, &mut *self.transport, out);
             }
-            Order::Map { worker, needs } => self.stream.set_needs(worker, needs),
-            Order::Send { segments } => self.stream.assign(segments),
+            Order::WorkerNeeds { worker, needs } => self.stream.set_needs(worker, needs),
+            Order::SendSegments { segments } => self.stream.assign(segments),
             other => self.transport.obey(other, out),
         }
     }

@@ -149,7 +149,7 @@ impl Transport for RelayTransport {
         let link = roomiest.expect("the sender has checked for room");
         if link.state.serial != serial {
             link.state.serial = serial;
-            out.send(link.id, &ToRelay::Towards { serial });
+            out.send(link.id, &ToRelay::CountTowards { serial });
         }
         link.state.count_sent(now, &burst);
         send_burst(link.id, &burst, Purpose::Stream, out);

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use reshuffle_wire::{
     control::LinkSettings,
     relay::Receivers,
-    repair::{Audience, RepairMode, RepairRequest},
+    repair::{RepairMode, RepairRecipients, RepairRequest},
 };
 use rustc_hash::FxHashMap;
 
@@ -74,7 +74,7 @@ impl RepairCache {
         {
             self.frame_bytes -= bytes;
             if let Some(encoded) = self.blocks.get_mut(&oldest) {
-                encoded.block.shed();
+                encoded.block.drop_frames();
             }
         }
     }
@@ -96,10 +96,10 @@ impl RepairCache {
         if block.lacks_frames_for(&request, self.mode) && self.waiting.len() < MAX_WAITING_REQUESTS {
             return self.wait_for_frames(asker, request);
         }
-        if let Some((audience, frames)) = block.repair(&request, self.mode) {
-            let to = match audience {
-                Audience::Asker => Receivers::These([asker.address][..].into()),
-                Audience::AllReceivers => item.to.clone(),
+        if let Some((recipients, frames)) = block.repair(&request, self.mode) {
+            let to = match recipients {
+                RepairRecipients::Asker => Receivers::These([asker.address][..].into()),
+                RepairRecipients::AllReceivers => item.to.clone(),
             };
             transport.send_repair(asker, Burst { to, frames, payload_bytes: 0 }, out);
         }
@@ -144,7 +144,7 @@ impl RepairCache {
             }
             return;
         };
-        kept.block.refill(fresh.block);
+        kept.block.restore_frames(fresh.block);
         let bytes = kept.block.message().len();
         self.count_frames(number, bytes);
         for (asker, request) in waiting {

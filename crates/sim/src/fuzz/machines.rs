@@ -112,7 +112,7 @@ pub fn resealed(body: &[u8]) -> Vec<u8> {
     let Ok((FromRelay::Frames, tail)) = message::decode_head(body) else { return body.to_vec() };
     let mut sealed = body_of(&FromRelay::Frames);
     for frame in frames(tail).flatten() {
-        Frame::write(&mut sealed, frame.block, frame.cut, frame.shard, frame.content());
+        Frame::write(&mut sealed, frame.block, frame.sharding, frame.shard, frame.content());
     }
     sealed.extend_from_slice(body.get(sealed.len()..).unwrap_or_default());
     sealed

@@ -72,6 +72,6 @@ fn binds(order: &Order) -> bool {
             | Order::WrongJob(_)
             | Order::Status(_)
             | Order::Standing(_)
-            | Order::RollCall { .. }
+            | Order::Ping { .. }
     )
 }

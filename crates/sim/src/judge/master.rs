@@ -67,11 +67,11 @@ impl MasterWatch {
                 let members = release.members.clone().or(roster).ok_or("a poll came before any roster")?;
                 return self.proposes(from.host, Release { serial: *serial, epoch: release.epoch, members });
             }
-            Order::Pursue { goal, members, .. } => {
+            Order::StartGoal { goal, members, .. } => {
                 let conversation = self.conversations.entry(from).or_default();
                 (conversation.goal, conversation.members) = (Some(*goal), Some(members.clone()));
             }
-            Order::Map { worker, needs } => {
+            Order::WorkerNeeds { worker, needs } => {
                 let Some(Conversation { goal: Some(goal), members: Some(members), .. }) =
                     self.conversations.get(&from)
                 else {

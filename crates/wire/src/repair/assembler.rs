@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::{RepairRequest, parity::Basis};
-use crate::frame::{BlockId, Cut, Frame};
+use crate::frame::{BlockId, Frame, Sharding};
 
 /// Past these limits the oldest unfinished block is given up; its samples are fetched later.
 const MAX_PARTIAL_BYTES: usize = 64 << 20;
@@ -32,7 +32,7 @@ pub struct Assembler {
 
 /// A block that still lacks shards.
 struct Partial {
-    cut: Cut,
+    sharding: Sharding,
     /// Padded to whole shards.
     bytes: Vec<u8>,
     /// Which original shards have come.
@@ -52,23 +52,23 @@ struct Partial {
 impl Assembler {
     /// Takes in a frame, and returns the block if that completes it. A damaged frame counts as lost.
     pub fn accept(&mut self, now: Duration, frame: Frame<'_>) -> Option<Vec<u8>> {
-        let cut = frame.cut;
+        let sharding = frame.sharding;
         if !frame.is_intact() {
             return None;
         }
-        if cut.originals == 1 {
+        if sharding.originals == 1 {
             let mut block = std::mem::take(&mut self.recycled);
             block.clear();
             block.extend_from_slice(frame.content());
             return Some(block);
         }
         if !self.partial.contains_key(&frame.block) {
-            if frame.shard >= cut.originals || self.closed.contains(&frame.block) {
+            if frame.shard >= sharding.originals || self.closed.contains(&frame.block) {
                 return None;
             }
-            self.open(now, frame.block, cut);
+            self.open(now, frame.block, sharding);
         }
-        let partial = self.partial.get_mut(&frame.block).filter(|partial| partial.cut == cut)?;
+        let partial = self.partial.get_mut(&frame.block).filter(|partial| partial.sharding == sharding)?;
         partial.add(frame);
         if partial.shards_needed > 0 { None } else { self.close(frame.block).map(Partial::into_block) }
     }
@@ -111,8 +111,8 @@ impl Assembler {
         self.partial.values().any(|partial| partial.opened_at <= time)
     }
 
-    fn open(&mut self, now: Duration, block: BlockId, cut: Cut) {
-        while self.partial_bytes + cut.block_bytes > MAX_PARTIAL_BYTES
+    fn open(&mut self, now: Duration, block: BlockId, sharding: Sharding) {
+        while self.partial_bytes + sharding.block_bytes > MAX_PARTIAL_BYTES
             || self.partial.len() >= MAX_PARTIAL_BLOCKS
         {
             let Some((&oldest, _)) = self.partial.iter().min_by_key(|(_, partial)| partial.opened_at) else {
@@ -122,15 +122,15 @@ impl Assembler {
             self.close(oldest);
         }
         let mut bytes = std::mem::take(&mut self.recycled);
-        bytes.resize(usize::from(cut.originals) * cut.shard_bytes, 0);
-        bytes[cut.block_bytes..].fill(0);
-        self.partial_bytes += cut.block_bytes;
+        bytes.resize(usize::from(sharding.originals) * sharding.shard_bytes, 0);
+        bytes[sharding.block_bytes..].fill(0);
+        self.partial_bytes += sharding.block_bytes;
         let partial = Partial {
-            cut,
+            sharding,
             bytes,
-            present: vec![false; cut.originals.into()],
+            present: vec![false; sharding.originals.into()],
             parity: BTreeMap::new(),
-            shards_needed: cut.originals,
+            shards_needed: sharding.originals,
             parity_from: 0,
             opened_at: now,
             awaits_answer: false,
@@ -142,7 +142,7 @@ impl Assembler {
 
     fn close(&mut self, block: BlockId) -> Option<Partial> {
         let partial = self.partial.remove(&block)?;
-        self.partial_bytes -= partial.cut.block_bytes;
+        self.partial_bytes -= partial.sharding.block_bytes;
         self.closed.insert(block);
         self.closed_order.push_back(block);
         if self.closed_order.len() > REMEMBERED_BLOCKS {
@@ -155,14 +155,14 @@ impl Assembler {
 impl Partial {
     fn add(&mut self, frame: Frame<'_>) {
         let content = frame.content();
-        let is_new = match frame.shard.checked_sub(self.cut.originals) {
+        let is_new = match frame.shard.checked_sub(self.sharding.originals) {
             Some(index) => {
                 self.parity_from = self.parity_from.max(index + 1);
                 self.parity.insert(index, content.to_vec()).is_none()
             }
             None => {
                 let shard = usize::from(frame.shard);
-                self.bytes[shard * self.cut.shard_bytes..][..content.len()].copy_from_slice(content);
+                self.bytes[shard * self.sharding.shard_bytes..][..content.len()].copy_from_slice(content);
                 !std::mem::replace(&mut self.present[shard], true)
             }
         };
@@ -179,7 +179,7 @@ impl Partial {
         self.parity_asked_to = parity_from.saturating_add(self.shards_needed);
         self.awaits_answer = true;
         self.fruitless_requests += 1;
-        let missing = (0..self.cut.originals).filter(|&shard| !self.present[usize::from(shard)]);
+        let missing = (0..self.sharding.originals).filter(|&shard| !self.present[usize::from(shard)]);
         RepairRequest { block, missing: missing.take(self.shards_needed.into()).collect(), parity_from }
     }
 
@@ -187,18 +187,18 @@ impl Partial {
     fn into_block(mut self) -> Vec<u8> {
         assert_eq!(self.shards_needed, 0, "a block needs as many shards as it has originals");
         if !self.parity.is_empty() {
-            let shards = (0..).zip(self.bytes.chunks_mut(self.cut.shard_bytes));
+            let shards = (0..).zip(self.bytes.chunks_mut(self.sharding.shard_bytes));
             let (heard, lost): (Vec<_>, Vec<_>) =
                 shards.partition(|(shard, _)| self.present[usize::from(*shard)]);
             let heard = heard.into_iter().map(|(shard, content)| (shard, &*content));
             let parity =
-                self.parity.iter().map(|(index, content)| (self.cut.originals + index, &content[..]));
+                self.parity.iter().map(|(index, content)| (self.sharding.originals + index, &content[..]));
             let basis = Basis::new(&heard.chain(parity).collect::<Vec<_>>());
             for (shard, into) in lost {
                 basis.derive(shard, into);
             }
         }
-        self.bytes.truncate(self.cut.block_bytes);
+        self.bytes.truncate(self.sharding.block_bytes);
         self.bytes
     }
 }

@@ -6,14 +6,14 @@ use bytes::Bytes;
 
 use super::{RepairMode, RepairRequest, parity::Basis};
 use crate::{
-    frame::{BlockId, Cut, Frame},
+    frame::{BlockId, Frame, Sharding},
     pool::Pool,
     relay::frames_head,
 };
 
 /// Who should hear a repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Audience {
+pub enum RepairRecipients {
     AllReceivers,
     Asker,
 }
@@ -26,8 +26,8 @@ enum RepairKind {
 /// A block that was sent, kept so that it can be repaired.
 pub struct SentBlock {
     pub id: BlockId,
-    cut: Cut,
-    /// The message that carries all original frames to a worker. Empty while the block is shed.
+    sharding: Sharding,
+    /// The message that carries all original frames to a worker. Empty while they are dropped.
     message: Bytes,
     /// How many parity shards have been sent.
     parity_sent: u16,
@@ -35,15 +35,15 @@ pub struct SentBlock {
 
 impl SentBlock {
     pub fn new(id: BlockId, block: &[u8], pool: &Pool) -> Self {
-        let cut = Cut::of(block.len());
-        let head = frames_head(cut.framed_bytes());
-        let mut message = pool.take(head.len() + cut.framed_bytes());
+        let sharding = Sharding::of(block.len());
+        let head = frames_head(sharding.framed_bytes());
+        let mut message = pool.take(head.len() + sharding.framed_bytes());
         message.clear();
         message.extend(head);
-        for (shard, content) in (0..).zip(block.chunks(cut.shard_bytes)) {
-            Frame::write(&mut message, id, cut, shard, content);
+        for (shard, content) in (0..).zip(block.chunks(sharding.shard_bytes)) {
+            Frame::write(&mut message, id, sharding, shard, content);
         }
-        Self { id, cut, message: pool.share(message), parity_sent: 0 }
+        Self { id, sharding, message: pool.share(message), parity_sent: 0 }
     }
 
     pub fn message(&self) -> &Bytes {
@@ -53,38 +53,41 @@ impl SentBlock {
     /// Whether it has several frames. A block of one is either received or never heard of, so nobody will ask
     /// about it.
     pub fn is_repairable(&self) -> bool {
-        self.cut.originals > 1
+        self.sharding.originals > 1
     }
 
     /// Lets go of the frames, but remembers which parity has been sent.
-    pub fn shed(&mut self) {
+    pub fn drop_frames(&mut self) {
         self.message = Bytes::new();
     }
 
     /// Takes the frames of the same block, made anew.
-    pub fn refill(&mut self, remade: Self) {
-        if (remade.id, remade.cut) == (self.id, self.cut) {
+    pub fn restore_frames(&mut self, remade: Self) {
+        if (remade.id, remade.sharding) == (self.id, self.sharding) {
             self.message = remade.message;
         }
     }
 
-    /// Whether the request calls for frames, and the block must be refilled first.
+    /// Whether the request calls for frames, and they must be restored first.
     pub fn lacks_frames_for(&self, request: &RepairRequest, mode: RepairMode) -> bool {
         self.message.is_empty() && self.repair_kind(request, mode).is_some()
     }
 
     /// A message of frames, or nothing if what was asked for is already on its way.
-    pub fn repair(&mut self, request: &RepairRequest, mode: RepairMode) -> Option<(Audience, Bytes)> {
+    pub fn repair(&mut self, request: &RepairRequest, mode: RepairMode) -> Option<(RepairRecipients, Bytes)> {
         match self.repair_kind(request, mode).filter(|_| !self.message.is_empty())? {
             RepairKind::Resend => {
                 let shards = request.missing.iter().map(|&shard| (shard, self.original(shard)));
-                Some((Audience::Asker, self.frame(shards)))
+                Some((RepairRecipients::Asker, self.frame(shards)))
             }
             RepairKind::ParityUpTo(end) => {
-                let originals = self.cut.originals;
+                let originals = self.sharding.originals;
                 let shards = originals + std::mem::replace(&mut self.parity_sent, end)..originals + end;
                 let parity = self.parity(shards.clone());
-                Some((Audience::AllReceivers, self.frame(shards.zip(parity.chunks(self.cut.shard_bytes)))))
+                Some((
+                    RepairRecipients::AllReceivers,
+                    self.frame(shards.zip(parity.chunks(self.sharding.shard_bytes))),
+                ))
             }
         }
     }
@@ -95,30 +98,31 @@ impl SentBlock {
         RepairRequest { missing, parity_from, .. }: &RepairRequest,
         mode: RepairMode,
     ) -> Option<RepairKind> {
-        let originals = self.cut.originals;
+        let originals = self.sharding.originals;
         if !(1..=originals.into()).contains(&missing.len()) || missing.iter().any(|&shard| shard >= originals)
         {
             return None;
         }
         let end = parity_from.saturating_add(missing.len() as u16);
-        if mode == RepairMode::Resend || end > self.cut.parities() {
+        if mode == RepairMode::Resend || end > self.sharding.parities() {
             return Some(RepairKind::Resend);
         }
         (end > self.parity_sent).then_some(RepairKind::ParityUpTo(end))
     }
 
     fn original(&self, shard: u16) -> &[u8] {
-        let frames = &self.message[self.message.len() - self.cut.framed_bytes()..];
-        let header_bytes = self.cut.header_bytes();
-        let start = usize::from(shard) * (header_bytes + self.cut.shard_bytes) + header_bytes;
-        &frames[start..][..self.cut.bytes_of(shard)]
+        let frames = &self.message[self.message.len() - self.sharding.framed_bytes()..];
+        let header_bytes = self.sharding.header_bytes();
+        let start = usize::from(shard) * (header_bytes + self.sharding.shard_bytes) + header_bytes;
+        &frames[start..][..self.sharding.bytes_of(shard)]
     }
 
     /// Works out these parity shards, and returns them end to end.
     fn parity(&self, shards: Range<u16>) -> Vec<u8> {
-        let originals: Vec<_> = (0..self.cut.originals).map(|shard| (shard, self.original(shard))).collect();
-        let (basis, mut parity) = (Basis::new(&originals), vec![0; shards.len() * self.cut.shard_bytes]);
-        for (shard, into) in shards.zip(parity.chunks_mut(self.cut.shard_bytes)) {
+        let originals: Vec<_> =
+            (0..self.sharding.originals).map(|shard| (shard, self.original(shard))).collect();
+        let (basis, mut parity) = (Basis::new(&originals), vec![0; shards.len() * self.sharding.shard_bytes]);
+        for (shard, into) in shards.zip(parity.chunks_mut(self.sharding.shard_bytes)) {
             basis.derive(shard, into);
         }
         parity
@@ -126,11 +130,11 @@ impl SentBlock {
 
     /// A message with a frame for each of these shards.
     fn frame<'a>(&self, shards: impl Iterator<Item = (u16, &'a [u8])> + Clone) -> Bytes {
-        let bytes = shards.clone().map(|(_, content)| self.cut.header_bytes() + content.len()).sum();
+        let bytes = shards.clone().map(|(_, content)| self.sharding.header_bytes() + content.len()).sum();
         let mut message = frames_head(bytes);
         message.reserve_exact(bytes);
         for (shard, content) in shards {
-            Frame::write(&mut message, self.id, self.cut, shard, content);
+            Frame::write(&mut message, self.id, self.sharding, shard, content);
         }
         message.into()
     }

@@ -42,9 +42,9 @@ fn deliver(block_bytes: usize, loss_percent: u64, mode: RepairMode, seed: u64) -
         for (index, (assembler, _)) in receivers.iter_mut().enumerate() {
             assembler.answered(..);
             let answers = assembler.requests().into_iter().filter_map(|ask| sent.repair(&ask, mode));
-            queue.extend(
-                answers.map(|(audience, message)| ((audience == Audience::Asker).then_some(index), message)),
-            );
+            queue.extend(answers.map(|(recipients, message)| {
+                ((recipients == RepairRecipients::Asker).then_some(index), message)
+            }));
         }
         round += 1;
     }

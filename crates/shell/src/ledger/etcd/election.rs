@@ -39,7 +39,7 @@ enum Failure {
 }
 
 /// What an elected master starts from.
-pub struct Victory {
+pub struct Leadership {
     pub lease: Arc<Lease>,
     pub ledger: EtcdLedger,
     pub found: Option<Record>,
@@ -51,7 +51,7 @@ impl Candidate {
     }
 
     /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another job or version.
-    pub fn win(&mut self) -> Result<Victory, Exit> {
+    pub fn win(&mut self) -> Result<Leadership, Exit> {
         self.newest(None)?;
         let mut logged = String::new();
         loop {
@@ -76,7 +76,7 @@ impl Candidate {
     }
 
     /// Takes the lead if it is vacant. Returns nothing if this master must stand by for now.
-    fn try_to_win(&mut self) -> Result<Option<Victory>, Failure> {
+    fn try_to_win(&mut self) -> Result<Option<Leadership>, Failure> {
         let vacant_since = self.vacant_since.take().unwrap_or_else(Instant::now);
         if self.etcd.leading_lease(ANSWER_WITHIN).map_err(Failure::EtcdUnavailable)?.is_some() {
             return self.mirror_if_due().map(|()| None);
@@ -95,7 +95,11 @@ impl Candidate {
         let stored = self.etcd.read().map_err(Failure::EtcdUnavailable)?;
         let found = self.newest(self.join(&stored)?).map_err(Failure::Fatal)?;
         let (etcd, mirror) = (self.etcd.clone(), self.folder.clone());
-        Ok(Some(Victory { ledger: EtcdLedger { etcd, lease: lease.clone(), stored, mirror }, lease, found }))
+        Ok(Some(Leadership {
+            ledger: EtcdLedger { etcd, lease: lease.clone(), stored, mirror },
+            lease,
+            found,
+        }))
     }
 
     /// Copies the leader's record to this master's folder every few seconds.

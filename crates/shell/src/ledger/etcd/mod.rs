@@ -17,7 +17,7 @@ use reshuffle_node::master::{Ledger, Record};
 use serde_json::{Value, json};
 
 pub use self::{
-    election::{Candidate, Victory},
+    election::{Candidate, Leadership},
     gateway::member_url,
     lease::{Lease, WhileLeading},
 };
