@@ -106,6 +106,13 @@ fn another_version_is_recognised_whatever_follows_it() {
 }
 
 #[test]
+fn a_hello_to_a_relay_cannot_hide_its_version_behind_a_padded_tag() {
+    let body = body_of(&ToRelay::hello_sender(JobId([1; 16]), 7));
+    let padded = [&[0x80, 0, version::NODES.version + 1], &body[HEADER_BYTES..]].concat();
+    assert_eq!(message::decode::<ToRelay>(&padded), Err(Malformed("hello").into()));
+}
+
+#[test]
 fn a_frame_of_another_version_is_not_taken_for_a_damaged_one() {
     let mut bytes = Vec::new();
     Frame::write(&mut bytes, BlockId::default(), Sharding::of(3), 0, b"abc");
