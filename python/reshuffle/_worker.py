@@ -27,6 +27,8 @@ class Job:
     """The last epoch released."""
     has_slice: bool
     """Whether this worker has a slice in it. One that joined since starts at the next epoch."""
+    classes: list[str]
+    """The top folders of a corpus of plain files, sorted as torchvision's ImageFolder sorts them."""
 
 
 class Worker:

@@ -54,7 +54,14 @@ pub struct JobFlags {
 impl JobFlags {
     pub fn spec(&self, manifest: &Manifest) -> JobSpec {
         let (sizes, corpus) = (manifest.sizes().clone(), manifest.digest());
-        JobSpec { seed: self.seed, scheme: self.scheme, spare: self.spare, sizes, corpus }
+        JobSpec {
+            seed: self.seed,
+            scheme: self.scheme,
+            spare: self.spare,
+            sizes,
+            corpus,
+            classes: manifest.classes().into(),
+        }
     }
 
     pub fn link(&self) -> LinkSettings {

@@ -129,7 +129,14 @@ mod tests {
     use super::*;
 
     fn ring(sizes: SizeProfile) -> JobSpec {
-        JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] }
+        JobSpec {
+            seed: 0,
+            scheme: SchemeKind::Ring,
+            spare: 2.0,
+            sizes,
+            corpus: [0; 32],
+            classes: String::new(),
+        }
     }
 
     fn of(workers: u32, samples: u32, size: u64, disk: Option<u64>) -> Option<Caveat> {

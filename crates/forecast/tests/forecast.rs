@@ -44,6 +44,7 @@ impl Case {
             spare: self.spare,
             sizes: self.corpus().sizes(),
             corpus: [0; 32],
+            classes: String::new(),
         }
     }
 

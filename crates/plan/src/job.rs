@@ -16,6 +16,10 @@ pub struct JobSpec {
     pub sizes: SizeProfile,
     /// The manifest's digest, which covers every key, size and hash.
     pub corpus: [u8; 32],
+    /// For trainers: the top folders of a tree of files, sorted and joined by slashes. They follow from the keys,
+    /// but no worker sees all of those.
+    #[serde(default)]
+    pub classes: String,
 }
 
 /// Derived from the spec, not drawn at random, so it survives the loss of the job record.

@@ -4,7 +4,7 @@
 use reshuffle_plan::{Epoch, JobSpec, Key, Membership, Permutation, SchemeKind, SizeProfile, scheme, slice};
 
 fn spec(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> JobSpec {
-    JobSpec { seed: 42, scheme, spare, sizes, corpus: [0; 32] }
+    JobSpec { seed: 42, scheme, spare, sizes, corpus: [0; 32], classes: String::new() }
 }
 
 fn slices(spec: &JobSpec, members: &Membership, epoch: Epoch) -> Vec<Vec<u32>> {

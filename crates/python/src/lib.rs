@@ -31,8 +31,8 @@ mod _native {
 #[pyclass(frozen, module = "reshuffle._native")]
 struct Worker(client::Worker);
 
-/// (id, corpus samples, members, last epoch released, whether this worker has a slice in it)
-type Job = (String, u32, Vec<String>, Option<Epoch>, bool);
+/// (id, corpus samples, members, last epoch released, whether this worker has a slice in it, classes)
+type Job = (String, u32, Vec<String>, Option<Epoch>, bool, Vec<String>);
 
 #[pymethods]
 impl Worker {
@@ -53,7 +53,8 @@ impl Worker {
         let timeout = duration(timeout)?;
         let identity = blocking(py, None, |on_wait| self.0.identify(timeout, on_wait))?;
         let job = identity.job.map(|job| {
-            (job.id.to_string(), job.corpus_samples, job.members.into(), job.epoch, job.has_slice)
+            let classes = job.classes.split_terminator('/').map(String::from).collect();
+            (job.id.to_string(), job.corpus_samples, job.members.into(), job.epoch, job.has_slice, classes)
         });
         Ok((identity.name, job))
     }

@@ -32,7 +32,14 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
     let mut sizes: Vec<_> = (0..samples).map(|sample| log_normal(sample, sigma)).collect();
     sizes.sort_unstable();
     let profile = SizeProfile::of(samples, |sample| sizes[sample as usize]);
-    let spec = JobSpec { seed: 0, scheme: kind, spare: 2.0, corpus: [0; 32], sizes: profile };
+    let spec = JobSpec {
+        seed: 0,
+        scheme: kind,
+        spare: 2.0,
+        corpus: [0; 32],
+        sizes: profile,
+        classes: String::new(),
+    };
     let members = Membership::numbered(WORKERS as usize).unwrap();
     let (mut scheme, disk) = (reshuffle_plan::scheme(&spec, &members), MemoryDisk::new());
     let mut store = Store::open(Box::new(disk.clone()), spec.id(), "w0", 1).unwrap();

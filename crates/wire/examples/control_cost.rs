@@ -27,7 +27,14 @@ fn main() {
     let roster = Roster::first(Membership::numbered(1000).unwrap());
     // Sizes from 10 kB to 10 MB.
     let sizes = SizeProfile::of(1000, |sample| (1e4 * 1000_f64.powf(f64::from(sample) / 1000.0)) as u64);
-    let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [200; 32] };
+    let spec = JobSpec {
+        seed: 0,
+        scheme: SchemeKind::Ring,
+        spare: 2.0,
+        sizes,
+        corpus: [200; 32],
+        classes: String::new(),
+    };
     let progress = GoalProgress { goal: 400, horizon: 1024, slice_samples: 18_000, ..Default::default() };
     let report = WorkerReport { progress: Some(progress), store_identity: u64::MAX, ..Default::default() };
     let wiped = Needs { lacks: (0..SAMPLES).step_by(500).collect(), ..Needs::NO_EXCEPTIONS };

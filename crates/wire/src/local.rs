@@ -73,6 +73,8 @@ pub struct JobSummary {
     pub epoch: Option<Epoch>,
     /// Whether this worker has a slice in it. One that joined since starts at the next.
     pub has_slice: bool,
+    /// As in the job's spec.
+    pub classes: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

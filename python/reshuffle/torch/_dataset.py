@@ -263,9 +263,10 @@ class Dataset(torch.utils.data.Dataset[T]):
         samples = [(keys[position], part[position]) for position in positions]
         if self._discard:
             part.discard(position for position in positions if own.is_read_once(position))
-        if self.transform is None:
-            return cast(list[T], samples)
-        return [self.transform(key, sample) for key, sample in samples]
+        return [self._item(key, sample) for key, sample in samples]
+
+    def _item(self, key: str, sample: bytes) -> T:
+        return cast(T, (key, sample)) if self.transform is None else self.transform(key, sample)
 
     def _slice_identity(self, part: Slice) -> dict[str, Any]:
         """The fields of a state that must match, since they fix which sample its count stands for."""

@@ -4,6 +4,7 @@ use std::{path::Path, sync::OnceLock};
 
 use super::{
     checkpoint::Checkpoint,
+    classes,
     indexed_file::{ByPath, IndexedFile},
     listing::Listing,
     options::IndexOptions,
@@ -34,6 +35,7 @@ pub fn index(
 ) -> Result<Manifest, CorpusError> {
     let selection = &options.selection;
     let Listing { files, skips_metadata, fingerprint } = Listing::of(source, selection, meter)?;
+    let classes = classes::of(&files, selection.format);
     let (mut known, expected) = match old.as_ref().map(|old| recall(old, options)).transpose() {
         Ok(Some(known)) if !options.refresh => (known.clone(), Some(known)),
         Err(error) if !options.refresh => return Err(error),
@@ -81,6 +83,7 @@ pub fn index(
         staged: staged.collect(),
         compressor: reshuffle_compression::compressor(),
         schema: schema.first.into_inner().map(|(_, schema)| schema),
+        classes,
     };
     if let Some(staging) = &staging {
         staging.keep_only(&files.staged);

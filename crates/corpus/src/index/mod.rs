@@ -1,6 +1,7 @@
 //! Makes a manifest, or checks that the one already there still describes the corpus.
 
 mod checkpoint;
+mod classes;
 mod files;
 mod indexed_file;
 mod listing;

@@ -61,6 +61,8 @@ pub struct Files {
     pub compressor: String,
     /// The columns of all rows, if their format has a schema.
     pub schema: Option<String>,
+    /// The top folders, sorted and joined by slashes, if each file is one sample.
+    pub classes: String,
 }
 
 /// A file whose samples are read from its staged copy.

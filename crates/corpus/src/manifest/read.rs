@@ -83,6 +83,14 @@ impl Manifest {
         Err(CorpusError::OtherSelection { path: self.path().into(), made_with, wanted })
     }
 
+    /// For the job's spec: the top folders of a tree of plain files, sorted and joined by slashes.
+    pub fn classes(&self) -> &str {
+        match self.origin() {
+            Origin::Files(files) => &files.classes,
+            Origin::Synthetic(_) => "",
+        }
+    }
+
     pub fn sizes(&self) -> &SizeProfile {
         &self.0.summary.sizes
     }

@@ -168,6 +168,7 @@ impl Worker {
                     members: state.roster.members.clone(),
                     epoch: state.release.as_ref().map(|release| release.epoch),
                     has_slice: readable.is_some(),
+                    classes: state.spec.classes.clone(),
                 });
                 out.send(link, &Response::Identity { name: self.name.clone(), job });
             }

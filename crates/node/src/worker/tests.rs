@@ -24,7 +24,14 @@ fn worker_on(disk: &MemoryDisk) -> Worker {
 
 fn welcome() -> Order {
     let sizes = SizeProfile::of(4, |_| 1);
-    let spec = JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 2.0, sizes, corpus: [0; 32] };
+    let spec = JobSpec {
+        seed: 0,
+        scheme: SchemeKind::Ring,
+        spare: 2.0,
+        sizes,
+        corpus: [0; 32],
+        classes: String::new(),
+    };
     Order::Welcome { spec: Box::new(spec), link: Default::default() }
 }
 

@@ -37,7 +37,14 @@ impl Stage {
         let sizes = SizeProfile::of(4, |_| 1);
         let config = MasterConfig {
             incarnation: 1,
-            spec: JobSpec { seed: 0, scheme: SchemeKind::Ring, spare: 0.5, sizes, corpus: [0; 32] },
+            spec: JobSpec {
+                seed: 0,
+                scheme: SchemeKind::Ring,
+                spare: 0.5,
+                sizes,
+                corpus: [0; 32],
+                classes: String::new(),
+            },
             members: Membership::numbered(workers).unwrap(),
             link,
             corpus: Default::default(),

@@ -96,6 +96,7 @@ pub fn run(args: Args) -> Result<()> {
             spare: flags.spare,
             sizes: corpus.profile,
             corpus: [0; 32],
+            classes: corpus.classes,
         },
         members: args.workers.clone(),
         sizes: &*corpus.sizes,
@@ -182,6 +183,7 @@ struct Samples {
     profile: SizeProfile,
     sizes: Box<dyn Fn(SampleId) -> u64 + Sync>,
     key_bytes: KeyBytes,
+    classes: String,
 }
 
 impl Samples {
@@ -190,13 +192,14 @@ impl Samples {
         if let Location::Synthetic(synthetic) = corpus.location {
             let key_bytes = KeyBytes::of(&synthetic.some_keys());
             let sizes = Box::new(move |sample| synthetic.size(sample));
-            return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes });
+            return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes, classes: String::new() });
         }
         let manifest =
             indexing::index(&corpus.location, &corpus.default_manifest_path(), &corpus.index_options())?;
         Ok(Self {
             profile: manifest.sizes().clone(),
             key_bytes: KeyBytes::of(&manifest.some_keys()?),
+            classes: manifest.classes().into(),
             sizes: Box::new(move |sample| manifest.size(sample)),
         })
     }

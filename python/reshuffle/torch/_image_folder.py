@@ -1,0 +1,63 @@
+"""Images with their labels, from a tree with a folder for each class."""
+
+import io
+import os
+from collections.abc import Callable
+from typing import Any
+
+from reshuffle import Error
+from reshuffle.torch._dataset import Dataset
+from reshuffle.torch._positions import Tail
+
+
+def _load_rgb(sample: bytes) -> Any:
+    from PIL import Image
+
+    return Image.open(io.BytesIO(sample)).convert("RGB")
+
+
+class ImageFolder(Dataset[tuple[Any, Any]]):
+    """A `Dataset` of `(image, label)`, with the `classes` and `class_to_idx` of torchvision's ImageFolder.
+
+    Args:
+        transform: Takes the image, and returns what to train on.
+        target_transform: The same for the label.
+        loader: Turns a file's bytes into an image; by default one of Pillow's, in RGB.
+        options: As for `Dataset`.
+    """
+
+    transform: Callable[..., Any] | None
+
+    def __init__(
+        self,
+        socket: str | os.PathLike[str] | None = None,
+        *,
+        tail: Tail,
+        transform: Callable[[Any], Any] | None = None,
+        target_transform: Callable[[int], Any] | None = None,
+        loader: Callable[[bytes], Any] = _load_rgb,
+        **options: Any,
+    ) -> None:
+        super().__init__(socket, tail=tail, **options)
+        self.transform, self.target_transform, self.loader = transform, target_transform, loader
+        self.classes = self._await_job().classes
+        self.class_to_idx = {name: label for label, name in enumerate(self.classes)}
+        if not self.classes:
+            raise Error(
+                "this corpus has no classes; ImageFolder needs plain files in a folder for each class, "
+                "and not so many folders that their names outgrow the limit in docs/corpora.md"
+            )
+
+    def _item(self, key: str, sample: bytes) -> tuple[Any, Any]:
+        folder, slash, _ = key.partition("/")
+        if not slash:
+            raise Error(f"{key} lies in no class's folder; leave it out with --exclude")
+        try:
+            image = self.loader(sample)
+        except OSError as error:
+            raise Error(f"{key} is not an image ({error}); leave it out with --exclude") from error
+        label = self.class_to_idx[folder]
+        return (
+            self.transform(image) if self.transform else image,
+            self.target_transform(label) if self.target_transform else label,
+        )
