@@ -22,30 +22,46 @@ FAULT_RUN_PACKAGES = ["reshuffle", "reshuffle-python", "reshuffle-test-disk"]
 NO_BUG = "no bug"
 
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
+CACHE = "node/src/worker/cache/mod.rs"
 ELECTION = "node/src/master/election.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *hash {", "if true {")
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
 MASTERS_IGNORE_THE_TERM = (ELECTION, "if term <= self.election.highest_term ||", "if true ||")
 BUGS = {
     "acknowledge before sync": [
-        ("node/src/worker/shelf/mod.rs", " || self.intake.is_settled())", ")"),
-        ("node/src/worker/shelf/mod.rs", " && self.unsynced_since.is_none()", ""),
+        ("node/src/worker/cache/syncs.rs", "if contents.plan.is_settled() {", "if false {"),
+        (CACHE, "is_complete && self.store().is_all_durable() && ", "is_complete && "),
+    ],
+    "take a write that a sync overtook for durable": [
+        (
+            "store/src/store.rs",
+            "self.durable_before, synced.covers_before)",
+            "self.durable_before, self.written_before)",
+        ),
     ],
     "skip the hash after decoding": [
-        ("store/src/store.rs", "if !label.matches(bytes) {", "if false {"),
+        ("store/src/verified.rs", "label.matches(&bytes)", "true"),
         TRAINERS_SKIP_THE_HASH,
     ],
     "skip the hash after a restart": [
-        ("store/src/recover.rs", "if !data::has_hash(", "if false && !data::has_hash("),
+        ("store/src/recover.rs", "verified_in: None", "verified_in: crate::Round::new(2)"),
         TRAINERS_SKIP_THE_HASH,
     ],
+    "report side information before it is verified": [
+        (
+            CACHE,
+            "store.is_durable(sample) && store.verified_in(sample).is_some()",
+            "store.is_durable(sample)",
+        ),
+    ],
+    "release without reading back": [(CACHE, "self.checks.begin_round();", "")],
     "ignore the term": [
         NODES_IGNORE_THE_TERM,
         MASTERS_IGNORE_THE_TERM,
     ],
     "ignore the term, in nodes only": [NODES_IGNORE_THE_TERM],
     "a restarted worker forgets its term": [
-        ("node/src/worker/mod.rs", "note.as_ref().map_or(0, |note| note.term)", "0"),
+        ("node/src/worker/event_loop.rs", "record.as_ref().map_or(0, |record| record.term)", "0"),
     ],
     "a woken master takes a higher term with no quorum": [
         (ELECTION, "!= Phase::Waiting || !self.hears_quorum(now)", "!= Phase::Waiting"),
@@ -77,9 +93,9 @@ BUGS = {
     ],
     "release before all local ranks have asked": [
         (
-            "node/src/worker/desk/mod.rs",
+            "node/src/worker/trainers/barrier.rs",
             "self.asks.len() == usize::from(self.local_ranks)",
-            "!self.asks.is_empty()",
+            "true",
         ),
     ],
     "release without saving the record": [
@@ -87,19 +103,19 @@ BUGS = {
     ],
     "overrun the disk budget": [
         (
-            "plan/src/intake/room.rs",
+            "plan/src/disk_plan/budget.rs",
             "slice_bytes.saturating_add(spare_bytes)",
             "slice_bytes * 9 / 8 + spare_bytes",
         ),
     ],
     "resend what was acknowledged": [
-        ("node/src/worker/appetite.rs", "needs: shelf.intake.needs()", "needs: resent(shelf.intake.needs())"),
+        ("node/src/worker/needs.rs", "let needs = cache.needs();", "let needs = resent(cache.needs());"),
         (
-            "node/src/worker/appetite.rs",
-            "impl Appetite",
+            "node/src/worker/needs.rs",
+            "impl NeedsReporter",
             "use reshuffle_plan::Needs;"
             "fn resent(needs: Needs) -> Needs { Needs { lacks: needs.lacks, ..Needs::NO_EXCEPTIONS } }"
-            "impl Appetite",
+            "impl NeedsReporter",
         ),
     ],
 }

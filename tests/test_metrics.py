@@ -118,11 +118,12 @@ def test_a_node_is_unhealthy_while_it_has_no_master(up):
     wait_until(lambda: get(worker, "/health")[0] == get(master, "/health")[0] == 200, "both are healthy")
 
 
-def test_a_worker_has_no_port_and_no_second_thread_unless_asked(up):
+def test_a_worker_has_no_port_and_no_thread_for_metrics_unless_asked(up):
     cluster = up(2)
     cluster.epoch(0)
     assert cluster.nodes["w0"]["metrics"] is None
-    assert len(list(Path(f"/proc/{cluster.nodes['w0']['pid']}/task").iterdir())) == 1
+    threads = [path.read_text() for path in Path(f"/proc/{cluster.nodes['w0']['pid']}/task").glob("*/comm")]
+    assert [name for name in threads if name != "disk\n"] == ["reshuffle\n"]
 
 
 def test_clients_that_stall_or_babble_spoil_nothing(up):

@@ -2,7 +2,7 @@
 //!
 //! The stream brings a worker all that it says it needs, so each disk can be followed apart from the rest.
 
-use reshuffle_plan::{Arrival, Budget, Intake, Needs, SampleId, Share, Stream};
+use reshuffle_plan::{Arrival, Budget, DiskPlan, Needs, SampleId, Share, Stream};
 use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
 use crate::{DiskTooSmall, Job};
@@ -43,14 +43,14 @@ impl Disk {
         let arrivals = in_stream_order(&share);
         let budget = Budget::new(job.disk, &job.spec, job.members.count());
         let held = self.held.iter().map(|&sample| (sample, job.size(sample)));
-        let intake = Intake::new(share, &job.spec.sizes, budget, held, [], self.slice_bytes);
-        let mut turning = Turning { job, needs: intake.needs(), peak_bytes: intake.used_bytes(), intake };
+        let plan = DiskPlan::new(share, &job.spec.sizes, budget, held, [], self.slice_bytes);
+        let mut turning = Turning { job, needs: plan.needs(), peak_bytes: plan.used_bytes(), plan };
         let missed = turning.hear(arrivals);
         let fetched = turning.fetch();
-        let Turning { intake, needs, peak_bytes, .. } = turning;
+        let Turning { plan, needs, peak_bytes, .. } = turning;
         let exceptions = missed + needs.lacks.len() + fetched.len();
 
-        let held = layout.into_iter().filter(|&sample| intake.holds(sample)).collect();
+        let held = layout.into_iter().filter(|&sample| plan.holds(sample)).collect();
         *self = Self { held, slice, slice_bytes };
         Ok(Turn { needs, fetched, exceptions, peak_bytes, slice_bytes, moved_bytes })
     }
@@ -70,7 +70,7 @@ fn in_stream_order(share: &Share) -> Vec<Arrival> {
 /// A disk in the middle of a stream.
 struct Turning<'a> {
     job: &'a Job<'a>,
-    intake: Intake,
+    plan: DiskPlan,
     needs: Needs,
     peak_bytes: u64,
 }
@@ -78,8 +78,8 @@ struct Turning<'a> {
 impl Turning<'_> {
     /// Returns how many of the samples on offer the worker did not take.
     fn hear(&mut self, arrivals: Vec<Arrival>) -> usize {
-        self.intake.take_spent();
-        self.intake.shed_excess();
+        self.plan.take_spent();
+        self.plan.shed_excess();
         let mut missed = 0;
         for Arrival { mut wants, uses, .. } in arrivals {
             let offered = wants.len();
@@ -91,40 +91,40 @@ impl Turning<'_> {
             let is_striped = !wants.iter().chain(&uses).all(fits_block);
             let mut decodes = self.can_decode(&uses);
             if !is_striped {
-                wants.iter().for_each(|&sample| self.intake.stop_awaiting(sample));
+                wants.iter().for_each(|&sample| self.plan.stop_awaiting(sample));
             }
             let stored: Vec<bool> = wants.iter().map(|&sample| decodes && self.store(sample)).collect();
             decodes &= !is_striped || self.can_decode(&uses);
             for (sample, stored) in wants.into_iter().zip(stored) {
                 if !(stored && decodes) {
                     missed += 1;
-                    self.intake.removed(sample);
+                    self.plan.removed(sample);
                 }
-                self.intake.stop_awaiting(sample);
+                self.plan.stop_awaiting(sample);
             }
-            self.intake.take_spent();
+            self.plan.take_spent();
         }
         missed
     }
 
     /// Senders make up for what the worker lacked at the start, but never hear of what it gave up since.
     fn can_decode(&self, uses: &[SampleId]) -> bool {
-        uses.iter().all(|used| self.intake.holds(*used) || self.needs.lacks.binary_search(used).is_ok())
+        uses.iter().all(|used| self.plan.holds(*used) || self.needs.lacks.binary_search(used).is_ok())
     }
 
     fn fetch(&mut self) -> Vec<SampleId> {
-        let mut samples = self.intake.to_fetch();
-        samples.retain(|&sample| self.intake.may_fetch(sample, 0) && self.store(sample));
+        let mut samples = self.plan.to_fetch();
+        samples.retain(|&sample| self.plan.may_fetch(sample, 0) && self.store(sample));
         samples
     }
 
     /// Whether there was room.
     fn store(&mut self, sample: SampleId) -> bool {
         let size = self.job.size(sample);
-        let fits = self.intake.make_room(sample, size).is_some();
+        let fits = self.plan.make_room(sample, size).is_some();
         if fits {
-            self.intake.stored(sample, size);
-            self.peak_bytes = self.peak_bytes.max(self.intake.used_bytes());
+            self.plan.stored(sample, size);
+            self.peak_bytes = self.peak_bytes.max(self.plan.used_bytes());
         }
         fits
     }

@@ -32,6 +32,11 @@ pub trait Machine {
     /// The link broke or could not be made. Not called for links that the machine itself closed.
     fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox);
 
+    /// While this is false, what the link brings is left unread, which in the end holds its peer back.
+    fn reads_from(&self, _link: LinkId) -> bool {
+        true
+    }
+
     /// Called after each batch of the above, and no later than the time that it last returned.
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time;
 

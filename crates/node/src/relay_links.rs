@@ -178,6 +178,12 @@ impl<S: Default> RelayLinks<S> {
         Some(&mut link.state)
     }
 
+    /// Whether the link is one of ours.
+    pub fn has(&self, id: LinkId) -> bool {
+        let mut relays = self.relays.iter().chain(self.overheard.iter().map(|(_, relay)| relay));
+        relays.any(|relay| relay.link().is_some_and(|link| link.id == id))
+    }
+
     /// Records that a link has broken, and returns whether it was one of ours.
     pub fn closed(&mut self, now: Time, id: LinkId) -> bool {
         let Some(link) = self.relay_on(id).and_then(|relay| relay.take_link(now + REDIAL_AFTER)) else {

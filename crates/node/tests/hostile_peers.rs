@@ -11,7 +11,7 @@ use reshuffle_corpus::{Corpus, CorpusError};
 use reshuffle_node::{
     Action, Exit, Identity, LinkId, Machine, Memory, Outbox, Time, Vitals,
     sender::{Encoder, Sender, SenderConfig, Task, TaskPool},
-    worker::{Counter, Worker, WorkerConfig},
+    worker::{InlinePool, TrainerFiles, Worker, WorkerConfig},
 };
 use reshuffle_plan::{JobSpec, Label, Membership, Needs, SampleId, SchemeKind, SizeProfile, Stream};
 use reshuffle_store::MemoryDisk;
@@ -79,22 +79,23 @@ impl Victim {
     }
 
     fn worker(spec: JobSpec) -> Self {
-        let counter = Counter {
-            data_file: "data".into(),
-            lease_file: "lease".into(),
-            post_lease: Box::new(drop),
-            age_of: |_| Time::ZERO,
-        };
+        let trainer_files =
+            TrainerFiles { data: "data".into(), lease: "lease".into(), write_lease: Arc::new(drop) };
         let (identity, masters) = (Identity { name: "w0".into(), incarnation: 1 }, vec!["m0".into()]);
         let config = WorkerConfig {
             identity,
             masters,
-            disk_bytes: None,
+            disk: Default::default(),
             memory: MEMORY,
             fresh_store_identity: 1,
-            counter,
+            trainer_files,
+            age_of: |_| Time::ZERO,
         };
-        Self::welcomed(Box::new(Worker::new(config, Box::new(MemoryDisk::new())).unwrap()), spec)
+        // The disk's bytes would count as the worker's memory.
+        let disk = MemoryDisk::new();
+        disk.set_capacity(Some(16 << 20));
+        let pool = Box::new(InlinePool::new(disk.clone()));
+        Self::welcomed(Box::new(Worker::new(config, &disk, pool).unwrap()), spec)
     }
 
     fn sender(sizes: SizeProfile, spec: JobSpec) -> Self {
@@ -124,6 +125,8 @@ impl Victim {
         let release = released_to.map(|count| (1, 0, Some(members(count))));
         let goal = Some(Goal { id: 1, epoch: 1, stream });
         self.order(Order::Direct(Box::new(Directive { roster, release, goal })));
+        // The plan comes back from the worker's pool at its next turn.
+        self.order(Order::Alive);
     }
 
     fn complaint(&self) -> Option<String> {

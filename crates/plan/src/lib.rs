@@ -1,9 +1,9 @@
 //! Who owns, holds and is sent which sample. Everything here is a pure function of the job, the
 //! membership and the epoch, so every process reaches the same answer without being told.
 
+mod disk_plan;
 mod footprint;
 mod independent;
-mod intake;
 mod job;
 mod label;
 mod lookahead;
@@ -18,7 +18,7 @@ mod sizes;
 mod structured;
 mod uncoded;
 
-pub use intake::{Budget, Cohort, Departure, Intake, Share};
+pub use disk_plan::{Budget, Cohort, Departure, DiskLimit, DiskPlan, Share};
 pub use job::{JobId, JobSpec, SchemeKind};
 pub use label::Label;
 pub use membership::{Membership, MembershipError};

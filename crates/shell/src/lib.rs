@@ -6,6 +6,7 @@
 
 mod bounds;
 mod connection;
+mod disk_threads;
 mod incoming;
 pub mod inspector;
 pub mod ledger;
@@ -20,5 +21,6 @@ mod sender_threads;
 mod socket;
 mod stream;
 
+pub use disk_threads::DiskThreads;
 pub use network::Network;
 pub use sender_threads::SenderThreads;

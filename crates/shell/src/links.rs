@@ -60,8 +60,8 @@ impl Links {
     }
 
     /// Whether the next turn has work to do without waiting for the poll.
-    pub fn has_work(&self) -> bool {
-        !self.readable.is_empty() || !self.broken.is_empty()
+    pub fn has_work(&self, is_read_from: impl Fn(LinkId) -> bool) -> bool {
+        self.readable.iter().any(|&link| is_read_from(link)) || !self.broken.is_empty()
     }
 
     pub fn next_deadline(&self) -> Time {

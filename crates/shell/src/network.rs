@@ -117,7 +117,7 @@ impl Network {
         self.inspector.set_running(true);
         loop {
             let wake_at = poll_machine_at.min(self.links.next_deadline()).min(self.resolver.next_deadline());
-            let has_work = self.links.has_work() || self.has_callers;
+            let has_work = self.links.has_work(|link| machine.reads_from(link)) || self.has_callers;
             self.wait(
                 &mut events,
                 if has_work { Duration::ZERO } else { wake_at.saturating_sub(self.now()) },
@@ -215,6 +215,9 @@ impl Network {
 
         let mut messages = Vec::new();
         for link in self.links.readable() {
+            if !machine.reads_from(link) {
+                continue;
+            }
             let outcome = self.links.read(now, link, &mut messages);
             for body in messages.drain(..) {
                 self.deliver(machine, now, link, body)?;

@@ -1,8 +1,12 @@
 //! Trainers and the operator, as machines that speak the real protocols.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
     rc::Rc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -11,7 +15,7 @@ use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time};
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
     control::{Release, ToMaster},
-    local::{Entry, Lease, LocalRank, Request, Response, SliceHeader},
+    local::{Entry, LocalRank, Request, Response, SliceHeader},
     message,
 };
 
@@ -26,7 +30,7 @@ const MAX_LOCATES: u32 = 8;
 #[derive(Clone, Default)]
 pub struct Folder {
     pub disk: MemoryDisk,
-    pub lease: Rc<Cell<Lease>>,
+    pub lease: Arc<AtomicU64>,
 }
 
 pub struct TrainerConfig {
@@ -94,7 +98,8 @@ impl Trainer {
         let mut positions = Vec::new();
         for _ in 0..=reading.header.count / ranks / 2 {
             let Some(entry) = reading.entries.get(reading.position as usize) else { break };
-            let may_read = std::mem::take(&mut reading.located) || self.config.folder.lease.get() == lease;
+            let may_read =
+                std::mem::take(&mut reading.located) || self.config.folder.lease.load(Relaxed) == lease;
             let extents = entry.extents.as_ref().filter(|_| may_read);
             let bytes = extents.and_then(|extents| self.config.folder.disk.read_extents(extents));
             if bytes.is_none_or(|bytes| blake3::hash(&bytes) != entry.hash) {

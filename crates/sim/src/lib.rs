@@ -18,6 +18,7 @@ mod launcher;
 mod ledger;
 mod masters;
 mod network;
+mod pool;
 mod processes;
 mod run;
 mod scenario;

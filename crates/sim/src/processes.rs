@@ -1,13 +1,16 @@
 //! Starting and ending processes, as a supervisor would.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use reshuffle_node::{
     Exit, Follower, Identity, Machine, Memory, Vitals,
     master::MasterConfig,
     relay::{Relay, RelayConfig},
     sender::SenderConfig,
-    worker::{Counter, Worker, WorkerConfig},
+    worker::{DiskPool, TrainerFiles, Worker, WorkerConfig},
 };
 use reshuffle_store::OpenError;
 use reshuffle_wire::local::{LocalRank, NO_LEASE};
@@ -17,6 +20,7 @@ use crate::{
     corpus::{InlineSender, MemoryCorpus},
     judge::Verdict,
     network::{Host, Packet},
+    pool::SimulatedPool,
     scenario::Scenario,
     world::{Event, Process, World},
 };
@@ -52,24 +56,26 @@ impl Scenario {
         Relay::new(RelayConfig { address: identity.name.clone(), identity, masters, memory })
     }
 
-    pub fn worker(&self, worker: usize, identity: Identity, folder: &Folder) -> Result<Worker, OpenError> {
+    pub fn worker(
+        &self,
+        worker: usize,
+        identity: Identity,
+        folder: &Folder,
+        pool: Box<dyn DiskPool>,
+    ) -> Result<Worker, OpenError> {
         let lease = folder.lease.clone();
-        lease.set(NO_LEASE);
-        let post_lease = Box::new(move |value| lease.set(value));
+        lease.store(NO_LEASE, Relaxed);
+        let write_lease = Arc::new(move |value| lease.store(value, Relaxed));
         let config = WorkerConfig {
             fresh_store_identity: u64::from(identity.incarnation) + 1,
             identity,
             masters: self.master_addresses(),
-            disk_bytes: self.workers[worker].disk_bytes,
+            disk: self.workers[worker].disk_bytes.into(),
             memory: MEMORY,
-            counter: Counter {
-                data_file: "data".into(),
-                lease_file: "lease".into(),
-                post_lease,
-                age_of: |_| Duration::ZERO,
-            },
+            trainer_files: TrainerFiles { data: "data".into(), lease: "lease".into(), write_lease },
+            age_of: |_| Duration::ZERO,
         };
-        Worker::new(config, Box::new(folder.disk.clone()))
+        Worker::new(config, &folder.disk, pool)
     }
 }
 
@@ -88,10 +94,14 @@ impl World {
                 Box::new(InlineSender::new(scenario.sender_config(identity), scenario.corpus.clone(), dice))
             }
             Host::Relay(_) => Box::new(scenario.relay(identity)),
-            Host::Worker(worker) => match scenario.worker(worker, identity, &self.folders[worker]) {
-                Ok(machine) => Box::new(machine),
-                Err(error) => return self.exit(host, Exit::Fatal(error.to_string())),
-            },
+            Host::Worker(worker) => {
+                let pool = SimulatedPool::default();
+                self.pools[worker] = pool.handle();
+                match scenario.worker(worker, identity, &self.folders[worker], Box::new(pool)) {
+                    Ok(machine) => Box::new(machine),
+                    Err(error) => return self.exit(host, Exit::Fatal(error.to_string())),
+                }
+            }
             Host::Trainer(worker, index) => {
                 self.launcher.borrow_mut().forget(host);
                 let config = TrainerConfig {

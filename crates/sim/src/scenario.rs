@@ -38,7 +38,7 @@ pub struct Scenario {
     pub first_epoch: Epoch,
     pub longest_delay: Duration,
     pub longest_training: Duration,
-    /// Whether a sync holds its worker up.
+    /// Whether every sync takes a quarter of a second.
     pub disks_lag: bool,
     /// Each storm has only a few kinds of fault, so that those meet each other often.
     pub faults: Vec<Fault>,
@@ -207,7 +207,7 @@ impl Scenario {
         }
     }
 
-    /// Most storms' streams are over after a sync or two, before any copy is postponed. These are not.
+    /// Most storms' streams are over after a sync or two, before a backlog can build up. These are not.
     fn lagging_storm(dice: &mut Dice) -> Self {
         let (Self { corpus, spec, workers, members, first_epoch, .. }, mut storm) =
             (Self::calm(dice), Self::storm(dice));

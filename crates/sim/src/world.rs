@@ -24,18 +24,20 @@ use crate::{
     launcher::Launcher,
     ledger::Registry,
     network::{End, Host, Network, Packet},
+    pool::{self, PoolHandle, Stage},
     scenario::{Scenario, Weather},
     trace::Trace,
 };
 
 /// The least time between two turns of a process, so that one that spins still lets the clock move.
 const TURN: Duration = Duration::from_micros(20);
-const SLOW_SYNC: Duration = Duration::from_millis(250);
 
 pub enum Event {
     Arrive(End),
     Turn(Host),
     Start(Host),
+    /// A worker's task acts, or ends. The delay is from the one to the other.
+    Task(usize, PoolHandle, Box<Stage>, Duration),
     Election,
     Rounds,
     Fault,
@@ -51,6 +53,7 @@ pub struct World {
     pub network: Network,
     pub processes: BTreeMap<Host, Process>,
     pub folders: Vec<Folder>,
+    pub pools: Vec<PoolHandle>,
     /// One for each master, or one for all.
     pub registries: Vec<Rc<RefCell<Registry>>>,
     pub leader: Option<Host>,
@@ -99,6 +102,7 @@ impl World {
             storm: Storm::default(),
             judge: Judge::new(&scenario, &folders),
             addresses: scenario.nodes().into_iter().map(|host| (host.to_string(), host)).collect(),
+            pools: vec![PoolHandle::default(); folders.len()],
             folders,
             scenario,
             trace,
@@ -131,6 +135,7 @@ impl World {
             Event::Arrive(end) => self.arrive(end),
             Event::Turn(host) => self.take_turn(host)?,
             Event::Start(host) => self.start(host)?,
+            Event::Task(worker, pool, stage, delay) => self.advance_task(worker, pool, *stage, delay)?,
             Event::Election => self.hold_election()?,
             Event::Rounds => self.do_the_rounds(),
             Event::Fault => self.plan_fault()?,
@@ -193,7 +198,7 @@ impl World {
         // Like the shell, it may leave some of what has arrived for after the next poll.
         let batch = if self.dice.one_in(4) { self.dice.below(4) } else { usize::MAX };
         for _ in 0..batch {
-            let next = self.processes.get_mut(&host).and_then(|process| process.inbox.pop_front());
+            let next = self.next_to_read(host).and_then(|at| self.processes.get_mut(&host)?.inbox.remove(at));
             let Some((end, packet)) = next else { break };
             let Some(link) = *self.network.link(end) else { continue };
             let place = self.processes[&host].ends.range(..link).count() as u8;
@@ -212,13 +217,44 @@ impl World {
         let mut wake = now;
         self.trace.record(now, host, Step::Poll, &[]);
         self.call(host, |machine, out| wake = machine.poll(now, out))?;
-        if let (Host::Worker(worker), true) = (host, self.scenario.disks_lag)
-            && self.folders[worker].disk.take_has_synced()
-        {
-            self.pause(host, now + SLOW_SYNC);
+        if let Host::Worker(worker) = host {
+            for task in self.pools[worker].take_submitted() {
+                let (before, after) = pool::delays(&task, self.scenario.disks_lag, &mut self.dice);
+                let stage = Box::new(Stage::Submitted(task));
+                self.after(before, Event::Task(worker, self.pools[worker].clone(), stage, after));
+            }
         }
-        let has_more = self.processes.get(&host).is_some_and(|process| !process.inbox.is_empty());
+        let has_more = self.next_to_read(host).is_some();
         self.wake(host, if has_more { now } else { wake });
+        Ok(())
+    }
+
+    /// The place in the inbox of the first packet on a link that the process reads from.
+    fn next_to_read(&mut self, host: Host) -> Option<usize> {
+        let Process { machine, inbox, .. } = self.processes.get(&host)?;
+        let machine = machine.as_ref()?;
+        inbox.iter().position(|&(end, _)| self.network.link(end).is_none_or(|link| machine.reads_from(link)))
+    }
+
+    fn advance_task(&mut self, worker: usize, pool: PoolHandle, stage: Stage, delay: Duration) -> Verdict {
+        let host = Host::Worker(worker);
+        let Some(process) = self.processes.get(&host).filter(|_| pool.is_alive()) else { return Ok(()) };
+        match stage {
+            // A process that is paused has all its threads paused. A later fault may cut the pause short.
+            _ if self.now < process.paused_until => {
+                let wait = (process.paused_until - self.now).min(Duration::from_millis(200));
+                self.after(wait, Event::Task(worker, pool, Box::new(stage), delay));
+            }
+            Stage::Submitted(task) => {
+                let stage = Box::new(Stage::Run(task.run(&self.folders[worker].disk)));
+                self.after(delay, Event::Task(worker, pool, stage, Duration::ZERO));
+                self.judge.acted(host)?;
+            }
+            Stage::Run(done) => {
+                pool.finish(done);
+                self.wake(host, self.now);
+            }
+        }
         Ok(())
     }
 

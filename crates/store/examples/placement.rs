@@ -8,9 +8,9 @@
 use std::{collections::BTreeSet, f64::consts::TAU, thread};
 
 use reshuffle_plan::{
-    Budget, Cohort, Intake, JobSpec, Membership, SEGMENTS, SchemeKind, Share, SizeProfile, Stream,
+    Budget, Cohort, DiskPlan, JobSpec, Membership, SEGMENTS, SchemeKind, Share, SizeProfile, Stream,
 };
-use reshuffle_store::{File, Label, MemoryDisk, Store};
+use reshuffle_store::{BlockingStore, File, Label, MemoryDisk};
 use twox_hash::XxHash3_64;
 
 const WORKERS: u32 = 240;
@@ -42,7 +42,7 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
     };
     let members = Membership::numbered(WORKERS as usize).unwrap();
     let (mut scheme, disk) = (reshuffle_plan::scheme(&spec, &members), MemoryDisk::new());
-    let mut store = Store::open(Box::new(disk.clone()), spec.id(), "w0", 1).unwrap();
+    let mut store = BlockingStore::open(Box::new(disk.clone()), spec.id(), "w0", 1).unwrap();
     let (mut written, mut extents, mut runs, mut outgoing_bytes) = (0, 0, 0, 0);
     for epoch in 0..EPOCHS {
         let stream = if epoch == 0 { Stream::Fill } else { Stream::Step };
@@ -55,37 +55,41 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
         let slice_bytes = share.slice().map(|sample| sizes[sample as usize]).sum();
 
         let budget = Budget::new(None, &spec, WORKERS);
-        let mut intake = Intake::new(share, &spec.sizes, budget, store.samples(), [], outgoing_bytes);
-        [intake.take_spent(), intake.shed_excess()].concat().into_iter().for_each(|it| store.remove(it));
-        store.shrink_to(intake.limit().max(store.used_bytes())).unwrap();
-        store.allow_growth_to(intake.limit());
+        let mut plan = DiskPlan::new(share, &spec.sizes, budget, store.samples(), [], outgoing_bytes);
+        [plan.take_spent(), plan.shed_excess()].concat().into_iter().for_each(|it| store.remove(it));
+        let length = plan.limit().max(store.used_bytes());
+        store.shrink_to(length).unwrap();
+        store.grow_to(plan.limit()).unwrap();
         let mut ends = BTreeSet::new();
         for (segment, sample) in coming {
             let bytes = vec![0; sizes[sample as usize] as usize];
-            let is_wanted = intake.wants(sample);
-            if intake.cohort_has_left_by(segment) || !intake.has_room(bytes.len() as u64) {
+            let is_wanted = plan.wants(sample);
+            if plan.cohort_has_left_by(segment) || !plan.has_room(bytes.len() as u64) {
                 store.sync().unwrap();
-                intake.take_spent().into_iter().for_each(|spent| store.remove(spent));
+                plan.take_spent().into_iter().for_each(|spent| store.remove(spent));
             }
-            intake.stop_awaiting(sample);
-            let Some(victims) = is_wanted.then(|| intake.make_room(sample, bytes.len() as u64)).flatten()
+            plan.stop_awaiting(sample);
+            let Some(victims) = is_wanted.then(|| plan.make_room(sample, bytes.len() as u64)).flatten()
             else {
                 continue;
             };
             victims.into_iter().for_each(|victim| store.remove(victim));
-            let cohort = if with_cohorts { intake.join_cohort(sample) } else { Cohort::OF_ONE };
+            if store.capacity_bytes() < plan.limit() {
+                store.grow_to(plan.limit()).unwrap();
+            }
+            let cohort = if with_cohorts { plan.join_cohort(sample) } else { Cohort::OF_ONE };
             store.put_among(cohort, &Label::of(sample, [b'k'; 40], &bytes), &bytes).unwrap();
-            intake.stored(sample, bytes.len() as u64);
+            plan.stored(sample, bytes.len() as u64);
             if epoch >= EPOCHS / 2 {
                 written += 1;
-                for (offset, len) in store.locate(sample).unwrap().unwrap().extents {
+                for (offset, len) in store.locate(sample).unwrap().extents {
                     (extents, runs) = (extents + 1, runs + u32::from(!ends.contains(&offset)));
                     ends.insert(offset + len);
                 }
             }
         }
-        assert!(disk.file_len(File::Data) <= intake.limit());
-        intake.take_spent().into_iter().for_each(|spent| store.remove(spent));
+        assert!(disk.file_len(File::Data) <= plan.limit());
+        plan.take_spent().into_iter().for_each(|spent| store.remove(spent));
         outgoing_bytes = slice_bytes;
     }
     let allowance = 128 * store.samples().count() + (256 << 10);

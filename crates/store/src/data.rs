@@ -2,9 +2,12 @@
 
 use std::{io, ops::Range};
 
-use crate::{Disk, File, space::total_len};
+use crate::{
+    disk::{Disk, File},
+    space::total_len,
+};
 
-/// The most of a sample that is ever in the store's memory.
+/// The most of a sample that a check or a move has in memory.
 pub(crate) const CHUNK_BYTES: u64 = 256 << 10;
 
 /// Where `len` bytes from `offset` of a sample lie: each piece's offset in the file and range in the buffer.
@@ -23,7 +26,7 @@ pub(crate) fn pieces(
     })
 }
 
-pub(crate) fn check_range(extents: &[(u64, u64)], offset: u64, len: usize) -> io::Result<()> {
+fn check_range(extents: &[(u64, u64)], offset: u64, len: usize) -> io::Result<()> {
     if offset.saturating_add(len as u64) > total_len(extents) {
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "the range goes beyond the sample's end"));
     }
@@ -36,34 +39,27 @@ pub(crate) fn read(disk: &dyn Disk, extents: &[(u64, u64)], offset: u64, into: &
         .try_for_each(|(at, range)| disk.read_at(File::Data, at, &mut into[range]))
 }
 
-pub(crate) fn write(
-    disk: &mut dyn Disk,
-    extents: &[(u64, u64)],
-    offset: u64,
-    bytes: &[u8],
-) -> io::Result<()> {
+pub(crate) fn write(disk: &dyn Disk, extents: &[(u64, u64)], offset: u64, bytes: &[u8]) -> io::Result<()> {
     check_range(extents, offset, bytes.len())?;
     pieces(extents, offset, bytes.len())
         .try_for_each(|(at, range)| disk.write_at(File::Data, at, &bytes[range]))
 }
 
-/// The sample's hash, given a hasher that has already been fed some start of it.
-pub(crate) fn finish_hash(
+/// Bytes that cannot be read do not have the hash. `chunk` is working memory.
+pub(crate) fn has_hash(
     disk: &dyn Disk,
     extents: &[(u64, u64)],
-    hasher: &mut blake3::Hasher,
-) -> io::Result<blake3::Hash> {
-    let size = total_len(extents);
-    let mut chunk = Vec::new();
+    hash: &[u8; 32],
+    chunk: &mut Vec<u8>,
+) -> bool {
+    let (size, mut hasher) = (total_len(extents), blake3::Hasher::new());
     while hasher.count() < size {
-        chunk.resize((size - hasher.count()).min(CHUNK_BYTES) as usize, 0);
-        read(disk, extents, hasher.count(), &mut chunk)?;
-        hasher.update(&chunk);
+        let len = (size - hasher.count()).min(CHUNK_BYTES) as usize;
+        chunk.resize(len.max(chunk.len()), 0);
+        if read(disk, extents, hasher.count(), &mut chunk[..len]).is_err() {
+            return false;
+        }
+        hasher.update(&chunk[..len]);
     }
-    Ok(hasher.finalize())
-}
-
-/// Bytes that cannot be read do not have the hash.
-pub(crate) fn has_hash(disk: &dyn Disk, extents: &[(u64, u64)], hash: &[u8; 32]) -> bool {
-    finish_hash(disk, extents, &mut blake3::Hasher::new()).is_ok_and(|found| found == *hash)
+    hasher.finalize() == *hash
 }

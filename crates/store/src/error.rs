@@ -13,26 +13,33 @@ pub enum OpenError {
     ForeignFile { dir: PathBuf, entry: PathBuf },
     #[error("the worker's folder holds the samples of another job; empty it, or give --dir another folder")]
     OtherJob,
+    #[error(
+        "the {what} in the worker's folder has format version {found}, and this program reads version {known}; \
+         run the version of reshuffle that wrote it, or empty the folder"
+    )]
+    UnknownVersion { what: &'static str, found: u32, known: u32 },
     #[error("cannot use {} as a worker's folder: {source}; give --dir a folder you can write to", dir.display())]
     Folder { dir: PathBuf, source: io::Error },
     #[error("cannot open the worker's store: {0}; check that its disk is healthy and has room")]
     Io(#[from] io::Error),
 }
 
-/// The sample was not stored.
-#[derive(Debug, thiserror::Error)]
-pub enum PutError {
-    #[error("the sample's bytes do not match its hash; ask for it again")]
-    WrongHash,
-    #[error("cannot write the sample: {0}; check that the worker's disk is healthy and has room")]
-    Io(#[from] io::Error),
+/// The sample was not stored, and the disk is not to blame.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejected {
+    #[error("the data file has no room for the sample")]
+    NoRoom,
+    #[error("the sample's record would be too long")]
+    RecordTooLong,
+    #[error("the part does not belong to the sample")]
+    ForeignPart,
 }
 
-/// Nothing may be acknowledged. The store has gone back to what it knows to be durable, and carries on.
+/// A write or a sync failed. The store has dropped what that may have harmed, and carries on.
 #[derive(Debug, thiserror::Error)]
-#[error("cannot make {} samples durable: {source}; check that the worker's disk is healthy and has room", lost.len())]
-pub struct SyncError {
+#[error("{source}")]
+pub struct DiskError {
     pub source: io::Error,
-    /// Now removed: every sample put since the last good sync, and every open draft. In ascending order.
+    /// The samples and drafts that were dropped, in ascending order.
     pub lost: Vec<SampleId>,
 }

@@ -1,4 +1,5 @@
-//! Whose store this is. The file is a magic line, a checksum and the fields, and is replaced whole.
+//! Whose store this is. The file is a line with the format's version, a checksum and the fields, and is
+//! replaced whole.
 
 use std::io;
 
@@ -6,37 +7,54 @@ use reshuffle_plan::JobId;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::Disk;
+use crate::{disk::Disk, error::OpenError};
 
-const MAGIC: &[u8] = b"reshuffle store 1\n";
+/// Every version's header begins with this, its number and a newline.
+const MAGIC: &str = "reshuffle store ";
+const VERSION: u32 = 2;
 const MAX_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Header {
+pub struct Header {
     pub job: JobId,
     pub worker: String,
+    /// Stays the same for as long as the same worker comes back to the same disk.
     pub identity: u64,
-    pub note: Vec<u8>,
+    /// The worker's own record, which means nothing to the store.
+    pub worker_record: Vec<u8>,
 }
 
 impl Header {
     /// Absent if the header is missing or damaged.
-    pub fn read(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        Ok(Self::decode(&disk.read_header(MAX_BYTES)?))
+    pub fn read(disk: &dyn Disk) -> Result<Option<Self>, OpenError> {
+        let bytes = disk.read_header(MAX_BYTES)?;
+        match split_version(&bytes) {
+            Some((VERSION, rest)) => Ok(Self::decode(rest)),
+            Some((found, _)) => Err(OpenError::UnknownVersion { what: "store", found, known: VERSION }),
+            None => Ok(None),
+        }
     }
 
-    pub fn write(&self, disk: &mut dyn Disk) -> io::Result<()> {
+    /// Atomic, and durable on success. After an error, a restart may find the old header or the new.
+    pub fn write(&self, disk: &dyn Disk) -> io::Result<()> {
         let fields = postcard::to_stdvec(self).map_err(io::Error::other)?;
-        let bytes = [MAGIC, &XxHash3_64::oneshot(&fields).to_le_bytes(), &fields].concat();
+        let (line, checksum) = (format!("{MAGIC}{VERSION}\n"), XxHash3_64::oneshot(&fields));
+        let bytes = [line.as_bytes(), &checksum.to_le_bytes(), &fields].concat();
         if bytes.len() > MAX_BYTES {
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the store's note is over 4 MiB"));
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the worker's record is over 4 MiB"));
         }
         disk.replace_header(&bytes)
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let (checksum, fields) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
-        (u64::from_le_bytes(*checksum) == XxHash3_64::oneshot(fields))
-            .then(|| postcard::from_bytes(fields).ok())?
+        let (checksum, fields) = bytes.split_first_chunk()?;
+        let is_intact = u64::from_le_bytes(*checksum) == XxHash3_64::oneshot(fields);
+        is_intact.then(|| postcard::from_bytes(fields).ok())?
     }
+}
+
+fn split_version(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let rest = bytes.strip_prefix(MAGIC.as_bytes())?;
+    let (number, rest) = rest.split_at(rest.iter().position(|&byte| byte == b'\n')?);
+    Some((str::from_utf8(number).ok()?.parse().ok()?, &rest[1..]))
 }

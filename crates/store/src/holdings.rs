@@ -1,74 +1,117 @@
-//! Where each held sample lies. Keys and hashes stay on disk, so most samples are 28 bytes here.
+//! Where each held sample lies, and how far it can be trusted. Keys and hashes stay on disk, so most samples
+//! take 44 bytes here.
+
+use std::num::NonZeroU32;
 
 use reshuffle_plan::SampleId;
 use rustc_hash::FxHashMap;
 
-use crate::{Extents, record::Slot, space::total_len};
+use crate::{
+    record::Slot,
+    space::{Extents, total_len},
+};
+
+/// Numbers the copies that one process has held, in the order in which they were placed. A sample that is
+/// moved, or removed and stored again, gets a new one.
+pub(crate) type CopyId = u64;
+
+/// The caller's count of time, by which it can tell whether a sample has been hashed recently enough.
+pub type Round = NonZeroU32;
+
+/// One copy of a sample on the disk.
+#[derive(Clone, Debug)]
+pub(crate) struct Held {
+    pub sample: SampleId,
+    pub copy: CopyId,
+    pub slot: Slot,
+    pub extents: Extents,
+    /// So that a move can size its new record without reading the old one.
+    pub key_bytes: u16,
+    /// When its bytes were last hashed. Absent if this process never has.
+    pub verified_in: Option<Round>,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Holdings {
-    places: FxHashMap<SampleId, Place>,
+    packed: FxHashMap<SampleId, Packed>,
     /// The extents of the samples that do not lie in one piece.
     split: FxHashMap<SampleId, Box<[(u64, u64)]>>,
 }
 
+/// A [`Held`] with only its first extent's offset.
 #[derive(Clone, Copy, Debug)]
-struct Place {
-    slot: Slot,
-    offset: u64,
-    size: u64,
+pub(crate) struct Packed {
+    pub copy: CopyId,
+    pub slot: Slot,
+    pub offset: u64,
+    pub size: u64,
+    key_bytes: u16,
+    pub verified_in: Option<Round>,
 }
 
 impl Holdings {
-    pub fn samples(&self) -> impl Iterator<Item = (SampleId, u64)> {
-        let mut samples: Vec<_> = self.places.iter().map(|(&sample, place)| (sample, place.size)).collect();
+    pub fn len(&self) -> usize {
+        self.packed.len()
+    }
+
+    /// In ascending order.
+    pub fn samples(&self) -> impl Iterator<Item = (SampleId, u64)> + use<> {
+        let mut samples: Vec<_> = self.packed.iter().map(|(&sample, packed)| (sample, packed.size)).collect();
         samples.sort_unstable();
         samples.into_iter()
     }
 
-    /// In ascending order.
-    pub fn select(&self, test: impl Fn(Slot, &Extents) -> bool) -> Vec<SampleId> {
-        let passes =
-            |&sample: &SampleId| self.get(sample).is_some_and(|(slot, extents)| test(slot, &extents));
-        let mut samples: Vec<_> = self.places.keys().copied().filter(passes).collect();
-        samples.sort_unstable();
-        samples
+    /// In ascending order of sample.
+    pub fn select(&self, test: impl Fn(&Held) -> bool) -> Vec<Held> {
+        let all = self.packed.iter().map(|(&sample, packed)| self.unpack(sample, packed));
+        let mut selected: Vec<_> = all.filter(test).collect();
+        selected.sort_unstable_by_key(|held| held.sample);
+        selected
     }
 
-    pub fn len(&self) -> usize {
-        self.places.len()
+    pub fn peek(&self, sample: SampleId) -> Option<&Packed> {
+        self.packed.get(&sample)
     }
 
-    pub fn size_of(&self, sample: SampleId) -> Option<u64> {
-        self.places.get(&sample).map(|place| place.size)
+    pub fn get(&self, sample: SampleId) -> Option<Held> {
+        Some(self.unpack(sample, self.packed.get(&sample)?))
     }
 
-    pub fn get(&self, sample: SampleId) -> Option<(Slot, Extents)> {
-        let place = self.places.get(&sample)?;
-        Some((place.slot, place.extents(self.split.get(&sample).map(|extents| &extents[..]))))
+    /// Whether this very copy is still held.
+    pub fn has(&self, held: &Held) -> bool {
+        self.peek(held.sample).is_some_and(|packed| packed.copy == held.copy)
     }
 
-    pub fn insert(&mut self, sample: SampleId, slot: Slot, extents: &[(u64, u64)]) {
-        let offset = extents.first().map_or(0, |&(offset, _)| offset);
-        let replaced = self.places.insert(sample, Place { slot, offset, size: total_len(extents) });
+    pub fn mark_verified(&mut self, sample: SampleId, round: Round) {
+        let packed = self.packed.get_mut(&sample).expect("only held samples are verified");
+        packed.verified_in = packed.verified_in.max(Some(round));
+    }
+
+    pub fn insert(&mut self, held: Held) {
+        let Held { sample, copy, slot, extents, key_bytes, verified_in } = held;
+        let (offset, size) = (extents.first().map_or(0, |&(offset, _)| offset), total_len(&extents));
+        let replaced =
+            self.packed.insert(sample, Packed { copy, slot, offset, size, key_bytes, verified_in });
         assert!(replaced.is_none(), "sample {sample} is held twice");
         if extents.len() > 1 {
-            self.split.insert(sample, extents.into());
+            self.split.insert(sample, extents[..].into());
         }
     }
 
-    pub fn remove(&mut self, sample: SampleId) -> Option<(Slot, Extents)> {
-        let place = self.places.remove(&sample)?;
-        Some((place.slot, place.extents(self.split.remove(&sample).as_deref())))
+    pub fn remove(&mut self, sample: SampleId) -> Option<Held> {
+        let packed = self.packed.remove(&sample)?;
+        let held = self.unpack(sample, &packed);
+        self.split.remove(&sample);
+        Some(held)
     }
-}
 
-impl Place {
-    fn extents(self, split: Option<&[(u64, u64)]>) -> Extents {
-        match split {
-            Some(extents) => extents.into(),
-            None if self.size == 0 => Extents::new(),
-            None => [(self.offset, self.size)].into(),
-        }
+    fn unpack(&self, sample: SampleId, packed: &Packed) -> Held {
+        let &Packed { copy, slot, offset, size, key_bytes, verified_in } = packed;
+        let extents = match self.split.get(&sample) {
+            Some(extents) => extents[..].into(),
+            None if size == 0 => Extents::new(),
+            None => [(offset, size)].into(),
+        };
+        Held { sample, copy, slot, extents, key_bytes, verified_in }
     }
 }

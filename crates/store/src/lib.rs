@@ -1,16 +1,26 @@
-//! A worker's disk. Single-threaded and blocking, with no clock and no randomness of its own.
+//! A worker's disk. It has no threads, no clock and no randomness of its own.
 //!
-//! A [`Store`] is three files on a [`Disk`]:
+//! A store is three files on a [`Disk`]:
 //!
-//! - The **data** file holds sample bytes and nothing else. Unless allowed to, it grows only once every
-//!   hole is full, so it is never longer than the most bytes held at once. Trainers read it directly.
+//! - The **data** file holds sample bytes and nothing else. Its length is reserved ahead, so writing a sample
+//!   never needs room from the file system. Trainers read it directly.
 //! - The **index** holds one checksummed record a sample, which names it and says where it lies.
-//! - The **header** names the job, the worker and the store's identity, and carries the worker's note.
+//! - The **header** names the job, the worker and the store's identity, and carries the worker's own record.
 //!
-//! There is no log, and no order among writes. Nothing that a held sample depends on is ever changed,
-//! and [`Store::open`] believes a record only if the bytes that it points to have the hash that it gives.
-//! So whatever part of the unsynced writes a crash keeps, it can only add or lose unsynced samples.
+//! A [`Store`] only keeps the accounts, and never blocks. All that touches the disk is a [task](tasks): the
+//! store hands one out from `begin_x`, any thread runs it, and its outcome goes back into `finish_x`.
+//!
+//! | tasks | at once | why |
+//! |---|---|---|
+//! | write, grow, shrink | one of them | room that was freed is reused only after the last write to it has ended |
+//! | sync, shrink | one of them | the kernel reports a failed write to only one sync |
+//! | check, list | any number | an outcome counts only if the copy that was read is still the one held |
+//!
+//! There is no log, and no order among writes. Nothing that a held sample depends on is ever changed, and
+//! after a restart a sample counts as unverified until its bytes have been hashed. So whatever part of the
+//! unsynced writes a crash keeps, it can only add or lose unsynced samples.
 
+mod blocking;
 mod data;
 mod disk;
 mod draft;
@@ -18,17 +28,24 @@ mod error;
 mod header;
 mod holdings;
 mod index;
+mod index_file;
 mod record;
 mod recover;
+mod resize;
 mod runs;
-mod shrink;
 mod space;
 mod store;
+pub mod tasks;
+mod verified;
 mod writeback;
 
+pub use blocking::{BlockingStore, Location};
 pub use disk::{Disk, File, FolderDisk, MemoryDisk, Snapshot, free_bytes};
-pub use error::{OpenError, PutError, SyncError};
-pub use recover::{Origin, Recovery};
+pub use error::{DiskError, OpenError, Rejected};
+pub use header::Header;
+pub use holdings::Round;
+pub use record::Name;
 pub use reshuffle_plan::Label;
 pub use space::Extents;
-pub use store::{Location, Store};
+pub use store::{Origin, Recovery, Store, Verdict};
+pub use verified::Verified;

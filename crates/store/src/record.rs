@@ -4,22 +4,22 @@
 //! |---|---|
 //! | 4 | the record's length in cells (20 bits), and a guard (12 bits) made from its length and place |
 //! | 8 | xxh3 of all that follows, seeded with the record's place |
+//! | 1 | the format's version |
 //! | the rest | the fields in postcard's encoding, then zeros up to a whole cell |
 //!
 //! The guard spares a scan from checksumming megabytes at each cell of a damaged stretch. Binding the place
 //! means that a misdirected write, or a key that spells out a record, does not pass for one.
 
-use std::io;
-
 use reshuffle_plan::{JobId, Label, SampleId};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use twox_hash::XxHash3_64;
 
-use crate::Extents;
+use crate::space::Extents;
 
 /// Records start at multiples of this.
 pub(crate) const CELL_BYTES: u64 = 8;
-pub(crate) const MAX_SEQUENCE: u64 = u64::MAX / 2;
+/// Every version keeps the first three rows above, so an intact record of another is never taken for damage.
+pub(crate) const VERSION: u8 = 2;
 const PREFIX_BYTES: usize = 12;
 const LEN_BITS: u32 = 20;
 
@@ -30,7 +30,14 @@ pub(crate) fn job_tag(job: JobId) -> JobTag {
     std::array::from_fn(|i| job.0[i])
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// What a trainer needs to know of a sample, besides where it lies.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Name {
+    pub key: Vec<u8>,
+    pub hash: [u8; 32],
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub(crate) struct Record {
     pub job: JobTag,
     /// A crash can undo an erasure. Of two records that claim the same sample or bytes, the later wins.
@@ -57,6 +64,10 @@ impl Slot {
         (slot.cells > 1 && slot.first_word() == word).then_some(slot)
     }
 
+    pub fn at(offset: u64, len: u64) -> Self {
+        Self { start: (offset / CELL_BYTES) as u32, cells: (len / CELL_BYTES) as u32 }
+    }
+
     pub fn offset(self) -> u64 {
         u64::from(self.start) * CELL_BYTES
     }
@@ -75,58 +86,61 @@ impl Slot {
     }
 }
 
-/// An encoded record that has yet to be given its place.
-#[derive(Debug)]
-pub(crate) struct Unsealed(pub Vec<u8>);
-
-impl Unsealed {
-    pub fn len(&self) -> u64 {
-        self.0.len() as u64
-    }
-
-    pub fn cells(&self) -> u32 {
-        (self.len() / CELL_BYTES) as u32
-    }
-
-    pub fn seal(mut self, slot: Slot) -> Vec<u8> {
-        let checksum = XxHash3_64::oneshot_with_seed(slot.start.into(), &self.0[PREFIX_BYTES..]);
-        self.0[..4].copy_from_slice(&slot.first_word().to_le_bytes());
-        self.0[4..PREFIX_BYTES].copy_from_slice(&checksum.to_le_bytes());
-        self.0
-    }
+/// Why a slot's bytes gave no record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Unreadable {
+    Damaged,
+    OtherVersion(u8),
 }
 
 impl Record {
-    pub fn is_of(&self, sample: SampleId, extents: &Extents) -> bool {
-        self.sample == sample && self.extents == *extents
+    /// The length of the slot that it needs. Absent if no slot is so long.
+    pub fn slot_bytes(&self) -> Option<u64> {
+        let fields =
+            postcard::serialize_with_flavor(&(VERSION, self), postcard::ser_flavors::Size::default());
+        let bytes = ((PREFIX_BYTES + fields.ok()?) as u64).next_multiple_of(CELL_BYTES);
+        (self.key.len() <= Label::MAX_KEY_BYTES && bytes < CELL_BYTES << LEN_BITS).then_some(bytes)
     }
 
-    pub fn encode(&self) -> io::Result<Unsealed> {
-        let mut bytes = Vec::with_capacity(96 + self.key.len());
+    pub fn encode(&self, slot: Slot) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(slot.len() as usize);
         bytes.resize(PREFIX_BYTES, 0);
-        let mut bytes = postcard::to_extend(self, bytes).map_err(io::Error::other)?;
-        bytes.resize(bytes.len().next_multiple_of(CELL_BYTES as usize), 0);
-        if bytes.len() as u64 >= CELL_BYTES << LEN_BITS {
-            return Err(io::Error::other("the sample would be split over too many holes"));
-        }
-        Ok(Unsealed(bytes))
+        let mut bytes = postcard::to_extend(&(VERSION, self), bytes).expect("writing to a Vec cannot fail");
+        assert!(bytes.len() as u64 <= slot.len(), "a record is longer than its slot");
+        bytes.resize(slot.len() as usize, 0);
+        seal(&mut bytes, slot);
+        bytes
     }
 
-    /// Absent unless these are the bytes of an intact record that was written to this slot.
-    pub fn decode(bytes: &[u8], slot: Slot) -> Option<Self> {
-        let (word, rest) = bytes.split_first_chunk()?;
-        let (checksum, fields) = rest.split_first_chunk()?;
-        if u32::from_le_bytes(*word) != slot.first_word()
-            || u64::from_le_bytes(*checksum) != XxHash3_64::oneshot_with_seed(slot.start.into(), fields)
-        {
-            return None;
+    /// Fails unless these are the bytes of an intact record that was written to this slot.
+    pub fn decode(bytes: &[u8], slot: Slot) -> Result<Self, Unreadable> {
+        match unseal(bytes, slot).and_then(<[u8]>::split_first) {
+            Some((&VERSION, fields)) => Self::from_fields(fields).ok_or(Unreadable::Damaged),
+            Some((&version, _)) => Err(Unreadable::OtherVersion(version)),
+            None => Err(Unreadable::Damaged),
         }
+    }
+
+    fn from_fields(fields: &[u8]) -> Option<Self> {
         let (job, sequence, sample, hash, key, extents): (_, _, _, _, &[u8], Vec<(u64, u64)>) =
             // Not straight into `Extents`, which would reserve whatever length the bytes claim.
             postcard::from_bytes(fields).ok()?;
-        let sane = sequence < MAX_SEQUENCE
-            && key.len() <= Label::MAX_KEY_BYTES
-            && extents.iter().all(|&(_, len)| len > 0);
-        sane.then(|| Self { job, sequence, sample, hash, key: key.to_vec(), extents: extents[..].into() })
+        let is_sane = key.len() <= Label::MAX_KEY_BYTES && extents.iter().all(|&(_, len)| len > 0);
+        is_sane.then(|| Self { job, sequence, sample, hash, key: key.to_vec(), extents: extents[..].into() })
     }
+}
+
+/// Fills in the length, the guard and the checksum.
+pub(crate) fn seal(bytes: &mut [u8], slot: Slot) {
+    let checksum = XxHash3_64::oneshot_with_seed(slot.start.into(), &bytes[PREFIX_BYTES..]);
+    bytes[..4].copy_from_slice(&slot.first_word().to_le_bytes());
+    bytes[4..PREFIX_BYTES].copy_from_slice(&checksum.to_le_bytes());
+}
+
+fn unseal(bytes: &[u8], slot: Slot) -> Option<&[u8]> {
+    let (word, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let is_intact = u32::from_le_bytes(*word) == slot.first_word()
+        && u64::from_le_bytes(*checksum) == XxHash3_64::oneshot_with_seed(slot.start.into(), rest);
+    is_intact.then_some(rest)
 }

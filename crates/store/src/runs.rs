@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use reshuffle_plan::{Cohort, Departure};
 
-use crate::{Extents, space::Space};
+use crate::space::{Extents, Space};
 
 /// Disks gain nothing from longer runs.
 const MAX_RUN_BYTES: u64 = 16 << 20;
@@ -27,17 +27,10 @@ impl Runs {
         self.open.values().any(|run| run.start == offset && !run.is_empty())
     }
 
-    /// How long a run the cohort would open for a sample of this size, if its present one is too short.
-    pub fn wanted_len(&self, size: u64, cohort: Cohort, file_limit: u64) -> Option<u64> {
-        let left = self.open.get(&cohort.departure).map_or(0, |run| run.end - run.start);
-        // Whole samples, so that samples of one size never leave scraps.
-        let longest = (file_limit / MIN_RUNS_A_FILE).min(MAX_RUN_BYTES).max(size).checked_div(size)? * size;
-        (left < size).then(|| (size - left).saturating_add(cohort.bytes_to_come).min(longest))
-    }
-
-    /// Takes `size` bytes, and grows the file only if the holes and all runs together lack them.
-    /// The runs that it opens are together up to `run_len` long.
-    pub fn take(&mut self, space: &mut Space, size: u64, cohort: Cohort, mut run_len: u64) -> Extents {
+    /// Takes `size` bytes, behind the cohort's last sample where there is room. The holes and all runs
+    /// together must have that much.
+    pub fn take(&mut self, space: &mut Space, size: u64, cohort: Cohort) -> Extents {
+        let mut run_len = self.new_run_len(size, cohort, space.end()).unwrap_or(0);
         let (mut run, mut extents) = (self.open.remove(&cohort.departure).unwrap_or(0..0), Extents::new());
         let mut left = size;
         while left > 0 {
@@ -63,10 +56,15 @@ impl Runs {
     fn next_run(&mut self, space: &mut Space, last_end: u64, len: u64, least_len: u64) -> Range<u64> {
         let straight_on = (last_end > 0).then(|| space.take_from(last_end, len)).flatten();
         let found = straight_on.or_else(|| space.take_most(len));
-        found.or_else(|| self.halve_longest(least_len)).unwrap_or_else(|| {
-            space.grow(least_len);
-            space.take_most(least_len).expect("the file has just grown")
-        })
+        found.or_else(|| self.halve_longest(least_len)).expect("the caller has checked that there is room")
+    }
+
+    /// How long a run the cohort would open for a sample of this size, if its present one is too short.
+    fn new_run_len(&self, size: u64, cohort: Cohort, file_bytes: u64) -> Option<u64> {
+        let left = self.open.get(&cohort.departure).map_or(0, |run| run.end - run.start);
+        // Whole samples, so that samples of one size never leave scraps.
+        let longest = (file_bytes / MIN_RUNS_A_FILE).min(MAX_RUN_BYTES).max(size).checked_div(size)? * size;
+        (left < size).then(|| (size - left).saturating_add(cohort.bytes_to_come).min(longest))
     }
 
     fn halve_longest(&mut self, unit: u64) -> Option<Range<u64>> {
@@ -79,8 +77,8 @@ impl Runs {
 
     /// Makes holes of what is left of them.
     pub fn close(&mut self, space: &mut Space) {
-        std::mem::take(&mut self.open)
-            .into_values()
-            .for_each(|run| space.free(run.start, run.end - run.start));
+        for run in std::mem::take(&mut self.open).into_values() {
+            space.free(run.start, run.end - run.start);
+        }
     }
 }

@@ -14,6 +14,11 @@ pub(crate) fn total_len(extents: &[(u64, u64)]) -> u64 {
     extents.iter().map(|&(_, len)| len).sum()
 }
 
+/// Where the last of the extents ends.
+pub(crate) fn end_of(extents: &[(u64, u64)]) -> u64 {
+    extents.iter().map(|&(offset, len)| offset + len).max().unwrap_or(0)
+}
+
 /// The holes in the first `end` bytes of a file. No two of them touch.
 #[derive(Debug, Default)]
 pub(crate) struct Space {
@@ -86,15 +91,8 @@ impl Space {
         self.claim(offset, len).then_some(offset..offset + len)
     }
 
-    /// Where the file would have to end for a hole of `len` bytes, if it has none.
-    pub fn end_to_fit(&self, len: u64) -> Option<u64> {
-        let largest = self.by_len.last().map_or(0, |&(largest, _)| largest);
-        (largest < len).then(|| self.used_end().saturating_add(len))
-    }
-
-    /// Takes `len` bytes in as few extents as the holes allow, growing by only what they lack in all.
+    /// Takes `len` bytes in as few extents as the holes allow. They must add up to that much.
     pub fn take(&mut self, mut len: u64) -> Extents {
-        self.grow(len.saturating_sub(self.free));
         let mut extents = Extents::new();
         while len > 0 {
             let &(largest, _) = self.by_len.last().expect("the holes add up to at least `len`");

@@ -1,33 +1,31 @@
-//! The samples that a worker holds.
+//! The accounts of the samples that a worker holds.
+//!
+//! A held sample is first *placed*, then *written*, then *durable*. Copies are numbered as they are placed, so
+//! two marks in that series say how far each has got.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io, mem,
-};
+use std::{collections::BTreeMap, io, mem, ops::Range};
 
-use reshuffle_plan::{Cohort, JobId, Label, SampleId};
+use bytes::Bytes;
+use reshuffle_plan::{Cohort, Label, SampleId};
 
 use crate::{
-    Disk, Extents, File, OpenError, PutError, Recovery, SyncError, data,
+    data,
     draft::Draft,
+    error::{DiskError, Rejected},
     header::Header,
-    holdings::Holdings,
-    index::{Index, Window},
-    record::{Record, Slot, job_tag},
+    holdings::{CopyId, Held, Holdings, Round},
+    index::Index,
+    record::{Name, Record, job_tag},
     runs::Runs,
-    space::Space,
+    space::{Extents, Space},
+    tasks::{CheckTask, Checked, Chunk, ListTask, Listed, ReadTask, SyncTask, Synced, WriteTask, Written},
+    verified::Verified,
     writeback::Writeback,
 };
 
-/// The file grows by a half, or this much if it is less. Each step costs as much as several tiny puts, and where
-/// other files grow too, it leaves a seam on the disk that cuts every later write across it in two.
-const GROWTH_STEP_BYTES: u64 = 64 << 20;
-
-/// Every sample put before a successful [`sync`](Self::sync), and not removed since, survives any crash.
-/// A removed sample may come back after a crash, intact, if no sync has succeeded since its removal or
-/// the next one failed.
+/// A durable sample survives any crash until it is removed. A removed one may come back after a crash.
+#[derive(Debug)]
 pub struct Store {
-    pub(crate) disk: Box<dyn Disk>,
     pub(crate) header: Header,
     pub(crate) recovery: Recovery,
     pub(crate) index: Index,
@@ -35,311 +33,327 @@ pub struct Store {
     pub(crate) space: Space,
     pub(crate) runs: Runs,
     pub(crate) writeback: Writeback,
-    /// See [`Store::allow_growth_to`].
-    pub(crate) growth_limit: u64,
     pub(crate) held: Holdings,
     pub(crate) drafts: BTreeMap<SampleId, Draft>,
-    pub(crate) next_sequence: u64,
-    /// All that were put since the last sync, some perhaps twice or removed again.
-    pub(crate) unsynced: Vec<SampleId>,
-    /// A failed sync that the caller has yet to hear of. The disk will not report it twice.
-    pub(crate) sync_failure: Option<io::Error>,
-    /// The data file was cut short, but a crash could still bring its tail back.
-    pub(crate) cut_unsynced: bool,
-    /// The last put wrote its bytes, but not its record.
-    pub(crate) index_is_starved: bool,
-    /// See [`Store::take_damaged`].
-    pub(crate) damaged: BTreeSet<SampleId>,
+    /// What has been placed since the last write was handed out.
+    pub(crate) batch: WriteTask,
+    pub(crate) next_copy: CopyId,
+    pub(crate) written_before: CopyId,
+    pub(crate) durable_before: CopyId,
+    /// The copies before this one were on the disk when the store was opened.
+    pub(crate) recovered_before: CopyId,
+    /// A record's sequence number is this plus its copy's number.
+    pub(crate) first_sequence: u64,
+    /// A write, a grow or a shrink has been handed out.
+    pub(crate) is_writing: bool,
+    /// A sync or a shrink has.
+    pub(crate) is_syncing: bool,
 }
 
-/// All that a trainer needs to read and check a sample.
+/// What [`Store::open`] found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recovery {
+    pub origin: Origin,
+    pub kept: usize,
+    /// Records that were damaged, or had been overtaken by later ones. Damaged records that lie side by side
+    /// count as one.
+    pub dropped: usize,
+}
+
+/// Whose disk it was. All but `Own` get a new identity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Own,
+    Empty,
+    /// Of the same job, so its samples and its worker's record were kept.
+    OtherWorker,
+    /// The header was missing or damaged. The worker's record is lost, but samples of this job were kept.
+    Unknown,
+}
+
+/// What a check or a listing found of one sample.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Location {
-    pub key: Vec<u8>,
-    pub hash: [u8; 32],
-    pub extents: Extents,
+pub enum Verdict<T = ()> {
+    Intact(T),
+    /// The store has dropped it.
+    Damaged,
+    /// It was moved or removed meanwhile, so nothing is known.
+    Outdated,
 }
 
 impl Store {
-    /// The job and the note that a disk was left with, for a worker that has not yet heard of any job.
-    pub fn peek_note(disk: &mut dyn Disk) -> Result<Option<(JobId, Vec<u8>)>, OpenError> {
-        Ok(Header::read(disk)?.map(|header| (header.job, header.note)))
-    }
-
-    /// Stays the same for as long as the same worker comes back to the same disk.
-    pub fn identity(&self) -> u64 {
-        self.header.identity
+    pub fn header(&self) -> &Header {
+        &self.header
     }
 
     pub fn recovery(&self) -> Recovery {
         self.recovery
     }
 
-    pub fn note(&self) -> &[u8] {
-        &self.header.note
-    }
-
-    /// Replaces the worker's own small record, atomically and durably. After an error, a restart may find
-    /// the old note or the new.
-    pub fn set_note(&mut self, note: &[u8]) -> io::Result<()> {
-        let header = Header { note: note.to_vec(), ..self.header.clone() };
-        header.write(&mut *self.disk)?;
-        self.header = header;
-        Ok(())
-    }
-
     /// Each held sample and its size, in ascending order. Drafts are not held.
-    pub fn samples(&self) -> impl Iterator<Item = (SampleId, u64)> {
+    pub fn samples(&self) -> impl Iterator<Item = (SampleId, u64)> + use<> {
         self.held.samples()
     }
 
     pub fn size_of(&self, sample: SampleId) -> Option<u64> {
-        self.held.size_of(sample)
+        Some(self.held.peek(sample)?.size)
     }
 
-    /// The bytes of held samples and open drafts. The data file never grows beyond this, unless
-    /// [`allow_growth_to`](Self::allow_growth_to) lets it.
+    /// Where it lies in the data file. Good until it is removed or the store is shrunk.
+    pub fn extents_of(&self, sample: SampleId) -> Option<Extents> {
+        Some(self.held.get(sample)?.extents)
+    }
+
+    pub fn is_written(&self, sample: SampleId) -> bool {
+        self.held.peek(sample).is_some_and(|held| held.copy < self.written_before)
+    }
+
+    pub fn is_durable(&self, sample: SampleId) -> bool {
+        self.held.peek(sample).is_some_and(|held| held.copy < self.durable_before)
+    }
+
+    /// When the held copy was last hashed. Absent for one that this process has never hashed.
+    pub fn verified_in(&self, sample: SampleId) -> Option<Round> {
+        self.held.peek(sample)?.verified_in
+    }
+
+    /// Whether a sync would make any sample durable.
+    pub fn has_unsynced(&self) -> bool {
+        self.durable_before < self.written_before
+    }
+
+    pub fn is_all_durable(&self) -> bool {
+        self.durable_before == self.next_copy
+    }
+
+    /// The length of the data file.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.space.end()
+    }
+
+    /// The bytes of held samples and drafts.
     pub fn used_bytes(&self) -> u64 {
         self.space.used() - self.runs.unused_bytes()
     }
 
-    pub fn data_file_bytes(&self) -> u64 {
-        self.disk.len(File::Data).unwrap_or(self.space.end())
+    pub fn is_writing(&self) -> bool {
+        self.is_writing
     }
 
-    /// See [`Disk::free_bytes`].
-    pub fn free_bytes(&self) -> Option<u64> {
-        self.disk.free_bytes()
+    pub fn is_syncing(&self) -> bool {
+        self.is_syncing
     }
 
-    /// Lets the data file grow to this length rather than split a sample. Samples of uneven size split ever
-    /// further in a file that is always full, and stay whole if `used_bytes` keeps 1 or 2% below this.
-    /// A shrink lowers the limit, and a failed write withdraws it, since the disk may be full.
-    pub fn allow_growth_to(&mut self, bytes: u64) {
-        self.growth_limit = bytes;
+    /// Places a sample, behind the last of its cohort where there is room, and adds it to the next write.
+    /// Any earlier copy or draft of it is removed.
+    pub fn put(&mut self, sample: Verified, cohort: Cohort, round: Round) -> Result<(), Rejected> {
+        let (label, bytes) = sample.into_parts();
+        let extents = self.allocate(&label, cohort)?;
+        self.hold(label, extents.clone(), cohort, Some(round))?;
+        self.add_chunk(extents, 0, bytes);
+        Ok(())
     }
 
-    /// Checks the bytes against the label, then writes them. A good copy that is already held stays where
-    /// it is; a damaged copy or a draft is replaced.
-    pub fn put(&mut self, label: &Label, bytes: &[u8]) -> Result<(), PutError> {
-        self.put_among(Cohort::OF_ONE, label, bytes)
+    /// Sets aside room for a sample that will come in parts. Any earlier copy or draft of it is removed.
+    pub fn begin_draft(&mut self, label: &Label) -> Result<(), Rejected> {
+        let extents = self.allocate(label, Cohort::OF_ONE)?;
+        self.drafts.insert(label.sample, Draft::new(label.clone(), extents));
+        Ok(())
     }
 
-    /// As [`put`](Self::put), and behind the last sample of the same cohort where there is room.
-    pub fn put_among(&mut self, cohort: Cohort, label: &Label, bytes: &[u8]) -> Result<(), PutError> {
-        if !label.matches(bytes) {
-            return Err(PutError::WrongHash);
+    /// Adds part of a draft to the next write. Parts may come in any order and more than once. With the last
+    /// the sample is held, but it is unverified until it has been checked.
+    pub fn put_part(&mut self, label: &Label, offset: u64, bytes: Bytes) -> Result<(), Rejected> {
+        assert!(!self.is_writing, "samples are placed only between writes");
+        let end = offset.saturating_add(bytes.len() as u64);
+        let draft = self.drafts.get_mut(&label.sample).filter(|it| it.label == *label && end <= label.size);
+        let draft = draft.ok_or(Rejected::ForeignPart)?;
+        draft.fill(offset..end);
+        let (extents, is_whole) = (draft.extents.clone(), draft.gaps.is_empty());
+        self.add_chunk(extents.clone(), offset, bytes);
+        if is_whole {
+            self.drafts.remove(&label.sample);
+            self.hold(label.clone(), extents, Cohort::OF_ONE, None)?;
         }
-        if self
-            .intact_record(label.sample)
-            .is_some_and(|held| held.hash == label.hash && held.key == label.key)
-        {
-            return Ok(());
-        }
-        let extents = self.make_room(label, cohort)?;
-        let outcome = self.write(&extents, 0, bytes).and_then(|()| self.commit(label, &extents, cohort));
-        Ok(outcome.inspect_err(|_| self.give_back(&extents))?)
+        Ok(())
     }
 
-    /// Reads part of a held sample, or written parts of a draft, without checking it.
-    pub fn read_at(&mut self, sample: SampleId, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        let of_draft = || Some(self.drafts.get(&sample)?.extents.clone());
-        let extents = self.held.get(sample).map(|(_, extents)| extents).or_else(of_draft);
-        let not_held = || io::Error::new(io::ErrorKind::NotFound, format!("sample {sample} is not held"));
-        data::read(&*self.disk, &extents.ok_or_else(not_held)?, offset, into)
+    /// The samples that have come in part, in ascending order.
+    pub fn drafts(&self) -> impl Iterator<Item = SampleId> {
+        self.drafts.keys().copied()
     }
 
-    /// Whether the sample is held, with its record and its bytes both intact.
-    pub fn verify(&mut self, sample: SampleId) -> bool {
-        self.intact_record(sample).is_some()
+    /// The first bytes that a draft lacks. Absent if the sample is no draft.
+    pub fn first_gap(&self, sample: SampleId) -> Option<Range<u64>> {
+        self.drafts.get(&sample)?.gaps.first().cloned()
     }
 
-    /// Good until the sample is removed or the store is shrunk. Fails with `InvalidData` if the sample's
-    /// record has been damaged; remove it and fetch it again.
-    pub fn locate(&mut self, sample: SampleId) -> io::Result<Option<Location>> {
-        self.disk.publish(File::Data);
-        let Some((slot, extents)) = self.held.get(sample) else { return Ok(None) };
-        let damaged =
-            || io::Error::new(io::ErrorKind::InvalidData, format!("sample {sample}'s record is damaged"));
-        let Record { key, hash, .. } = self.record_of(sample, slot, &extents)?.ok_or_else(damaged)?;
-        Ok(Some(Location { key, hash, extents }))
-    }
-
-    /// As [`locate`](Self::locate) for each, in far fewer reads. Ask that one why a location is absent.
-    pub fn locate_all(&mut self, samples: &[SampleId]) -> Vec<Option<Location>> {
-        self.disk.publish(File::Data);
-        let place = |(position, &sample)| Some((self.held.get(sample)?, position));
-        let mut places: Vec<_> = samples.iter().enumerate().filter_map(place).collect();
-        places.sort_unstable_by_key(|((slot, _), _)| slot.start);
-        let (mut locations, mut window) = (vec![None; samples.len()], Window::reading_ahead());
-        for ((slot, extents), position) in places {
-            let record = self.index.read_through(&mut window, &*self.disk, slot).ok().flatten();
-            let record = record.filter(|record| record.is_of(samples[position], &extents));
-            locations[position] = record.map(|Record { key, hash, .. }| Location { key, hash, extents });
-        }
-        locations
-    }
-
-    /// Gives up a sample or a draft, if there is one. Its space can be used at once.
-    pub fn remove(&mut self, sample: SampleId) {
-        self.remove_all(&[sample]);
-    }
-
-    /// Much quicker than one by one, where they lie side by side.
+    /// Gives up those of the samples that are held or are drafts. The next write may use their room.
     pub fn remove_all(&mut self, samples: &[SampleId]) {
         let (mut slots, mut freed) = (Vec::new(), Vec::new());
         for &sample in samples {
-            if let Some((slot, extents)) = self.held.remove(sample) {
-                slots.push(slot);
-                freed.extend(extents);
+            if let Some(held) = self.held.remove(sample) {
+                slots.push(held.slot);
+                freed.extend(held.extents);
             } else if let Some(draft) = self.drafts.remove(&sample) {
-                self.give_back(&draft.extents);
+                freed.extend(draft.extents);
             }
         }
-        self.index.erase_all(&slots);
+        self.index.free_all(&slots);
         self.space.free_all(&freed);
     }
 
-    /// Makes every held sample durable, or else removes those that may not be. Free if nothing has changed.
-    /// With tiny samples each call rewrites most of a slice's pages, so few big batches are far cheaper.
-    pub fn sync(&mut self) -> Result<(), SyncError> {
-        let outcome = match self.sync_failure.take() {
-            Some(failure) => Err(failure),
-            None => self.sync_files(),
-        };
-        let mut unsynced = mem::take(&mut self.unsynced);
-        outcome.map_err(|source| {
-            unsynced.retain(|&sample| self.size_of(sample).is_some());
-            // A draft's parts were hashed on their way in, so nothing else would notice their loss.
-            unsynced.extend(self.drafts.keys());
-            unsynced.sort_unstable();
-            unsynced.dedup();
-            self.remove_all(&unsynced);
-            SyncError { source, lost: unsynced }
+    /// Absent if nothing has been placed since the last write.
+    pub fn begin_write(&mut self) -> Option<WriteTask> {
+        (!self.batch.chunks.is_empty()).then(|| self.begin_write_or_erasure())
+    }
+
+    /// After a failure, all that the write carried is dropped, and so are all drafts.
+    pub fn finish_write(&mut self, written: Written) -> Result<(), DiskError> {
+        assert!(mem::take(&mut self.is_writing), "no write was begun");
+        let first = mem::replace(&mut self.written_before, self.next_copy);
+        written.outcome.map_err(|source| {
+            let error = self.drop_copies_from(first, source);
+            self.index.to_erase.extend(written.to_erase);
+            self.index.trim(written.index_bytes);
+            error
         })
     }
 
-    pub(crate) fn sync_files(&mut self) -> io::Result<()> {
+    /// With tiny samples each sync rewrites most of a slice's pages, so few big batches are far cheaper.
+    pub fn begin_sync(&mut self) -> SyncTask {
+        assert!(!mem::replace(&mut self.is_syncing, true), "two syncs at once");
         self.writeback.synced();
-        self.index.flush(&mut *self.disk)?;
-        File::ALL.into_iter().try_for_each(|file| self.disk.sync(file))
+        SyncTask { covers_before: self.written_before }
     }
 
-    /// Removes any earlier copy of the sample and finds space for a new one.
-    pub(crate) fn make_room(&mut self, label: &Label, cohort: Cohort) -> io::Result<Extents> {
-        if label.key.len() > Label::MAX_KEY_BYTES {
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the sample's key is over 4,096 bytes"));
-        }
-        if label.size.saturating_add(self.space.used()) > i64::MAX as u64 {
-            return Err(io::ErrorKind::FileTooLarge.into());
-        }
-        self.remove(label.sample);
-        self.index_is_starved = false;
-        let new_run_len = self.runs.wanted_len(label.size, cohort, self.growth_limit);
-        if let Some(len) = new_run_len {
-            self.grow_to_fit(len, label.size);
-        }
-        Ok(self.runs.take(&mut self.space, label.size, cohort, new_run_len.unwrap_or(0)))
+    /// After a failure, all that is not yet durable is dropped, even if it was written after the sync began:
+    /// the failure may be that write's, and the disk will not report it again.
+    pub fn finish_sync(&mut self, synced: Synced) -> Result<(), DiskError> {
+        assert!(mem::take(&mut self.is_syncing), "no sync was begun");
+        let first = mem::replace(&mut self.durable_before, synced.covers_before);
+        synced.outcome.map_err(|source| self.drop_copies_from(first, source))
     }
 
-    /// Grows towards a hole of `len` bytes, by as many `unit`s as the limit allows. The file system must
-    /// give the room now, lest an unwritten stretch pass for a hole when it is full.
-    fn grow_to_fit(&mut self, len: u64, unit: u64) {
-        let Some(wanted_end) = self.space.end_to_fit(len) else { return };
-        let start = self.space.used_end();
-        let step = (self.space.end() / 2).min(GROWTH_STEP_BYTES) / unit * unit;
-        let end =
-            wanted_end.max(start + step).min(start + self.growth_limit.saturating_sub(start) / unit * unit);
-        if end > self.space.end() {
-            match self.disk.set_len(File::Data, end) {
-                Ok(()) => self.space.grow(end - self.space.end()),
-                Err(_) => self.growth_limit = 0,
+    /// Absent unless the sample is written, and has the label's size.
+    pub fn begin_read(&self, label: &Label) -> Option<ReadTask> {
+        let held = self.written(label.sample).filter(|_| self.size_of(label.sample) == Some(label.size))?;
+        Some(ReadTask { extents: held.extents })
+    }
+
+    /// Leaves out the samples that are not written.
+    pub fn begin_check(&self, samples: &[SampleId], round: Round) -> CheckTask {
+        let copies: Vec<_> = samples.iter().filter_map(|&sample| self.written(sample)).collect();
+        // The first check of a draft that was just completed is of its decoding, and not of the device.
+        let is_fresh = |held: &Held| held.verified_in.is_none() && held.copy >= self.recovered_before;
+        let to_reload = copies.iter().filter(|held| !is_fresh(held)).flat_map(|held| held.extents.clone());
+        CheckTask { to_reload: to_reload.collect(), copies, round }
+    }
+
+    pub fn finish_check(&mut self, checked: Checked) -> Vec<(SampleId, Verdict)> {
+        let verdicts =
+            self.judge(checked.copies.into_iter().map(|(held, intact)| (held, intact.then_some(()))));
+        for (sample, _) in verdicts.iter().filter(|(_, verdict)| *verdict == Verdict::Intact(())) {
+            self.held.mark_verified(*sample, checked.round);
+        }
+        verdicts
+    }
+
+    /// Leaves out the samples that are not written.
+    pub fn begin_list(&self, samples: impl IntoIterator<Item = SampleId>) -> ListTask {
+        ListTask { copies: samples.into_iter().filter_map(|sample| self.written(sample)).collect() }
+    }
+
+    pub fn finish_list(&mut self, listed: Listed) -> Vec<(SampleId, Verdict<Name>)> {
+        self.judge(listed.copies.into_iter())
+    }
+
+    /// Sorts held samples by where they begin in the data file, which is the quickest order to read them in.
+    pub fn sort_by_offset(&self, samples: &mut [SampleId]) {
+        samples.sort_by_cached_key(|&sample| self.held.peek(sample).map(|held| held.offset));
+    }
+
+    pub(crate) fn begin_write_or_erasure(&mut self) -> WriteTask {
+        assert!(!mem::replace(&mut self.is_writing, true), "two writes at once");
+        let mut task = mem::take(&mut self.batch);
+        // A sample may have made way for a later one of the same batch, and its slot too.
+        let sequence_of = |sample| Some(self.sequence_of(self.held.peek(sample)?.copy));
+        task.records.retain(|(_, record)| sequence_of(record.sample) == Some(record.sequence));
+        task.to_erase = mem::take(&mut self.index.to_erase);
+        task.extend_index_to = self.index.extend_to.take();
+        task
+    }
+
+    pub(crate) fn new_copy(&mut self) -> CopyId {
+        self.next_copy += 1;
+        self.next_copy - 1
+    }
+
+    /// Only a forged record counts high enough to make this wrap, and that costs at most some samples.
+    pub(crate) fn sequence_of(&self, copy: CopyId) -> u64 {
+        self.first_sequence.wrapping_add(copy)
+    }
+
+    pub(crate) fn drop_copies_from(&mut self, first: CopyId, source: io::Error) -> DiskError {
+        let copies = self.held.select(|held| held.copy >= first);
+        let mut lost: Vec<_> = copies.iter().map(|held| held.sample).chain(self.drafts()).collect();
+        lost.sort_unstable();
+        self.remove_all(&lost);
+        DiskError { source, lost }
+    }
+
+    fn written(&self, sample: SampleId) -> Option<Held> {
+        self.held.get(sample).filter(|held| held.copy < self.written_before)
+    }
+
+    fn judge<T>(&mut self, found: impl Iterator<Item = (Held, Option<T>)>) -> Vec<(SampleId, Verdict<T>)> {
+        let verdict = |(held, found): (Held, Option<T>)| match found {
+            _ if !self.held.has(&held) => (held.sample, Verdict::Outdated),
+            Some(found) => (held.sample, Verdict::Intact(found)),
+            None => {
+                self.remove_all(&[held.sample]);
+                (held.sample, Verdict::Damaged)
             }
+        };
+        found.map(verdict).collect()
+    }
+
+    fn allocate(&mut self, label: &Label, cohort: Cohort) -> Result<Extents, Rejected> {
+        assert!(!self.is_writing, "samples are placed only between writes");
+        self.remove_all(&[label.sample]);
+        if label.size > self.capacity_bytes() - self.used_bytes() {
+            return Err(Rejected::NoRoom);
         }
+        Ok(self.runs.take(&mut self.space, label.size, cohort))
     }
 
-    pub(crate) fn write(&mut self, extents: &[(u64, u64)], offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.leave_no_gap_before(extents)
-            .and_then(|()| data::write(&mut *self.disk, extents, offset, bytes))
-            .inspect_err(|_| self.growth_limit = 0)?;
-        for (start, piece) in data::pieces(extents, offset, bytes.len()) {
-            let end = start + piece.len() as u64;
-            if let Some(due) = self.writeback.wrote(start..end, self.runs.goes_on_at(end)) {
-                self.disk.start_writeback(File::Data, due);
-            }
-        }
-        Ok(())
-    }
-
-    /// A write may land behind a part of a draft that has yet to come. On a full disk the gap would later
-    /// pass for a hole, and each sample that is offered it would fail, for ever.
-    fn leave_no_gap_before(&mut self, extents: &[(u64, u64)]) -> io::Result<()> {
-        let end = extents.iter().map(|(offset, len)| offset + len).max().unwrap_or(0);
-        if !self.drafts.is_empty() && self.disk.len(File::Data)? < end {
-            self.disk.set_len(File::Data, end)?;
-        }
-        Ok(())
-    }
-
-    /// Frees extents that may never have been written. What lies beyond the file's real end is forgotten,
-    /// lest it pass for a hole while the disk is full.
-    pub(crate) fn give_back(&mut self, extents: &[(u64, u64)]) {
-        self.space.free_all(extents);
-        self.runs.close(&mut self.space);
-        if let Ok(len) = self.disk.len(File::Data) {
-            self.space.trim(len);
-        }
-    }
-
-    /// Makes checked and written bytes a held sample.
-    pub(crate) fn commit(&mut self, label: &Label, extents: &[(u64, u64)], cohort: Cohort) -> io::Result<()> {
-        let slot = self.write_record(label.sample, label.hash, label.key.clone(), extents, cohort);
-        self.index.keep_room_for_moves();
-        self.index_is_starved = slot.is_err();
-        let slot = slot.inspect_err(|_| self.cut_unused_tail())?;
-        self.held.insert(label.sample, slot, extents);
-        self.unsynced.push(label.sample);
-        Ok(())
-    }
-
-    /// The data file grows ahead of its samples, and may have taken the last room that the index could have.
-    pub(crate) fn cut_unused_tail(&mut self) {
-        self.growth_limit = 0;
-        self.runs.close(&mut self.space);
-        let end = self.space.used_end();
-        if self.disk.len(File::Data).is_ok_and(|len| len > end) {
-            self.cut_unsynced |= self.disk.set_len(File::Data, end).is_ok();
-            self.space.trim(end);
-        }
-    }
-
-    pub(crate) fn write_record(
+    /// Gives the sample a record, or else frees its extents.
+    fn hold(
         &mut self,
-        sample: SampleId,
-        hash: [u8; 32],
-        key: Vec<u8>,
-        extents: &[(u64, u64)],
+        label: Label,
+        extents: Extents,
         cohort: Cohort,
-    ) -> io::Result<Slot> {
-        let (job, sequence) = (job_tag(self.header.job), self.next_sequence);
-        self.next_sequence += 1;
-        let record = Record { job, sequence, sample, hash, key, extents: extents.into() };
-        self.index.insert(&mut *self.disk, &record, cohort.departure)
+        round: Option<Round>,
+    ) -> Result<(), Rejected> {
+        let Label { sample, hash, key, .. } = label;
+        let (job, sequence) = (job_tag(self.header.job), self.sequence_of(self.next_copy));
+        let record = Record { job, sequence, sample, hash, key, extents };
+        let Some(slot) = record.slot_bytes().and_then(|len| self.index.take(len, cohort.departure)) else {
+            self.space.free_all(&record.extents);
+            return Err(Rejected::RecordTooLong);
+        };
+        let (copy, extents, key_bytes) = (self.new_copy(), record.extents.clone(), record.key.len() as u16);
+        self.held.insert(Held { sample, copy, slot, extents, key_bytes, verified_in: round });
+        self.batch.records.push((slot, record));
+        Ok(())
     }
 
-    /// Absent if the slot no longer holds this sample's record.
-    pub(crate) fn record_of(
-        &self,
-        sample: SampleId,
-        slot: Slot,
-        extents: &Extents,
-    ) -> io::Result<Option<Record>> {
-        Ok(self.index.read(&*self.disk, slot)?.filter(|record| record.is_of(sample, extents)))
-    }
-
-    fn intact_record(&self, sample: SampleId) -> Option<Record> {
-        let (slot, extents) = self.held.get(sample)?;
-        let record = self.record_of(sample, slot, &extents).ok()??;
-        data::has_hash(&*self.disk, &extents, &record.hash).then_some(record)
+    fn add_chunk(&mut self, extents: Extents, offset: u64, bytes: Bytes) {
+        let due = |(start, piece): (u64, Range<usize>)| {
+            let end = start + piece.len() as u64;
+            self.writeback.wrote(start..end, self.runs.goes_on_at(end))
+        };
+        let writeback = data::pieces(&extents, offset, bytes.len()).filter_map(due).collect();
+        self.batch.chunks.push(Chunk { extents, offset, bytes, writeback });
     }
 }

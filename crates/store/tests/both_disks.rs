@@ -2,12 +2,14 @@
 
 mod common;
 
-use std::{fs, io::ErrorKind};
+use std::fs;
 
+use bytes::Bytes;
 use common::{JOB, OTHER_JOB, ids, put, sample};
 use reshuffle_plan::{Cohort, Departure};
 use reshuffle_store::{
-    Disk, File, FolderDisk, Label, MemoryDisk, OpenError, Origin, PutError, Recovery, Store,
+    BlockingStore, Disk, File, FolderDisk, Header, Label, MemoryDisk, OpenError, Origin, Recovery, Rejected,
+    Round, Store, Verdict, Verified,
 };
 
 trait Rig: Default {
@@ -16,12 +18,12 @@ trait Rig: Default {
     fn data(&self) -> Vec<u8>;
     fn bookkeeping_bytes(&self) -> u64;
 
-    fn open(&self) -> Store {
-        Store::open(self.disk(), JOB, "w0", 1).unwrap()
+    fn open(&self) -> BlockingStore {
+        BlockingStore::open(self.disk(), JOB, "w0", 1).unwrap()
     }
 
-    fn read_as_trainer(&self, store: &mut Store, id: u32) -> Vec<u8> {
-        let (location, data) = (store.locate(id).unwrap().unwrap(), self.data());
+    fn read_as_trainer(&self, store: &mut BlockingStore, id: u32) -> Vec<u8> {
+        let (location, data) = (store.locate(id).unwrap(), self.data());
         location.extents.iter().flat_map(|&(at, len)| &data[at as usize..][..len as usize]).copied().collect()
     }
 }
@@ -74,9 +76,11 @@ on_both_disks!(
     odd_samples_come_back_and_removed_ones_do_not,
     bad_input_stores_nothing,
     holes_are_filled_before_the_file_grows,
-    allowed_growth_keeps_a_sample_whole,
-    tiny_samples_grow_the_file_in_few_steps,
-    a_sample_is_in_the_file_once_it_is_located,
+    spare_room_keeps_a_sample_whole,
+    a_sample_is_in_the_file_once_it_is_written,
+    a_reopened_store_has_verified_nothing,
+    a_sync_covers_only_what_was_written_before_it_began,
+    what_is_read_of_a_removed_copy_counts_for_nothing,
     cohorts_that_arrive_mixed_lie_apart,
     parts_come_in_any_order,
     a_draft_is_judged_by_what_is_on_disk,
@@ -102,9 +106,9 @@ fn odd_samples_come_back_and_removed_ones_do_not(rig: impl Rig) {
 
     let mut store = rig.open();
     assert_eq!(store.recovery(), Recovery { origin: Origin::Own, kept: 3, dropped: 0 });
-    assert_eq!((store.used_bytes(), store.size_of(2), store.locate(2).unwrap()), (8, None, None));
+    assert_eq!((store.used_bytes(), store.size_of(2), store.locate(2)), (8, None, None));
     for (label, bytes) in samples {
-        let location = store.locate(label.sample).unwrap().unwrap();
+        let location = store.locate(label.sample).unwrap();
         assert_eq!((location.key, location.hash), (label.key, label.hash));
         assert_eq!(rig.read_as_trainer(&mut store, label.sample), bytes);
     }
@@ -113,20 +117,25 @@ fn odd_samples_come_back_and_removed_ones_do_not(rig: impl Rig) {
 fn bad_input_stores_nothing(rig: impl Rig) {
     let mut store = rig.open();
     let (label, bytes) = sample(0, 100);
-    assert!(matches!(store.put(&label, &sample(1, 100).1), Err(PutError::WrongHash)));
-    assert!(matches!(store.put(&Label { size: 99, ..label.clone() }, &bytes), Err(PutError::WrongHash)));
+    let check = |label: &Label, bytes: &[u8]| Verified::check(label.clone(), Bytes::copy_from_slice(bytes));
+    assert!(check(&label, &sample(1, 100).1).is_none());
+    assert!(check(&Label { size: 99, ..label.clone() }, &bytes).is_none());
+    let verified = check(&label, &bytes).unwrap();
+    assert_eq!(Store::put(&mut store, verified, Cohort::OF_ONE, Round::MIN), Err(Rejected::NoRoom));
     assert!(store.put(&Label { key: vec![0; 4097], ..label.clone() }, &bytes).is_err());
-    assert!(store.begin(&Label { size: u64::MAX, ..label.clone() }).is_err());
-    assert_eq!(store.write_part(0, 0, &bytes).unwrap_err().kind(), ErrorKind::NotFound);
-    store.begin(&label).unwrap();
-    assert_eq!(store.write_part(0, 1, &bytes).unwrap_err().kind(), ErrorKind::InvalidInput);
-    assert_eq!(store.write_part(0, u64::MAX, &bytes).unwrap_err().kind(), ErrorKind::InvalidInput);
-    assert!(matches!(store.finish(0), Err(PutError::WrongHash)));
-    assert_eq!((ids(&store), store.used_bytes(), rig.data()), (vec![], 0, vec![]));
+    assert_eq!(store.begin_draft(&Label { size: u64::MAX, ..label.clone() }), Err(Rejected::NoRoom));
+    assert_eq!(store.put_part(&label, 0, bytes.clone().into()), Err(Rejected::ForeignPart));
+    store.begin_draft(&label).unwrap();
+    for offset in [1, u64::MAX] {
+        assert_eq!(store.put_part(&label, offset, bytes.clone().into()), Err(Rejected::ForeignPart));
+    }
+    store.remove(0);
+    store.sync().unwrap();
+    assert_eq!((ids(&store), store.used_bytes(), rig.data()), (vec![], 0, vec![0; 100]));
 }
 
 /// Ten samples of 100 bytes, of which the even ones have left holes.
-fn with_holes(rig: &impl Rig) -> Store {
+fn with_holes(rig: &impl Rig) -> BlockingStore {
     let mut store = rig.open();
     (0..10).for_each(|id| put(&mut store, id, 100));
     (0..10).step_by(2).for_each(|id| store.remove(id));
@@ -141,47 +150,67 @@ fn holes_are_filled_before_the_file_grows(rig: impl Rig) {
     assert_eq!(rig.data().len(), 1001);
     assert_eq!(rig.read_as_trainer(&mut store, 10), sample(10, 450).1);
     let mut middle = [0; 300];
-    store.read_at(10, 70, &mut middle).unwrap();
+    let read = store.begin_read(&sample(10, 450).0).unwrap();
+    read.run(store.disk(), 70, &mut middle).unwrap();
     assert_eq!(middle, sample(10, 450).1[70..370]);
-    assert!(store.read_at(10, 151, &mut middle).is_err());
+    assert!(read.run(store.disk(), 151, &mut middle).is_err());
 }
 
-fn allowed_growth_keeps_a_sample_whole(rig: impl Rig) {
+fn spare_room_keeps_a_sample_whole(rig: impl Rig) {
     let mut store = with_holes(&rig);
-    store.allow_growth_to(1300);
+    store.grow_to(1300).unwrap();
     put(&mut store, 10, 200);
     put(&mut store, 11, 200);
-    let extents = [10, 11].map(|id| store.locate(id).unwrap().unwrap().extents.len());
-    assert_eq!((extents, rig.data().len()), ([1, 2], 1200));
+    let extents = [10, 11].map(|id| store.locate(id).unwrap().extents.len());
+    assert_eq!((extents, rig.data().len()), ([1, 2], 1300));
 }
 
-fn tiny_samples_grow_the_file_in_few_steps(rig: impl Rig) {
+fn a_sample_is_in_the_file_once_it_is_written(rig: impl Rig) {
     let mut store = rig.open();
-    store.allow_growth_to(64_000);
-    let mut lens = Vec::new();
-    for id in 0..1000 {
-        put(&mut store, id, 64);
-        lens.push(rig.data().len());
-    }
-    lens.dedup();
-    assert!(lens.len() < 100 && lens.last() == Some(&64_000), "{lens:?}");
-}
-
-fn a_sample_is_in_the_file_once_it_is_located(rig: impl Rig) {
-    let mut store = rig.open();
-    store.allow_growth_to(1 << 20);
-    for id in (0..20).step_by(2) {
+    store.grow_to(1 << 20).unwrap();
+    for id in 0..20 {
         put(&mut store, id, 100);
         assert_eq!(rig.read_as_trainer(&mut store, id), sample(id, 100).1);
-        put(&mut store, id + 1, 100);
-        let (offset, _) = store.locate_all(&[id + 1]).remove(0).unwrap().extents[0];
-        assert_eq!(rig.data()[offset as usize..][..100], sample(id + 1, 100).1);
     }
+}
+
+fn a_reopened_store_has_verified_nothing(rig: impl Rig) {
+    let mut store = rig.open();
+    put(&mut store, 0, 100);
+    drop(store);
+    let disk = rig.disk();
+    let mut store = Store::open(&*disk, JOB, "w0", 1).unwrap();
+    assert_eq!((store.is_durable(0), store.verified_in(0)), (true, None));
+    let checked = store.begin_check(&[0], Round::MAX).run(&*disk);
+    assert_eq!(store.finish_check(checked), [(0, Verdict::Intact(()))]);
+    assert_eq!(store.verified_in(0), Some(Round::MAX));
+}
+
+fn a_sync_covers_only_what_was_written_before_it_began(rig: impl Rig) {
+    let mut store = rig.open();
+    put(&mut store, 0, 100);
+    let sync = store.begin_sync();
+    put(&mut store, 1, 100);
+    let synced = sync.run(store.disk());
+    store.finish_sync(synced).unwrap();
+    assert_eq!([0, 1].map(|id| store.is_durable(id)), [true, false]);
+}
+
+fn what_is_read_of_a_removed_copy_counts_for_nothing(rig: impl Rig) {
+    let mut store = rig.open();
+    put(&mut store, 0, 100);
+    let check = store.begin_check(&[0], Round::MAX);
+    store.remove(0);
+    put(&mut store, 1, 100);
+    put(&mut store, 0, 100);
+    let checked = check.run(store.disk());
+    assert_eq!(store.finish_check(checked), [(0, Verdict::Outdated)]);
+    assert_eq!((ids(&store), store.verified_in(0)), (vec![0, 1], Some(Round::MIN)));
 }
 
 fn cohorts_that_arrive_mixed_lie_apart(rig: impl Rig) {
     let mut store = rig.open();
-    store.allow_growth_to(1 << 20);
+    store.grow_to(1 << 20).unwrap();
     for id in 0..30 {
         let departure = Departure { epochs: id as u16 % 3, part: 0 };
         let (cohort, (label, bytes)) =
@@ -191,21 +220,24 @@ fn cohorts_that_arrive_mixed_lie_apart(rig: impl Rig) {
     }
     store.sync().unwrap();
     let by_cohort = (0..3).flat_map(|first| (first..30).step_by(3));
-    assert_eq!(rig.data(), by_cohort.flat_map(|id| sample(id, 100).1).collect::<Vec<_>>());
+    assert_eq!(rig.data()[..3000], by_cohort.flat_map(|id| sample(id, 100).1).collect::<Vec<_>>());
 }
 
 fn parts_come_in_any_order(rig: impl Rig) {
     const PART: usize = 300_000;
     let mut store = with_holes(&rig);
-    for (id, order) in [(20, &[0, 1, 2, 3][..]), (21, &[3, 1, 0, 2]), (22, &[0, 1, 0, 2, 3, 3])] {
+    for (id, order) in [(20, &[0, 1, 2, 3][..]), (21, &[3, 1, 0, 2]), (22, &[0, 1, 0, 3, 3, 2])] {
         let (label, bytes) = sample(id, 3 * PART + 17);
         let used_before = store.used_bytes();
-        store.begin(&label).unwrap();
+        store.grow_to(used_before + label.size).unwrap();
+        store.begin_draft(&label).unwrap();
         assert_eq!((store.used_bytes(), store.size_of(id)), (used_before + label.size, None));
         for &part in order {
-            store.write_part(id, (part * PART) as u64, bytes.chunks(PART).nth(part).unwrap()).unwrap();
+            let bytes = Bytes::copy_from_slice(bytes.chunks(PART).nth(part).unwrap());
+            store.put_part(&label, (part * PART) as u64, bytes).unwrap();
+            store.write().unwrap();
         }
-        store.finish(id).unwrap();
+        assert_eq!(store.verified_in(id), None);
         assert!(store.verify(id));
         assert_eq!(rig.read_as_trainer(&mut store, id), bytes);
     }
@@ -214,32 +246,36 @@ fn parts_come_in_any_order(rig: impl Rig) {
 fn a_draft_is_judged_by_what_is_on_disk(rig: impl Rig) {
     let mut store = rig.open();
     let (label, bytes) = sample(0, 100);
-    store.begin(&label).unwrap();
-    store.write_part(0, 0, &bytes).unwrap();
-    store.write_part(0, 50, b"overwritten").unwrap();
-    assert!(matches!(store.finish(0), Err(PutError::WrongHash)));
+    store.grow_to(100).unwrap();
+    store.begin_draft(&label).unwrap();
+    for (offset, part) in [(0, &bytes[..99]), (50, b"overwritten"), (99, &bytes[99..])] {
+        store.put_part(&label, offset, Bytes::copy_from_slice(part)).unwrap();
+    }
+    store.write().unwrap();
+    assert!(!store.verify(0));
     assert_eq!(store.used_bytes(), 0);
 }
 
 fn another_job_is_refused_and_another_worker_adopted(rig: impl Rig) {
-    assert_eq!(Store::peek_note(&mut *rig.disk()).unwrap(), None);
+    assert_eq!(Header::read(&*rig.disk()).unwrap(), None);
     let mut store = rig.open();
     put(&mut store, 0, 100);
-    store.set_note(b"released 3").unwrap();
+    let header = Header { worker_record: b"released 3".into(), ..store.header().clone() };
+    header.write(store.disk()).unwrap();
     store.sync().unwrap();
     drop(store);
 
-    assert!(matches!(Store::open(rig.disk(), OTHER_JOB, "w0", 2), Err(OpenError::OtherJob)));
-    assert_eq!(Store::peek_note(&mut *rig.disk()).unwrap(), Some((JOB, b"released 3".to_vec())));
+    assert!(matches!(BlockingStore::open(rig.disk(), OTHER_JOB, "w0", 2), Err(OpenError::OtherJob)));
+    assert_eq!(Header::read(&*rig.disk()).unwrap(), Some(header));
     for (worker, fresh, identity, origin) in [
         ("w0", 3, 1, Origin::Own),
         ("w1", 4, 4, Origin::OtherWorker),
         ("w1", 5, 4, Origin::Own),
         ("w0", 6, 6, Origin::OtherWorker),
     ] {
-        let store = Store::open(rig.disk(), JOB, worker, fresh).unwrap();
-        assert_eq!((store.identity(), store.recovery().origin), (identity, origin));
-        assert_eq!((store.note(), ids(&store)), (&b"released 3"[..], vec![0]));
+        let store = BlockingStore::open(rig.disk(), JOB, worker, fresh).unwrap();
+        assert_eq!((store.header().identity, store.recovery().origin), (identity, origin));
+        assert_eq!((&store.header().worker_record[..], ids(&store)), (&b"released 3"[..], vec![0]));
     }
 }
 
@@ -248,7 +284,6 @@ fn shrinking_a_full_store_keeps_every_sample(rig: impl Rig) {
     put(&mut store, 10, 700_000);
     put(&mut store, 11, 600_000);
     store.remove(10);
-    assert_eq!(store.shrink_to(600_499).unwrap_err().kind(), ErrorKind::InvalidInput);
     store.shrink_to(600_500).unwrap();
     assert_eq!(rig.data().len(), 600_500);
     store.sync().unwrap();
@@ -274,7 +309,8 @@ fn tiny_samples_stay_within_the_bookkeeping_allowance(rig: impl Rig) {
 
     ids(&store).into_iter().filter(|id| id % 6 != 0).for_each(|id| store.remove(id));
     let kept = ids(&store);
-    store.shrink_to(store.used_bytes()).unwrap();
+    let used_bytes = store.used_bytes();
+    store.shrink_to(used_bytes).unwrap();
     assert!(rig.bookkeeping_bytes() <= allowance(kept.len() as u32));
     store.sync().unwrap();
     drop(store);

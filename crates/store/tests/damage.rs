@@ -2,16 +2,16 @@
 
 mod common;
 
-use std::io::ErrorKind;
-
 use common::{JOB, OTHER_JOB, ids, open, put, sample};
 use proptest::{prelude::*, sample::Index};
-use reshuffle_store::{File, Label, MemoryDisk, OpenError, Origin, PutError, Recovery, Store};
+use reshuffle_store::{BlockingStore, File, Label, MemoryDisk, OpenError, Origin, Recovery};
 
 const SAMPLES: u32 = 8;
 const SIZE: usize = 50;
+/// Where the header has its version's digit.
+const VERSION_AT: usize = "reshuffle store ".len();
 
-fn filled() -> (MemoryDisk, Store) {
+fn filled() -> (MemoryDisk, BlockingStore) {
     let disk = MemoryDisk::new();
     let mut store = open(&disk);
     (0..SAMPLES).for_each(|id| put(&mut store, id, SIZE));
@@ -29,7 +29,9 @@ fn any_flipped_byte_costs_exactly_one_sample_once() {
             disk.restore(&intact);
             disk.flip_byte(file, offset);
             let expected = Recovery { origin: Origin::Own, kept: SAMPLES as usize - 1, dropped: 1 };
-            assert_eq!(open(&disk).recovery(), expected, "{file:?} at {offset}");
+            let mut store = open(&disk);
+            assert_eq!(store.recovery(), expected, "{file:?} at {offset}");
+            store.sync().unwrap();
             assert_eq!(open(&disk).recovery(), Recovery { dropped: 0, ..expected });
         }
     }
@@ -40,7 +42,7 @@ fn damage_while_running_is_noticed_and_mended_by_a_put() {
     let (disk, mut store) = filled();
     disk.flip_byte(File::Data, 3 * SIZE as u64);
     disk.flip_byte(File::Index, 20);
-    assert_eq!(store.locate(0).unwrap_err().kind(), ErrorKind::InvalidData);
+    assert_eq!(store.locate(0), None);
     assert_eq!(Vec::from_iter((0..SAMPLES).filter(|&id| !store.verify(id))), [0, 3]);
     [0, 3].into_iter().for_each(|id| put(&mut store, id, SIZE));
     assert!((0..SAMPLES).all(|id| store.verify(id)));
@@ -53,27 +55,56 @@ fn a_shrink_neither_hides_damage_nor_stops_at_it() {
     disk.flip_byte(File::Index, key_at(7).unwrap() as u64);
     disk.flip_byte(File::Data, 6 * SIZE as u64);
     (0..5).for_each(|id| store.remove(id));
-    store.shrink_to(3 * SIZE as u64).unwrap();
-    assert_eq!((ids(&store), [5, 6, 7].map(|id| store.verify(id))), (vec![5, 6, 7], [true, false, false]));
+    assert_eq!(store.shrink_to(3 * SIZE as u64).unwrap(), [7]);
+    assert_eq!((ids(&store), [5, 6].map(|id| store.verify(id))), (vec![5, 6], [true, false]));
 }
 
 #[test]
 fn without_a_header_the_records_say_whose_job_it_is() {
     let (disk, _) = filled();
     let intact = disk.snapshot();
-    for offset in 0..intact.header.len() {
+    for offset in (0..intact.header.len()).filter(|&offset| offset != VERSION_AT) {
         let mut damaged = intact.clone();
         damaged.header[offset] ^= 1;
         disk.restore(&damaged);
-        assert!(matches!(Store::open(Box::new(disk.clone()), OTHER_JOB, "w0", 2), Err(OpenError::OtherJob)));
+        assert!(matches!(
+            BlockingStore::open(Box::new(disk.clone()), OTHER_JOB, "w0", 2),
+            Err(OpenError::OtherJob)
+        ));
         assert_eq!(disk.snapshot(), damaged);
-        let store = Store::open(Box::new(disk.clone()), JOB, "w0", 2).unwrap();
+        let store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 2).unwrap();
         assert_eq!(
             store.recovery(),
             Recovery { origin: Origin::Unknown, kept: SAMPLES as usize, dropped: 0 }
         );
-        assert_eq!(store.identity(), 2);
+        assert_eq!(store.header().identity, 2);
     }
+}
+
+#[test]
+fn a_header_of_another_version_is_refused_and_nothing_is_touched() {
+    let (disk, _) = filled();
+    for digit in [b'1', b'3'] {
+        let mut files = disk.snapshot();
+        files.header[VERSION_AT] = digit;
+        disk.restore(&files);
+        let Err(error) = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 2) else {
+            panic!("it opens")
+        };
+        assert!(error.to_string().contains(&format!("format version {}", char::from(digit))), "{error}");
+        assert_eq!(disk.snapshot(), files);
+    }
+}
+
+#[test]
+fn a_failed_sync_drops_even_what_was_written_after_it_began() {
+    let (disk, mut store) = filled();
+    put(&mut store, 20, SIZE);
+    let sync = store.begin_sync();
+    put(&mut store, 21, SIZE);
+    disk.fail_syncs(true);
+    assert_eq!(store.finish_sync(sync.run(&disk)).unwrap_err().lost, [20, 21]);
+    assert_eq!(ids(&store), Vec::from_iter(0..SAMPLES));
 }
 
 #[test]
@@ -98,11 +129,11 @@ fn a_stale_record_loses_to_the_one_that_took_its_bytes() {
 fn a_full_disk_still_fills_its_holes_and_carries_on_when_there_is_room() {
     let (disk, mut store) = filled();
     disk.set_capacity(Some(disk.file_len(File::Data) + disk.bookkeeping_bytes()));
-    store.allow_growth_to(1 << 20);
+    assert!(store.grow_to(1 << 20).is_err());
     [1, 3].into_iter().for_each(|id| store.remove(id));
     let (label, bytes) = sample(20, 3 * SIZE);
-    let refusal = store.put(&label, &bytes);
-    assert!(matches!(refusal, Err(PutError::Io(error)) if error.kind() == ErrorKind::StorageFull));
+    let refusal = store.put(&label, &bytes).unwrap_err().downcast::<std::io::Error>().unwrap();
+    assert_eq!(refusal.kind(), std::io::ErrorKind::StorageFull);
     put(&mut store, 21, 2 * SIZE);
     store.sync().unwrap();
     disk.set_capacity(None);
@@ -160,7 +191,7 @@ proptest! {
 
         let mut store = open(&disk);
         for id in ids(&store) {
-            let (location, (label, bytes)) = (store.locate(id).unwrap().unwrap(), sample(id, SIZE));
+            let (location, (label, bytes)) = (store.locate(id).unwrap(), sample(id, SIZE));
             prop_assert_eq!((location.key, disk.read_extents(&location.extents)), (label.key, Some(bytes)));
         }
         (0..SAMPLES).for_each(|id| put(&mut store, id, SIZE));
@@ -172,7 +203,7 @@ proptest! {
 #[test]
 fn a_power_cut_at_any_point_of_a_shrink_loses_nothing() {
     // Long keys make the index big enough to be compacted too.
-    let put_long = |store: &mut Store, id| {
+    let put_long = |store: &mut BlockingStore, id| {
         let (label, bytes) = sample(id, SIZE + id as usize);
         store.put(&Label { key: vec![1; 4000], ..label }, &bytes).unwrap();
     };
@@ -189,7 +220,8 @@ fn a_power_cut_at_any_point_of_a_shrink_loses_nothing() {
             disk.restore(&before);
             let mut store = open(&disk);
             disk.die_after(operations);
-            finished = store.shrink_to(store.used_bytes()).is_ok();
+            let used_bytes = store.used_bytes();
+            finished = store.shrink_to(used_bytes).is_ok();
             assert!(!finished || disk.file_len(File::Index) < before.index.len() as u64 / 4);
             disk.crash(operations * 8 + seed);
             assert_eq!(ids(&open(&disk)), kept, "after {operations} operations");
@@ -201,18 +233,13 @@ fn a_power_cut_at_any_point_of_a_shrink_loses_nothing() {
 }
 
 #[test]
-fn room_that_the_data_file_took_ahead_does_not_starve_the_index() {
-    for samples in (2000..3000).step_by(100) {
-        let fill = |disk: &MemoryDisk, growth_limit| {
-            let mut store = open(disk);
-            store.allow_growth_to(growth_limit);
-            for (label, bytes) in (0..samples).map(|id| sample(id, 200)) {
-                store.put(&label, &bytes).or_else(|_| store.put(&label, &bytes)).unwrap();
-            }
-        };
-        let (exact, tight) = (MemoryDisk::new(), MemoryDisk::new());
-        fill(&exact, 0);
-        tight.set_capacity(Some(exact.file_len(File::Data) + exact.bookkeeping_bytes() + (32 << 10)));
-        fill(&tight, 1 << 30);
+fn a_store_grows_by_what_it_needs_first_and_leaves_the_last_room_otherwise() {
+    for (needed, expected) in [(1000, 7000), (8000, 8000), (20_000, 10_000)] {
+        let disk = MemoryDisk::new();
+        let mut store = open(&disk);
+        disk.set_capacity(Some(disk.bookkeeping_bytes() + (32 << 10) + 10_000));
+        let grown = store.begin_grow(needed, 30_000, 3000).run(&disk);
+        store.finish_grow(&grown);
+        assert_eq!((store.capacity_bytes(), grown.refusal.is_some()), (expected, needed > expected));
     }
 }

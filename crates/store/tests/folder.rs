@@ -8,11 +8,11 @@ use std::{
     path::Path,
 };
 
-use common::{JOB, ids, put, sample};
-use reshuffle_store::{Disk, File, FolderDisk, OpenError, Store};
+use common::{JOB, ids, put};
+use reshuffle_store::{BlockingStore, Disk, File, FolderDisk, OpenError};
 
-fn open(dir: &Path) -> Store {
-    Store::open(Box::new(FolderDisk::open(dir).unwrap()), JOB, "w0", 1).unwrap()
+fn open(dir: &Path) -> BlockingStore {
+    BlockingStore::open(Box::new(FolderDisk::open(dir).unwrap()), JOB, "w0", 1).unwrap()
 }
 
 #[test]
@@ -66,16 +66,7 @@ fn any_file_may_go_missing() {
 #[test]
 fn room_set_aside_is_really_taken() {
     let root = tempfile::tempdir().unwrap();
-    let mut disk = FolderDisk::open(root.path()).unwrap();
+    let disk = FolderDisk::open(root.path()).unwrap();
     disk.set_len(File::Data, 1 << 20).unwrap();
     assert!(fs::metadata(disk.data_path()).unwrap().blocks() * 512 >= 1 << 20);
-}
-
-#[test]
-fn a_draft_leaves_no_gap_before_a_later_sample() {
-    let root = tempfile::tempdir().unwrap();
-    let mut store = open(root.path());
-    store.begin(&sample(0, 1 << 20).0).unwrap();
-    put(&mut store, 1, 100);
-    assert!(fs::metadata(root.path().join("reshuffle.data")).unwrap().blocks() * 512 > 1 << 20);
 }

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use proptest::prelude::*;
 use reshuffle_plan::{Cohort, Departure, JobId, SampleId};
-use reshuffle_store::{File, Label, MemoryDisk, Origin, Store};
+use reshuffle_store::{BlockingStore, DiskError, File, Label, MemoryDisk, Origin, tasks::Synced};
 
 const JOB: JobId = JobId([7; 16]);
 const SAMPLES: SampleId = 24;
@@ -21,12 +22,13 @@ fn sample(id: SampleId) -> (Label, Vec<u8>) {
 enum Step {
     Put(SampleId, Cohort),
     Begin(SampleId),
-    /// Each of these picks one of the open drafts.
+    /// Picks one of the open drafts.
     WritePart(usize, usize),
-    Finish(usize),
     Remove(SampleId),
     Sync,
-    AllowGrowth(u64),
+    /// Other steps come between a sync and the news of how it ended.
+    BeginSync,
+    Grow(u64),
     Shrink {
         slack_bytes: u64,
     },
@@ -54,11 +56,11 @@ fn step() -> impl Strategy<Value = Step> {
         30 => (0..SAMPLES, prop_oneof![Just(Cohort::OF_ONE), cohort()]).prop_map(|(id, cohort)| Step::Put(id, cohort)),
         3 => (0..SAMPLES).prop_map(Step::Begin),
         10 => (0..8usize, 0..PARTS).prop_map(|(draft, part)| Step::WritePart(draft, part)),
-        3 => (0..8usize).prop_map(Step::Finish),
+        4 => Just(Step::BeginSync),
         20 => (0..SAMPLES).prop_map(Step::Remove),
         10 => Just(Step::Sync),
-        1 => (0..6000u64).prop_map(Step::AllowGrowth),
-        1 => (0..60_000u64).prop_map(Step::AllowGrowth),
+        1 => (0..6000u64).prop_map(Step::Grow),
+        1 => (0..60_000u64).prop_map(Step::Grow),
         8 => prop_oneof![Just(0), 0..200u64].prop_map(|slack_bytes| Step::Shrink { slack_bytes }),
         5 => any::<Option<u64>>().prop_map(Step::Crash),
         1 => Just(Step::FailWrites),
@@ -71,68 +73,66 @@ fn step() -> impl Strategy<Value = Step> {
 
 struct World {
     disk: MemoryDisk,
-    store: Store,
+    store: BlockingStore,
     held: BTreeSet<SampleId>,
     durable: BTreeSet<SampleId>,
-    /// The parts that each draft has been given.
+    /// The bytes that each draft has been given.
     drafts: BTreeMap<SampleId, BTreeSet<usize>>,
+    /// A sync that has run, with the samples that it covers and whether it may have failed.
+    syncing: Option<(Synced, BTreeSet<SampleId>, bool)>,
     /// The most bytes that were wanted at once, or allowed, since the last shrink.
     length_allowed: u64,
     faulty: bool,
-    /// A shrink failed, so the next sync may fail even on a healed disk.
-    sync_may_fail: bool,
 }
 
 impl World {
     fn new() -> Self {
         let disk = MemoryDisk::new();
-        let store = Store::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
+        let store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
         let (held, durable, drafts) = Default::default();
-        Self { disk, store, held, durable, drafts, length_allowed: 0, faulty: false, sync_may_fail: false }
+        Self { disk, store, held, durable, drafts, syncing: None, length_allowed: 0, faulty: false }
     }
 
     fn take(&mut self, step: Step) {
         match step {
             Step::Put(id, cohort) => {
                 let (label, bytes) = sample(id);
-                self.drafts.remove(&id);
+                self.forget(id);
                 self.length_allowed = self.length_allowed.max(self.used_with(id));
-                let was_intact = self.store.verify(id);
-                if self.passed(|store| store.put_among(cohort, &label, &bytes)) {
-                    self.held.insert(id);
-                } else if !self.durable.contains(&id) && self.store.size_of(id).is_none() {
-                    // The put found a copy that a failed sync had harmed, and could not replace it.
-                    assert!(!self.held.remove(&id) || (self.sync_may_fail && !was_intact));
+                match self
+                    .store
+                    .put_among(cohort, &label, &bytes)
+                    .map_err(|error| error.downcast::<DiskError>())
+                {
+                    Ok(()) => _ = self.held.insert(id),
+                    Err(Ok(error)) => self.failed(&error, BTreeSet::from([id])),
+                    Err(Err(error)) => assert!(self.faulty, "failed on a healthy disk: {error}"),
                 }
             }
             Step::Begin(id) => {
-                self.length_allowed = self.length_allowed.max(self.used_with(id));
-                self.store.begin(&sample(id).0).unwrap();
                 self.forget(id);
-                self.drafts.insert(id, BTreeSet::new());
+                self.grow(self.used_with(id));
+                match self.store.begin_draft(&sample(id).0) {
+                    Ok(()) => _ = self.drafts.insert(id, BTreeSet::new()),
+                    Err(error) => assert!(self.faulty, "failed on a healthy disk: {error}"),
+                }
             }
             Step::WritePart(draft, part) => {
-                self.pick_draft(draft).into_iter().for_each(|id| self.write_part(id, part));
+                if let Some(id) = self.drafts.keys().copied().cycle().nth(draft) {
+                    self.write_part(id, part);
+                }
             }
-            Step::Finish(draft) => self.pick_draft(draft).into_iter().for_each(|id| self.finish(id)),
             Step::Remove(id) => {
                 self.store.remove(id);
                 self.forget(id);
             }
-            Step::Sync => self.sync(),
-            Step::AllowGrowth(bytes) => {
-                self.store.allow_growth_to(bytes);
-                self.length_allowed = self.length_allowed.max(bytes);
+            Step::Sync => {
+                self.begin_sync();
+                self.finish_sync();
             }
-            Step::Shrink { slack_bytes } => {
-                let limit = self.store.used_bytes() + slack_bytes;
-                let passed = self.passed(|store| store.shrink_to(limit));
-                assert!(self.disk.take_peak_len(File::Data) <= self.length_allowed);
-                if passed {
-                    self.length_allowed = self.length_allowed.min(limit);
-                }
-                self.sync_may_fail |= !passed;
-            }
+            Step::BeginSync => self.begin_sync(),
+            Step::Grow(bytes) => self.grow(bytes),
+            Step::Shrink { slack_bytes } => self.shrink(slack_bytes),
             Step::Crash(seed) => self.crash(seed),
             Step::FailWrites => self.inject(|disk| disk.fail_writes(true)),
             Step::FailSyncs => self.inject(|disk| disk.fail_syncs(true)),
@@ -152,25 +152,23 @@ impl World {
         assert_eq!(self.store.samples().collect::<Vec<_>>(), held);
         let used: u64 = self.held.iter().chain(self.drafts.keys()).map(|&id| sample(id).0.size).sum();
         assert_eq!(self.store.used_bytes(), used);
-        let ids = Vec::from_iter((0..SAMPLES).rev());
-        let one_by_one: Vec<_> = ids.iter().map(|&id| self.store.locate(id).ok().flatten()).collect();
-        assert_eq!(self.store.locate_all(&ids), one_by_one);
-        // A failed sync inside a shrink may have harmed samples that the next sync will list as lost.
-        for &id in if self.sync_may_fail { &self.durable } else { &self.held } {
+        assert!((0..SAMPLES).all(|id| self.store.is_durable(id) == self.durable.contains(&id)));
+        // A failed sync may have harmed the samples that it will list as lost.
+        let may_be_harmed = self.syncing.as_ref().is_some_and(|(.., may_have_failed)| *may_have_failed);
+        for &id in if may_be_harmed { &self.durable } else { &self.held } {
             let (label, bytes) = sample(id);
-            let location = self.store.locate(id).unwrap().unwrap();
+            let location = self.store.locate(id).unwrap();
             assert_eq!((location.key, location.hash), (label.key, label.hash));
             assert_eq!(self.disk.read_extents(&location.extents), Some(bytes));
         }
     }
 
-    fn passed<E: std::fmt::Debug>(&mut self, call: impl FnOnce(&mut Store) -> Result<(), E>) -> bool {
-        let outcome = call(&mut self.store);
-        assert!(
-            outcome.is_ok() || self.faulty || self.sync_may_fail,
-            "failed on a healthy disk: {outcome:?}"
-        );
-        outcome.is_ok()
+    /// A failure must cost exactly these samples, and the drafts.
+    fn failed(&mut self, error: &DiskError, mut lost: BTreeSet<SampleId>) {
+        assert!(self.faulty, "failed on a healthy disk: {error}");
+        lost.extend(self.drafts.keys());
+        assert_eq!(error.lost, Vec::from_iter(lost));
+        error.lost.iter().for_each(|&id| self.forget(id));
     }
 
     fn used_with(&self, id: SampleId) -> u64 {
@@ -182,55 +180,81 @@ impl World {
         self.held.remove(&id);
         self.durable.remove(&id);
         self.drafts.remove(&id);
+        if let Some((_, covered, _)) = &mut self.syncing {
+            covered.remove(&id);
+        }
     }
 
-    fn pick_draft(&self, index: usize) -> Option<SampleId> {
-        self.drafts.keys().copied().cycle().nth(index)
+    fn grow(&mut self, bytes: u64) {
+        self.length_allowed = self.length_allowed.max(bytes);
+        assert!(self.store.grow_to(bytes).is_ok() || self.faulty);
     }
 
     fn write_part(&mut self, id: SampleId, part: usize) {
-        let (_, bytes) = sample(id);
-        let (start, end) = (bytes.len() * part / PARTS, bytes.len() * (part + 1) / PARTS);
-        if self.passed(|store| store.write_part(id, start as u64, &bytes[start..end])) {
-            self.drafts.entry(id).or_default().insert(part);
-        } else {
+        let (label, bytes) = sample(id);
+        let range = bytes.len() * part / PARTS..bytes.len() * (part + 1) / PARTS;
+        self.store
+            .put_part(&label, range.start as u64, Bytes::copy_from_slice(&bytes[range.clone()]))
+            .unwrap();
+        let given = self.drafts.entry(id).or_default();
+        given.extend(range);
+        if given.len() == bytes.len() {
             self.drafts.remove(&id);
-        }
-    }
-
-    fn finish(&mut self, id: SampleId) {
-        for part in 0..PARTS {
-            if self.drafts.get(&id).is_some_and(|parts| !parts.contains(&part)) {
-                self.write_part(id, part);
-            }
-        }
-        if self.drafts.remove(&id).is_some() && self.passed(|store| store.finish(id)) {
             self.held.insert(id);
         }
+        if let Err(error) = self.store.write() {
+            self.failed(&error, BTreeSet::from([id]));
+        }
     }
 
-    fn sync(&mut self) {
-        if let Err(error) = self.store.sync() {
-            assert!(self.faulty || self.sync_may_fail, "failed on a healthy disk: {error}");
-            let mut lost = &self.held - &self.durable;
-            lost.extend(self.drafts.keys());
-            assert_eq!(error.lost, Vec::from_iter(lost));
-            error.lost.into_iter().for_each(|id| self.forget(id));
+    fn begin_sync(&mut self) {
+        self.finish_sync();
+        self.syncing = Some((self.store.begin_sync().run(&self.disk), self.held.clone(), self.faulty));
+    }
+
+    fn finish_sync(&mut self) {
+        let Some((synced, covered, may_have_failed)) = self.syncing.take() else { return };
+        let is_faulty_now = std::mem::replace(&mut self.faulty, may_have_failed);
+        match self.store.finish_sync(synced) {
+            Ok(()) => self.durable.extend(covered),
+            Err(error) => self.failed(&error, &self.held - &self.durable),
         }
-        self.durable = self.held.clone();
-        self.sync_may_fail = false;
+        self.faulty = is_faulty_now;
+    }
+
+    fn shrink(&mut self, slack_bytes: u64) {
+        self.finish_sync();
+        for id in Vec::from_iter(self.drafts.keys().copied()) {
+            self.take(Step::Remove(id));
+        }
+        // A failed sync may have undone a cut, which a store finds out by looking.
+        self.grow(0);
+        let limit = self.store.used_bytes() + slack_bytes;
+        while let Some(step) = self.store.begin_shrink(limit) {
+            match self.store.finish_shrink(step.run(&self.disk)) {
+                Ok(damaged) => assert_eq!(damaged, []),
+                Err(error) => return self.failed(&error, &self.held - &self.durable),
+            }
+            self.durable = self.held.clone();
+        }
+        assert!(self.disk.take_peak_len(File::Data) <= self.length_allowed);
+        // Growth that was never synced cannot come back, but an earlier cut that failed to be can be undone.
+        if self.disk.snapshot().data.len() as u64 <= limit {
+            self.length_allowed = self.length_allowed.min(limit);
+        }
+        assert!(self.disk.file_len(File::Data) <= limit);
     }
 
     fn crash(&mut self, seed: Option<u64>) {
         seed.into_iter().for_each(|seed| self.disk.crash(seed));
         self.heal();
-        self.store = Store::open(Box::new(self.disk.clone()), JOB, "w0", 2).unwrap();
-        assert_eq!((self.store.identity(), self.store.recovery().origin), (1, Origin::Own));
+        self.store = BlockingStore::open(Box::new(self.disk.clone()), JOB, "w0", 2).unwrap();
+        assert_eq!((self.store.header().identity, self.store.recovery().origin), (1, Origin::Own));
         self.held = self.store.samples().map(|(id, _)| id).collect();
         assert!(self.held.is_superset(&self.durable), "lost {:?}", &self.durable - &self.held);
         self.durable = self.held.clone();
         self.drafts.clear();
-        self.sync_may_fail = false;
+        self.syncing = None;
     }
 
     fn inject(&mut self, fault: impl FnOnce(&MemoryDisk)) {

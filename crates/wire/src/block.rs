@@ -69,6 +69,13 @@ impl Header {
         }
     }
 
+    /// The header of a whole block, and where its payload begins.
+    pub fn parse(block: &[u8]) -> Result<(Self, usize), Malformed> {
+        let mut payload = block;
+        let header = Self::read(&mut payload).filter(|header| header.payload_bytes() == payload.len());
+        Ok((header.ok_or(Malformed("block"))?, block.len() - payload.len()))
+    }
+
     /// Leaves the payload in `bytes`.
     fn read(bytes: &mut &[u8]) -> Option<Self> {
         let take_u32 = |bytes: &mut &[u8]| u32::try_from(take_varint(bytes)?).ok();
@@ -208,15 +215,13 @@ pub struct Block<'a> {
 
 impl<'a> Block<'a> {
     pub fn parse(bytes: &'a mut [u8]) -> Result<Self, Malformed> {
-        let mut payload = &*bytes;
-        let header = Header::read(&mut payload).filter(|header| header.payload_bytes() == payload.len());
-        let header = header.ok_or(Malformed("block"))?;
-        let start = bytes.len() - payload.len();
-        Ok(Self {
-            decoded: smallvec::smallvec![None; header.labels.len()],
-            header,
-            payload: &mut bytes[start..],
-        })
+        let (header, start) = Header::parse(bytes)?;
+        Ok(Self::new(header, &mut bytes[start..]))
+    }
+
+    /// From what [`Header::parse`] found.
+    pub fn new(header: Header, payload: &'a mut [u8]) -> Self {
+        Self { decoded: smallvec::smallvec![None; header.labels.len()], header, payload }
     }
 
     /// Decodes what it can of `wants`, once. `read(sample, offset, into)` supplies those of `holds` that
@@ -264,7 +269,12 @@ impl<'a> Block<'a> {
 
     /// This stripe of a sample, if it was decoded.
     pub fn decoded(&self, sample: usize) -> Option<&[u8]> {
-        Some(&self.payload[self.decoded[sample].clone()?])
+        Some(&self.payload[self.decoded_range(sample)?])
+    }
+
+    /// Where in the payload [`Self::decoded`] lies.
+    pub fn decoded_range(&self, sample: usize) -> Option<Range<usize>> {
+        self.decoded[sample].clone()
     }
 }
 

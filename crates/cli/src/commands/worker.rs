@@ -3,11 +3,13 @@ use std::{
     io,
     os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::Arc,
     time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result};
-use reshuffle_node::worker::{Counter, Worker, WorkerConfig};
+use reshuffle_node::worker::{TrainerFiles, Worker, WorkerConfig};
+use reshuffle_shell::DiskThreads;
 use reshuffle_store::{FolderDisk, OpenError};
 use reshuffle_wire::{
     access::Role,
@@ -58,9 +60,9 @@ pub fn run(args: Args) -> Result<()> {
         File::create(&lease_file).with_context(|| format!("cannot write {}", lease_file.display()))
     })?;
     // If this fails, trainers find no lease and ask the worker at each read: slower, and still right.
-    let post_lease =
+    let write_lease =
         move |value: Lease| _ = lease.write_all_at(&value.to_le_bytes(), 0).or_else(|_| lease.set_len(0));
-    post_lease(NO_LEASE);
+    write_lease(NO_LEASE);
     set_access(&args.dir, args.allow_group).with_context(|| {
         format!("cannot keep other users out of {}; give --dir a folder of your own", args.dir.display())
     })?;
@@ -70,12 +72,19 @@ pub fn run(args: Args) -> Result<()> {
     let config = WorkerConfig {
         identity,
         masters,
-        disk_bytes: args.disk,
+        disk: args.disk.into(),
         memory: host::memory(),
         fresh_store_identity: host::random().max(1),
-        counter: Counter { data_file, lease_file, post_lease: Box::new(post_lease), age_of },
+        trainer_files: TrainerFiles {
+            data: data_file,
+            lease: lease_file,
+            write_lease: Arc::new(write_lease),
+        },
+        age_of,
     };
-    node::serve(network, &mut Watched::new(Worker::new(config, Box::new(disk))?, watched))
+    let disk = Arc::new(disk);
+    let worker = Worker::new(config, &*disk, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
+    node::serve(network, &mut Watched::new(worker, watched))
 }
 
 /// The umask covers new files; this covers the folder, and what an earlier run left in it.

@@ -49,6 +49,10 @@ impl<M: Machine> Machine for Watched<M> {
         self.worker.closed(now, link, out);
     }
 
+    fn reads_from(&self, link: LinkId) -> bool {
+        self.worker.reads_from(link)
+    }
+
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         if now >= self.look_at {
             self.look_at = now + LOOK_EVERY;

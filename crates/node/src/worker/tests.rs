@@ -1,89 +1,246 @@
-use reshuffle_plan::{Membership, SchemeKind, SizeProfile, Stream};
-use reshuffle_store::MemoryDisk;
+//! A whole worker, with the test as its master, its trainer and its pool.
+
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
+
+use reshuffle_plan::{JobSpec, Label, Membership, SchemeKind, SizeProfile, Stream};
+use reshuffle_store::{BlockingStore, Header, MemoryDisk, OpenError};
 use reshuffle_wire::{
-    control::{Directive, Goal, Roster, ToMaster},
-    local::LocalRank,
-    message::LENGTH_BYTES,
+    control::{Directive, FromMaster, Goal, Order, Role, Roster, ToMaster, WorkerReport},
+    local::{LocalRank, Request, Response},
+    message::{self, LENGTH_BYTES, Message},
 };
 
 use super::*;
-use crate::Action;
+use crate::{Action, Identity, LinkId, Machine, Memory, Outbox, Time, machine::ms};
 
-fn worker_on(disk: &MemoryDisk) -> Worker {
-    let (data_file, lease_file) = Default::default();
-    let config = WorkerConfig {
-        identity: Identity { name: "w0".into(), incarnation: 1 },
-        masters: vec!["m0".into()],
-        disk_bytes: None,
-        memory: Memory { bytes: 1 << 30 },
-        fresh_store_identity: 7,
-        counter: Counter { data_file, lease_file, post_lease: Box::new(drop), age_of: |_| Time::ZERO },
-    };
-    Worker::new(config, Box::new(disk.clone())).unwrap()
+const TRAINER: LinkId = LinkId(1000);
+const SAMPLES: u32 = 4;
+const TO_EPOCH_8: Option<Goal> = Some(Goal { id: 1, epoch: 8, stream: Stream::Step });
+
+#[derive(Clone, Default)]
+struct Pool(Rc<RefCell<(Vec<Task>, VecDeque<Done>)>>);
+
+impl DiskPool for Pool {
+    fn submit(&mut self, task: Task) {
+        self.0.borrow_mut().0.push(task);
+    }
+
+    fn finished(&mut self) -> Option<Done> {
+        self.0.borrow_mut().1.pop_front()
+    }
 }
 
-fn welcome() -> Order {
-    let sizes = SizeProfile::of(4, |_| 1);
-    let spec = JobSpec {
+struct Stage {
+    worker: Worker,
+    disk: MemoryDisk,
+    pool: Pool,
+    /// Tasks that pass this never end.
+    is_stuck: fn(&Task) -> bool,
+    out: Outbox,
+    now: Time,
+}
+
+fn spec() -> JobSpec {
+    JobSpec {
         seed: 0,
         scheme: SchemeKind::Ring,
         spare: 2.0,
-        sizes,
+        sizes: SizeProfile::of(SAMPLES, |_| 1),
         corpus: [0; 32],
         classes: String::new(),
-    };
-    Order::Welcome { spec: Box::new(spec), link: Default::default() }
+    }
 }
 
-fn release_of_epoch_7(goal: Option<Goal>) -> Order {
-    let roster = Roster::first(Membership::numbered(1).unwrap());
-    Order::Direct(Box::new(Directive { roster: Some(roster), release: Some((1, 7, None)), goal }))
+fn disk_with_the_corpus() -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    let mut store = BlockingStore::open(Box::new(disk.clone()), spec().id(), "w0", 7).unwrap();
+    for sample in 0..SAMPLES {
+        store.put(&Label::of(sample, "key", &[1]), &[1]).unwrap();
+    }
+    disk
+}
+
+impl Stage {
+    fn start(disk: &MemoryDisk, is_stuck: fn(&Task) -> bool) -> Result<Self, OpenError> {
+        let (data, lease) = Default::default();
+        let config = WorkerConfig {
+            identity: Identity { name: "w0".into(), incarnation: 1 },
+            masters: vec!["m0".into()],
+            disk: Default::default(),
+            memory: Memory { bytes: 1 << 30 },
+            fresh_store_identity: 7,
+            trainer_files: TrainerFiles { data, lease, write_lease: Arc::new(drop) },
+            age_of: |_| Time::ZERO,
+        };
+        let pool = Pool::default();
+        let worker = Worker::new(config, disk, Box::new(pool.clone()))?;
+        let mut stage =
+            Self { worker, disk: disk.clone(), pool, is_stuck, out: Outbox::default(), now: Time::ZERO };
+        stage.wait(0);
+        Ok(stage)
+    }
+
+    fn wait(&mut self, milliseconds: u64) {
+        self.now += ms(milliseconds);
+        loop {
+            let is_due = self.worker.poll(self.now, &mut self.out) <= self.now;
+            let (tasks, finished) = &mut *self.pool.0.borrow_mut();
+            finished
+                .extend(tasks.extract_if(.., |task| !(self.is_stuck)(task)).map(|task| task.run(&self.disk)));
+            if finished.is_empty() && !is_due {
+                return;
+            }
+        }
+    }
+
+    fn master(&self) -> LinkId {
+        let dialled =
+            |action: &Action| if let Action::Dial { link, .. } = action { Some(*link) } else { None };
+        self.out.actions.iter().rev().find_map(dialled).expect("it dials its master")
+    }
+
+    fn say(&mut self, link: LinkId, message: &impl Message) {
+        self.worker.receive(self.now, link, message::encode(message).slice(LENGTH_BYTES..), &mut self.out);
+        self.wait(200);
+    }
+
+    fn order(&mut self, order: Order) {
+        self.say(self.master(), &FromMaster { term: 1, order });
+    }
+
+    fn welcome(&mut self) {
+        self.order(Order::Welcome { spec: Box::new(spec()), link: Default::default() });
+    }
+
+    fn release_epoch_7(&mut self, goal: Option<Goal>) {
+        let roster = Roster::first(Membership::numbered(1).unwrap());
+        self.order(Order::Direct(Box::new(Directive {
+            roster: Some(roster),
+            release: Some((1, 7, None)),
+            goal,
+        })));
+    }
+
+    fn ask_for(&mut self, epoch: u64) {
+        let rank = LocalRank { index: 0, of: 1 };
+        self.say(TRAINER, &Request::Epoch { epoch, members: None, rank, made_at: Time::ZERO });
+    }
+
+    fn sent_on(&self, to: LinkId) -> impl Iterator<Item = &[u8]> {
+        self.out.actions.iter().filter_map(move |action| match action {
+            Action::Send { link, head, .. } if *link == to => Some(&head[LENGTH_BYTES..]),
+            _ => None,
+        })
+    }
+
+    fn told_master(&self) -> Vec<ToMaster> {
+        self.sent_on(self.master()).map(|body| message::decode(body).unwrap()).collect()
+    }
+
+    fn reports(&self) -> Vec<WorkerReport> {
+        let report = |message| if let ToMaster::Worker(report) = message { Some(report) } else { None };
+        self.told_master().into_iter().filter_map(report).collect()
+    }
+
+    fn last_report(&self) -> WorkerReport {
+        self.reports().pop().expect("it reports")
+    }
 }
 
 #[test]
 fn an_open_store_is_reported_before_any_directive() {
-    let (mut worker, out) = (worker_on(&MemoryDisk::new()), &mut Outbox::default());
-    worker.poll(Time::ZERO, out);
-    assert_eq!(worker.report.store_identity, 0);
+    let mut stage = Stage::start(&MemoryDisk::new(), |_| false).unwrap();
+    assert_eq!(stage.last_report().store_identity, 0);
+    stage.welcome();
+    stage.wait(200);
+    assert_eq!(stage.last_report().store_identity, 7);
+}
 
-    worker.obey(Time::ZERO, welcome(), out);
-    worker.poll(ms(1000), out);
-    assert_eq!(worker.report.store_identity, 7);
+#[test]
+fn heartbeats_go_on_whatever_task_hangs() {
+    let hangs: [fn(&Task) -> bool; 5] = [
+        |task| matches!(task, Task::Open { .. }),
+        |task| matches!(task, Task::Plan(_)),
+        |task| matches!(task, Task::Grow(_)),
+        |task| matches!(task, Task::SaveRecord(_)),
+        |_| true,
+    ];
+    for is_stuck in hangs {
+        let mut stage = Stage::start(&disk_with_the_corpus(), is_stuck).unwrap();
+        stage.welcome();
+        stage.release_epoch_7(TO_EPOCH_8);
+        let before = stage.reports().len();
+        (0..50).for_each(|_| stage.order(Order::Alive));
+        assert!(stage.reports().len() >= before + 50);
+        assert_eq!(stage.last_report().release_serial, 1);
+    }
+}
+
+#[test]
+fn a_restarted_worker_serves_its_slice_before_it_has_verified_it_but_is_not_ready() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |task| matches!(task, Task::Check(..))).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(TO_EPOCH_8);
+    stage.ask_for(7);
+    let listed = stage.sent_on(TRAINER).map(|body| message::decode(body).unwrap()).last();
+    let Some(Response::Entries(entries)) = listed else { panic!("it answers {listed:?}") };
+    assert!(entries.len() == SAMPLES as usize && entries.iter().all(|entry| entry.extents.is_some()));
+    assert_eq!(stage.last_report().progress.unwrap().ready, None);
+
+    stage.is_stuck = |_| false;
+    stage.wait(200);
+    assert!(stage.last_report().progress.unwrap().ready.is_some());
 }
 
 #[test]
 fn a_hello_tells_of_a_release_that_waits_for_the_store_to_open() {
     let disk = MemoryDisk::new();
-    let (mut worker, out) = (worker_on(&disk), &mut Outbox::default());
+    let mut stage = Stage::start(&disk, |_| false).unwrap();
     disk.fail_writes(true);
-    worker.obey(Time::ZERO, welcome(), out);
-    worker.obey(Time::ZERO, release_of_epoch_7(None), out);
+    stage.welcome();
+    stage.release_epoch_7(None);
 
     // That master is gone, and the worker greets the next.
-    worker.poll(Time::ZERO, out);
-    let Some(Action::Send { head, .. }) = out.actions.iter().find(|it| matches!(it, Action::Send { .. }))
-    else {
-        panic!("it says nothing");
-    };
-    let Ok(ToMaster::Hello { role, .. }) = message::decode(&head[LENGTH_BYTES..]) else { panic!("no hello") };
-    assert!(matches!(*role, Role::Worker { remembered: Some(state), .. } if state.serial() == 1));
+    stage.worker.closed(stage.now, stage.master(), &mut stage.out);
+    stage.wait(200);
+    let ToMaster::Hello { role, .. } = &stage.told_master()[0] else { panic!("no hello") };
+    assert!(matches!(&**role, Role::Worker { remembered: Some(state), .. } if state.serial() == 1));
 }
 
 #[test]
 fn trainers_let_go_of_their_slice_though_a_new_master_has_set_no_goal() {
-    let (mut worker, out) = (worker_on(&MemoryDisk::new()), &mut Outbox::default());
-    let goal = Some(Goal { id: 1, epoch: 8, stream: Stream::Step });
-    for order in [welcome(), release_of_epoch_7(goal), welcome()] {
-        worker.obey(Time::ZERO, order, out);
-    }
-    worker.shelf.as_mut().unwrap().intake.pin(0);
-    let rank = LocalRank { index: 0, of: 1 };
-    worker.desk.take(
-        Time::ZERO,
-        LinkId(9),
-        Request::Epoch { epoch: 8, members: None, rank, made_at: Time::ZERO },
-        out,
-    );
-    worker.poll(Time::ZERO, out);
-    assert!(worker.shelf.unwrap().intake.pinned().is_empty());
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    // The slice of epoch 7 is the whole corpus, and the next is another worker's.
+    let (alone, members) = (Membership::numbered(1).ok(), Membership::new(["w1".to_owned()]).unwrap());
+    let roster = Some(Roster { version: 2, ..Roster::first(members) });
+    stage.order(Order::Direct(Box::new(Directive {
+        roster,
+        release: Some((1, 7, alone)),
+        goal: TO_EPOCH_8,
+    })));
+    stage.welcome();
+    assert_eq!(stage.last_report().disk_used_bytes, u64::from(SAMPLES));
+    stage.ask_for(8);
+    stage.wait(200);
+    assert_eq!(stage.last_report().disk_used_bytes, 0);
+}
+
+#[test]
+fn a_master_that_has_yet_to_name_a_goal_costs_no_side_information() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    let roster = Some(Roster::first(Membership::numbered(4).unwrap()));
+    stage.order(Order::Direct(Box::new(Directive { roster, release: Some((1, 7, None)), goal: None })));
+    stage.wait(1000);
+    assert_eq!(stage.last_report().disk_used_bytes, u64::from(SAMPLES));
+}
+
+#[test]
+fn a_record_of_an_unknown_version_is_an_error_and_not_damage() {
+    let disk = disk_with_the_corpus();
+    let header = Header::read(&disk).unwrap().unwrap();
+    Header { worker_record: vec![99, 1, 2, 3], ..header }.write(&disk).unwrap();
+    let Err(error) = Stage::start(&disk, |_| false) else { panic!("it starts") };
+    assert!(error.to_string().contains("job record in the worker's folder has format version 99"), "{error}");
 }

@@ -2,7 +2,7 @@
 
 use std::{sync::LazyLock, time::Duration};
 
-use reshuffle_node::{Action, Identity, LinkId, Machine, Outbox, Time, master::Master};
+use reshuffle_node::{Action, Identity, LinkId, Machine, Outbox, Time, master::Master, worker::InlinePool};
 use reshuffle_plan::SchemeKind;
 use reshuffle_wire::{
     frame::{Frame, frames},
@@ -103,7 +103,13 @@ fn start(host: Host, job: &Scenario, now: Time) -> Box<dyn Machine> {
         }
         Host::Sender(_) => Box::new(InlineSender::new(job.sender_config(identity), job.corpus.clone(), dice)),
         Host::Relay(_) => Box::new(job.relay(identity)),
-        _ => Box::new(job.worker(0, identity, &Folder::default()).expect("an empty disk opens")),
+        _ => {
+            // A master may describe a job of any size, and the worker reserves room for it.
+            let folder = Folder::default();
+            folder.disk.set_capacity(Some(8 << 20));
+            let pool = Box::new(InlinePool::new(folder.disk.clone()));
+            Box::new(job.worker(0, identity, &folder, pool).expect("an empty disk opens"))
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 use postcard::take_from_bytes;
 use reshuffle_corpus::{IndexOptions, Location, Manifest, Synthetic};
 use reshuffle_plan::{JobId, Label, Mask, SizeProfile};
-use reshuffle_store::{MemoryDisk, Snapshot, Store};
+use reshuffle_store::{BlockingStore, MemoryDisk, Snapshot};
 use reshuffle_wire::{
     block::Block,
     control::{FromMaster, ToMaster},
@@ -163,7 +163,7 @@ const RECORD_PREFIX_BYTES: usize = 12;
 /// The header, the data file, and then the fields of each record.
 pub fn store_examples() -> Vec<Pieces> {
     let disk = MemoryDisk::new();
-    let mut store = Store::open(Box::new(disk.clone()), JOB, "w0", 1).expect("an empty disk opens");
+    let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).expect("an empty disk opens");
     for sample in 0..12 {
         put(&mut store, sample);
         store.remove(sample / 2);
@@ -197,7 +197,7 @@ pub fn feed_store(pieces: &Pieces) {
     }
     let disk = MemoryDisk::new();
     disk.restore(&Snapshot { data: data.clone(), index, header: header.clone() });
-    let open = || Store::open(Box::new(disk.clone()), JOB, "w0", 2);
+    let open = || BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 2);
     let Ok(mut store) = open() else { return };
 
     // Whatever it believed must be true, and must stay so while the store is used.
@@ -208,14 +208,14 @@ pub fn feed_store(pieces: &Pieces) {
     let mut store = open().expect("a store that opened once opens again");
     assert_eq!(Vec::from_iter(store.samples()), held);
     for (sample, _) in held {
-        let location = store.locate(sample).ok().flatten().expect("a held sample has a place");
+        let location = store.locate(sample).expect("a held sample has a place");
         assert!(
             disk.read_extents(&location.extents).is_some_and(|bytes| blake3::hash(&bytes) == location.hash)
         );
     }
 }
 
-fn put(store: &mut Store, sample: u32) {
+fn put(store: &mut BlockingStore, sample: u32) {
     let bytes = vec![sample as u8 % 2; sample as usize % 7 * 3];
     store.put(&Label::of(sample, "key", &bytes), &bytes).expect("the disk works");
 }

@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use reshuffle_node::Time;
 use reshuffle_plan::{JobId, SampleId};
-use reshuffle_store::{Disk, File, MemoryDisk, Snapshot, Store};
-use reshuffle_wire::control::WorkerReport;
+use reshuffle_store::{BlockingStore, Disk, File, MemoryDisk, Snapshot, Store};
+use reshuffle_wire::control::{GoalId, WorkerReport};
 
 use super::{
     Verdict,
@@ -13,6 +12,7 @@ use super::{
     ensure,
 };
 
+/// How long a running worker on a healthy disk may take to open its store, or to cut it back to the budget.
 const RECOVERS_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct DiskWatch {
@@ -21,62 +21,91 @@ pub struct DiskWatch {
     job: JobId,
     /// How many faults it has now.
     pub faults: u32,
+    /// Since the worker started. It may hand trainers a flipped byte that it has yet to find.
     damage: Damage,
+    /// Since the last release that it has heard of, too. Older flips it must have found before it is ready.
+    recent_damage: Damage,
+    /// What was not intact when the worker started. It may list those before it has verified them.
+    inherited_damage: BTreeSet<SampleId>,
     /// Unknown until a master has given the worker a goal.
     budget_bytes: Option<u64>,
     /// The budget, or the length that the file had when that fell, until it has been cut back.
     allowed_bytes: u64,
     must_shrink: bool,
-    /// When the worker was first seen running on a disk with no fault.
-    healthy_since: Option<Time>,
-    /// Whether it has had a fault since the worker started, and whether the worker has reported a store on it.
+    /// By the worker's running time: since when the disk has had no fault, and the budget has stood.
+    healthy_since: Option<Duration>,
+    budget_since: Option<Duration>,
+    /// Whether it has had a fault since the worker started.
     pub has_failed: bool,
-    is_open: bool,
 }
 
 impl DiskWatch {
     pub fn new(disk: MemoryDisk, name: String, job: JobId) -> Self {
-        let (faults, damage, budget_bytes, must_shrink, healthy_since) = Default::default();
-        let allowed_bytes = disk.file_len(File::Data);
-        let (has_failed, is_open) = (false, false);
+        let (damage, recent_damage, inherited_damage, budget_bytes, healthy_since, budget_since) =
+            Default::default();
         Self {
+            allowed_bytes: disk.file_len(File::Data),
             disk,
             name,
             job,
-            faults,
+            faults: 0,
             damage,
+            recent_damage,
+            inherited_damage,
             budget_bytes,
-            allowed_bytes,
-            must_shrink,
+            must_shrink: false,
             healthy_since,
-            has_failed,
-            is_open,
+            budget_since,
+            has_failed: false,
         }
     }
 
-    /// A worker that starts has checked every byte, so it has no excuse left.
+    /// A worker that starts must vouch for nothing that it has not hashed, so earlier flips are no excuse.
     pub fn reopen(&mut self) {
         self.disk.take_peak_len(File::Data);
+        // Its first sync decides which of the two it goes by.
+        let (visible, durable) = (self.visible(), self.disk.snapshot());
+        let recorded = &self.recorded(&visible) | &self.recorded(&durable);
         *self = Self {
             faults: self.faults,
             has_failed: self.faults > 0,
+            inherited_damage: &recorded - &(&self.recover(&visible) & &self.recover(&durable)),
             ..Self::new(self.disk.clone(), self.name.clone(), self.job)
         };
     }
 
+    pub fn heard_of_a_release(&mut self) {
+        self.recent_damage = Damage::default();
+    }
+
     pub fn set_budget(&mut self, bytes: u64) {
-        let can_write = self.faults == 0 && (self.is_open || !self.has_failed);
-        self.must_shrink = self.budget_bytes.replace(bytes) != Some(bytes) && can_write;
+        if self.budget_bytes.replace(bytes) != Some(bytes) {
+            (self.budget_since, self.must_shrink) = (None, false);
+        }
         self.allowed_bytes = self.allowed_bytes.max(bytes);
     }
 
-    /// Giving room back takes writes, so only a healthy disk can be held to a budget that has fallen.
-    pub fn reported(&mut self, now: Time, report: &WorkerReport) -> Verdict {
-        self.healthy_since = (self.faults == 0).then(|| self.healthy_since.unwrap_or(now));
-        let has_recovered = self.healthy_since.is_some_and(|since| now >= since + RECOVERS_WITHIN);
-        self.must_shrink |= has_recovered;
-        self.is_open = report.store_identity != 0;
-        if !self.is_open && self.budget_bytes.is_some() {
+    /// With no goal a worker keeps what it has, and may need room to mend its released slice.
+    pub fn suspend_budget(&mut self, allowed_bytes: u64) {
+        (self.budget_bytes, self.must_shrink) = (None, false);
+        self.allowed_bytes = self.allowed_bytes.max(allowed_bytes);
+    }
+
+    /// Giving room back takes writes, so only a healthy disk can be held to a budget that has fallen. It must
+    /// be cut back before the worker lets the stream go on, and in any case soon.
+    pub fn reported(
+        &mut self,
+        running_for: Duration,
+        report: &WorkerReport,
+        goal: Option<GoalId>,
+    ) -> Verdict {
+        self.healthy_since = (self.faults == 0).then(|| self.healthy_since.unwrap_or(running_for));
+        let has_recovered = self.healthy_since.is_some_and(|since| running_for >= since + RECOVERS_WITHIN);
+        let has_had_time = running_for >= *self.budget_since.get_or_insert(running_for) + RECOVERS_WITHIN;
+        let invites_stream = report.progress.is_some_and(|it| Some(it.goal) == goal && it.horizon > 0);
+        self.must_shrink |=
+            (has_recovered && has_had_time) || (invites_stream && (has_recovered || !self.has_failed));
+        if report.store_identity == 0 && self.budget_bytes.is_some() && has_had_time {
             ensure!(report.problem.is_some(), "{} has a goal and no store, and does not say why", self.name);
             ensure!(!has_recovered, "{} has not opened its store on a healthy disk", self.name);
         }
@@ -90,9 +119,9 @@ impl DiskWatch {
     pub fn check_budget(&mut self) -> Verdict {
         self.note_shrinking();
         let (peak, bytes) = (self.disk.take_peak_len(File::Data), self.disk.file_len(File::Data));
-        let (Some(budget), name) = (self.budget_bytes, &self.name) else { return Ok(()) };
-        ensure!(peak <= self.allowed_bytes, "disk budget: {name} grew to {peak} bytes, of {budget} allowed");
-        if std::mem::take(&mut self.must_shrink) {
+        let (name, allowed) = (&self.name, self.allowed_bytes);
+        ensure!(peak <= allowed, "disk budget: {name} grew to {peak} bytes, of {allowed} allowed");
+        if let (true, Some(budget)) = (std::mem::take(&mut self.must_shrink), self.budget_bytes) {
             ensure!(bytes <= budget, "disk budget: {name} keeps {bytes} bytes, of {budget} now allowed");
             self.allowed_bytes = budget;
         }
@@ -106,16 +135,28 @@ impl DiskWatch {
         harm();
         let after = self.visible();
         self.damage.note(&before, &after);
+        self.recent_damage.note(&before, &after);
         for data in [unflipped.data, before.data.clone()] {
             let intact = Snapshot { data, ..before.clone() };
             let with_damaged_index = Snapshot { index: after.index.clone(), ..intact.clone() };
-            self.damage.note_lost_records(&self.recover(&intact) - &self.recover(&with_damaged_index));
+            let lost = &self.recover(&intact) - &self.recover(&with_damaged_index);
+            self.damage.note_lost_records(lost.clone());
+            self.recent_damage.note_lost_records(lost);
         }
     }
 
     /// What would come through a power cut that loses every unsynced write.
     pub fn durable(&self) -> BTreeSet<SampleId> {
         self.recover(&self.disk.snapshot())
+    }
+
+    /// For a slice that is acknowledged: only flips since the last release are an excuse.
+    pub fn check_read_back(&mut self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
+        self.note_shrinking();
+        std::mem::swap(&mut self.damage, &mut self.recent_damage);
+        let verdict = self.check_durable(samples, claim);
+        std::mem::swap(&mut self.damage, &mut self.recent_damage);
+        verdict
     }
 
     pub fn check_durable(&mut self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
@@ -140,6 +181,11 @@ impl DiskWatch {
             self.name
         );
         Ok(())
+    }
+
+    /// Whether the worker may not know yet that its copy is bad.
+    pub fn was_damaged_at_the_start(&self, sample: SampleId) -> bool {
+        self.inherited_damage.contains(&sample)
     }
 
     pub fn check_bytes(&mut self, sample: SampleId, extents: &[(u64, u64)], content: &[u8]) -> Verdict {
@@ -171,7 +217,9 @@ impl DiskWatch {
 
     fn note_shrinking(&mut self) {
         let len = self.disk.file_len(File::Data);
-        self.damage.note_shrink_to(self.budget_bytes.map_or(len, |budget| budget.min(len)));
+        let len = self.budget_bytes.map_or(len, |budget| budget.min(len));
+        self.damage.note_shrink_to(len);
+        self.recent_damage.note_shrink_to(len);
     }
 
     fn visible(&self) -> Snapshot {
@@ -183,15 +231,23 @@ impl DiskWatch {
         Snapshot { data, index, header: Vec::new() }
     }
 
+    /// The samples that are intact.
     fn recover(&self, contents: &Snapshot) -> BTreeSet<SampleId> {
-        self.open(contents).samples().map(|(sample, _)| sample).collect()
+        let store = BlockingStore::open(Box::new(disk_with(contents)), self.job, &self.name, 1);
+        store.expect("a healthy disk opens").samples().map(|(sample, _)| sample).collect()
     }
 
-    fn open(&self, contents: &Snapshot) -> Store {
-        let copy = MemoryDisk::new();
-        copy.restore(contents);
-        Store::open(Box::new(copy), self.job, &self.name, 1).expect("a healthy disk opens")
+    /// The samples that have a record, whatever their bytes.
+    fn recorded(&self, contents: &Snapshot) -> BTreeSet<SampleId> {
+        let store = Store::open(&disk_with(contents), self.job, &self.name, 1);
+        store.expect("a healthy disk opens").samples().map(|(sample, _)| sample).collect()
     }
+}
+
+fn disk_with(contents: &Snapshot) -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    disk.restore(contents);
+    disk
 }
 
 #[cfg(test)]
@@ -206,15 +262,15 @@ mod tests {
         [sample as u8 + 1; 100]
     }
 
-    fn put(store: &mut Store, sample: SampleId) -> Vec<(u64, u64)> {
+    fn put(store: &mut BlockingStore, sample: SampleId) -> Vec<(u64, u64)> {
         store.put(&Label::of(sample, "key", &content(sample)), &content(sample)).unwrap();
-        store.locate(sample).unwrap().unwrap().extents.to_vec()
+        store.locate(sample).unwrap().extents.to_vec()
     }
 
     /// Samples 0 and 1 are written and not synced, and then a byte of sample 0 is flipped.
-    fn flipped_while_writing() -> (DiskWatch, Store, [Vec<(u64, u64)>; 2]) {
+    fn flipped_while_writing() -> (DiskWatch, BlockingStore, [Vec<(u64, u64)>; 2]) {
         let disk = MemoryDisk::new();
-        let mut store = Store::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
+        let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
         let mut watch = DiskWatch::new(disk.clone(), "w0".into(), JOB);
         let extents = [0, 1].map(|sample| put(&mut store, sample));
         watch.damage(|| disk.flip_byte(File::Data, extents[0][0].0));
@@ -236,7 +292,7 @@ mod tests {
         let (mut watch, mut store, _) = flipped_while_writing();
         let copies = [2, 3, 4].map(|sample| {
             store.put(&Label::of(sample, "key", &content(0)), &content(0)).unwrap();
-            store.locate(sample).unwrap().unwrap().extents.to_vec()
+            store.locate(sample).unwrap().extents.to_vec()
         });
         copies.iter().for_each(|extents| watch.disk.flip_byte(File::Data, extents[0].0));
         watch.set_budget(0);

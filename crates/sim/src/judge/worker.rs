@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use reshuffle_node::Time;
+use reshuffle_node::{HEARTBEAT, Time};
 use reshuffle_plan::{Arrival, Epoch, Membership, Needs, SampleId, Wanted};
 use reshuffle_wire::{
     control::{Directive, FromMaster, Goal, Order, Release, Term, ToMaster, WorkerReport},
@@ -40,8 +40,11 @@ pub struct WorkerWatch {
 /// What the present process has been told, and has said.
 #[derive(Default)]
 struct Knowledge {
-    /// Of the last directive, with when it first reported after one of that term.
-    term: (Term, Option<Time>),
+    /// How long it has run, as far as its reports show. A pause stops its disk's threads too, and does not count.
+    running_for: Duration,
+    reported_at: Option<Time>,
+    /// Of the last directive, with its running time when it first reported after one of that term.
+    term: (Term, Option<Duration>),
     roster: Option<Membership>,
     release: Option<Release>,
     goal: Option<Goal>,
@@ -96,18 +99,27 @@ impl WorkerWatch {
         }
         known.roster = roster.map(|roster| roster.members).or(known.roster.take());
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
+        let mut is_new_release = false;
         if let Some((serial, epoch, members)) = release {
             let members = members.unwrap_or_else(|| roster.clone());
             known.readable = slices.of(epoch, &members, &self.name)?;
-            known.release = Some(Release { serial, epoch, members });
+            let release = Release { serial, epoch, members };
+            is_new_release = known.release.replace(release.clone()) != Some(release);
+            if is_new_release {
+                self.disk.heard_of_a_release();
+            }
         }
         (known.goal, known.acknowledged) = (goal, false);
-        let Some(goal) = goal else { return Ok(()) };
-        known.coming = slices.of(goal.epoch, roster, &self.name)?;
-        known.coming_bytes = slices.corpus.bytes_of(&*known.coming);
         let spare_bytes = slices.spec.spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count());
-        let slice_bytes = known.coming_bytes.max(slices.corpus.bytes_of(&*known.readable));
-        self.disk.set_budget(self.setup.disk_bytes.unwrap_or(slice_bytes + spare_bytes as u64));
+        let budget = |slice_bytes| self.setup.disk_bytes.unwrap_or(slice_bytes + spare_bytes as u64);
+        let readable_bytes = slices.corpus.bytes_of(&*known.readable);
+        if let Some(goal) = goal {
+            known.coming = slices.of(goal.epoch, roster, &self.name)?;
+            known.coming_bytes = slices.corpus.bytes_of(&*known.coming);
+            self.disk.set_budget(budget(known.coming_bytes.max(readable_bytes)));
+        } else if is_new_release {
+            self.disk.suspend_budget(budget(readable_bytes));
+        }
         Ok(())
     }
 
@@ -133,9 +145,13 @@ impl WorkerWatch {
     }
 
     fn reported(&mut self, now: Time, report: &WorkerReport) -> Verdict {
-        self.disk.reported(now, report)?;
         let (known, name) = (&mut self.process, &self.name);
-        if now >= *known.term.1.get_or_insert(now) + KEEPS_ITS_TERM_WITHIN && !self.disk.has_failed {
+        known.running_for += (now - known.reported_at.replace(now).unwrap_or(now)).min(HEARTBEAT);
+        let running_for = known.running_for;
+        self.disk.reported(running_for, report, known.goal.map(|goal| goal.id))?;
+        if running_for >= *known.term.1.get_or_insert(running_for) + KEEPS_ITS_TERM_WITHIN
+            && !self.disk.has_failed
+        {
             self.durable_term = self.durable_term.max(known.term.0);
         }
         if let Some(epoch) = report.asking {
@@ -150,7 +166,7 @@ impl WorkerWatch {
         }
         let is_ready = report.progress.is_some_and(|progress| progress.ready.is_some());
         if !std::mem::replace(&mut known.acknowledged, is_ready) && is_ready {
-            self.disk.check_durable(known.coming.iter().copied(), "acknowledged")?;
+            self.disk.check_read_back(known.coming.iter().copied(), "acknowledged")?;
         }
         Ok(())
     }
@@ -159,7 +175,7 @@ impl WorkerWatch {
         if !self.process.acknowledged {
             return Ok(());
         }
-        self.disk.check_durable(self.process.coming.iter().copied(), "acknowledged before the power went")
+        self.disk.check_read_back(self.process.coming.iter().copied(), "acknowledged before the power went")
     }
 
     fn check_needs(&mut self, needs: &Needs, slices: &mut Slices) -> Verdict {
@@ -205,12 +221,12 @@ impl WorkerWatch {
             (Response::Slice(header), _) => self.check_header(header, &request)?,
             (Response::Entries(entries), _) => {
                 for (position, entry) in (listed..).zip(entries) {
-                    self.check_entry(position, entry, matches!(request, Request::Reopen { .. }), slices)?;
+                    self.check_entry(position, entry, &request, slices)?;
                 }
                 self.process.requests.insert(from, (request, listed + entries.len()));
             }
             (Response::Located(entry), Request::Locate { position, .. }) => {
-                self.check_entry(*position as usize, entry, false, slices)?;
+                self.check_entry(*position as usize, entry, &request, slices)?;
             }
             (
                 Response::Refused(Refusal::Expired),
@@ -251,7 +267,7 @@ impl WorkerWatch {
         Ok(())
     }
 
-    fn check_entry(&mut self, position: usize, entry: &Entry, may_lack: bool, slices: &Slices) -> Verdict {
+    fn check_entry(&mut self, position: usize, entry: &Entry, request: &Request, slices: &Slices) -> Verdict {
         let name = &self.name;
         let sample = *self.process.readable.get(position).ok_or("promise 1: an entry beyond the slice")?;
         let label = slices.corpus.label_of(sample);
@@ -259,9 +275,12 @@ impl WorkerWatch {
             (&entry.key, entry.hash) == (&label.key, label.hash),
             "promise 1: position {position} of {name}'s slice is not sample {sample}"
         );
+        let is_second_try = matches!(request, Request::Locate { .. });
         match &entry.extents {
+            // A restarted worker lists its slice at once. Only when a trainer asks again must it have looked.
+            Some(_) if !is_second_try && self.disk.was_damaged_at_the_start(sample) => Ok(()),
             Some(extents) => self.disk.check_bytes(sample, extents, slices.corpus.content(sample)),
-            None if may_lack => Ok(()),
+            None if matches!(request, Request::Reopen { .. }) => Ok(()),
             None => Err(format!("promise 2: {name} begins an epoch without sample {sample}")),
         }
     }

@@ -4,13 +4,21 @@ use std::{
     fs::{self, DirEntry},
     io::{self, Read},
     ops::Range,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::{
+        Mutex, PoisonError,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use reshuffle_folder::{ClaimError, Folder, Parents, overwrite};
 
-use super::{Disk, File, synced_file::SyncedFile};
-use crate::OpenError;
+use super::{
+    hints,
+    interface::{Disk, File},
+};
+use crate::error::OpenError;
 
 // The prefix keeps somebody's own `data` or `index` from passing for ours.
 const DATA: &str = "reshuffle.data";
@@ -22,10 +30,41 @@ const OWN_FILES: [&str; 4] = [DATA, INDEX, HEADER, NEXT_HEADER];
 #[derive(Debug)]
 pub struct FolderDisk {
     dir: PathBuf,
+    files: [OpenFile; 2],
     locked_dir: Folder,
-    files: [SyncedFile; 2],
-    /// The next sync covers these, and the names in the folder if they have changed.
-    unsynced_parents: Option<Parents>,
+    /// Held while the header is replaced, since that changes names in the folder.
+    replacing_header: Mutex<()>,
+    /// The folders above ours, which the first good sync covers too.
+    parents: Parents,
+    names_are_durable: AtomicBool,
+}
+
+#[derive(Debug)]
+struct OpenFile {
+    handle: fs::File,
+    /// Set after each change, so a sync that finds it clear may skip the flush of the device.
+    is_dirty: AtomicBool,
+}
+
+impl OpenFile {
+    fn open(path: &Path) -> io::Result<Self> {
+        let handle = fs::File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        // A worker that was killed may have left unsynced writes in the page cache.
+        Ok(Self { handle, is_dirty: AtomicBool::new(true) })
+    }
+
+    fn change(&self, change: impl FnOnce(&fs::File) -> io::Result<()>) -> io::Result<()> {
+        let outcome = change(&self.handle);
+        self.is_dirty.store(true, SeqCst);
+        outcome
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        if !self.is_dirty.swap(false, SeqCst) {
+            return Ok(());
+        }
+        self.handle.sync_data().inspect_err(|_| self.is_dirty.store(true, SeqCst))
+    }
 }
 
 impl FolderDisk {
@@ -44,16 +83,24 @@ impl FolderDisk {
                 ClaimError::Unusable(source) => unusable(source),
             })?;
         let dir = dir.canonicalize().map_err(unusable)?;
-        let open = |name| SyncedFile::open(&dir.join(name)).map_err(unusable);
+        let open = |name| OpenFile::open(&dir.join(name)).map_err(unusable);
         let files = [open(DATA)?, open(INDEX)?];
-        Ok(Self { dir, locked_dir, files, unsynced_parents: Some(parents) })
+        let (replacing_header, names_are_durable) = Default::default();
+        Ok(Self { dir, files, locked_dir, replacing_header, parents, names_are_durable })
     }
 
-    fn sync_names(&mut self) -> io::Result<()> {
-        self.unsynced_parents.iter().try_for_each(Parents::sync)?;
-        self.locked_dir.sync_if_due()?;
-        self.unsynced_parents = None;
+    /// Makes the folder itself durable, and the names of the data file and the index.
+    fn sync_names(&self) -> io::Result<()> {
+        if !self.names_are_durable.load(SeqCst) {
+            self.parents.sync()?;
+            self.locked_dir.sync()?;
+            self.names_are_durable.store(true, SeqCst);
+        }
         Ok(())
+    }
+
+    fn handle(&self, file: File) -> &fs::File {
+        &self.files[file as usize].handle
     }
 
     pub fn index_path(&self) -> PathBuf {
@@ -68,40 +115,42 @@ impl FolderDisk {
 
 impl Disk for FolderDisk {
     fn len(&self, file: File) -> io::Result<u64> {
-        self.files[file as usize].len()
+        Ok(self.handle(file).metadata()?.len())
     }
 
     fn read_at(&self, file: File, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        self.files[file as usize].read_at(offset, into)
+        self.handle(file).read_exact_at(into, offset)
     }
 
-    fn write_at(&mut self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.files[file as usize].write_at(offset, bytes)
+    fn write_at(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.files[file as usize].change(|handle| handle.write_all_at(bytes, offset))
     }
 
-    fn set_len(&mut self, file: File, len: u64) -> io::Result<()> {
-        self.files[file as usize].set_len(len)
+    fn set_len(&self, file: File, len: u64) -> io::Result<()> {
+        let old_len = self.len(file)?;
+        self.files[file as usize].change(|handle| {
+            if len > old_len {
+                hints::allocate(handle, old_len..len)?;
+            }
+            handle.set_len(len)
+        })
     }
 
-    fn sync(&mut self, file: File) -> io::Result<()> {
+    fn sync(&self, file: File) -> io::Result<()> {
         self.files[file as usize].sync()?;
         self.sync_names()
     }
 
-    fn publish(&mut self, file: File) {
-        self.files[file as usize].write_gathered();
+    fn start_writeback(&self, file: File, bytes: Range<u64>) {
+        hints::start_writeback(self.handle(file), bytes);
     }
 
-    fn start_writeback(&mut self, file: File, bytes: Range<u64>) {
-        self.files[file as usize].start_writeback(bytes);
-    }
-
-    fn drop_cache(&mut self, file: File) {
-        self.files[file as usize].drop_cache();
+    fn reload(&self, file: File, bytes: Range<u64>) {
+        hints::reload(self.handle(file), bytes);
     }
 
     fn free_bytes(&self) -> Option<u64> {
-        self.files[File::Data as usize].free_bytes()
+        hints::free_bytes(self.handle(File::Data))
     }
 
     fn read_header(&self, limit: usize) -> io::Result<Vec<u8>> {
@@ -113,8 +162,9 @@ impl Disk for FolderDisk {
         }
     }
 
-    /// Two files take turns, so that a full disk does not leave a stale header.
-    fn replace_header(&mut self, bytes: &[u8]) -> io::Result<()> {
+    /// Two files take turns, so that a worker can save its record even on a disk with no block free.
+    fn replace_header(&self, bytes: &[u8]) -> io::Result<()> {
+        let _guard = self.replacing_header.lock().unwrap_or_else(PoisonError::into_inner);
         self.sync_names()?;
         let (next, header) = (self.dir.join(NEXT_HEADER), self.dir.join(HEADER));
         self.locked_dir.take_turns(&header, &next, || overwrite(&next, bytes)?.sync_data())

@@ -8,7 +8,7 @@ use std::{
 
 use twox_hash::XxHash3_64;
 
-use super::{Disk, File};
+use super::interface::{Disk, File};
 
 /// A clone is another handle on the same disk: give one to the store and keep one to inject faults.
 /// Drop the store before a crash or a restore, as its process would have died.
@@ -32,7 +32,6 @@ struct State {
     syncs_fail: bool,
     /// Writes and syncs left before all of them fail.
     fuse: Option<u64>,
-    has_synced_data: bool,
     dice: Dice,
 }
 
@@ -209,11 +208,6 @@ impl MemoryDisk {
         std::mem::replace(&mut contents.peak_len, contents.visible.len()) as u64
     }
 
-    /// Whether a sync of the data file has had work to do since the last call.
-    pub fn take_has_synced(&self) -> bool {
-        std::mem::take(&mut self.state().has_synced_data)
-    }
-
     /// All but the data file.
     pub fn bookkeeping_bytes(&self) -> u64 {
         let state = self.state();
@@ -237,7 +231,7 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn write_at(&mut self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fn write_at(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.state();
         state.burn_fuse()?;
         let (offset, len) = (offset as usize, state.files[file as usize].visible.len());
@@ -250,7 +244,7 @@ impl Disk for MemoryDisk {
         outcome
     }
 
-    fn set_len(&mut self, file: File, len: u64) -> io::Result<()> {
+    fn set_len(&self, file: File, len: u64) -> io::Result<()> {
         let mut state = self.state();
         state.burn_fuse()?;
         let growth_bytes = (len as usize).saturating_sub(state.files[file as usize].visible.len());
@@ -259,11 +253,10 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn sync(&mut self, file: File) -> io::Result<()> {
+    fn sync(&self, file: File) -> io::Result<()> {
         let state = &mut *self.state();
         state.burn_fuse()?;
         let contents = &mut state.files[file as usize];
-        state.has_synced_data |= file == File::Data && !contents.unsynced.is_empty();
         if state.syncs_fail && !contents.unsynced.is_empty() {
             contents.lose_some_unsynced(&mut state.dice);
             return Err(io::Error::other("simulated sync failure"));
@@ -280,7 +273,7 @@ impl Disk for MemoryDisk {
         Ok(self.state().header.iter().copied().take(limit).collect())
     }
 
-    fn replace_header(&mut self, bytes: &[u8]) -> io::Result<()> {
+    fn replace_header(&self, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.state();
         state.burn_fuse()?;
         state.may_write(bytes.len())?;

@@ -2,7 +2,7 @@
 #![allow(dead_code, reason = "each test file uses its own part")]
 
 use reshuffle_plan::{JobId, SampleId};
-use reshuffle_store::{Label, MemoryDisk, Store};
+use reshuffle_store::{BlockingStore, Label, MemoryDisk};
 
 pub const JOB: JobId = JobId([7; 16]);
 pub const OTHER_JOB: JobId = JobId([8; 16]);
@@ -14,15 +14,15 @@ pub fn sample(id: SampleId, size: usize) -> (Label, Vec<u8>) {
     (Label::of(id, format!("{id:040}"), &bytes), bytes)
 }
 
-pub fn put(store: &mut Store, id: SampleId, size: usize) {
+pub fn put(store: &mut BlockingStore, id: SampleId, size: usize) {
     let (label, bytes) = sample(id, size);
     store.put(&label, &bytes).unwrap();
 }
 
-pub fn ids(store: &Store) -> Vec<SampleId> {
+pub fn ids(store: &BlockingStore) -> Vec<SampleId> {
     store.samples().map(|(id, _)| id).collect()
 }
 
-pub fn open(disk: &MemoryDisk) -> Store {
-    Store::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap()
+pub fn open(disk: &MemoryDisk) -> BlockingStore {
+    BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap()
 }

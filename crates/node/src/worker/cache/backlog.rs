@@ -1,0 +1,125 @@
+//! Blocks in memory, between the network and the disk: waiting, being decoded, or decoded.
+//!
+//! Several batches are decoded at once, but blocks leave in the order in which they came. So one count says
+//! how far the disk has got. The backlog is bounded: while it is full, the worker does not read from its relays.
+
+use std::collections::VecDeque;
+
+use reshuffle_plan::Mask;
+use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
+
+use super::contents::Contents;
+use crate::{
+    Memory,
+    worker::tasks::{ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, MOST_DECODES},
+};
+
+const MOST_BYTES: u64 = 32 << 20;
+const MOST_SHARE_OF_MEMORY: u64 = 16;
+/// Enough to be worth a task, and little enough that a burst is spread over threads.
+const BATCH_BYTES: u64 = 2 << 20;
+const IDLE_BUFFER_BYTES: usize = 16 << 20;
+
+pub struct Backlog {
+    waiting: VecDeque<ArrivedBlock>,
+    /// Batches in order, from number `first_batch` on. Each is absent until its task has ended.
+    decoding: VecDeque<Option<Vec<DecodedBlock>>>,
+    first_batch: u64,
+    decoded: VecDeque<DecodedBlock>,
+    bytes: u64,
+    most_bytes: u64,
+    buffers: Pool,
+    /// How many blocks have ever come in, and left.
+    pub accepted: u64,
+    pub taken: u64,
+}
+
+impl Backlog {
+    pub fn new(memory: Memory) -> Self {
+        Self {
+            waiting: VecDeque::new(),
+            decoding: VecDeque::new(),
+            first_batch: 0,
+            decoded: VecDeque::new(),
+            bytes: 0,
+            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, MOST_BYTES),
+            buffers: Pool::keeping(IDLE_BUFFER_BYTES),
+            accepted: 0,
+            taken: 0,
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= self.most_bytes
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        self.bytes >= self.most_bytes / 2
+    }
+
+    pub fn is_decoding(&self) -> bool {
+        !self.decoding.is_empty()
+    }
+
+    pub fn buffer(&self, bytes: usize) -> Vec<u8> {
+        self.buffers.take(bytes)
+    }
+
+    pub fn accept(&mut self, bytes: Vec<u8>, contents: &Contents) -> Result<(), Malformed> {
+        let (header, payload_start) = Header::parse(&bytes)?;
+        for label in &header.labels {
+            let (least, most) = contents.sizes.bounds(label.sample);
+            if !(least..=most).contains(&label.size) {
+                return Err(Malformed("label"));
+            }
+        }
+        let block = ArrivedBlock { header, bytes, payload_start };
+        self.bytes += block.memory_bytes();
+        self.accepted += 1;
+        self.waiting.push_back(block);
+        Ok(())
+    }
+
+    /// Absent if nothing waits, or enough is being decoded.
+    pub fn begin_decode(&mut self, contents: &Contents) -> Option<DecodeTask> {
+        if self.waiting.is_empty()
+            || self.decoding.iter().filter(|batch| batch.is_none()).count() >= MOST_DECODES
+        {
+            return None;
+        }
+        let (mut blocks, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH_BYTES
+            && let Some(block) = self.waiting.pop_front()
+        {
+            bytes += block.memory_bytes();
+            let labels = &block.header.labels;
+            let wants =
+                labels.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(contents.wants(it.sample)));
+            let side_information = labels.iter().map(|label| contents.store.begin_read(label)).collect();
+            blocks.push(BlockToDecode { block, wants, side_information });
+        }
+        let batch = self.first_batch + self.decoding.len() as u64;
+        self.decoding.push_back(None);
+        Some(DecodeTask { batch, blocks, buffers: self.buffers.clone() })
+    }
+
+    pub fn finish_decode(&mut self, decoded: Decoded) {
+        let earlier = self.decoding[(decoded.batch - self.first_batch) as usize].replace(decoded.blocks);
+        assert!(earlier.is_none(), "a batch was decoded twice");
+        while let Some(Some(blocks)) = self.decoding.pop_front_if(|batch| batch.is_some()) {
+            self.first_batch += 1;
+            self.decoded.extend(blocks);
+        }
+    }
+
+    pub fn peek_decoded(&self) -> Option<&DecodedBlock> {
+        self.decoded.front()
+    }
+
+    pub fn take_decoded(&mut self) -> Option<DecodedBlock> {
+        let block = self.decoded.pop_front()?;
+        self.bytes -= block.memory_bytes;
+        self.taken += 1;
+        Some(block)
+    }
+}

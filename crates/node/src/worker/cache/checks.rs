@@ -1,0 +1,148 @@
+//! Which held samples to read back and hash, and in what order.
+//!
+//! Time is counted in *rounds*: a new one begins at each release. Every sample of the coming slice must have
+//! been hashed in the present round, on arrival or by a check, before the worker is ready. And a restarted
+//! worker has hashed nothing, so it checks all that it holds, beginning with what the stream needs first.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use reshuffle_plan::SampleId;
+use reshuffle_store::{
+    Round, Verdict,
+    tasks::{CheckTask, Checked},
+};
+
+use super::contents::Contents;
+use crate::worker::tasks::Priority;
+
+const BATCH_BYTES: u64 = 16 << 20;
+const BATCH_SAMPLES: usize = 4096;
+
+pub struct Checks {
+    pub round: Round,
+    urgent: BTreeSet<SampleId>,
+    urgent_running: BTreeSet<SampleId>,
+    /// Unverified side information in stream order, and then the coming slice.
+    before_ready: VecDeque<SampleId>,
+    /// All else that is unverified.
+    afterwards: VecDeque<SampleId>,
+    background: Background,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Background {
+    Idle,
+    CheckingBeforeReady,
+    CheckingAfterwards,
+}
+
+impl Checks {
+    pub fn new() -> Self {
+        let (urgent, urgent_running, before_ready, afterwards) = Default::default();
+        Self {
+            round: Round::MIN,
+            urgent,
+            urgent_running,
+            before_ready,
+            afterwards,
+            background: Background::Idle,
+        }
+    }
+
+    pub fn begin_round(&mut self) {
+        self.round = self.round.saturating_add(1);
+    }
+
+    /// Lists what the new plan needs checked.
+    pub fn schedule(&mut self, contents: &Contents) {
+        let Contents { store, plan, .. } = contents;
+        let is_unverified =
+            |sample: &SampleId| store.is_written(*sample) && store.verified_in(*sample).is_none();
+        let (mut slice, mut rest) = (plan.slice(), plan.held());
+        slice.retain(|&sample| is_due(sample, self.round, contents));
+        rest.retain(is_unverified);
+        store.sort_by_offset(&mut slice);
+        store.sort_by_offset(&mut rest);
+        tracing::debug!(of_the_slice = slice.len(), unverified = rest.len(), "samples to read back");
+        let side_information = plan.side_information().map(|(_, sample)| sample).filter(is_unverified);
+        (self.before_ready, self.afterwards) = (side_information.chain(slice).collect(), rest.into());
+    }
+
+    /// Checks a held sample ahead of all others, however recently it was hashed.
+    pub fn check_urgently(&mut self, sample: SampleId) {
+        self.urgent.insert(sample);
+    }
+
+    pub fn is_in_doubt(&self, sample: SampleId) -> bool {
+        self.urgent.contains(&sample) || self.urgent_running.contains(&sample)
+    }
+
+    /// Whether no check stands in the way of a release.
+    pub fn allow_release(&self) -> bool {
+        let is_reading_back =
+            !self.before_ready.is_empty() || self.background == Background::CheckingBeforeReady;
+        !is_reading_back && self.urgent.is_empty() && self.urgent_running.is_empty()
+    }
+
+    pub fn begin_urgent(&mut self, contents: &Contents) -> Option<CheckTask> {
+        if !self.urgent_running.is_empty() {
+            return None;
+        }
+        let store = &contents.store;
+        self.urgent.retain(|&sample| store.size_of(sample).is_some());
+        let batch = take_batch(self.urgent.extract_if(.., |&sample| store.is_written(sample)), contents);
+        self.urgent_running.extend(&batch);
+        (!batch.is_empty()).then(|| store.begin_check(&batch, self.round))
+    }
+
+    pub fn begin_background(&mut self, contents: &Contents) -> Option<CheckTask> {
+        if self.background != Background::Idle {
+            return None;
+        }
+        for (queue, phase) in [
+            (&mut self.before_ready, Background::CheckingBeforeReady),
+            (&mut self.afterwards, Background::CheckingAfterwards),
+        ] {
+            let due = std::iter::from_fn(|| queue.pop_front()).filter(|&it| is_due(it, self.round, contents));
+            let batch = take_batch(due, contents);
+            if !batch.is_empty() {
+                self.background = phase;
+                return Some(contents.store.begin_check(&batch, self.round));
+            }
+        }
+        None
+    }
+
+    /// Drops what is damaged. If the slice needs it, it is then fetched like any other missing sample.
+    pub fn finish(&mut self, priority: Priority, checked: Checked, contents: &mut Contents) {
+        for (sample, verdict) in contents.store.finish_check(checked) {
+            match (verdict, priority) {
+                (Verdict::Intact(()), _) => {}
+                (Verdict::Damaged, _) => contents.lose_damaged(sample),
+                (Verdict::Outdated, Priority::Urgent) => self.check_urgently(sample),
+                (Verdict::Outdated, Priority::Background) => self.before_ready.push_front(sample),
+            }
+        }
+        match priority {
+            Priority::Urgent => self.urgent_running.clear(),
+            Priority::Background => self.background = Background::Idle,
+        }
+    }
+}
+
+/// Whether the sample is on the disk, and has not been hashed in this round.
+fn is_due(sample: SampleId, round: Round, contents: &Contents) -> bool {
+    contents.store.is_written(sample) && contents.store.verified_in(sample) != Some(round)
+}
+
+fn take_batch(mut samples: impl Iterator<Item = SampleId>, contents: &Contents) -> Vec<SampleId> {
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    while bytes < BATCH_BYTES
+        && batch.len() < BATCH_SAMPLES
+        && let Some(sample) = samples.next()
+    {
+        bytes += contents.store.size_of(sample).unwrap_or(0);
+        batch.push(sample);
+    }
+    batch
+}

@@ -1,0 +1,411 @@
+//! The samples that a worker holds, and the way of each from a block to a durable copy:
+//!
+//! ```text
+//! accept ─> backlog ─> decode task ─> place ─> write task ─> sync task ─> durable
+//!                      (several)      (loop)   (one)         (one)
+//! ```
+//!
+//! Nothing here touches the disk. [`SampleCache::poll`] hands out tasks, and [`SampleCache::finish`] takes
+//! their outcomes. A task that fails costs the samples that it carried, which are then fetched again.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `contents` | what is held, and what makes way for what |
+//! | `backlog` | the blocks in memory |
+//! | `syncs` | when to sync, and what may be freed then |
+//! | `checks` | what to read back |
+//! | `reservation` | how long the data file is |
+
+mod backlog;
+mod checks;
+mod contents;
+mod reservation;
+mod syncs;
+#[cfg(test)]
+pub(super) mod tests;
+
+use std::{io, time::Duration};
+
+use reshuffle_plan::{Budget, DiskPlan, Needs, SEGMENTS, SampleId, Share, SizeProfile};
+use reshuffle_store::{Name, Store, Verdict, tasks::Listed};
+use reshuffle_wire::message::Malformed;
+
+use self::{
+    backlog::Backlog,
+    checks::Checks,
+    contents::Contents,
+    reservation::{Reservation, is_full},
+    syncs::Syncs,
+};
+use super::tasks::{CacheDone, DiskPool, Piece, Priority, Task};
+use crate::{Memory, Time, machine::ms};
+
+/// The most that one write takes out of the backlog.
+const WRITE_BYTES: u64 = 8 << 20;
+/// Longer than the pause between two attempts at a broken disk, so the complaint stands until one succeeds.
+const COMPLAIN_FOR: Duration = ms(3000);
+
+pub struct SampleCache {
+    contents: Contents,
+    backlog: Backlog,
+    syncs: Syncs,
+    checks: Checks,
+    reservation: Reservation,
+    /// The last failure of the disk, in words, and when it was.
+    failure: Option<(String, Time)>,
+}
+
+/// All that a new disk plan is made from, besides what the disk holds.
+pub struct NewPlan<'a> {
+    pub share: Share,
+    pub budget: Budget,
+    /// What trainers may read.
+    pub readable: Readable<'a>,
+    /// The size of their whole slice.
+    pub outgoing_bytes: u64,
+}
+
+pub enum Readable<'a> {
+    /// There has been a release since the last plan, and this is our slice of it.
+    NewSlice(&'a [SampleId]),
+    /// What they have not discarded.
+    AsBefore,
+}
+
+/// Whether the cache may start on more blocks.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mode {
+    Run,
+    /// A new plan is on its way. Finish what has been begun, and leave other blocks for that plan.
+    Drain,
+}
+
+/// A point in the series of blocks that the cache has accepted.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Mark(u64);
+
+impl SampleCache {
+    /// Keeps all that the store holds until [`Self::follow`] says what is needed.
+    pub fn new(store: Store, sizes: SizeProfile, memory: Memory) -> Self {
+        Self {
+            contents: Contents::new(store, sizes),
+            backlog: Backlog::new(memory),
+            syncs: Syncs::default(),
+            checks: Checks::new(),
+            reservation: Reservation::new(),
+            failure: None,
+        }
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.contents.store
+    }
+
+    pub fn plan(&self) -> &DiskPlan {
+        &self.contents.plan
+    }
+
+    pub fn sizes(&self) -> &SizeProfile {
+        &self.contents.sizes
+    }
+
+    /// Whether all that has been begun is durable, so that a new plan may free what it likes.
+    pub fn is_drained(&self) -> bool {
+        let store = self.store();
+        let is_busy = self.backlog.is_decoding() || store.is_writing() || store.is_syncing();
+        !is_busy && self.backlog.peek_decoded().is_none() && store.is_all_durable()
+    }
+
+    /// Turns to a new plan: frees what it has no use for, and schedules the reading back.
+    pub fn follow(&mut self, new: NewPlan) {
+        assert!(self.is_drained(), "a plan is changed only between writes");
+        let contents = &mut self.contents;
+        contents.lose(&contents.store.drafts().collect::<Vec<_>>());
+        let (held_only, demanded) = match new.readable {
+            Readable::NewSlice(slice) => {
+                self.checks.begin_round();
+                (slice, Vec::new())
+            }
+            Readable::AsBefore => (&[][..], contents.plan.pinned()),
+        };
+        let (held, pinned) = (contents.store.samples(), held_only.iter().chain(&demanded).copied());
+        contents.plan =
+            DiskPlan::new(new.share, &contents.sizes, new.budget, held, pinned, new.outgoing_bytes);
+        let to_remove = [contents.plan.take_spent(), contents.plan.shed_excess()].concat();
+        contents.store.remove_all(&to_remove);
+        // What trainers wait for stays pinned even where it is not held.
+        for sample in demanded {
+            contents.plan.pin(sample);
+        }
+        assert_eq!(
+            contents.plan.used_bytes(),
+            contents.store.used_bytes(),
+            "the plan and the store disagree"
+        );
+        contents.note_shortage();
+        tracing::debug!(
+            freed = to_remove.len(),
+            budget_bytes = contents.plan.budget_bytes(),
+            "a new disk plan"
+        );
+        self.reservation.begin_plan(contents);
+        self.checks.schedule(contents);
+    }
+
+    /// Takes a whole block from a transport, which should bring no more while [`Self::is_full`].
+    pub fn accept(&mut self, block: Vec<u8>) -> Result<(), Malformed> {
+        self.backlog.accept(block, &self.contents)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.backlog.is_full()
+    }
+
+    /// Memory for the next block, which an earlier one has most likely left behind.
+    pub fn buffer(&self, bytes: usize) -> Vec<u8> {
+        self.backlog.buffer(bytes)
+    }
+
+    /// Behind all blocks so far.
+    pub fn mark(&self) -> Mark {
+        Mark(self.backlog.accepted)
+    }
+
+    /// Whether all that the blocks before the mark yield has been written, or given up.
+    pub fn has_written(&self, mark: Mark) -> bool {
+        self.syncs.written_blocks() >= mark.0
+    }
+
+    /// As [`Self::has_written`], and durable too. Hurries the sync if only that is missing.
+    pub fn make_durable(&mut self, mark: Mark) -> bool {
+        let is_durable = self.syncs.durable_blocks >= mark.0;
+        if !is_durable && self.has_written(mark) {
+            self.syncs.sync_soon();
+        }
+        is_durable
+    }
+
+    pub fn sync_soon(&mut self) {
+        self.syncs.sync_soon();
+    }
+
+    /// Nothing more will come from the stream, so what the slice lacks must be fetched.
+    pub fn end_stream(&mut self) {
+        self.contents.plan.end_stream();
+        self.contents.note_shortage();
+    }
+
+    /// Trainers want to read this sample, so it is kept, or fetched if need be.
+    pub fn pin(&mut self, sample: SampleId) {
+        if !self.plan().is_pinned(sample) {
+            self.contents.plan.pin(sample);
+            self.contents.note_shortage();
+        }
+    }
+
+    pub fn unpin(&mut self, sample: SampleId) {
+        self.contents.plan.unpin(sample);
+        self.contents.changes += 1;
+    }
+
+    /// Reads a sample back at once, if it is held. It is dropped if it has gone bad.
+    pub fn check_urgently(&mut self, sample: SampleId) {
+        self.checks.check_urgently(sample);
+    }
+
+    pub fn is_in_doubt(&self, sample: SampleId) -> bool {
+        self.checks.is_in_doubt(sample)
+    }
+
+    /// Whether samples are being moved, so that their places should not be handed out yet.
+    pub fn is_moving(&self) -> bool {
+        self.reservation.is_shrinking()
+    }
+
+    /// Starts all the tasks that can run now. Returns when to be polled again, if no task ends before.
+    pub fn poll(&mut self, now: Time, mode: Mode, pool: &mut dyn DiskPool) -> Option<Time> {
+        if !self.store().is_writing() {
+            self.syncs.note_all_written(now, self.backlog.taken, &mut self.contents);
+            match self.next_change_of_the_files(now, mode) {
+                Some(task) => pool.submit(task),
+                None => self.syncs.note_all_written(now, self.backlog.taken, &mut self.contents),
+            }
+        }
+        if mode == Mode::Drain {
+            self.syncs.sync_soon();
+        }
+        if let Some(task) = self.syncs.begin_if_due(now, &mut self.contents) {
+            pool.submit(Task::Sync(task));
+        }
+        // A decode would lose its side information to a move.
+        while mode == Mode::Run
+            && !self.reservation.is_shrinking()
+            && let Some(task) = self.backlog.begin_decode(&self.contents)
+        {
+            pool.submit(Task::Decode(task));
+        }
+        if let Some(task) = self.checks.begin_urgent(&self.contents) {
+            pool.submit(Task::Check(Priority::Urgent, task));
+        }
+        if let Some(task) = self.checks.begin_background(&self.contents) {
+            pool.submit(Task::Check(Priority::Background, task));
+        }
+        self.reservation.look_at().filter(|&at| at > now)
+    }
+
+    pub fn finish(&mut self, now: Time, done: CacheDone) {
+        let contents = &mut self.contents;
+        let outcome = match done {
+            CacheDone::Decode(decoded) => {
+                for block in &decoded.blocks {
+                    for &suspect in &block.suspects {
+                        self.checks.check_urgently(suspect);
+                    }
+                    for label in block.pieces.iter().map(Piece::label) {
+                        contents.plan.learn_size(label.sample, label.size);
+                    }
+                }
+                self.backlog.finish_decode(decoded);
+                Ok(())
+            }
+            CacheDone::Write(written) => contents.store.finish_write(written).map_err(|error| {
+                contents.lose(&error.lost);
+                self.reservation.note_failure(&error.source);
+                error.source
+            }),
+            CacheDone::Sync(synced) => self.syncs.finish(synced, contents).map_err(|error| error.source),
+            CacheDone::Grow(grown) => self.reservation.finish_look(now, grown, contents),
+            CacheDone::Shrink(shrunk) => {
+                self.reservation.finish_shrink_step(now, shrunk, contents).map_err(|error| error.source)
+            }
+            CacheDone::Check(priority, checked) => {
+                self.checks.finish(priority, checked, contents);
+                Ok(())
+            }
+        };
+        if let Err(error) = outcome {
+            self.complain(now, &error);
+        }
+    }
+
+    /// The names that were read. Drops the samples whose records have gone bad.
+    pub fn finish_list(&mut self, listed: Listed) -> Vec<(SampleId, Name)> {
+        let mut names = Vec::new();
+        for (sample, verdict) in self.contents.store.finish_list(listed) {
+            match verdict {
+                Verdict::Intact(name) => names.push((sample, name)),
+                Verdict::Damaged => self.contents.lose_damaged(sample),
+                Verdict::Outdated => {}
+            }
+        }
+        names
+    }
+
+    /// The coming slice is durable and was hashed since the last release, and nothing else is on its way.
+    pub fn is_ready(&self) -> bool {
+        let is_complete = self.plan().is_settled() && self.store().drafts().next().is_none();
+        is_complete && self.store().is_all_durable() && self.checks.allow_release()
+    }
+
+    /// What to tell the master. Only side information that is verified and durable counts as held.
+    pub fn needs(&self) -> Needs {
+        let store = self.store();
+        self.plan().needs_given(|sample| store.is_durable(sample) && store.verified_in(sample).is_some())
+    }
+
+    /// The first segment whose side information is on the disk, but has yet to be verified.
+    pub fn verified_until(&self) -> u32 {
+        let store = self.store();
+        let is_unverified = |sample| store.is_written(sample) && store.verified_in(sample).is_none();
+        let first = self.plan().side_information().find(|&(_, sample)| is_unverified(sample));
+        first.map_or(SEGMENTS, |(segment, _)| segment)
+    }
+
+    /// Rises whenever [`DiskPlan::horizon`] may have moved.
+    pub fn changes(&self) -> u64 {
+        self.contents.changes
+    }
+
+    /// Rises whenever [`DiskPlan::to_fetch`] may have grown.
+    pub fn shortages(&self) -> u64 {
+        self.contents.shortages
+    }
+
+    /// How long to leave between passes over all samples, so that they take a small share of the loop's time.
+    pub fn pause_between_passes(&self) -> Duration {
+        ms(10) + Duration::from_micros(self.plan().tracked_samples() as u64)
+    }
+
+    pub fn damaged_samples(&self) -> u64 {
+        self.contents.damaged_samples
+    }
+
+    /// What is wrong with the disk, and the remedy.
+    pub fn problem(&self, now: Time) -> Option<String> {
+        self.failure.as_ref().filter(|(_, at)| now < *at + COMPLAIN_FOR).map(|(line, _)| line.clone())
+    }
+
+    /// A shrink comes first, then a look at the file system's room, then the blocks that are decoded.
+    fn next_change_of_the_files(&mut self, now: Time, mode: Mode) -> Option<Task> {
+        if mode == Mode::Run && self.reservation.is_shrinking() {
+            if self.store().is_syncing() || self.backlog.is_decoding() {
+                return None;
+            }
+            if let Some(task) = self.reservation.begin_shrink_step(&mut self.contents) {
+                return Some(Task::Shrink(task));
+            }
+        }
+        let look_is_due = |this: &Self| this.reservation.look_at().is_some_and(|at| now >= at);
+        if !look_is_due(self) {
+            self.place_decoded_blocks();
+            if let Some(task) = self.contents.store.begin_write() {
+                return Some(Task::Write(task));
+            }
+        }
+        look_is_due(self).then(|| Task::Grow(self.reservation.begin_look(&mut self.contents)))
+    }
+
+    /// Fills the next write. Stops early at a block for which a look or a sync is about to bring room.
+    fn place_decoded_blocks(&mut self) {
+        let mut bytes = 0;
+        while bytes < WRITE_BYTES
+            && let Some(block) = self.backlog.peek_decoded()
+        {
+            let contents = &mut self.contents;
+            let segment =
+                block.pieces.iter().find_map(|piece| contents.plan.segment_of(piece.label().sample));
+            if segment.is_some_and(|it| contents.plan.cohort_has_left_by(it)) && self.syncs.holds_back_room()
+            {
+                self.syncs.sync_soon();
+            }
+            let wanted_bytes = contents.room_wanted_for(block);
+            if wanted_bytes > 0 && !contents.plan.has_room(wanted_bytes) {
+                if self.reservation.grow_soon(contents) {
+                    return;
+                }
+                if self.syncs.holds_back_room() {
+                    self.syncs.sync_soon();
+                    // Waiting is free only for as long as it does not hold up the stream.
+                    if !self.backlog.is_half_full() {
+                        return;
+                    }
+                    self.syncs.free_early(contents);
+                }
+            }
+            let block = self.backlog.take_decoded().expect("it was just seen");
+            bytes += block.memory_bytes;
+            for completed in contents.place(block, self.checks.round) {
+                self.checks.check_urgently(completed);
+            }
+        }
+    }
+
+    fn complain(&mut self, now: Time, error: &io::Error) {
+        let remedy = if is_full(error) { "make room on it" } else { "check the disk" };
+        let line = format!("cannot write to its disk: {error}; {remedy}");
+        if self.problem(now).is_none() {
+            tracing::warn!("this worker {line}");
+        }
+        self.failure = Some((line, now));
+    }
+}

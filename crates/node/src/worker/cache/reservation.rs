@@ -1,0 +1,182 @@
+//! The length of the data file, which is the one limit on what a worker holds.
+//!
+//! The whole budget is reserved as soon as there is a plan, so writing a sample never needs room. Only a full
+//! file system makes it less. A worker takes the last room for its slices alone. And if somebody else has taken
+//! that, who may be a worker that needs it for a slice, this one gives side information back until the next plan.
+
+use std::{io, time::Duration};
+
+use reshuffle_store::{
+    DiskError,
+    tasks::{GrowTask, Grown, ShrinkTask, Shrunk},
+};
+
+use super::contents::Contents;
+use crate::{Time, machine::ms};
+
+const LOOK_EVERY: Duration = ms(250);
+/// With less free, the file system counts as full. It holds a master's longest record.
+const LAST_ROOM_BYTES: u64 = 1 << 20;
+/// What is given back at one look, as a share of the data file.
+const STEP_DIVISOR: u64 = 16;
+
+pub struct Reservation {
+    phase: Phase,
+    /// How long side information may make the data file. Lowered by giving back, and lifted by the next plan.
+    ceiling_bytes: u64,
+    /// What the last look asked for, as (needed, wanted). Asking for no more before the next would be futile.
+    asked_for: (u64, u64),
+    /// A write has found the disk full since the last look. A quota shows in no other way.
+    was_refused: bool,
+    /// What growing leaves free. It doubles after the first giving back, so that nothing is given back twice.
+    margin_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// There is no plan yet, so nobody knows what may go.
+    Unplanned,
+    /// Until the file is as short as it should be. Nothing else is written meanwhile.
+    Shrinking,
+    /// A *look* finds out how much room the file system has, and grows the file if it should be longer.
+    Resting { look_at: Time },
+}
+
+impl Reservation {
+    pub fn new() -> Self {
+        Self {
+            phase: Phase::Unplanned,
+            ceiling_bytes: u64::MAX,
+            asked_for: (0, 0),
+            was_refused: false,
+            margin_bytes: LAST_ROOM_BYTES,
+        }
+    }
+
+    pub fn begin_plan(&mut self, contents: &mut Contents) {
+        *self = Self { phase: Phase::Shrinking, margin_bytes: self.margin_bytes, ..Self::new() };
+        self.tell_plan(contents);
+    }
+
+    pub fn is_shrinking(&self) -> bool {
+        self.phase == Phase::Shrinking
+    }
+
+    pub fn look_at(&self) -> Option<Time> {
+        if let Phase::Resting { look_at } = self.phase { Some(look_at) } else { None }
+    }
+
+    /// Brings the next look forward if the file should be longer than was last asked for. Returns whether it did.
+    pub fn grow_soon(&mut self, contents: &Contents) -> bool {
+        let (needed, wanted) = self.lengths(contents);
+        let is_news = needed > self.asked_for.0 || wanted > self.asked_for.1;
+        let would_help = is_news && wanted > contents.plan.limit() && self.look_at().is_some();
+        if would_help {
+            self.phase = Phase::Resting { look_at: Time::ZERO };
+        }
+        would_help
+    }
+
+    pub fn note_failure(&mut self, error: &io::Error) {
+        self.was_refused |= is_full(error);
+    }
+
+    pub fn begin_look(&mut self, contents: &mut Contents) -> GrowTask {
+        self.asked_for = self.lengths(contents);
+        contents.store.begin_grow(self.asked_for.0, self.asked_for.1, self.margin_bytes)
+    }
+
+    /// Fails if the file cannot hold the slices, or the disk is broken.
+    pub fn finish_look(&mut self, now: Time, grown: Grown, contents: &mut Contents) -> io::Result<()> {
+        contents.store.finish_grow(&grown);
+        let (capacity, (needed, _)) = (contents.store.capacity_bytes(), self.lengths(contents));
+        let is_short = grown.free_bytes.is_some_and(|free| free < LAST_ROOM_BYTES);
+        if (std::mem::take(&mut self.was_refused) || is_short) && capacity > needed {
+            if self.ceiling_bytes == u64::MAX {
+                tracing::warn!("the file system is nearly full; giving back side information");
+            }
+            self.margin_bytes = 2 * LAST_ROOM_BYTES;
+            let step = LAST_ROOM_BYTES.max(capacity / STEP_DIVISOR);
+            self.ceiling_bytes = self.ceiling_bytes.min(capacity).saturating_sub(step);
+        }
+        self.tell_plan(contents);
+        if contents.plan.used_bytes() > contents.plan.limit() {
+            let shed = contents.plan.shed_side_information();
+            contents.lose(&shed);
+        }
+        let is_too_long = capacity > self.length_to_shrink_to(contents);
+        self.phase =
+            if is_too_long { Phase::Shrinking } else { Phase::Resting { look_at: now + LOOK_EVERY } };
+        grown.refusal.filter(|error| capacity < needed || !is_full(error)).map_or(Ok(()), Err)
+    }
+
+    /// Absent once the file is short enough, which ends the phase.
+    pub fn begin_shrink_step(&mut self, contents: &mut Contents) -> Option<ShrinkTask> {
+        let length = self.length_to_shrink_to(contents);
+        if contents.store.drafts().next().is_some() {
+            let mut drafts = contents.store.samples_beyond(length);
+            drafts.retain(|&sample| contents.is_draft(sample));
+            contents.lose(&drafts);
+        }
+        let step = contents.store.begin_shrink(length);
+        if step.is_none() {
+            self.phase = Phase::Resting { look_at: Time::ZERO };
+            if contents.store.capacity_bytes() > length {
+                // These would be split over so many holes that no record could name them all.
+                let in_the_way = contents.store.samples_beyond(length);
+                contents.lose(&in_the_way);
+            }
+            self.tell_plan(contents);
+        }
+        step
+    }
+
+    pub fn finish_shrink_step(
+        &mut self,
+        now: Time,
+        shrunk: Shrunk,
+        contents: &mut Contents,
+    ) -> Result<(), DiskError> {
+        let outcome = contents.store.finish_shrink(shrunk).inspect_err(|error| {
+            contents.lose(&error.lost);
+            self.phase = Phase::Resting { look_at: now + LOOK_EVERY };
+            if is_full(&error.source) {
+                // There is no room even for a move's second record. Fetched again, these samples fill the holes.
+                let mut in_the_way = contents.store.samples_beyond(self.length_to_shrink_to(contents));
+                in_the_way.retain(|&sample| !contents.plan.is_pinned(sample));
+                contents.lose(&in_the_way);
+            }
+        });
+        self.tell_plan(contents);
+        for sample in outcome? {
+            contents.lose_damaged(sample);
+        }
+        Ok(())
+    }
+
+    /// How long the file must be for the job to go on, and how long it should be.
+    fn lengths(&self, contents: &Contents) -> (u64, u64) {
+        let most = contents.plan.budget_bytes().min(contents.sizes.bytes());
+        let needed = contents.plan.slice_bytes().min(most);
+        (needed, self.ceiling_bytes.clamp(needed, most))
+    }
+
+    fn length_to_shrink_to(&self, contents: &Contents) -> u64 {
+        self.lengths(contents).1.max(contents.store.used_bytes())
+    }
+
+    fn tell_plan(&self, contents: &mut Contents) {
+        let capacity =
+            contents.store.capacity_bytes().min(self.ceiling_bytes.max(contents.plan.slice_bytes()));
+        // The horizon goes by the most that samples may weigh, which can add up to more than the whole corpus.
+        let capacity = if capacity < contents.sizes.bytes() { capacity } else { u64::MAX };
+        let limit = contents.plan.limit();
+        contents.plan.set_capacity(capacity);
+        contents.changes += u64::from(contents.plan.limit() != limit);
+    }
+}
+
+pub fn is_full(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+}

@@ -1,0 +1,30 @@
+//! What a worker is given when it starts.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use reshuffle_plan::DiskLimit;
+use reshuffle_wire::local::Lease;
+
+use crate::{Identity, Memory};
+
+pub struct WorkerConfig {
+    pub identity: Identity,
+    pub masters: Vec<String>,
+    pub disk: DiskLimit,
+    pub memory: Memory,
+    /// Random, and not zero. It becomes the store's identity if the disk is not this worker's own.
+    pub fresh_store_identity: u64,
+    pub trainer_files: TrainerFiles,
+    /// How long ago a time on the trainers' clock was. That clock may have been set since ours began.
+    pub age_of: fn(Duration) -> Duration,
+}
+
+/// Where trainers find samples, and the lease that says whether they may still read them.
+pub struct TrainerFiles {
+    pub data: PathBuf,
+    pub lease: PathBuf,
+    pub write_lease: WriteLease,
+}
+
+/// Writes the lease file. It may block.
+pub type WriteLease = Arc<dyn Fn(Lease) + Send + Sync>;

@@ -1,0 +1,251 @@
+//! What the master's orders mean for this worker: which slice trainers may read, and which comes next.
+//!
+//! An order takes effect in two steps. What it says is known at once, so the worker can report it and refuse
+//! trainers that read an older slice. What follows from it for the disk takes a plan, which goes through [`Phase`].
+
+use std::{mem, sync::Arc};
+
+use reshuffle_plan::{Budget, DiskLimit, Epoch, SampleId, Share};
+use reshuffle_wire::{
+    control::{Directive, Goal, JobState, Release},
+    local::{Lease, NO_LEASE},
+};
+use twox_hash::XxHash3_64;
+
+use super::{
+    cache::{NewPlan, Readable, SampleCache},
+    tasks::{DiskPool, EpochPlan, PlanTask, Planned, Planner, Target, Task},
+};
+use crate::Memory;
+
+pub struct EpochState {
+    name: String,
+    disk: DiskLimit,
+    memory: Memory,
+    pub job: JobState,
+    /// Absent while a new master has yet to set one.
+    pub goal: Option<Goal>,
+    /// What the cache is, or is about to be, planned for. Absent until a master has spoken, since what the disk
+    /// remembers may be long out of date.
+    target: Option<Target>,
+    phase: Phase,
+    planner: Planner,
+    slice: Slice,
+    /// Why this worker cannot reach the goal, and the remedy. Meanwhile it keeps what it holds.
+    shortfall: Option<String>,
+    /// The samples of the coming slice that were not ours before.
+    newcomers: Vec<SampleId>,
+}
+
+enum Phase {
+    /// The target has changed.
+    Due,
+    /// A task is working the plan out.
+    Planning { is_outdated: bool },
+    /// The plan waits for the cache to finish what it began under the last one.
+    Draining(Box<EpochPlan>),
+    /// The cache follows the plan.
+    Following,
+}
+
+/// This worker's slice of the last release.
+enum Slice {
+    /// There is no release, or it was made without this worker.
+    None,
+    /// The release is new, and the cache does not follow a plan for it yet.
+    Unplanned(Option<Lease>),
+    Known {
+        lease: Lease,
+        samples: Arc<[SampleId]>,
+    },
+}
+
+impl EpochState {
+    pub fn new(name: String, disk: DiskLimit, memory: Memory, job: JobState) -> Self {
+        Self {
+            name,
+            disk,
+            memory,
+            job,
+            goal: None,
+            target: None,
+            phase: Phase::Following,
+            planner: Planner::default(),
+            slice: Slice::None,
+            shortfall: None,
+            newcomers: Vec::new(),
+        }
+    }
+
+    pub fn is_directed(&self) -> bool {
+        self.target.is_some()
+    }
+
+    /// Whether the cache's plan is for the master's last word.
+    pub fn is_planned(&self) -> bool {
+        self.is_directed() && matches!(self.phase, Phase::Following)
+    }
+
+    /// Whether a plan is ready, and waits only for the cache.
+    pub fn awaits_drain(&self) -> bool {
+        matches!(self.phase, Phase::Draining(_))
+    }
+
+    /// The epoch that the cache is being filled for. It outlasts a master that comes and sets no goal.
+    pub fn coming_epoch(&self) -> Option<Epoch> {
+        Some(self.target.as_ref()?.goal?.0)
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.job.roster.members.contains(&self.name)
+    }
+
+    /// The last release and the lease on our slice of it, if we have one.
+    pub fn leased(&self) -> Option<(&Release, Lease)> {
+        match self.slice {
+            Slice::Unplanned(Some(lease)) | Slice::Known { lease, .. } => {
+                Some((self.job.release.as_ref()?, lease))
+            }
+            Slice::Unplanned(None) | Slice::None => None,
+        }
+    }
+
+    /// That slice in training order, once it has been worked out.
+    pub fn released_samples(&self) -> Option<&Arc<[SampleId]>> {
+        if let Slice::Known { samples, .. } = &self.slice { Some(samples) } else { None }
+    }
+
+    pub fn shortfall(&self) -> Option<&String> {
+        self.shortfall.as_ref()
+    }
+
+    /// Nothing has happened to the job yet, so a shortfall is a mistake in how it was started.
+    pub fn is_at_the_start(&self) -> bool {
+        self.job.release.is_none() && self.job.roster.version == 1
+    }
+
+    /// What uncoded delivery would have sent us.
+    pub fn moved_bytes(&self, cache: &SampleCache) -> u64 {
+        self.newcomers.iter().filter_map(|&sample| cache.store().size_of(sample)).sum()
+    }
+
+    /// `must_plan_anew` asks for a new plan even if the target is the same.
+    pub fn follow(&mut self, directive: Directive, must_plan_anew: bool) {
+        let Directive { roster, release, goal } = directive;
+        if let Some(roster) = roster {
+            self.job.roster = roster;
+        }
+        self.job.hear_release(release);
+        self.goal = goal.filter(Goal::is_reachable);
+        if let Some(goal) = self.goal {
+            self.job.turn_to(goal.epoch);
+        }
+
+        let target = Target {
+            release: self.job.release.clone(),
+            members: self.job.roster.members.clone(),
+            goal: self.goal.map(|goal| (goal.epoch, goal.stream)),
+        };
+        let is_new_release = self.target.as_ref().is_none_or(|old| old.release != target.release);
+        let carries_on = self.target.as_ref() == Some(&target) && !must_plan_anew;
+        if carries_on || (target.goal.is_none() && !is_new_release) {
+            return;
+        }
+        tracing::debug!(goal = ?target.goal, is_new_release, members = target.members.count(), "a new target");
+        if is_new_release {
+            self.slice = Slice::Unplanned(target.release.as_ref().and_then(|release| self.lease_on(release)));
+        }
+        // With no goal and no release there is nothing to go by yet, and all that is held is kept.
+        if target.goal.is_some() || target.release.is_some() {
+            self.phase = match self.phase {
+                Phase::Planning { .. } => Phase::Planning { is_outdated: true },
+                _ => Phase::Due,
+            };
+        }
+        self.target = Some(target);
+    }
+
+    pub fn plan_if_due(&mut self, pool: &mut dyn DiskPool) {
+        let (Phase::Due, Some(target)) = (&self.phase, &self.target) else { return };
+        pool.submit(Task::Plan(Box::new(PlanTask {
+            spec: self.job.spec.clone(),
+            worker: self.name.clone(),
+            memory: self.memory,
+            target: target.clone(),
+            released: self.released_samples().cloned(),
+            planner: mem::take(&mut self.planner),
+        })));
+        self.phase = Phase::Planning { is_outdated: false };
+    }
+
+    pub fn finish_planning(&mut self, planned: Planned) {
+        let Phase::Planning { is_outdated } = self.phase else { unreachable!("no plan was begun") };
+        self.planner = planned.planner;
+        self.phase = if is_outdated { Phase::Due } else { Phase::Draining(Box::new(planned.plan)) };
+    }
+
+    /// Turns the cache to the new plan, once there is one and the cache has drained.
+    pub fn apply_plan(&mut self, cache: &mut SampleCache) {
+        // Sizes are known only roughly until samples arrive, so a slice may prove too big late.
+        if self.is_planned()
+            && let Some(line) = cache.plan().oversized_slice().and_then(|bytes| self.disk_shortfall(bytes))
+        {
+            let released = self.released_samples().cloned();
+            self.phase =
+                Phase::Draining(Box::new(EpochPlan { released, share: Err(line), newcomers: Vec::new() }));
+        }
+        match mem::replace(&mut self.phase, Phase::Following) {
+            Phase::Draining(plan) if cache.is_drained() => self.turn_cache(*plan, cache),
+            unchanged => self.phase = unchanged,
+        }
+    }
+
+    fn turn_cache(&mut self, plan: EpochPlan, cache: &mut SampleCache) {
+        let released = plan.released.as_deref().unwrap_or_default();
+        let mut readable = Readable::AsBefore;
+        if let Slice::Unplanned(lease) = self.slice {
+            let known =
+                lease.zip(plan.released.clone()).map(|(lease, samples)| Slice::Known { lease, samples });
+            (self.slice, readable) = (known.unwrap_or(Slice::None), Readable::NewSlice(released));
+        }
+        let least_size =
+            |sample| cache.store().size_of(sample).unwrap_or_else(|| cache.sizes().bounds(sample).0);
+        let share = plan.share.and_then(|share| {
+            let least_bytes = share.slice().map(least_size).fold(0, u64::saturating_add);
+            self.disk_shortfall(least_bytes).map_or(Ok(share), Err)
+        });
+        self.shortfall = share.as_ref().err().cloned();
+        if let Some(line) = &self.shortfall {
+            tracing::info!("this worker {line}");
+        }
+        self.newcomers = plan.newcomers;
+        let outgoing_bytes = released.iter().copied().map(least_size).fold(0, u64::saturating_add);
+        let members = &self.target.as_ref().expect("a plan is for a target").members;
+        let mut budget = Budget::new(self.disk, &self.job.spec, members.count());
+        let share = match share {
+            Ok(share) if self.coming_epoch().is_some() => share,
+            // A new master has yet to name a goal, and whatever is held may serve for that.
+            Ok(_) => {
+                budget = budget.at_least(cache.store().capacity_bytes(), outgoing_bytes);
+                Share::keeping(cache.plan().held())
+            }
+            Err(_) => Share::keeping(cache.plan().held()),
+        };
+        cache.follow(NewPlan { share, budget, readable, outgoing_bytes });
+    }
+
+    fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {
+        let disk = self.disk.fixed_bytes().filter(|&disk| disk < slice_bytes)?;
+        Some(format!(
+            "needs {slice_bytes} bytes or more for its slice, but its --disk is {disk}; \
+             restart it with more, or add workers"
+        ))
+    }
+
+    /// The same in every life of this worker.
+    fn lease_on(&self, release: &Release) -> Option<Lease> {
+        let named = (self.job.spec.id(), release, &self.name);
+        let named = postcard::to_stdvec(&named).expect("writing to a Vec cannot fail");
+        release.members.contains(&self.name).then(|| XxHash3_64::oneshot(&named).max(NO_LEASE + 1))
+    }
+}

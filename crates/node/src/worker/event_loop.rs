@@ -1,0 +1,343 @@
+//! The worker as a [`Machine`]: it passes each message and each task's outcome to the part that it concerns,
+//! gives all parts their turn, and tells the master how things stand.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reshuffle_plan::{DiskLimit, JobSpec};
+use reshuffle_store::{Disk, OpenError};
+use reshuffle_wire::{
+    control::{Directive, GoalId, GoalProgress, JobState, Order, Role, ToMaster, WorkerReport},
+    local::{JobSummary, Progress, Refusal, Request, Response},
+    message,
+    relay::ToRelay,
+};
+
+use super::{
+    cache::{Mode, SampleCache},
+    config::WorkerConfig,
+    epoch::EpochState,
+    needs::NeedsReporter,
+    receive::Receiver,
+    record::{JobRecord, RecordSaver},
+    storage::Storage,
+    tasks::{DiskPool, Done, Task},
+    trainers::TrainerSessions,
+};
+use crate::{Follower, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
+
+const TICK: Duration = ms(100);
+
+pub struct Worker {
+    name: String,
+    disk: DiskLimit,
+    memory: Memory,
+    fresh_store_identity: u64,
+    pool: Box<dyn DiskPool>,
+    master: MasterLink,
+    /// Known from the worker's record, or else from a master's welcome.
+    spec: Option<JobSpec>,
+    /// Known from the worker's record, or else from a master's first directive.
+    state: Option<EpochState>,
+    storage: Storage,
+    record: RecordSaver,
+    receiver: Receiver,
+    needs: NeedsReporter,
+    trainers: TrainerSessions,
+    last_report: WorkerReport,
+    /// Whom the master is waiting for, to pass on to trainers.
+    waiting_for: String,
+}
+
+impl Worker {
+    /// Reads the worker's own small record from `disk`. All other work on it goes to `pool`.
+    pub fn new(config: WorkerConfig, disk: &dyn Disk, pool: Box<dyn DiskPool>) -> Result<Self, OpenError> {
+        let WorkerConfig { identity, masters, disk: limit, memory, fresh_store_identity, .. } = config;
+        let (name, record) = (identity.name.clone(), JobRecord::read(disk)?);
+        Ok(Self {
+            disk: limit,
+            memory,
+            fresh_store_identity,
+            pool,
+            master: MasterLink::new(identity, masters, record.as_ref().map_or(0, |record| record.term)),
+            spec: record.as_ref().map(|record| record.state.spec.clone()),
+            state: record.map(|record| EpochState::new(name.clone(), limit, memory, record.state)),
+            storage: Storage::UNTRIED,
+            record: RecordSaver::default(),
+            receiver: Receiver::new(),
+            needs: NeedsReporter::default(),
+            trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of),
+            last_report: WorkerReport::default(),
+            waiting_for: String::new(),
+            name,
+        })
+    }
+
+    fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
+        match order {
+            Order::Welcome { spec, .. } => self.welcome(now, *spec, out),
+            Order::Relays(relays) => self.receiver.transport.list(now, relays, out),
+            Order::Direct(directive) => self.follow(now, *directive),
+            Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.stream_is_over(),
+            Order::FetchTheRest { goal } if self.goal_id() == Some(goal) => self.receiver.fetch_the_rest(),
+            Order::WaitingFor(line) => self.waiting_for = line,
+            _ => {}
+        }
+    }
+
+    fn welcome(&mut self, now: Time, spec: JobSpec, out: &mut Outbox) {
+        // Goal ids are this master's own, and what the last one was told it has not been.
+        if let Some(state) = &mut self.state {
+            state.goal = None;
+        }
+        self.needs.restart(now, None);
+        // Let the last master's stream arrive first, or this one would be asked to send it again.
+        if self.storage.cache().is_some_and(|cache| cache.plan().awaits_stream()) {
+            self.receiver.transport.probe(out);
+        }
+        if *self.spec.get_or_insert_with(|| spec.clone()) != spec {
+            self.master.disown_job(now, OpenError::OtherJob.to_string(), out);
+        }
+    }
+
+    fn follow(&mut self, now: Time, directive: Directive) {
+        if let (None, Some(spec), Some(roster)) = (&self.state, &self.spec, &directive.roster) {
+            let job = JobState::new(spec.clone(), roster.clone(), None);
+            self.state = Some(EpochState::new(self.name.clone(), self.disk, self.memory, job));
+        }
+        let Some(state) = &mut self.state else { return };
+        let turns = directive.goal.is_some_and(|goal| Some(goal.epoch) != state.job.coming_epoch());
+        if directive.roster.is_some() || directive.release.is_some() || turns {
+            self.record.note_change();
+        }
+        // What trainers pushed out by going back is awaited again only under a new plan.
+        state.follow(directive, self.storage.cache().is_some_and(|cache| cache.plan().was_set_back()));
+        self.receiver.expect_stream();
+        self.needs.restart(now, state.goal.filter(|_| state.is_member()).map(|goal| goal.id));
+        self.waiting_for.clear();
+    }
+
+    fn goal_id(&self) -> Option<GoalId> {
+        Some(self.state.as_ref()?.goal?.id)
+    }
+
+    fn hear_trainer(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
+        let state = self.state.as_ref().filter(|state| state.is_directed());
+        match message::decode(body) {
+            Ok(Request::Identify) => {
+                out.send(link, &Response::Identity { name: self.name.clone(), job: state.map(summary) });
+            }
+            Ok(Request::Discard { lease, positions }) => {
+                if let (Some(state), Some(cache)) = (state, self.storage.cache_mut()) {
+                    self.trainers.discard(lease, &positions, state, cache);
+                }
+            }
+            Ok(request) => self.trainers.take(now, link, request, out),
+            Err(error) => {
+                // A trainer of another version reads ours from any answer.
+                out.send(link, &Response::Refused(Refusal::Invalid(error.to_string())));
+                out.close(link);
+                self.trainers.hung_up(link);
+            }
+        }
+    }
+
+    fn finish_task(&mut self, now: Time, done: Done, out: &mut Outbox) {
+        const BEGUN: &str = "a task is begun only once all that it is for exists";
+        match done {
+            Done::Open(outcome) => {
+                let spec = self.spec.as_ref().expect(BEGUN);
+                match self.storage.finish_opening(now, *outcome, spec, self.memory) {
+                    Ok(()) => {}
+                    // The disk may be right and the master wrong, so the worker keeps the one and leaves the other.
+                    Err(error @ OpenError::OtherJob) => {
+                        (self.spec, self.state, self.storage) = (None, None, Storage::UNTRIED);
+                        self.master.disown_job(now, error.to_string(), out);
+                    }
+                    Err(error) => out.fail(error),
+                }
+            }
+            Done::Plan(planned) => self.state.as_mut().expect(BEGUN).finish_planning(*planned),
+            Done::Cache(done) => self.storage.cache_mut().expect(BEGUN).finish(now, done),
+            Done::List(listed) => self.trainers.finish_list(listed, self.storage.cache_mut().expect(BEGUN)),
+            Done::SaveRecord(outcome) => self.record.finish(now, outcome),
+            Done::WriteLease(lease) => self.trainers.finish_lease_write(lease),
+        }
+    }
+
+    /// Gives each part its turn, as far as what it needs exists yet. Returns when they are next due.
+    fn advance(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
+        let (spec, pool) = (self.spec.as_ref()?, &mut *self.pool);
+        let (worker, fresh_identity) = (&self.name, self.fresh_store_identity);
+        self.storage.open_if_due(
+            now,
+            || Task::Open { job: spec.id(), worker: worker.clone(), fresh_identity },
+            pool,
+        );
+
+        let (state, cache) = (self.state.as_mut()?, self.storage.cache_mut()?);
+        let record = || JobRecord { term: self.master.term(), state: state.job.clone() };
+        self.record.save_if_due(now, record, cache.store(), pool);
+        if !state.is_directed() {
+            return None;
+        }
+
+        state.plan_if_due(pool);
+        state.apply_plan(cache);
+        if let Some(line) = state.shortfall().filter(|_| state.is_at_the_start()) {
+            out.fail(format!("worker {worker} {line}"));
+        }
+        self.receiver.poll_transport(now, || ToRelay::hello_worker(spec.id(), worker.clone()), cache, out);
+
+        // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
+        let mode = if state.is_planned() { Mode::Run } else { Mode::Drain };
+        cache.poll(now, mode, pool);
+        let mut due = Vec::from_iter(self.trainers.serve(state, cache, pool, out).then_some(now));
+        if state.is_planned() {
+            due.extend(self.receiver.poll(now, cache, out));
+            if let Some(needs) = self.needs.poll(now, self.receiver.has_caught_up(), cache) {
+                self.master.send(&needs, out);
+            }
+        }
+        due.extend(cache.poll(now, mode, pool));
+        if state.is_planned() {
+            due.extend(self.needs.wake_at(cache));
+        } else if state.awaits_drain() && cache.is_drained() {
+            due.push(now);
+        }
+        due.into_iter().min()
+    }
+
+    /// Counters ride along with the heartbeat. What the master acts on goes at once.
+    fn report(&mut self, now: Time, out: &mut Outbox) {
+        let decisive = |report: &WorkerReport| {
+            let progress =
+                report.progress.map(|it| (it.goal, it.horizon, it.ready, it.missed_much, it.set_back));
+            (report.release_serial, report.roster_version, report.asking, progress)
+        };
+        let report = self.status(now);
+        if decisive(&report) != decisive(&self.last_report) || self.master.heartbeat_is_due(now) {
+            self.master.report(now, &ToMaster::Worker(report.clone()), out);
+            self.last_report = report;
+        }
+    }
+
+    fn status(&self, now: Time) -> WorkerReport {
+        let (state, cache) = (self.state.as_ref(), self.storage.cache());
+        let shortfall = state.and_then(EpochState::shortfall);
+        WorkerReport {
+            release_serial: state.map_or(0, |state| state.job.serial()),
+            roster_version: state.map_or(0, |state| state.job.roster.version),
+            asking: state
+                .filter(|state| state.is_directed() && cache.is_some())
+                .and_then(|state| self.trainers.asking(state)),
+            asked_ago: self.trainers.asked_ago(now),
+            curious: self.trainers.has_waiters(),
+            progress: state.zip(cache).and_then(|(state, cache)| self.progress(state, cache)),
+            store_identity: cache.map_or(0, |cache| cache.store().header().identity),
+            disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
+            damaged_samples: cache.map_or(0, SampleCache::damaged_samples),
+            problem: shortfall.cloned().or_else(|| self.storage.problem(now)),
+            is_blocked: shortfall.is_some(),
+        }
+    }
+
+    /// Absent until the master has our needs for its goal.
+    fn progress(&self, state: &EpochState, cache: &SampleCache) -> Option<GoalProgress> {
+        let goal = self.needs.sent_for().filter(|_| self.master.is_welcomed())?;
+        let (held_samples, slice_samples) = cache.plan().slice_progress();
+        let is_ready = state.is_planned() && state.shortfall().is_none() && cache.is_ready();
+        // Adding these up takes a pass over the slice, so it is done once.
+        let last = self.last_report.progress.filter(|last| last.goal == goal);
+        let moved_bytes = || last.and_then(|last| last.ready).unwrap_or_else(|| state.moved_bytes(cache));
+        Some(GoalProgress {
+            goal,
+            horizon: self.needs.horizon(),
+            held_samples,
+            slice_samples,
+            ready: is_ready.then(moved_bytes),
+            missed_much: self.receiver.missed_much(),
+            set_back: cache.plan().was_set_back(),
+        })
+    }
+
+    fn reassure_trainers(&mut self, now: Time, out: &mut Outbox) {
+        let cache = self.storage.cache();
+        let waiting_for = |trainers: &TrainerSessions| {
+            if let (None, Some(problem)) = (cache, self.storage.problem(now)) {
+                return format!("{} ({problem})", self.name);
+            }
+            match self.state.as_ref().filter(|_| self.master.is_welcomed()) {
+                None => self.master.awaited(),
+                Some(state) => trainers.obstacle(state).unwrap_or_else(|| self.waiting_for.clone()),
+            }
+        };
+        let (held_samples, slice_samples) = cache.map_or((0, 0), |cache| cache.plan().slice_progress());
+        let progress =
+            |trainers: &_| Progress { held_samples, slice_samples, waiting_for: waiting_for(trainers) };
+        self.trainers.reassure(now, progress, out);
+    }
+}
+
+fn summary(state: &EpochState) -> JobSummary {
+    let job = &state.job;
+    JobSummary {
+        id: job.spec.id(),
+        corpus_samples: job.spec.sizes.samples(),
+        classes: job.spec.classes.clone(),
+        members: job.roster.members.clone(),
+        epoch: job.release.as_ref().map(|release| release.epoch),
+        has_slice: state.leased().is_some(),
+    }
+}
+
+impl Machine for Worker {
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        if self.master.is(link) {
+            let term = self.master.term();
+            if let Some(order) = self.master.receive(now, link, &body, out) {
+                self.obey(now, order, out);
+            }
+            if self.master.term() != term {
+                self.record.note_change();
+            }
+        } else if let Some(cache) = self.storage.cache_mut().filter(|_| self.receiver.transport.has(link)) {
+            self.receiver.transport.receive(now, link, &body, cache, out);
+        } else {
+            self.hear_trainer(now, link, &body, out);
+        }
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
+        if self.master.is(link) {
+            self.master.closed(now, link);
+        } else if self.receiver.transport.has(link) {
+            self.receiver.transport.closed(now, link);
+        } else {
+            self.trainers.hung_up(link);
+        }
+    }
+
+    /// A disk that is slower than the stream holds the relays back, and nobody else.
+    fn reads_from(&self, link: LinkId) -> bool {
+        !(self.storage.cache().is_some_and(SampleCache::is_full) && self.receiver.transport.has(link))
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let remembered = || self.state.as_ref().map(|state| state.job.clone());
+        let role = || Role::Worker { disk_bytes: self.disk.fixed_bytes(), remembered: remembered() };
+        let master_due = self.master.poll(now, out, role);
+        while let Some(done) = self.pool.finished() {
+            self.finish_task(now, done, out);
+        }
+        let parts_due = self.advance(now, out);
+        self.report(now, out);
+        self.reassure_trainers(now, out);
+        master_due.min(parts_due.unwrap_or(Time::MAX)).min(now + TICK)
+    }
+
+    fn vitals(&self, _: Time) -> Option<Vitals> {
+        let (problem, worker) = (self.last_report.problem.clone(), Some(Box::new(self.last_report.clone())));
+        Some(Vitals::Follower(Follower { worker, ..self.master.vitals().with_problem(problem) }))
+    }
+}

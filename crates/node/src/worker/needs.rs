@@ -1,0 +1,116 @@
+//! Telling the master what this worker can take from the stream: its *needs*, which are its exceptions to the
+//! layout, and its *horizon*, the first segment that should not be sent yet.
+
+use std::time::Duration;
+
+use reshuffle_plan::SEGMENTS;
+use reshuffle_wire::control::{GoalId, ToMaster};
+
+use super::cache::{Mark, SampleCache};
+use crate::{Time, machine::ms};
+
+/// Frames sent before a relay knows us would be missed, and those that it still holds would be sent twice. So
+/// needs wait for the relays, but not for ever.
+const WAIT_FOR_RELAYS: Duration = ms(500);
+
+#[derive(Default)]
+pub struct NeedsReporter {
+    phase: Phase,
+    /// The first segment that the disk has no room for.
+    room_until: u32,
+    /// Working that out takes a pass over all samples. So it is done only if the cache has changed since this
+    /// count, and not again before this time.
+    room_as_of: (Option<u64>, Time),
+}
+
+#[derive(Clone, Copy, Default)]
+enum Phase {
+    /// There is no goal, or this worker has no part in it.
+    #[default]
+    Idle,
+    AwaitingRelays {
+        goal: GoalId,
+        until: Time,
+    },
+    /// Needs describe only what is durable, so the blocks that have come must get that far.
+    AwaitingDisk {
+        goal: GoalId,
+        mark: Mark,
+    },
+    /// After a restart the needs count unverified side information as lacking, from segment `verified_until` on.
+    /// They are sent again as verification gets further.
+    Sent {
+        goal: GoalId,
+        verified_until: u32,
+        update_at: Time,
+    },
+}
+
+impl NeedsReporter {
+    /// After each directive, and with no goal when a new master greets us.
+    pub fn restart(&mut self, now: Time, goal: Option<GoalId>) {
+        let phase =
+            goal.map_or(Phase::Idle, |goal| Phase::AwaitingRelays { goal, until: now + WAIT_FOR_RELAYS });
+        *self = Self { phase, ..Self::default() };
+    }
+
+    /// The goal that the master has needs for.
+    pub fn sent_for(&self) -> Option<GoalId> {
+        if let Phase::Sent { goal, .. } = self.phase { Some(goal) } else { None }
+    }
+
+    /// It stops short of unverified side information, or senders would make up for that with plain packets.
+    pub fn horizon(&self) -> u32 {
+        match self.phase {
+            Phase::Sent { verified_until, .. } => self.room_until.min(verified_until),
+            _ => 0,
+        }
+    }
+
+    /// The cache must follow the plan for the goal. Returns the needs, if they are to be sent now.
+    pub fn poll(&mut self, now: Time, hears_relays: bool, cache: &mut SampleCache) -> Option<ToMaster> {
+        self.move_horizon(now, cache);
+        if let Phase::AwaitingRelays { goal, until } = self.phase
+            && (hears_relays || now >= until)
+        {
+            self.phase = Phase::AwaitingDisk { goal, mark: cache.mark() };
+        }
+        let (goal, reported_until) = match self.phase {
+            Phase::AwaitingDisk { goal, mark } if cache.make_durable(mark) => (goal, None),
+            Phase::Sent { goal, verified_until: until @ ..SEGMENTS, update_at } if now >= update_at => {
+                (goal, Some(until))
+            }
+            _ => return None,
+        };
+        let verified_until = cache.verified_until();
+        self.phase = Phase::Sent { goal, verified_until, update_at: now + cache.pause_between_passes() };
+        if reported_until == Some(verified_until) {
+            return None;
+        }
+        let needs = cache.needs();
+        tracing::debug!(goal, lacks = needs.lacks.len(), verified_until, "sending needs");
+        Some(ToMaster::Needs { goal, needs })
+    }
+
+    /// When something may be due though nothing has happened.
+    pub fn wake_at(&self, cache: &SampleCache) -> Option<Time> {
+        let (changes, stands_until) = self.room_as_of;
+        let update_at = match self.phase {
+            Phase::Sent { verified_until: ..SEGMENTS, update_at, .. } => Some(update_at),
+            _ => None,
+        };
+        let may_move = changes != Some(cache.changes()) && !cache.is_moving();
+        update_at.into_iter().chain(may_move.then_some(stands_until)).min()
+    }
+
+    fn move_horizon(&mut self, now: Time, cache: &SampleCache) {
+        let (changes, stands_until) = self.room_as_of;
+        if cache.is_moving() {
+            // Nothing is written until the move ends, so what came meanwhile would only pile up.
+            (self.room_until, self.room_as_of) = (0, (None, now));
+        } else if changes != Some(cache.changes()) && (now >= stands_until || cache.plan().is_unhindered()) {
+            self.room_until = cache.plan().horizon();
+            self.room_as_of = (Some(cache.changes()), now + cache.pause_between_passes());
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Fetching plain what the stream will not bring. This one path catches up after every fault.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use reshuffle_plan::SampleId;
+use reshuffle_wire::relay::{MAX_FETCH_SAMPLES, Wanted};
+
+use super::{
+    backoff::FetchBackoff,
+    relays::{RelayTransport, RequestId},
+};
+use crate::{
+    Outbox, Time,
+    window_estimator::WindowEstimator,
+    worker::cache::{Mark, SampleCache},
+};
+
+/// Fetches grow beyond the least only where the senders, or their corpus, are far away.
+const LEAST_FETCH_BYTES: u64 = 1 << 20;
+const MOST_FETCH_BYTES: u64 = 8 << 20;
+/// Far less than a relay will queue for us, so that a draft is completed however slow the disk is.
+const GAP_BYTES: u64 = 8 << 20;
+const FETCHES_AT_ONCE: usize = 4;
+
+#[derive(Default)]
+pub struct Fetcher {
+    to_fetch: VecDeque<SampleId>,
+    /// Listing that takes a pass over all samples. So it is done only if the cache's count of shortages is no
+    /// longer this, and not again before this time.
+    listed_as_of: (Option<u64>, Time),
+    /// Drafts whose other stripes will not come unasked, with where their gap began when we last asked.
+    /// Starting a huge sample over at each lost stripe might never end.
+    to_complete: BTreeMap<SampleId, Option<u64>>,
+    fetches: BTreeMap<RequestId, Fetch>,
+    /// The samples of all those.
+    fetching: BTreeSet<SampleId>,
+    backoff: FetchBackoff,
+    fetch_at: Time,
+    window: WindowEstimator,
+}
+
+struct Fetch {
+    samples: Vec<SampleId>,
+    asked_at: Time,
+    /// Once the transport has brought all that it will: what the disk must get through before we know the result.
+    ended_at: Option<Mark>,
+}
+
+impl Fetcher {
+    pub fn transport_has_ended(&mut self, id: RequestId, cache: &SampleCache) {
+        self.fetches.get_mut(&id).expect("only our fetches end").ended_at = Some(cache.mark());
+    }
+
+    /// The stream will bring no more of any draft.
+    pub fn complete_drafts(&mut self, cache: &SampleCache) {
+        for sample in cache.store().drafts().filter(|sample| !self.fetching.contains(sample)) {
+            self.to_complete.entry(sample).or_default();
+        }
+    }
+
+    /// Returns when to be polled again, if nothing happens before.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        cache: &SampleCache,
+        transport: &mut RelayTransport,
+        out: &mut Outbox,
+    ) -> Option<Time> {
+        let is_over = |_: &_, fetch: &mut Fetch| fetch.ended_at.is_some_and(|mark| cache.has_written(mark));
+        for (_, fetch) in self.fetches.extract_if(.., is_over).collect::<Vec<_>>() {
+            self.judge(now, &fetch, cache);
+        }
+        let is_outdated = |this: &Self| this.listed_as_of.0 != Some(cache.shortages());
+        if is_outdated(self) && now >= self.listed_as_of.1 {
+            self.to_fetch = cache.plan().to_fetch().into();
+            self.listed_as_of = (Some(cache.shortages()), now + cache.pause_between_passes());
+        }
+        self.to_complete.retain(|&sample, _| cache.store().first_gap(sample).is_some());
+
+        let at_once = if self.backoff.is_long() { 1 } else { FETCHES_AT_ONCE };
+        while now >= self.fetch_at
+            && self.fetches.len() < at_once
+            && transport.can_fetch()
+            && let Some(wanted) = self.next_gap(cache).or_else(|| self.next_batch(cache))
+        {
+            tracing::debug!(samples = wanted.samples.len(), span = ?wanted.span, "fetching plain");
+            self.fetching.extend(&wanted.samples);
+            let fetch = Fetch { samples: wanted.samples.clone(), asked_at: now, ended_at: None };
+            self.fetches.insert(transport.fetch(wanted, out), fetch);
+        }
+        let list_at = is_outdated(self).then_some(self.listed_as_of.1);
+        list_at.into_iter().chain(Some(self.fetch_at).filter(|&at| at > now)).min()
+    }
+
+    /// Lists again what the fetch did not bring, and backs off if that was everything.
+    fn judge(&mut self, now: Time, fetch: &Fetch, cache: &SampleCache) {
+        let mut missing = 0;
+        for &sample in &fetch.samples {
+            self.fetching.remove(&sample);
+            let gap = cache.store().first_gap(sample).map(|gap| gap.start);
+            let is_stuck = gap.is_some() && self.to_complete.insert(sample, gap) == Some(gap);
+            missing += usize::from(is_stuck || cache.plan().wants(sample));
+        }
+        if missing == 0 {
+            // A fetch that was turned away says nothing of how far the senders are.
+            self.window.record_round_trip(now - fetch.asked_at);
+        } else {
+            self.listed_as_of.0 = None;
+        }
+        self.window.record_confirmed(
+            now,
+            fetch.samples.iter().filter_map(|&sample| cache.store().size_of(sample)).sum(),
+        );
+        if missing == fetch.samples.len() {
+            self.fetch_at = now + self.backoff.prolong(most_bytes(&fetch.samples, cache));
+        } else {
+            (self.backoff, self.fetch_at) = (FetchBackoff::default(), now);
+        }
+    }
+
+    fn next_gap(&self, cache: &SampleCache) -> Option<Wanted> {
+        let sample = *self.to_complete.keys().find(|sample| !self.fetching.contains(sample))?;
+        let gap = cache.store().first_gap(sample)?;
+        Some(Wanted { samples: vec![sample], span: Some(gap.start..gap.end.min(gap.start + GAP_BYTES)) })
+    }
+
+    fn next_batch(&mut self, cache: &SampleCache) -> Option<Wanted> {
+        self.to_fetch.front()?;
+        let most_samples = if self.backoff.is_long() { 1 } else { MAX_FETCH_SAMPLES };
+        let batch_bytes =
+            (self.window.window_bytes() / FETCHES_AT_ONCE as u64).clamp(LEAST_FETCH_BYTES, MOST_FETCH_BYTES);
+        let in_flight = most_bytes(&self.fetching, cache);
+        let (mut samples, mut bytes) = (Vec::new(), 0);
+        while bytes < batch_bytes
+            && samples.len() < most_samples
+            && let Some(&sample) = self.to_fetch.front()
+        {
+            if cache.plan().wants(sample) && !self.fetching.contains(&sample) {
+                if !cache.plan().may_fetch(sample, in_flight + bytes) {
+                    break;
+                }
+                bytes += most_bytes(&[sample], cache);
+                samples.push(sample);
+            }
+            self.to_fetch.pop_front();
+        }
+        (!samples.is_empty()).then_some(Wanted { samples, span: None })
+    }
+}
+
+fn most_bytes<'a>(samples: impl IntoIterator<Item = &'a SampleId>, cache: &SampleCache) -> u64 {
+    samples.into_iter().map(|&sample| cache.sizes().bounds(sample).1).fold(0, u64::saturating_add)
+}

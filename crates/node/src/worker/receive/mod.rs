@@ -1,0 +1,122 @@
+//! Getting blocks to the cache: from the stream, and by fetching what the stream did not bring.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `relays` | how blocks travel. It is the transport, and the only module that another transport would replace |
+//! | `fetch` | which samples to ask for plain, and how many at once |
+//! | this one | when the stream has truly ended |
+
+mod backoff;
+mod fetch;
+mod relays;
+#[cfg(test)]
+mod tests;
+
+use reshuffle_wire::relay::ToRelay;
+
+use self::{fetch::Fetcher, relays::RelayTransport};
+use super::cache::{Mark, SampleCache};
+use crate::{Outbox, Time};
+
+pub struct Receiver {
+    pub transport: RelayTransport,
+    fetcher: Fetcher,
+    stream: StreamPhase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum StreamPhase {
+    Flowing,
+    /// The master says that all of it has crossed the link.
+    Announced,
+    /// Waiting for what the transport still holds.
+    Probing,
+    /// Waiting for the cache to get through what has come.
+    Draining(Mark),
+    /// Much of it never came. Others may have missed as much, and then the master sends it again.
+    MissedMuch,
+    /// What is missing now will not come.
+    Final,
+    /// The cache has been told so.
+    Over,
+}
+
+impl Receiver {
+    pub fn new() -> Self {
+        Self { transport: RelayTransport::new(), fetcher: Fetcher::default(), stream: StreamPhase::Flowing }
+    }
+
+    /// A stream has begun, or begun again under a new master.
+    pub fn expect_stream(&mut self) {
+        self.stream = StreamPhase::Flowing;
+    }
+
+    pub fn stream_is_over(&mut self) {
+        self.stream = StreamPhase::Announced;
+    }
+
+    pub fn missed_much(&self) -> bool {
+        self.stream == StreamPhase::MissedMuch
+    }
+
+    /// The master will not send the stream again.
+    pub fn fetch_the_rest(&mut self) {
+        if self.missed_much() {
+            self.stream = StreamPhase::Final;
+        }
+    }
+
+    /// Whether no block that was sent so far, or is sent from now on, would be missed.
+    pub fn has_caught_up(&mut self) -> bool {
+        self.transport.is_listening() && !self.transport.is_probing()
+    }
+
+    /// Keeps the transport going, also while there is no plan to fetch by.
+    pub fn poll_transport(
+        &mut self,
+        now: Time,
+        hello: impl Fn() -> ToRelay,
+        cache: &SampleCache,
+        out: &mut Outbox,
+    ) {
+        if cache.is_full() {
+            self.transport.note_backpressure(now);
+        }
+        for fetch in self.transport.poll(now, hello, out) {
+            self.fetcher.transport_has_ended(fetch, cache);
+        }
+    }
+
+    /// The cache must follow the plan for the goal. Returns when to be polled again, if nothing happens before.
+    pub fn poll(&mut self, now: Time, cache: &mut SampleCache, out: &mut Outbox) -> Option<Time> {
+        while let Some(next) = self.next_phase(now, cache, out) {
+            tracing::debug!(phase = ?next, "the end of the stream");
+            self.stream = next;
+        }
+        // At every poll: a worker that awaited nothing did not probe, so a late stripe may still begin a draft.
+        if self.stream == StreamPhase::Over {
+            self.fetcher.complete_drafts(cache);
+        }
+        self.fetcher.poll(now, cache, &mut self.transport, out)
+    }
+
+    fn next_phase(&mut self, now: Time, cache: &mut SampleCache, out: &mut Outbox) -> Option<StreamPhase> {
+        match self.stream {
+            StreamPhase::Announced if !self.transport.is_connecting(now) => {
+                if cache.plan().awaits_stream() {
+                    self.transport.probe(out);
+                }
+                Some(StreamPhase::Probing)
+            }
+            StreamPhase::Probing if !self.transport.is_probing() => Some(StreamPhase::Draining(cache.mark())),
+            StreamPhase::Draining(mark) if cache.has_written(mark) => {
+                Some(if cache.plan().awaits_much() { StreamPhase::MissedMuch } else { StreamPhase::Final })
+            }
+            StreamPhase::Final => {
+                cache.end_stream();
+                Some(StreamPhase::Over)
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! From blocks to verified samples: reading the side information, XOR, and the hash. It writes nothing.
+
+use std::{io, ops::Range};
+
+use bytes::Bytes;
+use reshuffle_plan::{Label, Mask, SampleId, bits};
+use reshuffle_store::{Disk, Verified, tasks::ReadTask};
+use reshuffle_wire::{
+    block::{Block, Header},
+    pool::Pool,
+};
+use smallvec::SmallVec;
+
+/// Decodes a batch of blocks.
+pub struct DecodeTask {
+    pub batch: u64,
+    pub blocks: Vec<BlockToDecode>,
+    /// Where the blocks' memory goes back to.
+    pub buffers: Pool,
+}
+
+pub struct ArrivedBlock {
+    pub header: Header,
+    pub bytes: Vec<u8>,
+    pub payload_start: usize,
+}
+
+pub struct BlockToDecode {
+    pub block: ArrivedBlock,
+    /// Which of the header's samples to decode.
+    pub wants: Mask,
+    /// For each of the header's samples, how to read it, if the disk has it.
+    pub side_information: SmallVec<[Option<ReadTask>; 3]>,
+}
+
+pub struct Decoded {
+    pub batch: u64,
+    pub blocks: Vec<DecodedBlock>,
+}
+
+pub struct DecodedBlock {
+    /// One for each sample that was wanted.
+    pub pieces: SmallVec<[Piece; 2]>,
+    /// Whether other blocks carry the rest of these samples.
+    pub is_stripe: bool,
+    /// Side information that could not be read, or that gave bytes with the wrong hash.
+    pub suspects: Vec<SampleId>,
+    pub memory_bytes: u64,
+}
+
+pub enum Piece {
+    Whole(Verified),
+    /// It cannot be hashed until all stripes of its sample have come.
+    Stripe {
+        label: Label,
+        offset: u64,
+        bytes: Bytes,
+    },
+    /// The side information for it is not there.
+    Undecodable(Label),
+    WrongHash(Label),
+}
+
+impl Piece {
+    pub fn label(&self) -> &Label {
+        match self {
+            Self::Whole(sample) => sample.label(),
+            Self::Stripe { label, .. } | Self::Undecodable(label) | Self::WrongHash(label) => label,
+        }
+    }
+}
+
+impl ArrivedBlock {
+    /// What it counts for in the bound on the backlog.
+    pub fn memory_bytes(&self) -> u64 {
+        (self.bytes.capacity() + size_of::<DecodedBlock>()) as u64
+    }
+}
+
+impl DecodeTask {
+    pub fn run(self, disk: &dyn Disk) -> Decoded {
+        let longest = self.blocks.iter().map(|it| it.block.bytes.len()).max().unwrap_or(0);
+        let mut scratch = self.buffers.take(longest);
+        let blocks =
+            self.blocks.into_iter().map(|block| block.decode(disk, &mut scratch, &self.buffers)).collect();
+        drop(self.buffers.share(scratch));
+        Decoded { batch: self.batch, blocks }
+    }
+}
+
+impl BlockToDecode {
+    fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, buffers: &Pool) -> DecodedBlock {
+        let memory_bytes = self.block.memory_bytes();
+        let Self { block: ArrivedBlock { header, mut bytes, payload_start }, wants, side_information } = self;
+        let samples: SmallVec<[_; 3]> = header.labels.iter().map(|label| label.sample).collect();
+        let holds = side_information.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(it.is_some()));
+
+        let (mut block, mut used) =
+            (Block::new(header, &mut bytes[payload_start..]), SmallVec::<[_; 2]>::new());
+        let reading = block.decode(holds, wants, scratch, |label, offset, into| {
+            used.push(label.sample);
+            let mut held =
+                samples.iter().zip(&side_information).filter(|(sample, _)| **sample == label.sample);
+            let read = held.find_map(|(_, read)| read.as_ref()).ok_or(io::ErrorKind::NotFound)?;
+            read.run(disk, offset, into)
+        });
+        let ranges: SmallVec<[(usize, Option<Range<usize>>); 2]> =
+            bits(wants).map(|index| (index, block.decoded_range(index))).collect();
+        let Block { header, .. } = block;
+
+        let (payload, is_stripe) = (buffers.share(bytes).slice(payload_start..), header.stripes() > 1);
+        let piece = |(index, range): (usize, Option<Range<usize>>)| {
+            let label = header.labels[index].clone();
+            match range.map(|range| payload.slice(range)) {
+                None => Piece::Undecodable(label),
+                Some(bytes) if is_stripe => Piece::Stripe { label, offset: header.span(index).start, bytes },
+                Some(bytes) => Verified::check(label, bytes)
+                    .map_or_else(|| Piece::WrongHash(header.labels[index].clone()), Piece::Whole),
+            }
+        };
+        let pieces: SmallVec<_> = ranges.into_iter().map(piece).collect();
+        let has_failed = reading.is_err() || pieces.iter().any(|piece| matches!(piece, Piece::WrongHash(_)));
+        let suspects = if has_failed { used.to_vec() } else { Vec::new() };
+        DecodedBlock { pieces, is_stripe, suspects, memory_bytes }
+    }
+}

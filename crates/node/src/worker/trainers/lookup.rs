@@ -1,0 +1,154 @@
+//! Finding the samples of the released slice for a trainer, and sending for those that the disk lacks.
+//!
+//! A request may take many turns of the loop. Each has a [`Progress`], so that a turn does not start over.
+
+use reshuffle_plan::SampleId;
+use reshuffle_wire::local::Entry;
+
+use super::listing::{Listing, is_servable};
+use crate::worker::{cache::SampleCache, tasks::DiskPool};
+
+/// How far ahead of a reader a lost or damaged slice is fetched. What it never gets to is fetched in vain.
+const AHEAD_SAMPLES: usize = 4096;
+const AHEAD_BYTES: u64 = 64 << 20;
+/// A trainer that reads what was discarded may want just that one, so only as much comes as is cheaper than asking.
+const AHEAD_DISCARDED_BYTES: u64 = 256 << 10;
+
+pub struct Lookup<'a> {
+    /// In training order.
+    pub slice: &'a [SampleId],
+    pub listing: &'a mut Listing,
+    pub cache: &'a mut SampleCache,
+    pub pool: &'a mut dyn DiskPool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Progress {
+    New,
+    /// For one sample: the copy that the trainer could not read is being hashed.
+    Checking {
+        was_held: bool,
+    },
+    /// The samples before this position have been seen on the disk.
+    Fetching(usize),
+    /// All have been, and those before this position are fit to be listed.
+    Finishing(usize),
+}
+
+/// What a listing of the whole slice must contain.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Completeness {
+    /// A trainer begins the epoch, so every sample must be there, even those that were discarded.
+    AllSamples,
+    /// A loader process joins it. It needs every key, and a key that we never listed comes only with its bytes.
+    AllNames,
+}
+
+impl Lookup<'_> {
+    /// Absent if the trainer has to wait on.
+    pub fn whole_slice(&mut self, wanted: Completeness, progress: &mut Progress) -> Option<Vec<Entry>> {
+        let slice = self.slice;
+        let needs_bytes =
+            |this: &Self, sample| wanted == Completeness::AllSamples || !this.listing.has(sample);
+        if *progress == Progress::New {
+            for &sample in slice {
+                if needs_bytes(self, sample) {
+                    self.cache.pin(sample);
+                }
+            }
+            if wanted == Completeness::AllSamples {
+                self.listing.read_all(slice, self.cache, self.pool);
+            }
+            *progress = Progress::Fetching(0);
+        }
+        if let Progress::Fetching(position) = progress {
+            *position += slice[*position..]
+                .iter()
+                .take_while(|&&it| self.is_held(it) || !needs_bytes(self, it))
+                .count();
+            if let Some(&missing) = slice.get(*position) {
+                self.cache.pin(missing);
+                return None;
+            }
+            *progress = Progress::Finishing(0);
+        }
+        let Progress::Finishing(position) = progress else { unreachable!("only single samples are checked") };
+        let is_fit = |sample| {
+            self.listing.has(sample) && (!needs_bytes(self, sample) || is_servable(sample, self.cache))
+        };
+        *position += slice[*position..].iter().take_while(|&&sample| is_fit(sample)).count();
+        if *position == slice.len() && !self.cache.is_moving() && !self.listing.is_reading() {
+            // A sample may have been lost since it was counted.
+            *position = slice.iter().take_while(|&&sample| is_fit(sample)).count();
+            if *position == slice.len() {
+                return slice.iter().map(|&sample| self.listing.entry(sample, self.cache)).collect();
+            }
+        }
+        self.make_fit(*slice.get(*position)?);
+        None
+    }
+
+    /// A good copy of the sample that the trainer could not read. Absent if the trainer has to wait on.
+    pub fn one_sample(&mut self, position: usize, progress: &mut Progress) -> Option<Entry> {
+        let sample = self.slice[position];
+        if *progress == Progress::New {
+            *progress = Progress::Checking { was_held: self.is_held(sample) };
+            self.check_if_held(sample);
+        }
+        if let Progress::Checking { was_held } = *progress
+            && !self.cache.is_in_doubt(sample)
+        {
+            if !self.is_held(sample) {
+                self.look_ahead(position, was_held);
+            }
+            *progress = Progress::Fetching(position);
+        }
+        self.make_fit(sample);
+        self.listing.entry(sample, self.cache).filter(|entry| entry.extents.is_some())
+    }
+
+    /// Sets going whatever the sample still lacks: its bytes, a sync, or its name.
+    fn make_fit(&mut self, sample: SampleId) {
+        self.cache.pin(sample);
+        if self.cache.store().is_written(sample) {
+            if !self.cache.store().is_durable(sample) {
+                self.cache.sync_soon();
+            }
+            if !self.listing.has(sample) {
+                self.listing.read_missing(self.slice, self.cache, self.pool);
+            }
+        }
+    }
+
+    /// Trainers read in order, and on a wiped disk each sample would wait for a round of fetching of its own.
+    /// So would each of the hundreds of tiny samples that one bad stretch holds, unless they are looked for.
+    fn look_ahead(&mut self, position: usize, suspects_damage: bool) {
+        let was_discarded =
+            |this: &Self, sample| this.listing.has(sample) && !this.cache.plan().is_pinned(sample);
+        let discarded_bytes =
+            if was_discarded(self, self.slice[position]) { AHEAD_DISCARDED_BYTES } else { 0 };
+        let mut bytes = 0_u64;
+        for &sample in self.slice[position..].iter().take(AHEAD_SAMPLES) {
+            bytes = bytes.saturating_add(self.cache.sizes().bounds(sample).1);
+            if bytes > AHEAD_BYTES {
+                break;
+            }
+            if suspects_damage {
+                self.check_if_held(sample);
+            }
+            if !self.is_held(sample) && (bytes <= discarded_bytes || !was_discarded(self, sample)) {
+                self.cache.pin(sample);
+            }
+        }
+    }
+
+    fn check_if_held(&mut self, sample: SampleId) {
+        if self.is_held(sample) {
+            self.cache.check_urgently(sample);
+        }
+    }
+
+    fn is_held(&self, sample: SampleId) -> bool {
+        self.cache.store().size_of(sample).is_some()
+    }
+}

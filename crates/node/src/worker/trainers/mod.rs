@@ -1,0 +1,316 @@
+//! The local trainers: their requests, and who still waits for an answer.
+//!
+//! Sample bytes do not pass through here. A trainer is told where they lie, and reads and hashes them itself.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `barrier` | which epoch each local rank has asked for |
+//! | `lease` | the file that says whether the released slice may still be read |
+//! | `listing` | the keys and hashes of that slice |
+//! | `lookup` | how to get its samples ready for a trainer |
+
+mod barrier;
+mod lease;
+mod listing;
+mod lookup;
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use reshuffle_plan::Epoch;
+use reshuffle_store::tasks::Listed;
+use reshuffle_wire::{
+    control::Release,
+    local::{self, Entry, Lease, NO_LEASE, Refusal, Request, Response, SliceHeader},
+};
+
+use self::{
+    barrier::{Ask, Barrier},
+    lease::LeaseFile,
+    listing::Listing,
+    lookup::{Completeness, Lookup, Progress},
+};
+use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
+use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
+
+const REASSURE_EVERY: Duration = ms(250);
+const ENTRIES_A_MESSAGE: usize = 2048;
+/// After listing so many, the loop attends to others before it answers the next loader.
+const ENTRIES_A_TURN: usize = 50_000;
+
+pub struct TrainerSessions {
+    name: String,
+    files: TrainerFiles,
+    age_of: fn(Duration) -> Duration,
+    barrier: Barrier,
+    lease_file: LeaseFile,
+    listing: Listing,
+    waiters: BTreeMap<LinkId, Waiter>,
+    /// The lease on the released slice that all of the above were last held against.
+    known_lease: Option<Lease>,
+    slice_use: SliceUse,
+}
+
+/// What trainers do with the released slice.
+#[derive(Clone, Copy, PartialEq)]
+enum SliceUse {
+    /// It has not been worked out yet.
+    NotBegun,
+    Reading,
+    /// All have asked for the coming epoch, so its samples need no keeping.
+    GivenUp,
+}
+
+struct Waiter {
+    request: Request,
+    progress: Progress,
+    reassure_at: Time,
+}
+
+impl TrainerSessions {
+    pub fn new(name: String, files: TrainerFiles, age_of: fn(Duration) -> Duration) -> Self {
+        Self {
+            name,
+            lease_file: LeaseFile::new(files.write_lease.clone()),
+            files,
+            age_of,
+            barrier: Barrier::default(),
+            listing: Listing::default(),
+            waiters: BTreeMap::new(),
+            known_lease: None,
+            slice_use: SliceUse::NotBegun,
+        }
+    }
+
+    /// For the requests that may have to wait.
+    pub fn take(&mut self, now: Time, link: LinkId, request: Request, out: &mut Outbox) {
+        if let Request::Epoch { epoch, members, rank, made_at } = &request {
+            if rank.index >= rank.of {
+                let line =
+                    format!("local rank {} of {} does not exist; count ranks from 0", rank.index, rank.of);
+                out.send(link, &Response::Refused(Refusal::Invalid(line)));
+                return;
+            }
+            let made_at = now.saturating_sub((self.age_of)(*made_at));
+            self.barrier.ask(*rank, Ask { epoch: *epoch, members: members.clone() }, link, made_at);
+        }
+        self.waiters
+            .insert(link, Waiter { request, progress: Progress::New, reassure_at: now + REASSURE_EVERY });
+    }
+
+    /// No local trainer will read these positions again, so their room may go to the next epoch.
+    pub fn discard(&mut self, lease: Lease, positions: &[u32], state: &EpochState, cache: &mut SampleCache) {
+        let is_current = state.leased().is_some_and(|(_, current)| current == lease);
+        let Some(slice) = state.released_samples().filter(|_| is_current) else { return };
+        for &sample in positions.iter().filter_map(|&position| slice.get(position as usize)) {
+            cache.unpin(sample);
+        }
+    }
+
+    pub fn hung_up(&mut self, link: LinkId) {
+        self.waiters.remove(&link);
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+
+    pub fn finish_list(&mut self, listed: Listed, cache: &mut SampleCache) {
+        self.listing.finish_read(listed, cache);
+    }
+
+    pub fn finish_lease_write(&mut self, lease: Lease) {
+        self.lease_file.finish_write(lease);
+    }
+
+    /// The epoch that all local ranks have asked for. The master hears of it only once their lease is revoked.
+    pub fn asking(&self, state: &EpochState) -> Option<Epoch> {
+        self.barrier.asking(&state.job.roster.members).filter(|_| self.lease_file.says(NO_LEASE))
+    }
+
+    pub fn asked_ago(&self, now: Time) -> Duration {
+        self.barrier.asked_ago(now)
+    }
+
+    /// Answers whoever can be answered. Returns whether it stopped early, and should be called again at once.
+    pub fn serve(
+        &mut self,
+        state: &EpochState,
+        cache: &mut SampleCache,
+        pool: &mut dyn DiskPool,
+        out: &mut Outbox,
+    ) -> bool {
+        self.follow(state, pool);
+        if state.is_planned() {
+            self.update_slice_use(state, cache, pool);
+        }
+        let (mut waiters, mut entries) = (mem::take(&mut self.waiters), 0);
+        waiters.retain(|&link, waiter| {
+            if entries >= ENTRIES_A_TURN {
+                return true;
+            }
+            let Some(answer) = self.answer(waiter, state, cache, pool) else { return true };
+            for response in &answer {
+                entries += if let Response::Entries(page) = response { page.len() } else { 0 };
+                out.send(link, response);
+            }
+            false
+        });
+        self.waiters = waiters;
+        entries >= ENTRIES_A_TURN
+    }
+
+    /// What only this worker knows to be in the way of its waiting trainers.
+    pub fn obstacle(&self, state: &EpochState) -> Option<String> {
+        let (name, roster) = (&self.name, &state.job.roster.members);
+        let first = self.barrier.first_ask()?;
+        let silent_ranks: Vec<_> =
+            self.barrier.ranks_not_asking_for(first.epoch).take(16).map(|it| it.to_string()).collect();
+        let missed = state.job.release.as_ref().map(|release| release.epoch);
+        let missed =
+            missed.filter(|&epoch| state.leased().is_none() && *first == Ask { epoch, members: None });
+        if !state.is_member() {
+            Some(format!("{name} to become a member (`reshuffle members RUN add {name}`)"))
+        } else if let Some(epoch) = missed {
+            Some(format!(
+                "epoch {epoch} to be redone, since it was released without {name}; or ask for the next"
+            ))
+        } else if !silent_ranks.is_empty() {
+            Some(format!("local rank {} of {name} to ask for epoch {}", silent_ranks.join(", "), first.epoch))
+        } else if self.barrier.asking(roster).is_none() {
+            let members = some_of(roster.names().iter());
+            Some(format!("the membership to become the one asked for (it is {members})"))
+        } else {
+            None
+        }
+    }
+
+    /// Tells those who wait how things stand, a few times a second.
+    pub fn reassure(&mut self, now: Time, progress: impl Fn(&Self) -> local::Progress, out: &mut Outbox) {
+        if self.waiters.values().all(|waiter| now < waiter.reassure_at) {
+            return;
+        }
+        let response = Response::Waiting(progress(self));
+        for (&link, waiter) in &mut self.waiters {
+            waiter.reassure_at = now + REASSURE_EVERY;
+            out.send(link, &response);
+        }
+    }
+
+    /// Brings the barrier and the lease up to date with the master's last word. This needs no plan, so after a
+    /// restart a trainer that still has its list reads on while that is worked out.
+    fn follow(&mut self, state: &EpochState, pool: &mut dyn DiskPool) {
+        let leased = state.leased();
+        if mem::replace(&mut self.known_lease, leased.map(|(_, lease)| lease)) != self.known_lease {
+            self.slice_use = SliceUse::NotBegun;
+            self.listing.clear();
+            for (&link, waiter) in &mut self.waiters {
+                waiter.progress = Progress::New;
+                // It may have been waiting for the slice before this one, which now takes a release of its own.
+                if let Request::Epoch { epoch, members, rank, .. } = &waiter.request {
+                    self.barrier.renew(*rank, Ask { epoch: *epoch, members: members.clone() }, link);
+                }
+            }
+        }
+        let is_removed = self.is_removed(state);
+        self.barrier.withdraw(|ask| is_removed || leased.is_some_and(|(release, _)| ask.is_met_by(release)));
+        self.lease_file.set(self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
+    }
+
+    fn is_removed(&self, state: &EpochState) -> bool {
+        state.job.roster.removed.contains(&self.name)
+    }
+
+    /// The released slice stays open until all local ranks have asked for another.
+    fn open_lease<'a>(&self, state: &'a EpochState) -> Option<(&'a Release, Lease)> {
+        state.leased().filter(|_| !self.barrier.all_have_asked())
+    }
+
+    fn update_slice_use(&mut self, state: &EpochState, cache: &mut SampleCache, pool: &mut dyn DiskPool) {
+        if let (SliceUse::NotBegun, Some(slice)) = (self.slice_use, state.released_samples()) {
+            // Now, before a discard can take a sample's name with it.
+            self.listing.read_missing(slice, cache, pool);
+        }
+        // Until the link turns to the epoch asked for, room made here would be filled with the wrong one.
+        let asked = self.asking(state);
+        let slice_use = if asked.is_some() && asked == state.coming_epoch() {
+            SliceUse::GivenUp
+        } else {
+            SliceUse::Reading
+        };
+        if mem::replace(&mut self.slice_use, slice_use) != slice_use && slice_use == SliceUse::GivenUp {
+            tracing::debug!(epoch = asked, "trainers have given up their slice");
+            for sample in cache.plan().pinned() {
+                cache.unpin(sample);
+            }
+        }
+    }
+
+    /// Absent if the trainer has to wait on.
+    fn answer(
+        &mut self,
+        waiter: &mut Waiter,
+        state: &EpochState,
+        cache: &mut SampleCache,
+        pool: &mut dyn DiskPool,
+    ) -> Option<Vec<Response>> {
+        let refuse = |refusal| Some(vec![Response::Refused(refusal)]);
+        let open = self.open_lease(state);
+        let (release, lease) = match &waiter.request {
+            Request::Epoch { epoch, members, .. } => {
+                let ask = Ask { epoch: *epoch, members: members.clone() };
+                let Some(open) = open.filter(|(release, _)| ask.is_met_by(release)) else {
+                    waiter.progress = Progress::New;
+                    return refuse(Refusal::Removed(self.name.clone())).filter(|_| self.is_removed(state));
+                };
+                open
+            }
+            Request::Reopen { lease } | Request::Locate { lease, .. } => {
+                let Some(open) = open.filter(|(_, open)| open == lease) else {
+                    return refuse(Refusal::Expired);
+                };
+                open
+            }
+            Request::Discard { .. } | Request::Identify => return Some(Vec::new()),
+        };
+        let slice = state.released_samples().filter(|_| self.lease_file.says(lease))?;
+        let mut lookup = Lookup { slice, listing: &mut self.listing, cache, pool };
+        let entries = match waiter.request {
+            Request::Locate { position, .. } if position as usize >= slice.len() => {
+                return refuse(Refusal::Invalid(format!("the slice has no position {position}")));
+            }
+            Request::Locate { position, .. } => {
+                return Some(vec![Response::Located(
+                    lookup.one_sample(position as usize, &mut waiter.progress)?,
+                )]);
+            }
+            Request::Reopen { .. } => lookup.whole_slice(Completeness::AllNames, &mut waiter.progress)?,
+            _ => lookup.whole_slice(Completeness::AllSamples, &mut waiter.progress)?,
+        };
+        Some(self.hand_over(release, lease, entries, state))
+    }
+
+    fn hand_over(
+        &self,
+        release: &Release,
+        lease: Lease,
+        entries: Vec<Entry>,
+        state: &EpochState,
+    ) -> Vec<Response> {
+        let header = SliceHeader {
+            lease,
+            job: state.job.spec.id(),
+            epoch: release.epoch,
+            members: release.members.clone(),
+            worker: self.name.clone(),
+            count: entries.len() as u32,
+            corpus_samples: state.job.spec.sizes.samples(),
+            data_file: self.files.data.clone(),
+            lease_file: self.files.lease.clone(),
+        };
+        let (mut responses, mut entries) = (vec![Response::Slice(header)], entries.into_iter());
+        while entries.len() > 0 {
+            responses.push(Response::Entries(entries.by_ref().take(ENTRIES_A_MESSAGE).collect()));
+        }
+        responses
+    }
+}

@@ -1,0 +1,268 @@
+//! What a disk plan knows of each sample, and the totals that it keeps in step with that.
+
+use std::collections::BinaryHeap;
+
+use super::{
+    budget::Budget,
+    cohorts::{Cohort, Cohorts, Departure},
+    entry::{Entry, Place},
+    sample_map::SampleMap,
+    share::Share,
+    victim::{Claim, Victim},
+};
+use crate::{Arrival, SampleId, SizeProfile, Stream};
+
+pub struct DiskPlan {
+    pub(super) sizes: SizeProfile,
+    pub(super) stream: Stream,
+    pub(super) entries: SampleMap<Entry>,
+    pub(super) cohorts: Cohorts,
+    /// In stream order, each with the number of its wants that are still to come.
+    pub(super) arrivals: Vec<(Arrival, u32)>,
+    /// Samples still expected from the stream.
+    pub(super) awaited: u32,
+    pub(super) slice_missing: u32,
+    pub(super) slice_samples: u32,
+    /// No longer of use, but to be freed only once what they yielded is durable.
+    pub(super) spent: Vec<SampleId>,
+    /// Samples of the readable slice that the coming layout has no place for.
+    pub(super) lingering: u32,
+
+    pub(super) budget: Budget,
+    /// See [`Self::set_capacity`].
+    pub(super) capacity_bytes: u64,
+    pub(super) used_bytes: u64,
+    /// A lower bound too, if samples of the readable slice were lost before their size was known.
+    pub(super) outgoing_bytes: u64,
+    pub(super) pinned_bytes: u64,
+    /// A lower bound on the coming slice, which becomes exact as its samples arrive.
+    pub(super) incoming_bytes: u64,
+    /// One for each [`Claim`], built the first time that room is short for it. Entries go stale and
+    /// are checked when popped.
+    pub(super) victims: [Option<BinaryHeap<Victim>>; 2],
+    /// How many samples that this stream had brought have made way for trainers.
+    pub(super) pushed_out: u32,
+}
+
+impl DiskPlan {
+    /// `held` is what the disk holds now, with sizes. `pinned` is what trainers may still read, and
+    /// `outgoing_bytes` the size of their whole slice. What has no further use is left for [`Self::take_spent`].
+    pub fn new(
+        share: Share,
+        sizes: &SizeProfile,
+        budget: Budget,
+        held: impl IntoIterator<Item = (SampleId, u64)>,
+        pinned: impl IntoIterator<Item = SampleId>,
+        outgoing_bytes: u64,
+    ) -> Self {
+        let held: Vec<_> = held.into_iter().collect();
+        let samples = share.holdings.iter().map(|it| it.sample).chain(held.iter().map(|it| it.0)).collect();
+        let mut entries = SampleMap::new(samples, |sample| Entry::new(sizes.bounds(sample).0, Place::None));
+        for &holding in &share.holdings {
+            let entry = &mut entries[holding.sample];
+            entry.place = holding
+                .due
+                .map_or(Place::Lasting, |due| if due == 0 { Place::Slice } else { Place::DueIn(due) });
+            (entry.offered, entry.departure) =
+                (share.stream != Stream::Step, Some(Departure::after(holding)));
+        }
+        for &last_use in &share.last_uses {
+            if let Some(departure) = entries.get_mut(last_use.sample).and_then(|it| it.departure.as_mut()) {
+                *departure = Departure::at(last_use);
+            }
+        }
+        for (sample, size) in held {
+            let entry = &mut entries[sample];
+            (entry.size, entry.held, entry.departure) = (size, true, None);
+        }
+        for sample in pinned {
+            if let Some(entry) = entries.get_mut(sample) {
+                entry.pinned = entry.held;
+            }
+        }
+
+        let slice = || entries.values().filter(|entry| entry.place == Place::Slice);
+        let pinned_bytes = entries.values().filter(|entry| entry.pinned).map(|entry| entry.size).sum();
+        let mut plan = Self {
+            sizes: sizes.clone(),
+            stream: share.stream,
+            cohorts: Cohorts::of(
+                entries.iter().filter_map(|(sample, it)| Some((it.departure?, sizes.estimate(sample)))),
+            ),
+            arrivals: Vec::new(),
+            awaited: 0,
+            slice_missing: slice().filter(|entry| !entry.held).count() as u32,
+            slice_samples: slice().count() as u32,
+            spent: Vec::new(),
+            lingering: entries.values().filter(|entry| entry.lingers()).count() as u32,
+            budget,
+            capacity_bytes: u64::MAX,
+            used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
+            outgoing_bytes: outgoing_bytes.max(pinned_bytes),
+            pinned_bytes,
+            incoming_bytes: slice().map(|entry| entry.size).sum(),
+            victims: [None, None],
+            pushed_out: 0,
+            entries,
+        };
+        plan.choose_wants(share.arrivals);
+        plan.spent = plan.sorted(|entry| entry.held && entry.worth() == Place::None);
+        plan
+    }
+
+    pub fn holds(&self, sample: SampleId) -> bool {
+        self.is(sample, |entry| entry.held)
+    }
+
+    pub fn is_pinned(&self, sample: SampleId) -> bool {
+        self.is(sample, |entry| entry.pinned)
+    }
+
+    /// The sample now takes up room, which [`Self::make_room`] found for it.
+    pub fn stored(&mut self, sample: SampleId, size: u64) {
+        self.learn_size(sample, size);
+        self.update(sample, |entry| entry.held = true);
+    }
+
+    /// The sample is off the disk, for whatever reason.
+    pub fn removed(&mut self, sample: SampleId) {
+        self.update(sample, |entry| entry.held = false);
+    }
+
+    /// Trainers want to read this sample, so it is kept, or fetched if need be.
+    pub fn pin(&mut self, sample: SampleId) {
+        self.entries.get_or_insert(sample, || Entry::new(self.sizes.bounds(sample).0, Place::None));
+        self.update(sample, |entry| entry.pinned = true);
+    }
+
+    pub fn unpin(&mut self, sample: SampleId) {
+        self.update(sample, |entry| entry.pinned = false);
+    }
+
+    pub fn pinned(&self) -> Vec<SampleId> {
+        self.sorted(|entry| entry.pinned)
+    }
+
+    pub fn held(&self) -> Vec<SampleId> {
+        self.sorted(|entry| entry.held)
+    }
+
+    /// Samples that have lost their use since the last call. They stay held, for [`Self::remove_if_spent`].
+    pub fn take_newly_spent(&mut self) -> Vec<SampleId> {
+        std::mem::take(&mut self.spent)
+    }
+
+    /// Leaves in the list, and counts as removed, those that are still held and still of no use.
+    pub fn remove_if_spent(&mut self, samples: &mut Vec<SampleId>) {
+        samples.retain(|&sample| {
+            let is_spent = self.is(sample, |entry| entry.held && entry.worth() == Place::None);
+            if is_spent {
+                self.removed(sample);
+            }
+            is_spent
+        });
+    }
+
+    /// Both of the above at once. Unless all that was stored is durable, a crash may then cost plain sends.
+    pub fn take_spent(&mut self) -> Vec<SampleId> {
+        let mut spent = self.take_newly_spent();
+        self.remove_if_spent(&mut spent);
+        spent
+    }
+
+    /// Counts the sample as come. One that was not expected, or comes a second time, is on its own.
+    pub fn join_cohort(&mut self, sample: SampleId) -> Cohort {
+        let departure = self.entries.get_mut(sample).and_then(|entry| entry.departure.take());
+        departure
+            .map_or(Cohort::OF_ONE, |departure| self.cohorts.join(departure, self.sizes.estimate(sample)))
+    }
+
+    /// The stream has come to this segment. True once for each older cohort that it has used up by then,
+    /// whose room is therefore worth a sync.
+    pub fn cohort_has_left_by(&mut self, segment: u32) -> bool {
+        self.cohorts.pass_to(segment)
+    }
+
+    /// The coming slice, in ascending order.
+    pub fn slice(&self) -> Vec<SampleId> {
+        self.sorted(|entry| entry.place == Place::Slice)
+    }
+
+    /// (held, all) samples of the coming slice.
+    pub fn slice_progress(&self) -> (u32, u32) {
+        (self.slice_samples - self.slice_missing, self.slice_samples)
+    }
+
+    /// The slice is whole and no side information is still on its way.
+    pub fn is_settled(&self) -> bool {
+        self.slice_missing == 0 && self.awaited == 0
+    }
+
+    /// More than a twentieth of a slice is still expected from the stream.
+    pub fn awaits_much(&self) -> bool {
+        self.awaited > self.slice_samples / 20
+    }
+
+    /// Trainers went back to a slice that they had let go, at the expense of much that the stream had brought.
+    pub fn was_set_back(&self) -> bool {
+        self.pushed_out > self.slice_samples / 20
+    }
+
+    pub fn awaits_stream(&self) -> bool {
+        self.awaited > 0
+    }
+
+    /// How many samples [`Self::horizon`] and [`Self::to_fetch`] have to go through.
+    pub fn tracked_samples(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Sizes are known only roughly until a label tells, and a budget that follows the slice grows with them.
+    pub fn learn_size(&mut self, sample: SampleId, size: u64) {
+        let Some(entry) = self.entries.get_mut(sample).filter(|entry| !entry.held) else { return };
+        let (was, place, pinned) = (std::mem::replace(&mut entry.size, size), entry.place, entry.pinned);
+        if pinned {
+            self.pinned_bytes = self.pinned_bytes - was + size;
+            self.outgoing_bytes = self.outgoing_bytes.max(self.pinned_bytes);
+        }
+        if place == Place::Slice {
+            self.incoming_bytes = self.incoming_bytes - was + size;
+        }
+    }
+
+    /// Every change but of size that bears on the totals goes through here.
+    pub(super) fn update(&mut self, sample: SampleId, change: impl FnOnce(&mut Entry)) {
+        let Some(entry) = self.entries.get_mut(sample) else { return };
+        let before = *entry;
+        change(entry);
+        let after = *entry;
+        let bytes = |entry: Entry| if entry.held { entry.size } else { 0 };
+        let missing = |entry: Entry| u32::from(entry.place == Place::Slice && !entry.held);
+        self.used_bytes = self.used_bytes - bytes(before) + bytes(after);
+        let pinned = |entry: Entry| if entry.pinned { entry.size } else { 0 };
+        self.pinned_bytes = self.pinned_bytes - pinned(before) + pinned(after);
+        self.slice_missing = self.slice_missing - missing(before) + missing(after);
+        self.lingering = self.lingering - u32::from(before.lingers()) + u32::from(after.lingers());
+        if after.held && (!before.held || (before.worth(), before.pinned) != (after.worth(), after.pinned)) {
+            if after.worth() == Place::None {
+                self.spent.push(sample);
+            }
+            for (victims, claim) in self.victims.iter_mut().zip(Claim::ALL) {
+                if let Some(victims) = victims {
+                    victims.push(Victim::new(sample, &after, claim));
+                }
+            }
+        }
+    }
+
+    pub(super) fn is(&self, sample: SampleId, test: impl FnOnce(&Entry) -> bool) -> bool {
+        self.entries.get(sample).is_some_and(test)
+    }
+
+    pub(super) fn sorted(&self, test: impl Fn(&Entry) -> bool) -> Vec<SampleId> {
+        let mut samples: Vec<_> =
+            self.entries.iter().filter(|(_, entry)| test(entry)).map(|(s, _)| s).collect();
+        samples.sort();
+        samples
+    }
+}

@@ -1,0 +1,70 @@
+//! How much a worker's disk may hold.
+
+use serde::{Deserialize, Serialize};
+
+use crate::JobSpec;
+
+/// What the operator allows one worker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum DiskLimit {
+    /// Its slice plus the job's spare.
+    #[default]
+    JobSpare,
+    /// `--own-spare`: its slice plus so many slices.
+    OwnSpare(f64),
+    /// `--disk`.
+    Bytes(u64),
+}
+
+impl DiskLimit {
+    /// The limit, if it does not follow the slice.
+    pub fn fixed_bytes(self) -> Option<u64> {
+        if let Self::Bytes(bytes) = self { Some(bytes) } else { None }
+    }
+}
+
+impl From<Option<u64>> for DiskLimit {
+    fn from(disk_flag: Option<u64>) -> Self {
+        disk_flag.map_or(Self::JobSpare, Self::Bytes)
+    }
+}
+
+/// The most sample bytes that a worker may hold at any instant, under one membership.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Budget {
+    Fixed(u64),
+    /// The larger of the outgoing and the incoming slice, plus this much.
+    SlicePlus(u64),
+}
+
+impl Budget {
+    pub fn new(limit: impl Into<DiskLimit>, spec: &JobSpec, workers: u32) -> Self {
+        match limit.into() {
+            DiskLimit::JobSpare => Self::SlicePlus(spec.spare_bytes(workers)),
+            DiskLimit::OwnSpare(spare) => {
+                Self::SlicePlus(JobSpec { spare, ..spec.clone() }.spare_bytes(workers))
+            }
+            DiskLimit::Bytes(bytes) => Self::Fixed(bytes),
+        }
+    }
+
+    pub fn holds_whole_corpus(limit: impl Into<DiskLimit>, spec: &JobSpec, workers: u32) -> bool {
+        match limit.into() {
+            DiskLimit::JobSpare => 1.0 + spec.spare >= f64::from(workers),
+            DiskLimit::OwnSpare(spare) => 1.0 + spare >= f64::from(workers),
+            DiskLimit::Bytes(bytes) => bytes >= spec.sizes.bytes(),
+        }
+    }
+
+    /// This budget, unless with a slice of that size it would be less than `bytes`.
+    pub fn at_least(self, bytes: u64, slice_bytes: u64) -> Self {
+        if self.bytes(slice_bytes) < bytes { Self::Fixed(bytes) } else { self }
+    }
+
+    pub(super) fn bytes(self, slice_bytes: u64) -> u64 {
+        match self {
+            Self::Fixed(bytes) => bytes,
+            Self::SlicePlus(spare_bytes) => slice_bytes.saturating_add(spare_bytes),
+        }
+    }
+}

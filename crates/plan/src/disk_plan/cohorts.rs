@@ -1,0 +1,81 @@
+//! Which of the samples that are on their way will leave the disk together.
+//!
+//! A disk that is nearly full can be written in long runs only if it is freed in long runs, so such
+//! samples should lie side by side. The scheme knows when each will go before it has come.
+
+use std::collections::BTreeMap;
+
+use crate::{Holding, LastUse, SEGMENTS};
+
+/// Side information goes bit by bit during a stream, and a cohort's room is whole only once its last
+/// member has gone. Room gets scarcer towards the stream's end, so the cohorts there are shorter.
+const ENDS_PERCENT: [u32; 3] = [45, 72, 88];
+
+/// When a cohort leaves, counted from the epoch that it comes for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Departure {
+    /// On the way to the epoch that is this much later.
+    pub epochs: u16,
+    /// 0 is before that epoch's stream, and the others are parts of the stream.
+    pub part: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cohort {
+    pub departure: Departure,
+    /// About how much more of it will come after this sample.
+    pub bytes_to_come: u64,
+}
+
+impl Cohort {
+    /// For a sample that nobody foresaw. No other cohort leaves before its own epoch.
+    pub const OF_ONE: Self = Self { departure: Departure { epochs: 0, part: 0 }, bytes_to_come: 0 };
+}
+
+pub(super) struct Cohorts {
+    bytes_to_come: BTreeMap<Departure, u64>,
+    ends_passed: usize,
+}
+
+fn ends_before(segment: u32) -> usize {
+    ENDS_PERCENT.partition_point(|end| end * SEGMENTS <= segment * 100)
+}
+
+impl Departure {
+    /// For one that goes once it has been trained on.
+    pub(super) fn after(holding: Holding) -> Self {
+        Self::new(holding.due.map_or(u32::MAX, |due| due + 1), 0)
+    }
+
+    pub(super) fn at(last_use: LastUse) -> Self {
+        Self::new(last_use.epochs, 1 + ends_before(last_use.segment))
+    }
+
+    fn new(epochs: u32, part: usize) -> Self {
+        Self { epochs: epochs.try_into().unwrap_or(u16::MAX), part: part as u8 }
+    }
+}
+
+impl Cohorts {
+    /// From the departure and the estimated size of each sample that is to come.
+    pub fn of(samples: impl Iterator<Item = (Departure, u64)>) -> Self {
+        let mut bytes_to_come = BTreeMap::new();
+        for (departure, bytes) in samples {
+            *bytes_to_come.entry(departure).or_default() += bytes;
+        }
+        Self { bytes_to_come, ends_passed: 0 }
+    }
+
+    pub fn join(&mut self, departure: Departure, estimated_bytes: u64) -> Cohort {
+        let bytes_to_come = self.bytes_to_come.entry(departure).or_default();
+        *bytes_to_come -= estimated_bytes;
+        Cohort { departure, bytes_to_come: *bytes_to_come }
+    }
+
+    /// Returns whether that passes the end of a cohort.
+    pub fn pass_to(&mut self, segment: u32) -> bool {
+        let before = self.ends_passed;
+        self.ends_passed = before.max(ends_before(segment));
+        self.ends_passed > before
+    }
+}

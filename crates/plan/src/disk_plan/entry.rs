@@ -1,0 +1,61 @@
+//! What a disk plan knows of one sample, and so what that sample is worth.
+
+use super::cohorts::Departure;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Entry {
+    /// Exact once seen; until then a lower bound.
+    pub size: u64,
+    /// It takes up room, though perhaps only part of it has come.
+    pub held: bool,
+    /// The place that the coming layout has for it.
+    pub place: Place,
+    /// In the slice that trainers are reading now.
+    pub pinned: bool,
+    /// The stream offers it to this worker.
+    pub offered: bool,
+    /// The stream has yet to bring it, and we will take it.
+    pub awaited: bool,
+    /// Not in the slice, but worth asking for on our own.
+    pub restore: bool,
+    /// How many arrivals still need it to decode.
+    pub uses: u32,
+    pub arrival: Option<u32>,
+    /// Of the cohort that expects it, until it has come.
+    pub departure: Option<Departure>,
+}
+
+/// Ordered from most to least precious.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    Slice,
+    /// Side information for the step under way.
+    Decoding,
+    DueIn(u32),
+    Lasting,
+    None,
+}
+
+impl Entry {
+    pub fn new(size: u64, place: Place) -> Self {
+        let (held, pinned, offered, awaited, restore) = Default::default();
+        Self { size, held, place, pinned, offered, awaited, restore, uses: 0, arrival: None, departure: None }
+    }
+
+    pub fn worth(&self) -> Place {
+        match self {
+            Self { pinned: true, .. } => Place::Slice,
+            Self { uses: 1.., .. } => self.place.min(Place::Decoding),
+            _ => self.place,
+        }
+    }
+
+    /// The stream will not bring it, so it must be asked for plain.
+    pub fn is_fetched(&self) -> bool {
+        !self.held && !self.awaited && (self.place == Place::Slice || self.restore)
+    }
+
+    pub fn lingers(&self) -> bool {
+        self.held && self.pinned && self.place == Place::None
+    }
+}

@@ -1,0 +1,41 @@
+//! How far the broadcast may run ahead of trainers that still read the old slice.
+
+use super::{accounts::DiskPlan, entry::Place};
+use crate::{SEGMENTS, Stream};
+
+impl DiskPlan {
+    /// Whether the whole stream may come now: trainers hold no room that they could free, or nothing is awaited.
+    pub fn is_unhindered(&self) -> bool {
+        self.lingering == 0 || self.awaited == 0
+    }
+
+    /// The first segment of the stream that would not fit on the disk, given what trainers still read.
+    pub fn horizon(&self) -> u32 {
+        if self.is_unhindered() {
+            return SEGMENTS;
+        }
+        let most = |sample| self.sizes.bounds(sample).1 as i128;
+        let mut room = i128::from(self.limit()) - i128::from(self.used_bytes);
+        for (sample, entry) in self.entries.iter() {
+            if entry.held && entry.worth() == Place::None {
+                room += i128::from(entry.size);
+            } else if entry.is_fetched() || (entry.awaited && self.stream != Stream::Step) {
+                room -= most(sample);
+            }
+        }
+        if self.stream != Stream::Step {
+            return if room < 0 { 0 } else { SEGMENTS };
+        }
+        for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
+            let coming = arrival.wants.iter().filter(|&&sample| self.entries[sample].awaited);
+            room -= coming.map(|&sample| most(sample)).sum::<i128>();
+            let used = arrival.uses.iter().map(|&sample| &self.entries[sample]);
+            let freed = used.filter(|e| e.held && !e.pinned && e.uses == 1 && e.place == Place::None);
+            room += freed.map(|entry| i128::from(entry.size)).sum::<i128>();
+            if room < 0 {
+                return arrival.segment;
+            }
+        }
+        SEGMENTS
+    }
+}

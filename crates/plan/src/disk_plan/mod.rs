@@ -1,0 +1,31 @@
+//! A worker's disk policy on the way to one epoch. It only keeps accounts: the caller stores and removes
+//! samples as it is told.
+//!
+//! | module | decides |
+//! |---|---|
+//! | `accounts` | nothing: it holds [`DiskPlan`] itself, to which the next three add their methods |
+//! | `wants` | what to await from the stream, and what to fetch plain |
+//! | `room` | what to give up when room is short |
+//! | `horizon` | how far the stream may run ahead of the trainers |
+//! | `budget` | how much the disk may hold |
+//! | `cohorts` | which samples should lie side by side |
+
+mod accounts;
+mod budget;
+mod cohorts;
+mod entry;
+mod horizon;
+mod room;
+mod sample_map;
+mod share;
+#[cfg(test)]
+mod tests;
+mod victim;
+mod wants;
+
+pub use self::{
+    accounts::DiskPlan,
+    budget::{Budget, DiskLimit},
+    cohorts::{Cohort, Departure},
+    share::Share,
+};

@@ -1,0 +1,152 @@
+//! Keeping to the budget. When room is short, what is due latest goes first: each lost copy costs one
+//! plain send whenever it is due, so the one that would take up room the longest is the worst bargain.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use super::{
+    accounts::DiskPlan,
+    entry::{Entry, Place},
+    victim::{Claim, Victim},
+};
+use crate::SampleId;
+
+impl DiskPlan {
+    /// The budget in bytes, as far as the sizes of the slices are known.
+    pub fn budget_bytes(&self) -> u64 {
+        self.budget.bytes(self.outgoing_bytes.max(self.incoming_bytes))
+    }
+
+    /// The least room with which the job can go on: for what trainers still read, and then the coming slice.
+    pub fn slice_bytes(&self) -> u64 {
+        self.pinned_bytes.max(self.incoming_bytes)
+    }
+
+    /// The file system has granted only so much. Even slices keep to it, so each sample takes a lesser one's place.
+    pub fn set_capacity(&mut self, bytes: u64) {
+        self.capacity_bytes = bytes;
+    }
+
+    /// The most that may be held now.
+    pub fn limit(&self) -> u64 {
+        self.budget_bytes().min(self.capacity_bytes)
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    /// The least that the coming slice can weigh, if that is more than the budget.
+    pub fn oversized_slice(&self) -> Option<u64> {
+        (self.incoming_bytes > self.budget.bytes(self.incoming_bytes)).then_some(self.incoming_bytes)
+    }
+
+    pub fn has_room(&self, bytes: u64) -> bool {
+        self.used_bytes.saturating_add(bytes) <= self.limit()
+    }
+
+    /// Whether to fetch `sample` now, with `in_flight` bytes already asked for. While trainers still
+    /// read the old slice, nothing is given up for the sake of the next.
+    pub fn may_fetch(&self, sample: SampleId, in_flight: u64) -> bool {
+        let fits = || self.has_room(in_flight + self.sizes.bounds(sample).1);
+        self.entries.get(sample).is_some() && (self.is_urgent(sample) || fits())
+    }
+
+    /// Whether trainers wait for it, so that no room will come from them.
+    fn is_urgent(&self, sample: SampleId) -> bool {
+        let is_urgent = |entry: &Entry| entry.pinned || (self.lingering == 0 && entry.place == Place::Slice);
+        self.entries.get(sample).is_some_and(is_urgent)
+    }
+
+    /// The samples to remove so that the wanted `sample` fits, or `None` if it is not worth them.
+    pub fn make_room(&mut self, sample: SampleId, size: u64) -> Option<Vec<SampleId>> {
+        self.learn_size(sample, size);
+        let entry = self.entries[sample];
+        let short = self.used_bytes.saturating_add(size).saturating_sub(self.limit());
+        // A trainer's repair may push out the coming slice, which can be fetched once it has moved on.
+        let may_take = |victim: &Entry, taken: u64| match victim.worth().cmp(&entry.worth()) {
+            std::cmp::Ordering::Greater => true,
+            _ if entry.worth() == Place::Slice => entry.pinned && !victim.pinned,
+            order => order.is_eq() && taken + victim.size < size,
+        };
+        if !entry.pinned {
+            return self.evict(short, Claim::Layout, may_take);
+        }
+        let victims = self.evict(short, Claim::Trainer, may_take)?;
+        self.pushed_out += victims.iter().filter(|&&victim| self.entries[victim].offered).count() as u32;
+        Some(victims)
+    }
+
+    /// The samples to remove to come back under a limit that has fallen.
+    pub fn shed_excess(&mut self) -> Vec<SampleId> {
+        let excess = self.used_bytes.saturating_sub(self.limit());
+        self.evict(excess, Claim::Layout, |victim, _| !victim.pinned).unwrap_or_default()
+    }
+
+    /// The samples to remove to come as near to the limit as can be done without touching a slice.
+    pub fn shed_side_information(&mut self) -> Vec<SampleId> {
+        let side = self.entries.values().filter(|entry| entry.held && entry.worth() > Place::Slice);
+        let excess = self.used_bytes.saturating_sub(self.limit()).min(side.map(|entry| entry.size).sum());
+        self.evict(excess, Claim::Layout, |victim, _| victim.worth() > Place::Slice).unwrap_or_default()
+    }
+
+    pub(super) fn evict(
+        &mut self,
+        bytes: u64,
+        claim: Claim,
+        may_take: impl Fn(&Entry, u64) -> bool,
+    ) -> Option<Vec<SampleId>> {
+        if bytes == 0 {
+            return Some(Vec::new());
+        }
+        let mut victims = self.victims[claim as usize].take().unwrap_or_else(|| {
+            let held = self.entries.iter().filter(|(_, entry)| entry.held);
+            held.map(|(sample, entry)| Victim::new(sample, entry, claim)).collect::<BinaryHeap<_>>()
+        });
+        let (mut chosen, mut taken) = (Vec::new(), 0);
+        while taken < bytes {
+            let Some(victim @ Victim { sample: Reverse(sample), .. }) = victims.pop() else { break };
+            let entry = &self.entries[sample];
+            if !entry.held || Victim::new(sample, entry, claim) != victim || chosen.last() == Some(&victim) {
+                continue;
+            }
+            if !may_take(entry, taken) {
+                victims.push(victim);
+                break;
+            }
+            taken += entry.size;
+            chosen.push(victim);
+        }
+        if taken < bytes {
+            victims.extend(chosen.drain(..));
+        }
+        self.victims[claim as usize] = Some(victims);
+        let chosen: Vec<_> = chosen.into_iter().map(|victim| victim.sample.0).collect();
+        for &sample in &chosen {
+            self.removed(sample);
+        }
+        (taken >= bytes).then_some(chosen)
+    }
+
+    /// The coming layout's missing samples, as far as the budget is expected to reach.
+    pub(super) fn missing_that_would_fit(&self) -> Vec<SampleId> {
+        let size = |sample, entry: &Entry| if entry.held { entry.size } else { self.sizes.estimate(sample) };
+        let placed = || {
+            let placed = self.entries.iter().filter(|(_, entry)| entry.place != Place::None);
+            placed.map(|(sample, entry)| (entry.place, !entry.held, sample, size(sample, entry)))
+        };
+        let slice_bytes = placed().filter(|(place, ..)| *place == Place::Slice).map(|item| item.3).sum();
+        let (limit, mut bytes) = (self.budget.bytes(self.outgoing_bytes.max(slice_bytes)), 0);
+        if placed().map(|item| item.3).sum::<u64>() <= limit {
+            return self.sorted(|entry| entry.place != Place::None && !entry.held);
+        }
+
+        let mut layout: Vec<_> = placed().collect();
+        layout.sort_unstable();
+        let fitting = layout.into_iter().filter(|&(place, _, _, size)| {
+            let fits = place == Place::Slice || bytes + size <= limit;
+            bytes += if fits { size } else { 0 };
+            fits
+        });
+        fitting.filter(|&(_, missing, ..)| missing).map(|(_, _, sample, _)| sample).collect()
+    }
+}

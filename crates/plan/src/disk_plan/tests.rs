@@ -1,0 +1,99 @@
+use smallvec::smallvec;
+
+use super::{entry::Entry, victim::Claim, *};
+use crate::{Arrival, Holding, Needs, SEGMENTS, SampleId, SizeProfile, Wanted};
+
+const SIZE: u64 = 100;
+
+/// Trainers read 0 and 1. Sample 1 decodes 10 and 11, and sample 2 decodes 12 and 13.
+fn plan(budget_samples: u64, held: &[SampleId]) -> DiskPlan {
+    let holdings =
+        [(10, 0), (11, 1), (12, 0), (13, 2)].map(|(sample, due)| Holding { sample, due: Some(due) });
+    let arrivals = vec![
+        Arrival { segment: 700, wants: smallvec![12, 13], uses: smallvec![2] },
+        Arrival { segment: 300, wants: smallvec![10, 11], uses: smallvec![1] },
+    ];
+    let share = Share { holdings: holdings.into(), arrivals, ..Share::NONE };
+    let (sizes, budget) = (SizeProfile::of(20, |_| SIZE), Budget::Fixed(budget_samples * SIZE));
+    DiskPlan::new(share, &sizes, budget, held.iter().map(|&sample| (sample, SIZE)), [0, 1], 2 * SIZE)
+}
+
+fn receive(plan: &mut DiskPlan, sample: SampleId) -> Option<Vec<SampleId>> {
+    plan.stop_awaiting(sample);
+    let evicted = plan.make_room(sample, SIZE)?;
+    plan.stored(sample, SIZE);
+    assert!(plan.used_bytes() <= plan.limit());
+    Some(evicted)
+}
+
+#[test]
+fn a_worker_on_the_layout_has_no_exceptions_and_a_wiped_one_lacks_its_side_information() {
+    assert_eq!(plan(4, &[0, 1, 2]).needs(), Needs::NO_EXCEPTIONS);
+    assert_eq!(plan(4, &[]).needs(), Needs { lacks: vec![1, 2], ..Needs::NO_EXCEPTIONS });
+}
+
+#[test]
+fn a_search_for_room_ends_at_the_first_sample_that_trainers_may_read() {
+    let (mut plan, looked_at) = (plan(2, &[0, 1]), std::cell::Cell::new(0));
+    let refuse = |_: &Entry, _| {
+        looked_at.set(looked_at.get() + 1);
+        false
+    };
+    assert_eq!((plan.evict(SIZE, Claim::Layout, refuse), looked_at.get()), (None, 1));
+}
+
+#[test]
+fn a_small_disk_asks_only_for_what_fits() {
+    assert_eq!(plan(3, &[]).needs().wanted, Wanted::AllBut(vec![13]));
+    assert_eq!(plan(1, &[]).oversized_slice(), Some(2 * SIZE));
+}
+
+#[test]
+fn the_horizon_grows_with_the_disk_and_as_trainers_let_go() {
+    assert_eq!([4, 5, 6].map(|budget| plan(budget, &[0, 1, 2]).horizon()), [300, 700, SEGMENTS]);
+    let mut plan = plan(4, &[0, 1, 2]);
+    plan.unpin(0);
+    assert_eq!(plan.horizon(), 700);
+    plan.unpin(1);
+    assert_eq!(plan.horizon(), SEGMENTS);
+}
+
+#[test]
+fn side_information_is_freed_after_its_last_use_and_never_under_a_trainer() {
+    let mut plan = plan(9, &[0, 1, 2, 5]);
+    assert_eq!(plan.take_spent(), [5]);
+    receive(&mut plan, 12);
+    assert_eq!(plan.take_spent(), []);
+    for sample in [13, 10, 11] {
+        receive(&mut plan, sample);
+    }
+    assert_eq!(plan.take_spent(), [2]);
+    assert!(plan.is_settled());
+}
+
+#[test]
+fn the_slice_pushes_out_what_is_due_latest() {
+    let mut plan = plan(3, &[1, 2]);
+    plan.unpin(1);
+    assert_eq!(receive(&mut plan, 13), Some(vec![]));
+    assert_eq!(receive(&mut plan, 10), Some(vec![13]));
+    assert_eq!(receive(&mut plan, 11), Some(vec![1]));
+    assert_eq!(receive(&mut plan, 12), Some(vec![2]));
+    assert!(plan.is_settled());
+}
+
+#[test]
+fn what_the_stream_missed_is_fetched_only_if_it_is_in_the_slice() {
+    let mut plan = plan(9, &[0, 1, 2]);
+    assert_eq!(plan.to_fetch(), []);
+    plan.end_stream();
+    plan.removed(1);
+    assert_eq!(plan.to_fetch(), [1, 10, 12]);
+}
+
+#[test]
+fn side_information_that_cannot_be_used_yet_counts_as_lacking() {
+    let plan = plan(4, &[0, 1, 2]);
+    assert_eq!(Vec::from_iter(plan.side_information()), [(300, 1), (700, 2)]);
+    assert_eq!(plan.needs_given(|sample| sample != 2), Needs { lacks: vec![2], ..Needs::NO_EXCEPTIONS });
+}

@@ -1,0 +1,43 @@
+//! The order in which samples are given up when room is short.
+
+use std::cmp::Reverse;
+
+use super::entry::{Entry, Place};
+use crate::SampleId;
+
+/// What room is wanted for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Claim {
+    Layout,
+    /// Trainers may all go back at once. Then what this stream brought goes first, because the stream can be
+    /// sent again for all of them together, where older copies would each come back plain.
+    Trainer,
+}
+
+impl Claim {
+    pub(super) const ALL: [Self; 2] = [Self::Layout, Self::Trainer];
+}
+
+/// The greatest goes first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Victim {
+    is_cheap: bool,
+    worth: Place,
+    /// So the search for a victim ends at the first that trainers may read, and need not pass over them all.
+    is_unpinned: bool,
+    /// Among equals the smallest, so that no more is given up than must be.
+    pub sample: Reverse<SampleId>,
+}
+
+impl Victim {
+    pub(super) fn new(sample: SampleId, entry: &Entry, claim: Claim) -> Self {
+        let worth = entry.worth();
+        let can_come_again = claim == Claim::Trainer && entry.offered && worth > Place::Decoding;
+        Self {
+            is_cheap: worth == Place::None || can_come_again,
+            worth,
+            is_unpinned: !entry.pinned,
+            sample: Reverse(sample),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! A store that runs each task at once, on the caller's thread: for tests, measurements and the simulation's judge.
+
+use std::{
+    error::Error,
+    ops::{Deref, DerefMut},
+};
+
+use bytes::Bytes;
+use reshuffle_plan::{Cohort, JobId, Label, SampleId};
+
+use crate::{
+    disk::Disk,
+    error::{DiskError, OpenError},
+    holdings::Round,
+    space::Extents,
+    store::{Store, Verdict},
+    verified::Verified,
+};
+
+pub struct BlockingStore {
+    store: Store,
+    disk: Box<dyn Disk>,
+}
+
+/// All that a trainer needs to read and check a sample.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Location {
+    pub key: Vec<u8>,
+    pub hash: [u8; 32],
+    pub extents: Extents,
+}
+
+impl BlockingStore {
+    /// Opens the store and verifies every sample. Those that fail count as dropped by the recovery.
+    pub fn open(
+        disk: Box<dyn Disk>,
+        job: JobId,
+        worker: &str,
+        fresh_identity: u64,
+    ) -> Result<Self, OpenError> {
+        let mut this = Self { store: Store::open(&*disk, job, worker, fresh_identity)?, disk };
+        let damaged = this.samples().filter(|&(sample, _)| !this.verify(sample)).count();
+        this.store.recovery.kept -= damaged;
+        this.store.recovery.dropped += damaged;
+        Ok(this)
+    }
+
+    pub fn disk(&self) -> &dyn Disk {
+        &*self.disk
+    }
+
+    /// Makes the data file at least so long, or as long as the disk allows.
+    pub fn grow_to(&mut self, bytes: u64) -> std::io::Result<()> {
+        let grown = self.store.begin_grow(bytes, bytes, 0).run(&*self.disk);
+        self.store.finish_grow(&grown);
+        grown.refusal.map_or(Ok(()), Err)
+    }
+
+    /// Returns the samples that proved damaged.
+    pub fn shrink_to(&mut self, bytes: u64) -> Result<Vec<SampleId>, DiskError> {
+        let mut damaged = Vec::new();
+        while let Some(task) = self.store.begin_shrink(bytes) {
+            damaged.extend(self.store.finish_shrink(task.run(&*self.disk))?);
+        }
+        Ok(damaged)
+    }
+
+    /// Checks the bytes and writes them. The data file grows by just what it lacks.
+    pub fn put(&mut self, label: &Label, bytes: &[u8]) -> Result<(), Box<dyn Error>> {
+        self.put_among(Cohort::OF_ONE, label, bytes)
+    }
+
+    pub fn put_among(&mut self, cohort: Cohort, label: &Label, bytes: &[u8]) -> Result<(), Box<dyn Error>> {
+        let sample = Verified::check(label.clone(), Bytes::copy_from_slice(bytes)).ok_or("wrong hash")?;
+        self.remove(label.sample);
+        if self.used_bytes() + label.size > self.capacity_bytes() {
+            self.grow_to(self.used_bytes() + label.size)?;
+        }
+        self.store.put(sample, cohort, Round::MIN)?;
+        Ok(self.write()?)
+    }
+
+    /// Writes what has been placed, and erases the records of what has been removed.
+    pub fn write(&mut self) -> Result<(), DiskError> {
+        let written = self.store.begin_write_or_erasure().run(&*self.disk);
+        self.store.finish_write(written)
+    }
+
+    pub fn sync(&mut self) -> Result<(), DiskError> {
+        self.write()?;
+        let synced = self.store.begin_sync().run(&*self.disk);
+        self.store.finish_sync(synced)
+    }
+
+    pub fn remove(&mut self, sample: SampleId) {
+        self.store.remove_all(&[sample]);
+    }
+
+    /// Whether the sample is held and intact. A damaged one is dropped.
+    pub fn verify(&mut self, sample: SampleId) -> bool {
+        let checked = self.store.begin_check(&[sample], Round::MIN).run(&*self.disk);
+        self.store.finish_check(checked) == [(sample, Verdict::Intact(()))]
+    }
+
+    /// Absent if the sample is not held, or its record is damaged, in which case it is dropped.
+    pub fn locate(&mut self, sample: SampleId) -> Option<Location> {
+        let listed = self.store.begin_list([sample]).run(&*self.disk);
+        let (_, Verdict::Intact(name)) = self.store.finish_list(listed).pop()? else { return None };
+        Some(Location { key: name.key, hash: name.hash, extents: self.store.extents_of(sample)? })
+    }
+}
+
+impl Deref for BlockingStore {
+    type Target = Store;
+
+    fn deref(&self) -> &Store {
+        &self.store
+    }
+}
+
+impl DerefMut for BlockingStore {
+    fn deref_mut(&mut self) -> &mut Store {
+        &mut self.store
+    }
+}

@@ -1,0 +1,139 @@
+//! Reading and writing records in the index file, many to a system call.
+
+use std::io;
+
+use crate::{
+    disk::{Disk, File, read_padded},
+    holdings::Held,
+    record::{CELL_BYTES, Record, Slot, Unreadable},
+};
+
+const PAGE_BYTES: u64 = 4096;
+const RUN_BYTES: u64 = 64 << 10;
+
+/// Reads records through a window on the file, so it is quickest for slots in ascending order.
+pub(crate) struct Reader<'a> {
+    disk: &'a dyn Disk,
+    start: u64,
+    window: Vec<u8>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(disk: &'a dyn Disk) -> Self {
+        Self { disk, start: 0, window: Vec::new() }
+    }
+
+    /// Absent if the slot no longer holds this copy's record.
+    pub fn record_of(&mut self, held: &Held) -> Option<Record> {
+        let record = self.record_in(held.slot).ok()?;
+        let expected = (held.sample, &held.extents, usize::from(held.key_bytes));
+        ((record.sample, &record.extents, record.key.len()) == expected).then_some(record)
+    }
+
+    /// Shows `found` every intact record before `end`, and returns how many damaged stretches lie between
+    /// them. Fails with the version of the first record that has another.
+    pub fn scan(&mut self, end: u64, mut found: impl FnMut(Slot, Record)) -> Result<usize, u8> {
+        let (mut offset, mut damaged, mut in_damage) = (0, 0, false);
+        while offset < end {
+            let cell = self.bytes(offset, CELL_BYTES);
+            let is_blank = cell.iter().all(|&byte| byte == 0);
+            let slot =
+                Slot::announced_by(cell, (offset / CELL_BYTES) as u32).filter(|slot| slot.end() <= end);
+            match slot.map(|slot| (slot, self.record_in(slot))) {
+                Some((slot, Ok(record))) => {
+                    found(slot, record);
+                    (offset, in_damage) = (slot.end(), false);
+                }
+                Some((_, Err(Unreadable::OtherVersion(version)))) => return Err(version),
+                Some((_, Err(Unreadable::Damaged))) | None => {
+                    damaged += usize::from(!is_blank && !in_damage);
+                    (offset, in_damage) = (offset + CELL_BYTES, in_damage || !is_blank);
+                }
+            }
+        }
+        Ok(damaged)
+    }
+
+    fn record_in(&mut self, slot: Slot) -> Result<Record, Unreadable> {
+        Record::decode(self.bytes(slot.offset(), slot.len()), slot)
+    }
+
+    /// An unreadable page reads as damage, which costs only its own records.
+    fn bytes(&mut self, offset: u64, len: u64) -> &[u8] {
+        if offset < self.start || offset + len > self.start + self.window.len() as u64 {
+            self.start = offset;
+            self.window.resize(((offset + len).next_multiple_of(PAGE_BYTES) - offset) as usize, 0);
+            if read_padded(self.disk, File::Index, offset, &mut self.window).is_err() {
+                self.window.fill(0xff);
+            }
+        }
+        &self.window[(offset - self.start) as usize..][..len as usize]
+    }
+}
+
+/// Zeroes some slots and then writes records, which may reuse their cells. Does not sync.
+pub(crate) fn write(disk: &dyn Disk, to_erase: &[Slot], records: &[(Slot, Record)]) -> io::Result<()> {
+    // Zeroing a slot whose record never reached the file would only make the file longer.
+    let file_bytes = if to_erase.is_empty() { 0 } else { disk.len(File::Index)? };
+    let clipped = |slot: &Slot| {
+        let len = file_bytes.saturating_sub(slot.offset()).min(slot.len());
+        (len >= CELL_BYTES).then(|| (Slot::at(slot.offset(), len), None))
+    };
+    let writes = records.iter().map(|(slot, record)| (*slot, Some(record)));
+    let mut edits: Vec<Edit> = to_erase.iter().filter_map(clipped).chain(writes).collect();
+    edits.sort_unstable_by_key(|&(slot, _)| slot);
+    let mut rest = &edits[..];
+    while !rest.is_empty() {
+        let (run, later) = rest.split_at(run_len(rest));
+        write_run(disk, run)?;
+        rest = later;
+    }
+    Ok(())
+}
+
+/// Zeroes these (offset, length) stretches. Does not sync.
+pub(crate) fn erase(disk: &dyn Disk, stretches: impl Iterator<Item = (u64, u64)>) -> io::Result<()> {
+    let zeros = vec![0; RUN_BYTES as usize];
+    for (start, len) in stretches {
+        for offset in (start..start + len).step_by(zeros.len()) {
+            disk.write_at(File::Index, offset, &zeros[..RUN_BYTES.min(start + len - offset) as usize])?;
+        }
+    }
+    Ok(())
+}
+
+/// The record for a slot, or none to zero it.
+type Edit<'a> = (Slot, Option<&'a Record>);
+
+/// How many of the sorted edits to write as one. A run dirties no page that its edits would not, and
+/// overlapping edits are never parted.
+fn run_len(edits: &[Edit]) -> usize {
+    let (start, mut end) = (edits[0].0.offset(), edits[0].0.end());
+    let joins = |(slot, _): &&Edit| {
+        let near = slot.offset() / PAGE_BYTES <= end.div_ceil(PAGE_BYTES) && end - start < RUN_BYTES;
+        let joins = slot.offset() < end || near;
+        end = end.max(slot.end());
+        joins
+    };
+    edits.iter().take_while(joins).count()
+}
+
+/// The records between the edits are rewritten with the bytes they have, so a torn write cannot hurt them.
+fn write_run(disk: &dyn Disk, run: &[Edit]) -> io::Result<()> {
+    let start = run[0].0.offset();
+    let end = run.iter().map(|(slot, _)| slot.end()).fold(start, u64::max);
+    let mut bytes = vec![0; (end - start) as usize];
+    if run.len() > 1 {
+        read_padded(disk, File::Index, start, &mut bytes)?;
+    }
+    let range = |slot: &Slot| (slot.offset() - start) as usize..(slot.end() - start) as usize;
+    for (slot, _) in run {
+        bytes[range(slot)].fill(0);
+    }
+    for (slot, record) in run {
+        if let Some(record) = record {
+            bytes[range(slot)].copy_from_slice(&record.encode(*slot));
+        }
+    }
+    disk.write_at(File::Index, start, &bytes)
+}

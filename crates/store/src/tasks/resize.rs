@@ -1,0 +1,131 @@
+//! Taking room from the file system, and giving it back.
+
+use std::io;
+
+use crate::{
+    data::{self, CHUNK_BYTES},
+    disk::{Disk, File, read_padded},
+    holdings::Held,
+    index_file::{self, Reader},
+    record::{Record, Slot},
+    space::{Extents, total_len},
+};
+
+/// The data file never takes this last room, since a sample is no use without its record.
+const FOR_RECORDS_BYTES: u64 = 32 << 10;
+
+/// Lengthens the data file, as far as the file system allows.
+#[derive(Debug)]
+pub struct GrowTask {
+    pub(crate) needed_bytes: u64,
+    pub(crate) wanted_bytes: u64,
+    pub(crate) leave_free_bytes: u64,
+}
+
+#[derive(Debug)]
+pub struct Grown {
+    pub(crate) data_bytes: Option<u64>,
+    /// Why the file is shorter than was needed, or than there seemed to be room for.
+    pub refusal: Option<io::Error>,
+    /// What the file system has left, if it keeps count.
+    pub free_bytes: Option<u64>,
+}
+
+impl GrowTask {
+    pub fn run(self, disk: &dyn Disk) -> Grown {
+        let refusal = self.grow(disk).err();
+        Grown { data_bytes: disk.len(File::Data).ok(), refusal, free_bytes: disk.free_bytes() }
+    }
+
+    fn grow(&self, disk: &dyn Disk) -> io::Result<()> {
+        let (mut len, free) = (disk.len(File::Data)?, disk.free_bytes().unwrap_or(u64::MAX));
+        let leaving =
+            |bytes| len.saturating_add(free.saturating_sub(FOR_RECORDS_BYTES).saturating_sub(bytes));
+        let target =
+            self.wanted_bytes.min(leaving(self.leave_free_bytes)).max(self.needed_bytes.min(leaving(0)));
+        // A quota shows only as a refusal, so the longest length that it allows is found by halving.
+        let (mut step, mut outcome) = (target.saturating_sub(len), Ok(()));
+        while step > 0 && len < target {
+            match disk.set_len(File::Data, target.min(len + step)) {
+                Ok(()) => len = target.min(len + step),
+                Err(error) => (step, outcome) = (step / 2, Err(error)),
+            }
+        }
+        match len {
+            _ if len < target => outcome,
+            _ if len < self.needed_bytes => Err(io::ErrorKind::StorageFull.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// One step of a shrink: it copies some samples or records to lower places, or cuts the files. Then it syncs.
+#[derive(Debug)]
+pub struct ShrinkTask {
+    pub(crate) moves: Vec<Move>,
+    pub(crate) to_erase: Vec<Slot>,
+    /// Neither file is left longer than this. Nothing that is held lies beyond.
+    pub(crate) data_bytes: u64,
+    pub(crate) index_bytes: u64,
+}
+
+/// A sample gets a second record, and loses its first only once the second is durable.
+#[derive(Debug)]
+pub(crate) struct Move {
+    pub old: Held,
+    pub new: Held,
+    pub sequence: u64,
+    /// For each stretch that is copied, where it begins, and the holes that it goes into.
+    pub copies: Vec<(u64, Extents)>,
+    /// Set by the task if the old copy cannot be read.
+    pub is_damaged: bool,
+}
+
+#[derive(Debug)]
+pub struct Shrunk {
+    pub(crate) task: ShrinkTask,
+    pub(crate) outcome: io::Result<()>,
+}
+
+impl ShrinkTask {
+    pub fn run(mut self, disk: &dyn Disk) -> Shrunk {
+        let outcome = self.shrink(disk);
+        Shrunk { task: self, outcome }
+    }
+
+    fn shrink(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let (mut index, mut records) = (Reader::new(disk), Vec::new());
+        for Move { old, new, sequence, copies, is_damaged } in &mut self.moves {
+            let mut record = index.record_of(old);
+            for (from, to) in copies {
+                if !copy(disk, *from, to)? {
+                    record = None;
+                }
+            }
+            *is_damaged = record.is_none();
+            let moved =
+                |record| (new.slot, Record { sequence: *sequence, extents: new.extents.clone(), ..record });
+            records.extend(record.map(moved));
+        }
+        index_file::write(disk, &self.to_erase, &records)?;
+        for (file, bytes) in [(File::Data, self.data_bytes), (File::Index, self.index_bytes)] {
+            if disk.len(file)? > bytes {
+                disk.set_len(file, bytes)?;
+            }
+        }
+        disk.sync_all()
+    }
+}
+
+/// Returns false if the bytes cannot be read.
+fn copy(disk: &dyn Disk, from: u64, to: &[(u64, u64)]) -> io::Result<bool> {
+    let (len, mut chunk) = (total_len(to), Vec::new());
+    for done in (0..len).step_by(CHUNK_BYTES as usize) {
+        chunk.resize((len - done).min(CHUNK_BYTES) as usize, 0);
+        if read_padded(disk, File::Data, from + done, &mut chunk).is_err() {
+            return Ok(false);
+        }
+        data::write(disk, to, done, &chunk)?;
+    }
+    Ok(true)
+}

@@ -1,0 +1,83 @@
+//! Writing samples, and making them durable.
+
+use std::{io, ops::Range};
+
+use bytes::Bytes;
+
+use crate::{
+    data,
+    disk::{Disk, File},
+    holdings::CopyId,
+    index_file,
+    record::{Record, Slot},
+    space::Extents,
+};
+
+/// Writes a batch of samples and their records.
+#[derive(Debug, Default)]
+pub struct WriteTask {
+    /// In the order in which they were placed, since a later one may have taken an earlier one's room.
+    pub(crate) chunks: Vec<Chunk>,
+    pub(crate) records: Vec<(Slot, Record)>,
+    pub(crate) to_erase: Vec<Slot>,
+    pub(crate) extend_index_to: Option<u64>,
+}
+
+/// A sample's bytes from `offset` on.
+#[derive(Debug)]
+pub(crate) struct Chunk {
+    pub extents: Extents,
+    pub offset: u64,
+    pub bytes: Bytes,
+    /// The stretches of the data file that are worth writing out once this is in the page cache.
+    pub writeback: Vec<Range<u64>>,
+}
+
+#[derive(Debug)]
+pub struct Written {
+    pub(crate) outcome: io::Result<()>,
+    pub(crate) to_erase: Vec<Slot>,
+    /// Looked up only after a failure.
+    pub(crate) index_bytes: u64,
+}
+
+impl WriteTask {
+    pub fn run(self, disk: &dyn Disk) -> Written {
+        let outcome = self.write(disk);
+        let index_bytes = if outcome.is_ok() { 0 } else { disk.len(File::Index).unwrap_or(0) };
+        Written { outcome, to_erase: self.to_erase, index_bytes }
+    }
+
+    fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+        for Chunk { extents, offset, bytes, writeback } in &self.chunks {
+            data::write(disk, extents, *offset, bytes)?;
+            for stretch in writeback {
+                disk.start_writeback(File::Data, stretch.clone());
+            }
+        }
+        if let Some(bytes) = self.extend_index_to {
+            // If the records themselves do not fit, their write says so.
+            _ = disk.set_len(File::Index, bytes);
+        }
+        // Records come last, or a worker that is merely killed would leave some without their bytes.
+        index_file::write(disk, &self.to_erase, &self.records)
+    }
+}
+
+/// Makes durable all that had been written when it was handed out.
+#[derive(Debug)]
+pub struct SyncTask {
+    pub(crate) covers_before: CopyId,
+}
+
+#[derive(Debug)]
+pub struct Synced {
+    pub(crate) covers_before: CopyId,
+    pub(crate) outcome: io::Result<()>,
+}
+
+impl SyncTask {
+    pub fn run(self, disk: &dyn Disk) -> Synced {
+        Synced { covers_before: self.covers_before, outcome: disk.sync_all() }
+    }
+}
