@@ -2,18 +2,31 @@
 
 import copy
 import itertools
+import random
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from torch.utils.data import DataLoader, DistributedSampler, RandomSampler, Subset, SubsetRandomSampler
+from accelerate import skip_first_batches
+from torch.utils.data import (
+    BatchSampler,
+    DataLoader,
+    DistributedSampler,
+    IterableDataset,
+    RandomSampler,
+    Subset,
+    SubsetRandomSampler,
+    get_worker_info,
+)
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
-from cluster import PATIENCE_S
+from cluster import PATIENCE_S, in_parallel, write_corpus
 from reshuffle.torch import Dataset
 
 BATCH = 4
 SAMPLES = 101
+MANY_SAMPLES = 400
 
 FORK = {"num_workers": 2, "multiprocessing_context": "fork"}
 PROCESSES = {
@@ -23,6 +36,7 @@ PROCESSES = {
     "spawn-persistent": {"num_workers": 2, "multiprocessing_context": "spawn", "persistent_workers": True},
 }
 in_any_processes = pytest.mark.parametrize("processes", PROCESSES.values(), ids=PROCESSES)
+inline_or_forked = pytest.mark.parametrize("processes", [{}, FORK], ids=["inline", "fork"])
 in_any_order = pytest.mark.parametrize(
     "order", [{}, {"shuffle": True, "drop_last": True}], ids=["in-order", "shuffle-drop-last"]
 )
@@ -41,12 +55,68 @@ class Wrapper:
         return self.read(index)
 
 
+class ThreadedWrapper(Wrapper):
+    def __getitems__(self, indices):
+        with ThreadPoolExecutor(2) as threads:
+            return list(threads.map(self.read, indices))
+
+
+class MixingWrapper(Wrapper):
+    """Reads four samples for each item, as mosaic augmentation does."""
+
+    def __getitem__(self, index):
+        for offset in 7, 31, 64:
+            self.read((index + offset) % SAMPLES)
+        return self.read(index)
+
+
+class IterableWrapper(IterableDataset):
+    """Reads the indices that iterating `source` gives, which the loader's processes take in turn."""
+
+    def __init__(self, dataset, source):
+        self.dataset, self.source = dataset, source
+
+    def __iter__(self):
+        process = get_worker_info()
+        turns = (process.id, None, process.num_workers) if process else (None,)
+        return (self.dataset[index] for index in itertools.islice(self.source, *turns))
+
+
+class Batches:
+    """A batch sampler with no length, and none of the usual attributes."""
+
+    def __init__(self, source):
+        self.source = source
+
+    def __iter__(self):
+        return iter(BatchSampler(self.source, BATCH, drop_last=False))
+
+
+class SizedBatches(Batches):
+    def __len__(self):
+        return len(BatchSampler(self.source, BATCH, drop_last=False))
+
+
+class MadeOnDemand:
+    """Indices from a sampler that nothing holds on to."""
+
+    def __init__(self, make):
+        self.make = make
+
+    def __iter__(self):
+        return iter(self.make())
+
+
+def shuffled(samples):
+    return random.Random(0).sample(range(samples), samples)
+
+
 def key_only(key, _sample):
     return key
 
 
-def open_dataset(cluster, **options):
-    dataset = Dataset(cluster.socket("w0"), tail="drop", transform=key_only, timeout=PATIENCE_S, **options)
+def open_dataset(cluster, worker="w0", **options):
+    dataset = Dataset(cluster.socket(worker), tail="drop", transform=key_only, timeout=PATIENCE_S, **options)
     dataset.set_epoch(0)
     return dataset
 
@@ -54,6 +124,17 @@ def open_dataset(cluster, **options):
 @pytest.fixture
 def dataset(up):
     return open_dataset(up(1))
+
+
+@pytest.fixture
+def large_corpus(tmp_path):
+    write_corpus(tmp_path / "large", MANY_SAMPLES, 100)
+    return tmp_path / "large"
+
+
+@pytest.fixture
+def large_dataset(up, large_corpus):
+    return open_dataset(up(1, corpus=large_corpus))
 
 
 def read(loader, batches=None):
@@ -76,6 +157,97 @@ def test_a_distributed_sampler_raises_at_the_first_batch(dataset, wrap, processe
     loader = DataLoader(wrap(dataset), BATCH, sampler=DistributedSampler(range(SAMPLES), 2, 0), **processes)
     with pytest.raises(reshuffle.DividedTwice, match=r"DistributedSampler divides it again.*no sampler"):
         read(loader, 1)
+
+
+@in_any_processes
+def test_a_distributed_sampler_raises_through_a_wrapper_that_reads_on_threads(dataset, processes):
+    sampler = DistributedSampler(range(SAMPLES), 2, 0)
+    with pytest.raises(reshuffle.DividedTwice, match="DistributedSampler divides it again"):
+        read(DataLoader(ThreadedWrapper(dataset), BATCH, sampler=sampler, **processes), 1)
+
+
+def test_a_peek_on_a_thread_is_not_blamed_on_the_loader_of_another_dataset(dataset):
+    peeks = []
+
+    def peek_and_collate(batch):
+        peeks.extend(in_parallel(dataset.__getitem__, [0]))
+        return batch
+
+    other = range(10)
+    read(DataLoader(other, sampler=DistributedSampler(other, 2, 0), collate_fn=peek_and_collate))
+    assert peeks == [dataset.part.keys[0]] * 5
+
+
+HIDING_PLACES = {
+    "batch sampler": lambda data, source, **more: DataLoader(data, batch_sampler=Batches(source), **more),
+    "iterable": lambda data, source, **more: DataLoader(IterableWrapper(data, source), BATCH, **more),
+}
+in_any_hiding_place = pytest.mark.parametrize("hide", HIDING_PLACES.values(), ids=HIDING_PLACES)
+
+
+@inline_or_forked
+@in_any_hiding_place
+def test_a_hidden_distributed_sampler_raises_at_the_first_batch(dataset, hide, processes):
+    held = DistributedSampler(range(SAMPLES), 2, 0)
+    for source in held, MadeOnDemand(lambda: DistributedSampler(dataset, 2, 0)):
+        with pytest.raises(reshuffle.DividedTwice, match="DistributedSampler divides it again"):
+            read(hide(dataset, source, **processes), 1)
+
+
+def test_a_distributed_sampler_raises_with_no_loader_but_only_once_it_is_used(dataset):
+    sampler = DistributedSampler(dataset, 2, 0)
+    assert_one_pass(read(DataLoader(dataset, BATCH)), {})
+    with pytest.raises(reshuffle.DividedTwice, match="DistributedSampler divides it again"):
+        iter(sampler)
+
+
+@inline_or_forked
+@in_any_hiding_place
+def test_a_hidden_stride_raises_in_the_first_pass(large_dataset, hide, processes):
+    with pytest.raises(reshuffle.DividedTwice, match="only one sample in every"):
+        read(hide(large_dataset, range(1, MANY_SAMPLES, 2), **processes))
+    for source in range(MANY_SAMPLES), shuffled(MANY_SAMPLES):
+        large_dataset.set_epoch(0)
+        assert len(set(read(hide(large_dataset, source, **processes)))) == MANY_SAMPLES
+
+
+@inline_or_forked
+def test_a_batch_sampler_that_runs_out_after_a_shuffled_half_raises_in_the_first_pass(dataset, processes):
+    with pytest.raises(reshuffle.DividedTwice, match="a whole pass reads half"):
+        read(DataLoader(dataset, batch_sampler=SizedBatches(shuffled(SAMPLES)[::2]), **processes))
+    dataset.set_epoch(0)
+    assert_one_pass(read(DataLoader(dataset, batch_sampler=SizedBatches(shuffled(SAMPLES)), **processes)), {})
+
+
+def test_a_shuffled_share_of_hidden_origin_raises_at_the_next_epoch(up, large_corpus):
+    cluster = up(2, corpus=large_corpus)
+    dataset, _ = in_parallel(lambda worker: open_dataset(cluster, worker), cluster.workers)
+    order = shuffled(len(dataset))
+    loaders = [hide(dataset, order[::2], **more) for hide in HIDING_PLACES.values() for more in ({}, FORK)]
+    for loader in *loaders, ([dataset[index]] for index in order[::2]):
+        read(loader)
+        with pytest.raises(reshuffle.DividedTwice, match="read only 1 in 2"):
+            dataset.set_epoch(0)
+        dataset.set_epoch(0)
+
+    # Stopping early is allowed anywhere else, and just there if it leaves no gaps or the sampler is known.
+    half = len(dataset) // 2 // BATCH
+    hidden = [hide(dataset, order) for hide in HIDING_PLACES.values()]
+    for loader, batches in (
+        *itertools.product(hidden, (8, half - 1, half + 1)),
+        (DataLoader(dataset, batch_sampler=Batches(range(len(dataset)))), half),
+        (DataLoader(dataset, batch_sampler=SizedBatches(order)), half),
+        (DataLoader(dataset, BATCH, shuffle=True), half),
+        (DataLoader(dataset, BATCH, sampler=RandomSampler(dataset, num_samples=half * BATCH)), half),
+    ):
+        assert len(set(read(loader, batches))) == batches * BATCH
+        dataset.set_epoch(0)
+
+
+@in_any_order
+def test_accelerate_may_skip_most_batches_to_resume(dataset, order):
+    assert len(read(skip_first_batches(DataLoader(dataset, BATCH, **order), 15))) >= 10 * BATCH
+    dataset.set_epoch(1)
 
 
 DIVIDED_BY_HAND = {
@@ -150,6 +322,78 @@ def test_a_repeat_of_an_epoch_of_few_batches_raises(dataset, batch, processes):
     read(loader, 1)
     with pytest.raises(reshuffle.EpochRepeated):
         read(loader)
+
+
+@pytest.mark.parametrize(("batch", "processes"), [(SAMPLES, 0), (32, 2)])
+def test_an_epoch_that_a_peek_reads_whole_raises_in_the_third_pass(dataset, batch, processes):
+    loader = DataLoader(dataset, batch, num_workers=processes)
+    for epoch in range(2):
+        dataset.set_epoch(epoch)
+        read(loader, 1)
+        assert_one_pass(read(loader), {})
+    with pytest.raises(reshuffle.EpochRepeated):
+        read(loader)
+
+
+WRAPPING_ROUND = {
+    "cycle": lambda data, **more: DataLoader(data, BATCH, sampler=itertools.cycle(range(SAMPLES)), **more),
+    "random": lambda data, **more: DataLoader(
+        Wrapper(data), BATCH, sampler=RandomSampler(data, num_samples=4 * SAMPLES), **more
+    ),
+    **{
+        name: lambda data, hide=hide, **more: hide(data, itertools.cycle(range(SAMPLES)), **more)
+        for name, hide in HIDING_PLACES.items()
+    },
+}
+
+
+@inline_or_forked
+@pytest.mark.parametrize("loader_of", WRAPPING_ROUND.values(), ids=WRAPPING_ROUND)
+def test_a_sampler_that_wraps_round_raises_in_its_second_round(dataset, loader_of, processes):
+    batches = iter(loader_of(dataset, **processes))
+    assert len(read(batches, SAMPLES // BATCH + 1)) > SAMPLES
+    with pytest.raises(reshuffle.EpochRepeated, match=r"end each pass after len\(dataset\)"):
+        read(batches, SAMPLES // BATCH - 1)
+
+
+@inline_or_forked
+def test_a_wrapper_may_read_several_samples_for_each_item(dataset, processes):
+    assert read(DataLoader(MixingWrapper(dataset), BATCH, **processes)) == dataset.part.keys
+
+
+@inline_or_forked
+def test_a_wrapper_that_reads_on_threads_gets_one_pass(dataset, processes):
+    loader = DataLoader(ThreadedWrapper(dataset), BATCH, **processes)
+    assert read(loader) == dataset.part.keys
+    with pytest.raises(reshuffle.EpochRepeated):
+        read(loader, 10)
+
+
+def test_an_iterable_may_read_on_a_thread_both_in_and_between_fetches(large_dataset):
+    ready = []
+
+    def read_next_on_a_thread():
+        ready.extend(in_parallel(large_dataset.__getitem__, [len(ready)]))
+
+    class Prefetching(IterableDataset):
+        def __iter__(self):
+            while len(ready) < MANY_SAMPLES:
+                read_next_on_a_thread()
+                yield None
+
+    iterable = Prefetching()
+    iterable.dataset = large_dataset
+    for _ in DataLoader(iterable, batch_size=None):
+        read_next_on_a_thread()
+    assert ready == large_dataset.part.keys
+
+
+def test_the_same_samples_may_be_peeked_at_in_every_step(dataset):
+    keys = dataset.part.keys
+    for step, batch in enumerate(DataLoader(dataset)):
+        assert [*batch, dataset[0], dataset[50], dataset[-1]] == [keys[step], keys[0], keys[50], keys[-1]]
+    assert dataset[0] == keys[0]
+    dataset.set_epoch(1)
 
 
 def test_a_peek_in_the_middle_of_a_pass_does_not_end_it(dataset):

@@ -1,17 +1,24 @@
 """Raises on the ways of reading that would train on the wrong samples with no other sign."""
 
 import weakref
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Collection, Sequence
 from typing import Any, NamedTuple
 
 from torch.utils.data import get_worker_info
 
 from reshuffle import DividedTwice, EpochRepeated, Error
-from reshuffle.torch._loader import Loader, current_fetcher, current_framework, current_loader
+from reshuffle.torch._frameworks import Framework
+from reshuffle.torch._loader import (
+    Fetch,
+    FetchFinder,
+    Loader,
+    current_divider,
+    current_framework,
+    current_loader,
+)
+from reshuffle.torch._passes import DirectPass, LoaderPass
 from reshuffle.torch._shared import Shared
 
-PEEK_BATCHES = 3
 OPT_OUT = "If this is what you want, pass Dataset(check_reads=False)."
 
 
@@ -24,36 +31,14 @@ class Count(NamedTuple):
         return self.number if generation == self.generation else 0
 
 
-@dataclass
-class Pass:
-    """One iteration of a loader, as its first process sees it, or a dataset's length of direct reads."""
+class Share(NamedTuple):
+    """The longest pass that would be a division if it has run out, and not if it was stopped early."""
 
-    loader: Loader | None
+    samples: int
+    margin: int
+    """By how much read-ahead or a dropped last batch may have changed `samples`."""
+    length: int
     generation: int
-    earlier_samples: int | None = None
-    """What earlier passes read of the epoch, not counting peeks. None while this one may be a peek."""
-    samples: int = 0
-    batch_size: int = 1
-    last_index: int = -1
-    is_shuffled: bool = False
-
-    def add(self, indices: Sequence[int]) -> None:
-        self.samples += len(indices)
-        self.batch_size = (self.loader and self.loader.batch_size) or max(self.batch_size, len(indices))
-        for index in map(int, indices):
-            self.is_shuffled |= index < self.last_index
-            self.last_index = index
-
-    def is_peek(self, length: int) -> bool:
-        """Whether the trainer may have taken only a few batches so far, or half the samples directly."""
-        if self.loader is None:
-            return self.samples <= max(length // 2, 1)
-        # A loader asks for one more batch each time that the trainer takes one.
-        latest_batch = (self.samples - 1) // self.batch_size * self.loader.processes
-        taken = latest_batch + 1 - self.loader.batches_ahead
-        # Shorten the peek in a short epoch, where otherwise no pass would ever count.
-        room = (length // self.batch_size - self.loader.batches_ahead) // 2
-        return taken <= max(min(PEEK_BATCHES, room), 1)
 
 
 class ReadChecks:
@@ -63,48 +48,59 @@ class ReadChecks:
         self._samples_read = Shared(Count(0, 0))
         # 0 while the latest loader reads in order.
         self._shuffled_batch_size = Shared(Count(0, 0))
+        self._share = Shared(Share(0, 0, 0, 0))
         self._spawned_by: Loader | None = None
-        self._loaders: weakref.WeakKeyDictionary[object, Loader | None] = weakref.WeakKeyDictionary()
-        self._passes: weakref.WeakKeyDictionary[object, Pass] = weakref.WeakKeyDictionary()
+        self._forget_passes()
 
-    def check_division(self, indices: Sequence[int]) -> None:
+    def current_fetch(self) -> Fetch | None:
+        return self._finder.current_fetch()
+
+    def check_length(self) -> None:
+        """Raises if a sampler asks for the length in order to divide it, as DistributedSampler does."""
+        if divider := current_divider():
+            raise _divided_twice(f"a {divider} divides it again", current_framework())
+
+    def check_division(self, fetch: Fetch | None, indices: Sequence[int]) -> None:
         """Raises if the loader that asks for these indices leaves part of the dataset to other ranks."""
-        loader = self._loader(current_fetcher())
+        loader = self._loader(fetch)
         if loader is None:
             return
         if loader.divider:
-            problem = f"a {loader.divider} divides it again"
+            raise _divided_twice(f"a {loader.divider} divides it again", loader.framework)
         # Allow a selection of only the first samples, which is a way to stop early.
-        elif loader.selected is not None and any(index >= loader.selected for index in indices):
+        if loader.selected is not None and any(index >= loader.selected for index in indices):
             problem = f"its loader selects only {loader.selected} of this rank's samples"
-        else:
-            return
-        raise DividedTwice(
-            f"this dataset is already divided among the ranks, but {problem}, so the rest would never be "
-            f"trained on. To fix it, {loader.framework.to_stop_dividing}. {OPT_OUT}"
-        )
+            raise _divided_twice(problem, loader.framework)
 
-    def check_repeat(self, indices: Sequence[int], epoch: int, length: int, generation: int) -> None:
-        """Counts a read. Raises if it goes beyond a peek, and earlier passes read over half of the epoch."""
-        # Count only in the first loader process. They take turns, so it can stand for all, with no lock.
+    def check_pass(
+        self, fetch: Fetch | None, indices: Sequence[int], epoch: int, length: int, generation: int
+    ) -> None:
+        """Counts a read. Raises if what has been read by now shows a division, or a repeat."""
         if (process := get_worker_info()) and process.id > 0:
             return
-        current = self._pass(length, generation)
-        current.add(indices)
-        if current.loader:
+        current = self._pass(fetch, length, generation)
+        current.add([int(index) % length for index in indices], fetch and fetch.request)
+        if isinstance(current, LoaderPass):
             self._shuffled_batch_size.set(Count(current.batch_size if current.is_shuffled else 0, generation))
-        if current.is_peek(length):
+            _check_coverage(current)
+        if current.may_be_a_share():
+            self._record_share(current)
+        self._check_repeat(current, epoch)
+
+    def check_finished_epoch(self, rank_counts: Collection[int], generation: int) -> None:
+        """Raises if all that was read of an epoch is what a division among so many ranks leaves to one.
+
+        This is for shuffled reads whose source is hidden. They differ from a pass that stops early only in
+        where they end. Raises only once, so that a caller who catches the error can go on.
+        """
+        share = self._share.get()
+        self._share.set(Share(0, 0, 0, 0))
+        if share.generation != generation or self._samples_read.get().at(generation) > share.samples:
             return
-        if current.earlier_samples is None:
-            current.earlier_samples = self._samples_read.get().at(generation)
-        if 2 * current.earlier_samples > length:
-            framework = current.loader.framework if current.loader else current_framework()
-            raise EpochRepeated(
-                f"epoch {epoch} is being read again with no new set_epoch(), so this rank would train on the "
-                f"same samples again. To fix it, {framework.to_set_epoch}. {OPT_OUT}"
-            )
-        processes = current.loader.processes if current.loader else 1
-        self._samples_read.set(Count(current.earlier_samples + current.samples * processes, generation))
+        for ranks in rank_counts:
+            if share.samples and ranks > 1 and abs(share.samples - share.length / ranks) < share.margin:
+                problem = f"the last epoch read only 1 in {ranks} of this rank's samples"
+                raise _divided_twice(problem, current_framework())
 
     def check_resumable(self, consumed: int, length: int, generation: int) -> None:
         """Raises if a loader shuffles, since a count then does not say which samples remain."""
@@ -119,28 +115,83 @@ class ReadChecks:
 
     def __getstate__(self) -> tuple[Any, ...]:
         """Describes the loader now, since a process that it spawns will not have it on the stack."""
-        return self._samples_read, self._shuffled_batch_size, current_loader()
+        return self._samples_read, self._shuffled_batch_size, self._share, current_loader()
 
     def __setstate__(self, state: tuple[Any, ...]) -> None:
-        self._samples_read, self._shuffled_batch_size, self._spawned_by = state
-        self._loaders, self._passes = weakref.WeakKeyDictionary(), weakref.WeakKeyDictionary()
+        self._samples_read, self._shuffled_batch_size, self._share, self._spawned_by = state
+        self._forget_passes()
 
-    def _loader(self, fetcher: object | None) -> Loader | None:
-        if fetcher is None:
+    def _forget_passes(self) -> None:
+        self._finder = FetchFinder()
+        self._loaders: weakref.WeakKeyDictionary[object, Loader | None] = weakref.WeakKeyDictionary()
+        self._passes: weakref.WeakKeyDictionary[object, DirectPass | LoaderPass] = weakref.WeakKeyDictionary()
+
+    def _loader(self, fetch: Fetch | None) -> Loader | None:
+        if fetch is None:
             return None
-        if fetcher not in self._loaders:
-            self._loaders[fetcher] = current_loader() or self._spawned_by
-        return self._loaders[fetcher]
+        if fetch.fetcher not in self._loaders:
+            self._loaders[fetch.fetcher] = current_loader(fetch.frame) or self._spawned_by
+        return self._loaders[fetch.fetcher]
 
-    def _pass(self, length: int, generation: int) -> Pass:
+    def _pass(self, fetch: Fetch | None, length: int, generation: int) -> DirectPass | LoaderPass:
         """The pass that the caller's read belongs to."""
-        fetcher = current_fetcher()
-        reader = fetcher or self
+        loader = self._loader(fetch)
+        # An iterable's thread also reads between fetches, so keep all of its reads in one pass.
+        if fetch and loader and loader.is_iterable and not fetch.is_on_this_thread:
+            fetch, loader = None, None
+        reader = fetch.fetcher if fetch else self
         current = self._passes.get(reader)
-        if (
-            current is None
-            or current.generation != generation
-            or (fetcher is None and current.samples >= length)
-        ):
-            current = self._passes[reader] = Pass(self._loader(fetcher), generation)
+        # Compare the length too, since set_epoch may have come between the caller's two looks at the cursor.
+        if current is None or (current.generation, current.length) != (generation, length):
+            if loader:
+                current = LoaderPass(length, generation, loader)
+            else:
+                process = get_worker_info()
+                current = DirectPass(length, generation, process.num_workers if process else 1)
+            self._passes[reader] = current
         return current
+
+    def _record_share(self, current: DirectPass | LoaderPass) -> None:
+        samples, longest = current.samples_of_all_processes, self._share.get()
+        if longest.generation != current.generation or longest.samples < samples:
+            margin = current.batch_size * current.processes
+            self._share.set(Share(samples, margin, current.length, current.generation))
+
+    def _check_repeat(self, current: DirectPass | LoaderPass, epoch: int) -> None:
+        """Raises if a pass wraps round, or is more than a peek when earlier ones read over half the epoch."""
+        if not (samples := current.samples_trained_on()):
+            return
+        if current.earlier_samples is None:
+            current.earlier_samples = self._samples_read.get().at(current.generation)
+        if 2 * current.earlier_samples > current.length:
+            fix = _framework(current).to_set_epoch
+        elif current.has_wrapped_round():
+            fix = f"end each pass after len(dataset) samples, and {_framework(current).to_set_epoch}"
+        else:
+            self._samples_read.set(Count(current.earlier_samples + samples, current.generation))
+            return
+        raise EpochRepeated(
+            f"epoch {epoch} is being read again with no new set_epoch(), so this rank would train on the "
+            f"same samples again. To fix it, {fix}. {OPT_OUT}"
+        )
+
+
+def _check_coverage(current: LoaderPass) -> None:
+    """Raises if the indices themselves show that a loader leaves samples out, however it came by them."""
+    if stride := current.stride():
+        raise _divided_twice(f"its loader reads only one sample in every {stride}", current.loader.framework)
+    if current.ends_with_half():
+        raise _divided_twice(
+            "a whole pass reads half of this rank's samples or fewer", current.loader.framework
+        )
+
+
+def _framework(current: DirectPass | LoaderPass) -> Framework:
+    return current.loader.framework if isinstance(current, LoaderPass) else current_framework()
+
+
+def _divided_twice(problem: str, framework: Framework) -> DividedTwice:
+    return DividedTwice(
+        f"this dataset is already divided among the ranks, but {problem}, so the rest would never be "
+        f"trained on. To fix it, {framework.to_stop_dividing}. {OPT_OUT}"
+    )

@@ -98,6 +98,9 @@ class Dataset(torch.utils.data.Dataset[T]):
         """
         self._learn_ranks(None)
         ranks = self._ranks
+        if self._checks and self._slice:
+            rank_counts = ranks.total(len(self._slice.members)), ranks.local_ranks
+            self._checks.check_finished_epoch(rank_counts, self._cursor.get().generation)
         if members is not None:
             members = sorted(members)
             ranks.check_membership(epoch, members)
@@ -142,6 +145,8 @@ class Dataset(torch.utils.data.Dataset[T]):
 
     def __len__(self) -> int:
         """This rank's samples in the epoch, less those before the point where it was resumed."""
+        if self._checks:
+            self._checks.check_length()
         if not self._cursor.get().has_epoch and self._tail != "uneven":
             job = self._await_job()
             members = self._ranks.by_worker or job.members
@@ -251,15 +256,16 @@ class Dataset(torch.utils.data.Dataset[T]):
         return RankPositions(ranks.local_rank, ranks.local_ranks, len(part), length)
 
     def _read(self, indices: Sequence[int]) -> list[T]:
+        fetch = self._checks.current_fetch() if self._checks else None
         # Check this before whether there is an epoch, since a framework that divides may not have set one.
         if self._checks:
-            self._checks.check_division(indices)
+            self._checks.check_division(fetch, indices)
         part, start = self._current()
         own, keys = self._positions(part), part.keys
         remaining = range(start, len(own))
         positions = [own.position(remaining[index]) for index in indices]
         if self._checks:
-            self._checks.check_repeat(indices, part.epoch, len(remaining), self._cursor.get().generation)
+            self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._cursor.get().generation)
         samples = [(keys[position], part[position]) for position in positions]
         if self._discard:
             part.discard(position for position in positions if own.is_read_once(position))

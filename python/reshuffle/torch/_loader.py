@@ -5,13 +5,18 @@ shuffled pass that stops early. So this module looks up the call stack. It is th
 private names. See journal/catching-a-second-division.md.
 """
 
-import inspect
-from collections.abc import Iterator, Sequence, Sized
+import gc
+import itertools
+import math
+import sys
+import threading
+import weakref
+from collections.abc import Iterable, Iterator, Sequence, Sized
 from dataclasses import dataclass
-from types import FrameType
-from typing import Any
+from types import FrameType, FunctionType, ModuleType
+from typing import Any, NamedTuple
 
-from torch.utils.data import RandomSampler, Subset
+from torch.utils.data import IterableDataset, RandomSampler, Sampler, Subset
 from torch.utils.data._utils.fetch import _IterableDatasetFetcher, _MapDatasetFetcher
 from torch.utils.data.dataloader import _BaseDataLoaderIter
 
@@ -21,6 +26,8 @@ FETCH_CODE = (_MapDatasetFetcher.fetch.__code__, _IterableDatasetFetcher.fetch._
 LOADER_MODULES = ("torch.utils.data.", "torchdata.", "accelerate.data_loader")
 # What the samplers of PyTorch, Accelerate and others call the number of ranks among which they divide.
 RANK_COUNT_NAMES = ("num_replicas", "num_processes", "world_size", "dp_size")
+# How many objects to look through for a dataset within its wrappers.
+WRAPPER_OBJECTS = 10_000
 
 
 @dataclass(frozen=True)
@@ -34,50 +41,121 @@ class Loader:
     """How many samples a sampler or a Subset selects, if that is at most half of them."""
     batch_size: int | None
     """None if a batch sampler does not say."""
+    planned_batches: int | None
+    """How many batches a whole pass has. None if the sampler does not say, or the dataset is iterable."""
+    is_iterable: bool
     processes: int
-    """How many processes take turns to read batches. 1 also if the trainer reads them itself."""
+    """How many processes read batches. 1 also if the trainer reads them itself."""
+    takes_turns: bool
+    """Whether those read equally many batches. With `in_order=False` the faster ones read more."""
     batches_ahead: int
     """How many batches those read, all together, before the trainer asks for them."""
 
 
-def current_fetcher() -> object | None:
-    """The object that is fetching a batch, if any. A loader makes a new one for each pass and process."""
-    return next((frame.f_locals["self"] for frame in _stack() if frame.f_code in FETCH_CODE), None)
+class Fetch(NamedTuple):
+    """A call in which a loader reads one batch."""
+
+    fetcher: Any
+    """A loader makes a new one for each pass and process."""
+    request: object
+    """The batch's indices into the loader's own dataset, which may be a wrapper."""
+    frame: FrameType
+    is_on_this_thread: bool = True
 
 
-def current_framework() -> Framework:
-    return framework_of({_module(frame) for frame in _stack()})
+class FetchFinder:
+    """Finds the fetch that a read of one dataset serves."""
+
+    def __init__(self) -> None:
+        self._reads_ours: weakref.WeakKeyDictionary[object, bool] = weakref.WeakKeyDictionary()
+
+    def current_fetch(self) -> Fetch | None:
+        """The one on this thread's stack, or else on another's, since a wrapper may read on threads."""
+        fetch = next(_fetches(_stack()), None)
+        if fetch or threading.current_thread() is threading.main_thread():
+            return fetch
+        frames = itertools.chain.from_iterable(map(_stack, sys._current_frames().values()))
+        fetch = next(filter(self._is_ours, _fetches(frames)), None)
+        return fetch and fetch._replace(is_on_this_thread=False)
+
+    def _is_ours(self, fetch: Fetch) -> bool:
+        """Whether a fetch reads the dataset that holds this finder, and not some other."""
+        if fetch.fetcher not in self._reads_ours:
+            held = itertools.islice(_held_by(fetch.fetcher.dataset), WRAPPER_OBJECTS)
+            self._reads_ours[fetch.fetcher] = any(part is self for part in held)
+        return self._reads_ours[fetch.fetcher]
 
 
-def current_loader() -> Loader | None:
-    """Describes the DataLoader on the call stack, if there is one.
+def current_framework(frame: FrameType | None = None) -> Framework:
+    return framework_of(set(map(_module, _stack(frame))))
+
+
+def current_divider() -> str | None:
+    """The class of a sampler that is dividing indices among ranks right now, with or without a loader."""
+    owners = (frame.f_locals.get("self") for frame in _stack() if frame.f_code.co_name == "__iter__")
+    return next(
+        (type(owner).__name__ for owner in owners if isinstance(owner, Sampler) and _divides(owner)), None
+    )
+
+
+def current_loader(top: FrameType | None = None) -> Loader | None:
+    """Describes the DataLoader on the call stack, or on the one below `top`, if there is one.
 
     There is while a loader reads in the trainer's process, in any process that it forked, which inherits the
     stack, and while it pickles the dataset for a process that it spawns.
     """
     # Look only at the loaders' frames, since reading a frame's locals keeps them alive.
-    owners = [frame.f_locals.get("self") for frame in _stack() if _module(frame).startswith(LOADER_MODULES)]
+    owners = [
+        frame.f_locals.get("self") for frame in _stack(top) if _module(frame).startswith(LOADER_MODULES)
+    ]
     iterator = next((owner for owner in owners if isinstance(owner, _BaseDataLoaderIter)), None)
     if iterator is None:
         return None
     samplers = list(_nested_samplers(iterator._index_sampler))
-    dividers = [*filter(_divides, samplers), *filter(_is_accelerates_divider, [iterator._dataset, *owners])]
-    batch_sizes = filter(None, (getattr(sampler, "batch_size", None) for sampler in samplers))
+    is_iterable = isinstance(iterator._dataset, IterableDataset)
+    held = _held_samplers([*samplers, iterator._dataset] if is_iterable else samplers)
+    dividers = [
+        *filter(_divides, [*samplers, *held]),
+        *filter(_is_accelerates_divider, [iterator._dataset, *owners]),
+    ]
+    batch_size = next(filter(None, (getattr(sampler, "batch_size", None) for sampler in samplers)), None)
     yields_batches = iterator._auto_collation and len(samplers) == 1
     return Loader(
-        framework=current_framework(),
+        framework=current_framework(top),
         divider=type(dividers[0]).__name__ if dividers else None,
         selected=_selected(iterator._dataset, samplers[-1], yields_batches),
-        batch_size=next(batch_sizes, None),
+        batch_size=batch_size,
+        planned_batches=_planned_batches(samplers, batch_size),
+        is_iterable=is_iterable,
         processes=max(iterator._num_workers, 1),
+        takes_turns=getattr(iterator, "_in_order", True),
         batches_ahead=iterator._num_workers * (getattr(iterator, "_prefetch_factor", None) or 0),
     )
 
 
-def _stack() -> Iterator[FrameType]:
-    frame = inspect.currentframe()
-    while frame := frame and frame.f_back:
+def _stack(top: FrameType | None = None) -> Iterator[FrameType]:
+    """The frames from `top`, or from the caller, outwards."""
+    frame: FrameType | None = top or sys._getframe(1)
+    while frame:
         yield frame
+        frame = frame.f_back
+
+
+def _fetches(frames: Iterable[FrameType]) -> Iterator[Fetch]:
+    for frame in frames:
+        if frame.f_code in FETCH_CODE:
+            yield Fetch(frame.f_locals["self"], frame.f_locals["possibly_batched_index"], frame)
+
+
+def _held_by(holder: object) -> Iterator[object]:
+    """An object and those that it refers to, nearest first, but not by way of globals."""
+    found, seen = [holder], {id(holder)}
+    for part in found:
+        yield part
+        for other in (part.__closure__ or ()) if isinstance(part, FunctionType) else gc.get_referents(part):
+            if gc.is_tracked(other) and id(other) not in seen and not isinstance(other, type | ModuleType):
+                seen.add(id(other))
+                found.append(other)
 
 
 def _module(frame: FrameType) -> str:
@@ -89,6 +167,28 @@ def _nested_samplers(sampler: Any) -> Iterator[Any]:
     while sampler is not None:
         yield sampler
         sampler = getattr(sampler, "batch_sampler", getattr(sampler, "sampler", None))
+
+
+def _held_samplers(holders: Sequence[object]) -> list[object]:
+    """The samplers that these keep under any name, also within other samplers and iterable datasets."""
+    found = list(holders)
+    for holder in found:
+        for value in getattr(holder, "__dict__", {}).values():
+            is_followed = isinstance(value, Sampler | IterableDataset)
+            if is_followed and not any(value is known for known in found):
+                found.append(value)
+    return [part for part in found if isinstance(part, Sampler)]
+
+
+def _planned_batches(samplers: Sequence[Any], batch_size: int | None) -> int | None:
+    """See `Loader.planned_batches`."""
+    if isinstance(samplers[-1], RandomSampler) and samplers[-1].num_samples < len(samplers[-1].data_source):
+        return math.ceil(len(samplers[-1].data_source) / (batch_size or 1))  # it only stops the pass early
+    try:
+        # Count the batches that Accelerate skips in order to resume.
+        return len(samplers[0]) + int(getattr(samplers[0], "skip_batches", 0))
+    except (TypeError, NotImplementedError):
+        return None
 
 
 def _divides(sampler: Any) -> bool:

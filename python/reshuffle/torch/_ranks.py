@@ -47,6 +47,10 @@ class Ranks:
             [count for _, count in sorted(self.by_worker.items())] if self.by_worker else [self.local_ranks]
         )
 
+    def total(self, members: int) -> int:
+        """How many ranks there are on all workers."""
+        return sum(self.by_worker.values()) if self.by_worker else members * self.local_ranks
+
     def check_membership(self, epoch: int, members: Collection[str]) -> None:
         """Raises unless the process group reads from exactly these workers."""
         if self.by_worker is None:

@@ -1,0 +1,155 @@
+"""What one pass over a dataset has read so far, and what follows from that.
+
+Only a loader's first process keeps count. The processes take turns, so it can stand for all, with no lock.
+"""
+
+import math
+from collections.abc import Sequence, Sized
+
+from reshuffle.torch._loader import Loader
+
+PEEK_BATCHES = 3
+# So many shuffled indices are all even, or all odd, by chance once in 10^14 passes.
+STRIDE_SAMPLES = 48
+
+
+class Pass:
+    """Reads of one epoch that belong together. All indices lie between 0 and `length`."""
+
+    def __init__(self, length: int, generation: int, processes: int) -> None:
+        self.length = length
+        self.generation = generation
+        self.processes = processes
+        self.earlier_samples: int | None = None
+        """What earlier passes read of the epoch, not counting peeks. None while this one may be a peek."""
+        self.samples = 0
+        self.batch_size = 1
+        self.is_shuffled = False
+        self._stride = 0
+        self._last_index: int | None = None
+        self._lowest_index, self._highest_index = length, 0
+
+    @property
+    def samples_of_all_processes(self) -> int:
+        """Too high by up to a batch for each of the other processes."""
+        return self.samples * self.processes
+
+    def is_scattered(self) -> bool:
+        """Whether the reads leave wide gaps, unlike those of the first samples or of the last."""
+        return 2 * (self._highest_index - self._lowest_index) > 3 * self.samples_of_all_processes
+
+    def _add_index(self, index: int) -> None:
+        if self._last_index is not None:
+            self.is_shuffled |= index < self._last_index
+            self._stride = math.gcd(self._stride, index - self._last_index)
+        self._last_index = index
+        self._lowest_index = min(self._lowest_index, index)
+        self._highest_index = max(self._highest_index, index)
+        self.samples += 1
+
+
+class DirectPass(Pass):
+    """All reads with no loader. A sample counts once, so that one may be peeked at any number of times."""
+
+    def __init__(self, length: int, generation: int, processes: int) -> None:
+        super().__init__(length, generation, processes)
+        self._times_read = bytearray(length)
+        self._samples_read_again = 0
+
+    def add(self, indices: Sequence[int], _request: object) -> None:
+        for index in indices:
+            if (times := self._times_read[index]) == 0:
+                self._add_index(index)
+            self._samples_read_again += times == 1
+            self._times_read[index] = min(times + 1, 2)
+
+    def samples_trained_on(self) -> int:
+        """0 for a peek, which is half of the samples or fewer."""
+        samples = self.samples_of_all_processes
+        return samples if samples > max(self.length // 2, 1) else 0
+
+    def has_wrapped_round(self) -> bool:
+        return self._samples_read_again * self.processes > max(self.length // 2, 1)
+
+    def may_be_a_share(self) -> bool:
+        """Whether these reads, if no more follow, could be one rank's share of the dataset."""
+        return self.samples > 4 * PEEK_BATCHES and self.is_scattered()
+
+
+class LoaderPass(Pass):
+    """One iteration of a DataLoader."""
+
+    def __init__(self, length: int, generation: int, loader: Loader) -> None:
+        super().__init__(length, generation, loader.processes)
+        self.loader = loader
+        self._request: object = None
+        self._requests = 0
+        self._items_requested = 0
+
+    def add(self, indices: Sequence[int], request: object) -> None:
+        """Counts a read. A wrapper dataset may make several for one `request` of the loader."""
+        previous, self._request = self._request, request
+        if request is not previous:
+            self._requests += 1
+            self._items_requested += _count(request)
+            self.batch_size = self.loader.batch_size or max(self.batch_size, _count(request))
+        for index in indices:
+            self._add_index(index)
+
+    def samples_trained_on(self) -> int:
+        """0 for a peek. Half of the epoch for what could equally be a peek or a whole pass."""
+        if not self._is_peek(self._batches()):
+            return self.samples_of_all_processes
+        if 2 * self.samples_of_all_processes <= self.length:
+            return 0
+        epoch_batches = math.ceil(self.length / self.batch_size)
+        epoch_batches = min(epoch_batches, self.loader.planned_batches or epoch_batches)
+        return self.length // 2 if self._is_peek(math.ceil(epoch_batches / self.processes)) else 0
+
+    def has_wrapped_round(self) -> bool:
+        """Whether the trainer has surely taken one and a half epochs from this pass."""
+        # Count items where that is less, since a wrapper may mix several samples into each.
+        items = self.samples if self.loader.is_iterable else min(self.samples, self._items_requested)
+        turns = self.processes if self.loader.takes_turns else 1
+        taken = (items - self.batch_size) * turns - self.loader.batches_ahead * self.batch_size
+        return 2 * taken > 3 * self.length
+
+    def stride(self) -> int | None:
+        """n, if the loader evidently reads only every n-th sample."""
+        # The processes may themselves take turns sample by sample.
+        own_stride = self.processes if self.loader.is_iterable or self.batch_size == 1 else 1
+        return self._stride if self.samples >= STRIDE_SAMPLES and self._stride > own_stride else None
+
+    def ends_with_half(self) -> bool:
+        """Whether the sampler is running out, with about half of the samples or fewer read here and there."""
+        planned = self.loader.planned_batches
+        # With fewer requests, a short last one would weigh too much in the mean.
+        if planned is None or self._requests <= PEEK_BATCHES or self._requests * self.processes < planned:
+            return False
+        mean_batch = max(self.samples, self._items_requested) / self._requests
+        return mean_batch * (planned - 1) < self.length / 2 and self.is_scattered()
+
+    def may_be_a_share(self) -> bool:
+        """Whether this pass, if no more reads follow, could be one rank's share of the dataset.
+
+        Not if the loader says how long it is: then it was stopped early, or `ends_with_half` has judged it.
+        """
+        is_peek = self._is_peek(self._batches())
+        return self.loader.planned_batches is None and not is_peek and self.is_scattered()
+
+    def _batches(self) -> int:
+        return math.ceil(self.samples / self.batch_size)
+
+    def _is_peek(self, batches: int) -> bool:
+        """Whether the trainer may have taken only a few batches when this process has begun so many."""
+        # A loader asks for one more batch each time that the trainer takes one.
+        taken = (batches - 1) * self.processes + 1 - self.loader.batches_ahead
+        # Shorten the peek in a short epoch, where otherwise no pass would ever count.
+        room = (self.length // self.batch_size - self.loader.batches_ahead) // 2
+        return taken <= max(min(PEEK_BATCHES, room), 1)
+
+
+def _count(request: object) -> int:
+    """How many items a loader asks for: a batch of indices, or one index, which may be a tensor."""
+    dimensions = getattr(request, "ndim", 1)
+    return len(request) if isinstance(request, Sized) and dimensions else 1
