@@ -58,6 +58,9 @@ jobs of 64 workers. The first 3,000 seeds found two bugs in the new code:
 - 18 seeds: a release was proposed while the quorum was silent, and put to the vote seconds later, when a member had been wiped.
 - 3 seeds: a restarted worker was evicted while it waited for its dead predecessor's link to be given up.
 
+Two planted bugs then went uncaught, so the judge learned to question each new term, and partitions were made long enough for both sides in turn to
+evict and release. That found a third, in 1 seed of 4,000: a master that was paused as its majority arrived counted the pause as silence.
+
 ## What it costs
 
 - A worker that never starts is no longer evicted from a new job, since a blank majority could be a wiped one. The same goes for a

@@ -70,7 +70,11 @@ BUGS = {
         ("node/src/master/quorum.rs", ".count() * 2 >", ".count() * 1000 >"),
     ],
     "count silence while no majority is heard": [
-        ("node/src/master/eviction.rs", "if self.hears_majority(now) {\n            for", "{ for"),
+        (
+            "node/src/master/eviction.rs",
+            "let has_majority = self.hears_majority(now);",
+            "let has_majority = true;",
+        ),
     ],
     "count a restarted worker before it has caught up": [
         ("node/src/master/admission.rs", "voter.is_caught_up || self.ledger.is_shared()", "true"),

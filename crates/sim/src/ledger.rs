@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc};
 
 use reshuffle_node::master::{Ledger, Record};
-use reshuffle_wire::control::{JobState, Release};
+use reshuffle_wire::control::{JobState, Release, Term};
 
 use crate::dice::Dice;
 
@@ -12,7 +12,7 @@ pub struct Registry {
     /// Every version that there has been, for an operator to put back.
     pub backups: Vec<Record>,
     /// Saves that the judge has yet to see, each with the release that it replaced.
-    pub unjudged: Vec<(Option<Release>, JobState)>,
+    pub unjudged: Vec<(Option<Release>, Term, JobState)>,
     pub saves_fail: bool,
     is_shared: bool,
     elections: u64,
@@ -47,9 +47,11 @@ impl Ledger for Office {
         // A save that fails may still have taken effect.
         if !registry.saves_fail || registry.dice.one_in(2) {
             let before = registry.record.replace(record.clone());
-            registry
-                .unjudged
-                .push((before.as_ref().and_then(|it| it.state.release.clone()), record.state.clone()));
+            registry.unjudged.push((
+                before.as_ref().and_then(|it| it.state.release.clone()),
+                record.term,
+                record.state.clone(),
+            ));
             registry.backups.extend(before);
         }
         if registry.saves_fail { Err("the ledger does not answer".into()) } else { Ok(()) }

@@ -9,6 +9,7 @@ use crate::{faults::Repair, judge::Verdict, network::Host, world::World};
 
 /// Jobs that evict at all do so sooner than this.
 const LONGEST_EVICTION: Duration = Duration::from_secs(6);
+const FINDING_A_MASTER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Split {
@@ -19,11 +20,12 @@ pub struct Split {
 }
 
 impl World {
-    pub fn split(&mut self, beyond_eviction: Duration) {
+    pub fn split(&mut self, extra: Duration) {
         if self.now < self.storm.split.until {
             return;
         }
-        let lasts = 2 * self.scenario.evict_after.min(LONGEST_EVICTION) + beyond_eviction;
+        // Time enough for each side in turn to find its master, evict the other, and release.
+        let lasts = 2 * (FINDING_A_MASTER + self.scenario.evict_after.min(LONGEST_EVICTION)) + extra;
         // Nodes of one role take turns, so that each side is likely to have all that a job needs.
         let first_side = self.dice.one_in(2);
         let side = |node| match node {
@@ -41,7 +43,7 @@ impl World {
             self.cut_off_from_other_side(node);
         }
         for _ in 0..self.dice.below(4) {
-            let (worker, percent) = (self.dice.below(self.folders.len()), self.dice.within(1..90));
+            let (worker, percent) = (self.dice.below(self.folders.len()), self.dice.within(1..70));
             self.mend_after(lasts * percent as u32 / 100, Repair::ChangeSides(worker));
         }
     }

@@ -291,9 +291,9 @@ impl World {
     pub fn judge_saves(&mut self, host: Host) -> Verdict {
         let Host::Master(_) = host else { return Ok(()) };
         let saves = std::mem::take(&mut self.registry(host).borrow_mut().unjudged);
-        for (before, state) in saves {
-            self.note(format_args!("{host} saves {:?} {:?}", state.roster, state.release));
-            self.judge.saved(host, before, &state)?;
+        for (before, term, state) in saves {
+            self.note(format_args!("{host} saves term {term} {:?} {:?}", state.roster, state.release));
+            self.judge.saved(host, before, term, &state)?;
             self.tell_launcher(host, &state);
         }
         Ok(())

@@ -20,9 +20,10 @@ impl Master {
         self.workers.get(name).is_some_and(|slot| slot.is_live(now))
     }
 
-    /// Counts the time since the last call against every worker, until it is next heard.
+    /// Counts the time since the last call against every worker, if a majority was heard then and is now.
     pub(super) fn count_silence(&mut self, now: Time, elapsed: Duration) {
-        if self.hears_majority(now) {
+        let has_majority = self.hears_majority(now);
+        if std::mem::replace(&mut self.had_majority, has_majority) && has_majority {
             for slot in self.workers.values_mut() {
                 slot.silence += elapsed.min(now.saturating_sub(slot.heard_at));
             }

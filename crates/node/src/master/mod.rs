@@ -85,6 +85,8 @@ pub struct Master {
     election: Election,
     electorate: Electorate,
     evict_after: Duration,
+    /// When silence was last counted.
+    had_majority: bool,
     /// Why members that are overdue are still members, and what an operator can do.
     eviction_withheld: Option<String>,
     peers: BTreeMap<LinkId, Peer>,
@@ -152,6 +154,7 @@ impl Master {
             record,
             ledger,
             evict_after,
+            had_majority: false,
             eviction_withheld: None,
             peers: BTreeMap::new(),
             workers: BTreeMap::new(),

@@ -3,11 +3,11 @@
 
 mod damage;
 mod disk;
-mod eviction;
 mod fence;
 mod history;
 mod link;
 mod master;
+mod quorum;
 mod slices;
 mod worker;
 
@@ -21,7 +21,7 @@ use reshuffle_wire::{
 
 pub use self::link::LinkWatch;
 use self::{
-    eviction::EvictionWatch, fence::Fence, history::History, master::MasterWatch, slices::Slices,
+    fence::Fence, history::History, master::MasterWatch, quorum::QuorumWatch, slices::Slices,
     worker::WorkerWatch,
 };
 use crate::{
@@ -47,7 +47,7 @@ pub struct Judge {
     slices: Slices,
     fence: Fence,
     masters: MasterWatch,
-    evictions: BTreeMap<Host, EvictionWatch>,
+    quorums: BTreeMap<Host, QuorumWatch>,
     pub history: History,
     workers: Vec<WorkerWatch>,
     pub link: LinkWatch,
@@ -60,7 +60,7 @@ impl Judge {
             slices: Slices::new(scenario),
             fence: Fence::default(),
             masters: MasterWatch::default(),
-            evictions: BTreeMap::new(),
+            quorums: BTreeMap::new(),
             history: History::new(scenario.first_members()),
             workers: folders.iter().enumerate().map(watch).collect(),
             link: LinkWatch::new(scenario),
@@ -70,14 +70,14 @@ impl Judge {
     pub fn started(&mut self, host: Host, scenario: &Scenario) {
         self.fence.started(host);
         match host {
-            Host::Master(_) => _ = self.evictions.insert(host, EvictionWatch::new(scenario)),
+            Host::Master(_) => _ = self.quorums.insert(host, QuorumWatch::new(scenario)),
             Host::Worker(worker) => self.workers[worker].restart(scenario),
             _ => {}
         }
     }
 
     pub fn takes_a_turn(&mut self, host: Host, now: Time) {
-        self.evictions.entry(host).and_modify(|watch| watch.takes_a_turn(now));
+        self.quorums.entry(host).and_modify(|watch| watch.takes_a_turn(now));
     }
 
     pub fn sent(&mut self, now: Time, from: End, body: &[u8]) -> Verdict {
@@ -106,7 +106,7 @@ impl Judge {
         match (at.host, at.peer) {
             (Host::Master(_), Host::Worker(_) | Host::Operator) => {
                 let message: ToMaster = read(body);
-                self.evictions.entry(at.host).and_modify(|watch| watch.heard(at.peer, &message));
+                self.quorums.entry(at.host).and_modify(|watch| watch.heard(at.peer, &message));
                 self.masters.heard(at, message);
             }
             (host, Host::Master(_)) => {
@@ -138,8 +138,8 @@ impl Judge {
     }
 
     /// `before` is the release that the master's ledger held.
-    pub fn saved(&mut self, master: Host, before: Option<Release>, state: &JobState) -> Verdict {
-        self.evictions.get_mut(&master).expect("it has started").saved(master, state)?;
+    pub fn saved(&mut self, master: Host, before: Option<Release>, term: Term, state: &JobState) -> Verdict {
+        self.quorums.get_mut(&master).expect("it has started").saved(master, term, state)?;
         let Some(release) = self.masters.saved(master, before, state)? else { return Ok(()) };
         self.history.released(&release)?;
         self.link.released(release, &mut self.slices)

@@ -1,5 +1,5 @@
-//! Every member that a master removes of its own accord was silent for long enough while that master heard
-//! a majority, and leaves a majority whose disks hold the corpus.
+//! A master claims a term only while it hears a quorum. Every member that it removes of its own accord was
+//! silent for long enough while it heard a majority, and leaves a majority whose disks hold the corpus.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,7 +8,7 @@ use std::{
 
 use reshuffle_node::Time;
 use reshuffle_plan::Membership;
-use reshuffle_wire::control::{JobState, Role, Roster, ToMaster};
+use reshuffle_wire::control::{JobState, Role, Roster, Term, ToMaster};
 
 use super::{Verdict, ensure};
 use crate::{network::Host, scenario::Scenario};
@@ -19,9 +19,10 @@ const HEARD_FOR: Duration = Duration::from_secs(1);
 const TOLERANCE: Duration = Duration::from_millis(250);
 
 /// What one master process has heard.
-pub struct EvictionWatch {
+pub struct QuorumWatch {
     evict_after: Duration,
     /// As last saved.
+    term: Option<Term>,
     members: Option<Membership>,
     /// The members of the last release, or else the first.
     voters: Membership,
@@ -41,11 +42,12 @@ struct Heard {
     disk_bytes: Option<u64>,
 }
 
-impl EvictionWatch {
+impl QuorumWatch {
     pub fn new(scenario: &Scenario) -> Self {
         let workers = (0..scenario.workers.len()).map(|it| (Host::Worker(it).to_string(), Heard::default()));
         Self {
             evict_after: scenario.evict_after,
+            term: None,
             members: None,
             voters: scenario.first_members(),
             workers: workers.collect(),
@@ -60,13 +62,17 @@ impl EvictionWatch {
         if elapsed > HEARD_FOR {
             return;
         }
-        let has_majority = self.is_majority(|name| self.workers[name].ago.is_some_and(|ago| ago < HEARD_FOR));
+        let has_majority = self.is_majority(|name| self.hears(name, HEARD_FOR));
         for heard in self.workers.values_mut() {
             heard.ago = heard.ago.map(|ago| ago + elapsed);
             if has_majority {
                 heard.silence += elapsed;
             }
         }
+    }
+
+    fn hears(&self, name: &str, within: Duration) -> bool {
+        self.workers[name].ago.is_some_and(|ago| ago < within)
     }
 
     fn is_majority(&self, counts: impl Fn(&String) -> bool) -> bool {
@@ -92,7 +98,15 @@ impl EvictionWatch {
         (heard.ago, heard.silence) = (Some(Duration::ZERO), Duration::ZERO);
     }
 
-    pub fn saved(&mut self, master: Host, state: &JobState) -> Verdict {
+    pub fn saved(&mut self, master: Host, term: Term, state: &JobState) -> Verdict {
+        if self.term.replace(term).is_some_and(|before| before != term) {
+            let hears = |name: &String| self.hears(name, HEARD_FOR + TOLERANCE);
+            let mut kept = state.roster.members.names().iter().filter(|name| self.voters.contains(name));
+            ensure!(
+                self.is_majority(hears) || kept.all(hears),
+                "fencing: {master} claims term {term} without a quorum, and so would unseat a master that has one"
+            );
+        }
         let members = &state.roster.members;
         let before = self.members.replace(members.clone()).unwrap_or_else(|| members.clone());
         if let Some(release) = &state.release {
