@@ -61,6 +61,17 @@ jobs of 64 workers. The first 3,000 seeds found two bugs in the new code:
 Two planted bugs then went uncaught, so the judge learned to question each new term, and partitions were made long enough for both sides in turn to
 evict and release. That found a third, in 1 seed of 4,000: a master that was paused as its majority arrived counted the pause as silence.
 
+## Found by a reviewer, on real processes
+
+| what happened | now |
+|---|---|
+| A job grew from two workers to eight. The first two were wiped and dialled a blank standby first, which took them for a new job, for good. | Nodes probe the other masters even under a quorum, every 10 s, and prefer the later release. Behind a partition this cannot be told from a new job; it is a known limit. |
+| A folder left by an earlier run with the same corpus and seed knew a higher serial, and replaced a healthy leader's membership, with etcd too. | The first release fixes a random run id, and a folder of another run is refused. Refusing later serials while a majority is heard would not have covered two workers, or a power cut. |
+| Two workers could reach both masters and two only the lower-ranked. Nobody moved. | After 10 s without a quorum, nodes try a master that still has workers of its own. At first visitors counted as such, and in 2 seeds of 8,000 two groups changed places for ever. |
+| A sender that started while another job's master had the address stayed bound to that job. | A master with no release welcomes nobody until most of its workers have come. |
+| `members remove` went to an idle standby while the leader was paused, and exited 0. | It fails. |
+| A worker that was added back was evicted 10 ms later, for its old silence. | Silence starts anew. |
+
 ## What it costs
 
 - A worker that never starts is no longer evicted from a new job, since a blank majority could be a wiped one. The same goes for a

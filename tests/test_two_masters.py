@@ -209,6 +209,9 @@ def test_another_jobs_master_on_the_address_costs_no_node_its_life_or_its_sample
         set_flag(cluster, "m1", "--manifest", tmp_path / "other.manifest")
     cluster.restart("m1")
     restart(cluster, "w2")
+    for name in ("r0", "s0"):
+        restart(cluster, name)
+    time.sleep(5)
 
     def trainer_is_told(name):
         with pytest.raises(reshuffle.Timeout) as timeout:
@@ -221,3 +224,72 @@ def test_another_jobs_master_on_the_address_costs_no_node_its_life_or_its_sample
     cluster.restart("m0")
     assert_whole(cluster.epoch(1), corpus)
     assert cluster.status()["epochs"][-1]["fetch_bytes"] == 0
+
+
+def test_a_folder_of_an_earlier_run_does_not_rewrite_the_job(up, corpus):
+    earlier = up(2)
+    for epoch in range(4):
+        earlier.epoch(epoch)
+    earlier.stop()
+    cluster = up(4)
+    cluster.epoch(0)
+    own_folder = flag(cluster, "w0", "--dir")
+    set_flag(cluster, "w0", "--dir", earlier.nodes["w0"]["dir"])
+    restart(cluster, "w0")
+    wait_until(lambda: "another run of this job" in cluster.log.read_text(), "the worker says so")
+    assert (cluster.status()["epoch"], cluster.status()["members"]) == (0, cluster.workers)
+    set_flag(cluster, "w0", "--dir", own_folder)
+    restart(cluster, "w0")
+    assert_whole(cluster.epoch(1), corpus)
+
+
+def test_a_wiped_first_member_leaves_a_blank_standby_for_the_job_that_has_grown(up, corpus):
+    cluster = up(1)
+    for name in ("w1", "w2"):
+        folder = cluster.run.with_suffix(f".{name}")
+        describe_copy(cluster, "w0", name, dir=folder)
+        cluster.nodes[name]["socket"] = str(folder / "worker.sock")
+        cluster.restart(name)
+    cluster.command("members", "add", "w1", "w2")
+    cluster.epoch(0, ["w0", "w1", "w2"])
+    standby = describe_second_master(cluster)
+    cluster.restart("m1")
+    wait_until(lambda: status_of(cluster, "m1"), "the standby listens")
+    set_flag(cluster, "w0", "--master", f"{standby},{flag(cluster, 'm0', '--listen')}")
+    restart(cluster, "w0", wiped=True)
+    assert_whole(cluster.epoch(1, ["w0", "w1", "w2"]), corpus)
+
+
+def test_workers_gather_at_the_only_master_that_all_can_reach(up, corpus):
+    cluster = up(4)
+    cluster.epoch(0)
+    first, second = flag(cluster, "m0", "--listen"), describe_second_master(cluster)
+    cluster.restart("m1")
+    for name in ("r0", "s0", *cluster.workers):
+        set_flag(cluster, name, "--master", second if name in ("w2", "w3") else f"{first},{second}")
+        restart(cluster, name)
+    assert_whole(cluster.epoch(1), corpus)
+
+
+def test_an_idle_standby_raises_no_alarm_and_takes_no_change_of_membership(up):
+    cluster = up(3, "--evict-after", "1s")
+    both = f"{flag(cluster, 'm0', '--listen')},{describe_second_master(cluster)}"
+    cluster.restart("m1")
+    cluster.signal("m0", signal.SIGSTOP)
+    time.sleep(4)
+    status = wait_until(lambda: status_of(cluster, "m1"), "the standby listens")
+    assert (status["next"]["blocked"], status["stragglers"]) == (None, [])
+    done = subprocess.run([cluster.program, "members", both, "remove", "w2"], capture_output=True, text=True)
+    assert done.returncode != 0
+    assert "no worker follows it" in done.stderr
+
+
+def test_a_worker_that_is_added_back_has_the_whole_time_again(up):
+    cluster = up(3, *EVICTING)
+    cluster.epoch(0)
+    cluster.signal("w2", signal.SIGSTOP)
+    wait_until(lambda: "w2" not in cluster.status()["members"], "w2 is evicted")
+    cluster.command("members", "add", "w2")
+    wait_until(lambda: "w2" not in cluster.status()["members"], "w2 is evicted again")
+    *_, added, evicted = (it["unix_s"] for it in cluster.status()["events"] if it["kind"] == "membership")
+    assert evicted - added > EVICT_AFTER_S - 1

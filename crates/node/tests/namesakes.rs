@@ -32,6 +32,6 @@ fn the_second_is_refused_if_the_first_answers() {
 fn the_second_takes_over_however_late_the_dead_firsts_heartbeats_come() {
     let mut clash = clash();
     (0..20).for_each(|_| clash.say(FIRST, &ToMaster::Worker(Default::default())));
-    (0..20).for_each(|_| clash.wait());
+    (0..20).for_each(|_| clash.say(SECOND, &ToMaster::Worker(Default::default())));
     assert!(clash.orders_to(SECOND).any(|order| matches!(order, Order::Welcome { .. })));
 }

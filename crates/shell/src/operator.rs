@@ -12,7 +12,7 @@ use reshuffle_wire::{
     access::Role,
     control::{FromMaster, Order, ToMaster},
     message::{self, DecodeError},
-    status::Status,
+    status::{Presence, Status},
 };
 
 use crate::{
@@ -40,8 +40,18 @@ pub fn ask(
     timeout: Duration,
 ) -> Result<Status, OperatorError> {
     let (leader, status) = find_leader(masters, security, timeout)?;
-    // Only the leader gets a change: one left waiting at a paused master might be made much later.
-    if let ToMaster::AskStatus = request { Ok(status) } else { ask_one(&leader, request, security, timeout) }
+    if let ToMaster::AskStatus = request {
+        return Ok(status);
+    }
+    // A standby would take the change, and the job never hear of it.
+    if masters.len() > 1
+        && !status.leads
+        && status.workers.iter().all(|worker| worker.presence != Presence::Live)
+    {
+        return Err(OperatorError::Unreachable(format!("{leader} does, but no worker follows it")));
+    }
+    // Only one master gets a change: one left waiting at a paused master might be made much later.
+    ask_one(&leader, request, security, timeout)
 }
 
 /// All are asked at once, so that a paused master delays nobody. If none leads, the newest will do.

@@ -12,7 +12,7 @@ use reshuffle_node::{
     sender::SenderConfig,
     worker::{DiskPool, TrainerFiles, Worker, WorkerConfig},
 };
-use reshuffle_store::OpenError;
+use reshuffle_store::{OpenError, Snapshot};
 use reshuffle_wire::local::{LocalRank, NO_LEASE};
 
 use crate::{
@@ -159,17 +159,24 @@ impl World {
     }
 
     /// An operator restarts a worker with more disk, if it says that it needs that and really does.
-    pub fn do_the_rounds(&mut self) {
+    /// If the job has had to begin anew, one that remembers the run before is wiped.
+    pub fn do_the_rounds(&mut self) -> Verdict {
         self.after(ROUNDS_EVERY, Event::Rounds);
         for worker in 0..self.folders.len() {
             let host = Host::Worker(worker);
             let vitals = self.processes.get(&host).and_then(|it| it.machine.as_ref()?.vitals(self.now));
+            let is_of_another_run = matches!(&vitals, Some(Vitals::Follower(Follower { problem: Some(line), .. })) if line.contains("another run"));
             let complains = matches!(vitals, Some(Vitals::Follower(Follower { worker: Some(report), .. })) if report.is_blocked);
             if complains && self.judge.slice_exceeds_disk(worker) {
                 self.note(format_args!("{host} is given more disk"));
                 self.scenario.workers[worker].disk_bytes = None;
                 self.stop(host, RESTART_AFTER, true);
             }
+            if is_of_another_run && self.storm.is_over && self.judge.history.is_lost() {
+                self.note(format_args!("{host} is given an empty folder"));
+                self.swap_disk(worker, &Snapshot::default(), RESTART_AFTER)?;
+            }
         }
+        Ok(())
     }
 }

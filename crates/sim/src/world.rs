@@ -137,7 +137,7 @@ impl World {
             Event::Start(host) => self.start(host)?,
             Event::Task(worker, pool, stage, delay) => self.advance_task(worker, pool, *stage, delay)?,
             Event::Election => self.hold_election()?,
-            Event::Rounds => self.do_the_rounds(),
+            Event::Rounds => self.do_the_rounds()?,
             Event::Fault => self.plan_fault()?,
             Event::Repair(repair) => self.repair(repair)?,
         }

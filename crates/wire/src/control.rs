@@ -194,7 +194,7 @@ pub enum Order {
 
     /// This master runs another job or version, as the line says. The node waits for its own.
     WrongJob(String),
-    /// Sent whenever it changes. A master that has sent none has a quorum.
+    /// Sent after a hello, and when the quorum or the ballot changes.
     Standing(Standing),
     /// To a worker. Answered by `Vote`.
     Poll(Poll),

@@ -7,7 +7,10 @@
 use reshuffle_plan::{Epoch, JobId, Membership};
 use serde::{Deserialize, Serialize};
 
-use crate::{frame::Incarnation, job_state::Term};
+use crate::{
+    frame::Incarnation,
+    job_state::{RunId, Term},
+};
 
 /// A term, and who claims it. Two masters that cannot hear each other may choose the same term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +35,8 @@ pub struct ProposedRelease {
     pub members: Option<Membership>,
     /// For the epoch's figures, should another master complete the release.
     pub uncoded_bytes: u64,
+    /// Of the proposer's roster. The first release settles it.
+    pub run: RunId,
 }
 
 impl Proposal {
@@ -65,12 +70,16 @@ pub struct Poll {
 pub struct Standing {
     pub job: JobId,
     pub has_quorum: bool,
+    /// Some members have stayed with it for longer than they would if they could reach a better one.
+    pub has_settled_workers: bool,
+    /// Of its last release.
+    pub serial: u64,
     pub ballot: Ballot,
 }
 
 impl Standing {
-    /// All nodes rank masters alike, so they gather at one even if none has a quorum yet.
-    pub fn outranks(&self, other: &Self) -> bool {
-        self.job == other.job && (self.has_quorum, self.ballot) > (other.has_quorum, other.ballot)
+    /// All nodes prefer the master with the greater rank, so they gather at one even if none has a quorum yet.
+    pub fn rank(&self) -> (bool, u64, Ballot) {
+        (self.has_quorum, self.serial, self.ballot)
     }
 }

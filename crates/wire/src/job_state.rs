@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 /// Numbers a master's time as leader. Each that takes over has a higher one, and nodes refuse older ones.
 pub type Term = u64;
 
+/// Tells two runs of a job with the same corpus and settings apart. It is random, and chosen by the first master.
+pub type RunId = u32;
+
 /// What the master decides and must not forget. Workers keep a copy, from which it can be restored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobState {
@@ -65,6 +68,7 @@ impl JobState {
 /// The membership of epochs not yet released.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Roster {
+    pub run: RunId,
     /// The term in which it was last changed. Two masters may each make the same `version`.
     pub term: Term,
     /// Rises with each change.
@@ -80,7 +84,15 @@ pub struct Roster {
 
 impl Roster {
     pub fn first(members: Membership) -> Self {
-        Self { term: 0, version: 1, members, removed: Vec::new(), evicted: Vec::new(), first_members: None }
+        Self {
+            run: 0,
+            term: 0,
+            version: 1,
+            members,
+            removed: Vec::new(),
+            evicted: Vec::new(),
+            first_members: None,
+        }
     }
 }
 

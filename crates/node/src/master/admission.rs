@@ -32,7 +32,7 @@ impl Master {
         match message {
             ToMaster::Hello { term_seen, name, incarnation, role, voter } => {
                 let hello = Hello { term_seen, name, incarnation, role: *role, voter: *voter };
-                match self.objection_to(&hello) {
+                match self.objection_to(now, &hello) {
                     Some(answer) => self.answer_and_close(now, link, answer, out),
                     None => self.on_hello(now, link, hello, out),
                 }
@@ -71,7 +71,7 @@ impl Master {
 
     /// The answer for a node that cannot be admitted.
     /// A node that has worked for another job may be right and this master wrong, so it is not made to exit.
-    fn objection_to(&self, Hello { term_seen, name, role, .. }: &Hello) -> Option<Order> {
+    fn objection_to(&self, now: Time, Hello { term_seen, name, role, .. }: &Hello) -> Option<Order> {
         if let Err(error) = Membership::check_name(name) {
             return Some(Order::Refused(error.to_string()));
         }
@@ -82,13 +82,25 @@ impl Master {
                     "sender {name} reads another corpus than the job's; give it the master's --corpus, and `{}`",
                     self.record.corpus.selection
                 );
-                Some(if *term_seen == 0 { Order::Refused(line) } else { Order::WrongJob(line) })
+                let is_mistaken = *term_seen == 0 && self.hears_quorum(now);
+                Some(if is_mistaken { Order::Refused(line) } else { Order::WrongJob(line) })
             }
             Role::Worker { remembered: Some(state), .. } if state.spec.id() != self.job => {
                 Some(Order::WrongJob(format!(
                     "the folder of worker {name} belongs to another job ({}); \
                      start that job's master, or give the worker an empty --dir",
                     difference(&state.spec, spec)
+                )))
+            }
+            // Its releases would pass for later ones of this run, and bring their membership with them.
+            Role::Worker { remembered: Some(state), .. }
+                if state.roster.run != self.record.state.roster.run =>
+            {
+                let (theirs, ours) = (state.release.as_ref()?, self.record.state.release.as_ref()?);
+                Some(Order::WrongJob(format!(
+                    "the folder of worker {name} belongs to another run of this job, at epoch {}, than the master's, \
+                     at epoch {}; give whichever is left over an empty --dir",
+                    theirs.epoch, ours.epoch
                 )))
             }
             _ => None,
@@ -105,7 +117,7 @@ impl Master {
                 }
                 let is_caught_up = voter.is_caught_up || self.ledger.is_shared();
                 self.merge_votes(now, voter);
-                let applicant = Applicant { name, incarnation, disk_bytes, is_caught_up };
+                let applicant = Applicant { name, incarnation, disk_bytes, is_caught_up, heard_at: now };
                 return self.admit_or_challenge(now, link, applicant, out);
             }
             Role::Sender { .. } => NodeKind::Sender(SenderReport::default()),

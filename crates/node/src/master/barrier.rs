@@ -45,12 +45,17 @@ impl Master {
             epoch: goal.epoch,
             members: Some(self.record.state.roster.members.clone()),
             uncoded_bytes: moved_bytes.fold(0, u64::saturating_add),
+            run: self.record.state.roster.run,
         });
     }
 
     /// Records a release that a quorum has accepted. Workers hear of it with their next directive.
     pub(super) fn release(&mut self, now: Time, accepted: ProposedRelease, out: &mut Outbox) {
-        let ProposedRelease { epoch, members, uncoded_bytes } = accepted;
+        let ProposedRelease { epoch, members, uncoded_bytes, run } = accepted;
+        let roster = &mut self.record.state.roster;
+        if roster.run != run {
+            (roster.run, roster.version) = (run, roster.version + 1);
+        }
         let members = members.unwrap_or_else(|| self.record.state.roster.members.clone());
         let serial = self.record.state.serial() + 1;
         let asked_at = self.members().map(|(_, slot)| slot.asked_at);

@@ -15,7 +15,7 @@ use super::{
     Master,
     peers::{SILENT_AFTER, WorkerSlot},
 };
-use crate::{Outbox, Time};
+use crate::{Outbox, Time, master_link::SETTLED_AFTER};
 
 /// No honest term, serial or version gets this far, and believing one would leave no room to count on.
 pub const MAX_COUNT: u64 = u64::MAX / 2;
@@ -104,7 +104,15 @@ impl Master {
     }
 
     pub(super) fn standing(&self, now: Time) -> Standing {
-        Standing { job: self.job, has_quorum: self.hears_quorum(now), ballot: self.ballot() }
+        Standing {
+            job: self.job,
+            has_quorum: self.hears_quorum(now),
+            has_settled_workers: self
+                .members()
+                .any(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER),
+            serial: self.record.state.serial(),
+            ballot: self.ballot(),
+        }
     }
 
     /// The next release, if it has been proposed and may have been accepted. Nothing may contradict it.

@@ -16,6 +16,11 @@ impl Master {
         self.electorate.is_majority(self.members().map(|(_, slot)| slot).filter(|slot| slot.is_live(now)))
     }
 
+    /// Whether this master has never led and no worker has come to it, which is no cause for alarm.
+    pub(super) fn is_idle_standby(&self) -> bool {
+        self.record.term == 0 && self.workers.values().all(|slot| slot.link.is_none())
+    }
+
     pub(super) fn hears(&self, now: Time, name: &str) -> bool {
         self.workers.get(name).is_some_and(|slot| slot.is_live(now))
     }
@@ -30,13 +35,6 @@ impl Master {
         }
     }
 
-    /// A process that waits to take the place of a silent one shows that the machine is there.
-    pub(super) fn spare_from_eviction(&mut self, name: &str) {
-        if let Some(slot) = self.workers.get_mut(name) {
-            slot.silence = Duration::ZERO;
-        }
-    }
-
     /// Evicts the members that have been silent for too long, or notes why it must not.
     pub(super) fn evict(&mut self, now: Time, out: &mut Outbox) {
         let is_overdue = |slot: &WorkerSlot| !slot.is_live(now) && slot.silence >= self.evict_after;
@@ -45,7 +43,7 @@ impl Master {
         let objection = if self.hears_majority(now) {
             self.lack_of_disk(&overdue)
         } else {
-            self.has_waited_long(now).then(|| self.advice_without_quorum(now))
+            (self.has_waited_long(now) && !self.is_idle_standby()).then(|| self.advice_without_quorum(now))
         };
         if let (Some(line), None) = (&objection, &self.eviction_withheld) {
             self.record.note(now, clipped(line.clone()));
@@ -99,7 +97,7 @@ impl Master {
         let remedy = match members.iter().all(|name| missing.contains(name)) {
             true => "start the workers, or mend the network".into(),
             false => format!(
-                "bring back {}; or, if no other master leads them, go on without them by {}",
+                "bring back {}; or, once they are stopped or can reach no other master, go on without them by {}",
                 some_of(missing.iter().copied()),
                 removal_command(missing.iter().copied())
             ),

@@ -143,7 +143,10 @@ impl Master {
                 // Term 1 is the first master's, even if it died before it had won that.
                 (record.term.max(1), record.state, record.epochs, record.events)
             }
-            None => (0, JobState::new(spec, Roster::first(members), None), Vec::new(), Vec::new()),
+            None => {
+                let roster = Roster { run: incarnation, ..Roster::first(members) };
+                (0, JobState::new(spec, roster, None), Vec::new(), Vec::new())
+            }
         };
         let record = Record { term, state, link, corpus, epochs, events };
         ledger.save(&record).map_err(Exit::Deposed)?;
@@ -267,7 +270,7 @@ impl Machine for Master {
                 self.on_worker_message(now, &name.clone(), message, out)
             }
             (Ok(message), Some(Peer::Node)) => self.on_node_message(now, link, message, out),
-            (Ok(_), Some(Peer::Challenger(applicant))) => self.spare_from_eviction(&applicant.name.clone()),
+            (Ok(_), Some(Peer::Challenger(_))) => self.on_challenger_message(now, link),
             (Err(error), _) => self.on_undecodable(now, link, error, out),
         }
     }

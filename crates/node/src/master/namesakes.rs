@@ -24,15 +24,24 @@ impl Master {
         let holder = slot.filter(|slot| slot.incarnation != Some(applicant.incarnation));
         if let Some(holder) = holder.and_then(|holder| holder.link) {
             self.order(holder, Order::Ping { number: link.0 }, out);
-            self.spare_from_eviction(&applicant.name);
             self.peers.insert(link, Peer::Challenger(Box::new(applicant)));
+            self.on_challenger_message(now, link);
         } else {
             self.admit(now, link, applicant, out);
         }
     }
 
+    /// A process that waits to take the place of a silent one shows that the machine is there.
+    pub(super) fn on_challenger_message(&mut self, now: Time, link: LinkId) {
+        let Some(Peer::Challenger(applicant)) = self.peers.get_mut(&link) else { return };
+        applicant.heard_at = now;
+        if let Some(slot) = self.workers.get_mut(&applicant.name) {
+            slot.silence = Duration::ZERO;
+        }
+    }
+
     fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
-        let Applicant { name, incarnation, disk_bytes, is_caught_up } = applicant;
+        let Applicant { name, incarnation, disk_bytes, is_caught_up, heard_at } = applicant;
         if let Some(old) = self.workers.get(&name).and_then(|slot| slot.link) {
             self.hang_up(now, old, out);
         }
@@ -40,7 +49,7 @@ impl Master {
         if slot.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
             self.record.note_as(EventKind::Recovery, now, format!("worker {name} restarted"));
         }
-        (slot.link, slot.disk_bytes, slot.heard_at) = (Some(link), disk_bytes, now);
+        (slot.link, slot.disk_bytes, slot.heard_at) = (Some(link), disk_bytes, heard_at);
         (slot.told, slot.votes) = (Told::nothing(now), Votes::new(is_caught_up));
         (slot.rights, slot.silence) = (self.electorate.rights(&name), Duration::ZERO);
         let rivals =

@@ -20,12 +20,16 @@ impl Master {
         workers.chain(self.nodes.iter_mut().map(|(&link, node)| (link, &mut node.told)))
     }
 
-    /// Sends the job's settings to nodes that have had no order yet.
+    /// Sends the job's settings to nodes that have had no order yet. That binds a blank node to this job.
+    ///
     /// Without a quorum this master may be out of date, so a newcomer is first given time to find a better.
+    /// With no release either it may be a mistake on another job's address, so it waits for most of its workers.
     pub(super) fn welcome_newcomers(&mut self, now: Time, out: &mut Outbox) {
-        let (has_quorum, mut links) = (self.hears_quorum(now), Vec::new());
+        let (has_quorum, state, mut links) = (self.hears_quorum(now), &self.record.state, Vec::new());
+        let live = self.members().filter(|(_, slot)| slot.is_live(now)).count();
+        let is_a_job = state.release.is_some() || live * 2 > state.roster.members.names().len();
         for (link, told) in self.links_told() {
-            if !told.welcome && (has_quorum || now >= told.hello_at + HOLD_WELCOME_FOR) {
+            if !told.welcome && (has_quorum || is_a_job && now >= told.hello_at + HOLD_WELCOME_FOR) {
                 told.welcome = true;
                 links.push(link);
             }
@@ -36,15 +40,13 @@ impl Master {
         }
     }
 
-    /// Tells nodes when this master loses its quorum, and when it has one again.
-    /// Nodes look for another master for as long as this one says that it lacks a quorum.
+    /// Tells nodes how this master stands, so that they can tell whether another is better.
     pub(super) fn announce_standing(&mut self, now: Time, out: &mut Outbox) {
         let (standing, mut links) = (self.standing(now), Vec::new());
-        let standing_without_quorum = (!standing.has_quorum).then_some(standing);
+        // Workers see each release anyway, so a quorum's serial is not worth a message of its own.
+        let gist = (standing.ballot, (!standing.has_quorum).then_some(standing.serial));
         for (link, told) in self.links_told() {
-            if std::mem::replace(&mut told.standing_without_quorum, standing_without_quorum)
-                != standing_without_quorum
-            {
+            if told.standing.replace(gist) != Some(gist) {
                 links.push(link);
             }
         }

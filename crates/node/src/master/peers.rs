@@ -5,7 +5,7 @@ use std::time::Duration;
 use reshuffle_plan::{Needs, WorkerIx};
 use reshuffle_wire::{
     control::{GoalId, GoalProgress, RelayAddress, RelayAssignment, SenderReport, WorkerReport},
-    election::Standing,
+    election::Ballot,
     frame::Incarnation,
     status::Presence,
 };
@@ -32,6 +32,7 @@ pub struct Applicant {
     pub incarnation: Incarnation,
     pub disk_bytes: Option<u64>,
     pub is_caught_up: bool,
+    pub heard_at: Time,
 }
 
 /// One for every member, and for every other worker that is connected.
@@ -89,8 +90,8 @@ pub struct Told {
     /// When the node said hello, from which its welcome is timed.
     pub hello_at: Time,
     pub welcome: bool,
-    /// The standing last sent, while that lacked a quorum.
-    pub standing_without_quorum: Option<Standing>,
+    /// The ballot of the last standing, and its serial if it lacked a quorum.
+    pub standing: Option<(Ballot, Option<u64>)>,
     pub relays: Vec<RelayAddress>,
     /// Roster version, release serial and goal.
     pub directive: Option<(u64, u64, Option<GoalId>)>,
@@ -178,5 +179,10 @@ impl Told {
 /// A peer's words end up in the record, so their length is ours to choose.
 pub fn clipped(text: String) -> String {
     // Enough for two long paths and a remedy.
-    if text.len() <= 1000 { text } else { text.chars().take(1000).collect() }
+    if text.len() <= 1000 {
+        return text;
+    }
+    // Half of a worker's name may be another's.
+    let start: String = text.chars().take(1000).collect();
+    format!("{} ...", start.rsplit_once(' ').map_or(&*start, |(words, _)| words))
 }

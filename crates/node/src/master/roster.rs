@@ -73,7 +73,7 @@ impl Master {
         let first_members = old.first_members.as_ref().unwrap_or(&old.members);
         let first_members = self.record.state.release.is_none().then(|| first_members.clone());
         let (term, version) = (self.election.highest_term(), old.version + 1);
-        Ok(Roster { term, version, members, removed, evicted, first_members })
+        Ok(Roster { run: old.run, term, version, members, removed, evicted, first_members })
     }
 
     pub(super) fn adopt_roster(&mut self, now: Time, roster: Roster, by: &str, out: &mut Outbox) {
@@ -119,6 +119,9 @@ impl Master {
             self.workers.entry(name.clone()).or_insert_with(|| WorkerSlot::new(now));
         }
         self.workers.retain(|name, slot| {
+            if slot.index.is_none() {
+                slot.silence = Duration::ZERO;
+            }
             (slot.index, slot.needs) = (members.index_of(name), None);
             slot.index.is_some() || slot.link.is_some()
         });

@@ -43,6 +43,8 @@ impl Master {
             blocked: self.blocked(now),
         });
         let stragglers = self.members().filter(|(_, slot)| self.is_straggling(now, slot));
+        let is_idle = self.is_idle_standby();
+        let stragglers = stragglers.filter(|_| !is_idle);
         status.stragglers = stragglers.map(|(name, _)| name.clone()).collect();
         for (name, slot) in &self.workers {
             let (report, progress) =
@@ -98,9 +100,12 @@ impl Master {
     }
 
     fn stepped_down(&self, now: Time) -> Option<String> {
-        (self.is_superseded() && self.gathering_until.is_none()).then(|| {
-            let term = self.election.highest_term();
-            format!("superseded by a master of term {term}; {}", self.advice_without_quorum(now))
+        (self.is_superseded() && self.gathering_until.is_none() && !self.is_idle_standby()).then(|| {
+            let cause = match (self.record.term, self.election.highest_term()) {
+                (0, _) => "the job has had another master".into(),
+                (_, term) => format!("superseded by a master of term {term}"),
+            };
+            format!("{cause}; if that is gone for good: {}", self.advice_without_quorum(now))
         })
     }
 
@@ -108,7 +113,8 @@ impl Master {
     fn waiting_for(&self, now: Time) -> String {
         let mut reasons = Vec::new();
         reasons.extend(self.senders().next().is_none().then(|| "a sender to start".to_owned()));
-        reasons.extend(self.relays.is_empty().then(|| "a relay to start".to_owned()));
+        let has_relay = self.nodes.values().any(|node| matches!(node.kind, NodeKind::Relay { .. }));
+        reasons.extend((!has_relay).then(|| "a relay to start".to_owned()));
         reasons.extend(
             self.senders()
                 .filter_map(|(name, report)| Some(format!("sender {name} ({})", report.problem.as_ref()?)))

@@ -12,6 +12,7 @@ use reshuffle_wire::{
     message::{self, DecodeError},
 };
 
+pub(crate) use self::search::SETTLED_AFTER;
 use self::search::Search;
 use crate::{Follower, Identity, LinkId, Outbox, Time, machine::ms};
 
@@ -53,8 +54,6 @@ struct Session {
     link: LinkId,
     address: usize,
     is_welcomed: bool,
-    /// Present while the master says that it lacks a quorum.
-    doubt: Option<Standing>,
     /// The members of the last roster that it carried.
     roster: Option<Membership>,
 }
@@ -102,9 +101,10 @@ impl MasterLink {
 
     /// Completes "waiting for ...", while no master has welcomed the node.
     pub fn awaited(&self) -> String {
-        let lacks_quorum = self.session.as_ref().is_some_and(|session| session.doubt.is_some());
         let why = match &self.wrong_job {
-            _ if lacks_quorum => " (it hears too few workers; see `reshuffle status`)".into(),
+            _ if self.session.is_some() && self.search.lacks_quorum() => {
+                " (it hears too few workers; see `reshuffle status`)".into()
+            }
             Some(line) => format!(" ({line})"),
             None => String::new(),
         };
@@ -122,10 +122,6 @@ impl MasterLink {
         }
         let Some(session) = &self.session else { return self.deadline };
         let wake = self.deadline.min(self.heartbeat_at.max(now + ms(1)));
-        if session.doubt.is_none() {
-            self.search.stop(out);
-            return wake;
-        }
         wake.min(self.search.poll(now, &self.addresses, session.address, out))
     }
 
@@ -145,7 +141,7 @@ impl MasterLink {
         let Identity { name, incarnation } = self.identity.clone();
         let (term_seen, role, voter) = (self.term, role.into(), self.voter.clone().into());
         out.send(link, &ToMaster::Hello { term_seen, name, incarnation, role, voter });
-        self.session = Some(Session { link, address, is_welcomed: false, doubt: None, roster: None });
+        self.session = Some(Session { link, address, is_welcomed: false, roster: None });
         (self.deadline, self.heartbeat_at) = (now + GIVE_UP_AFTER, now);
     }
 
@@ -182,9 +178,7 @@ impl MasterLink {
             Order::Welcome { spec, .. } if self.is_other_job(spec.id()) => {
                 self.pass_over(now, OTHER_JOB.into(), out)
             }
-            Order::Standing(standing) => {
-                self.session.as_mut()?.doubt = (!standing.has_quorum).then_some(standing)
-            }
+            Order::Standing(standing) => self.search.set_standing(now, standing),
             order => return self.fence(now, term, order, out),
         }
         None
@@ -214,8 +208,13 @@ impl MasterLink {
             Order::Welcome { spec, .. } => {
                 (session.is_welcomed, self.wrong_job, self.job) = (true, None, Some(spec.id()));
             }
-            Order::Direct(directive) if directive.roster.is_some() => {
-                session.roster = directive.roster.as_ref().map(|roster| roster.members.clone());
+            Order::Direct(directive) => {
+                if let Some(roster) = &directive.roster {
+                    session.roster = Some(roster.members.clone());
+                }
+                if let Some((serial, ..)) = directive.release {
+                    self.search.set_serial(serial);
+                }
             }
             Order::Poll(poll) => self.send(&ToMaster::Vote { round: poll.round }, out),
             Order::CaughtUp => self.voter.is_caught_up = true,
@@ -225,9 +224,8 @@ impl MasterLink {
     }
 
     fn move_if_better(&mut self, now: Time, address: usize, other: Standing, out: &mut Outbox) {
-        let doubt = self.session.as_ref().and_then(|session| session.doubt);
-        if doubt.is_some_and(|present| other.outranks(&present)) {
-            tracing::info!(to = self.addresses[address], "leaving a master that hears too few workers");
+        if self.session.is_some() && self.search.prefers(now, &other) {
+            tracing::info!(to = self.addresses[address], "moving to another master");
             self.send(&ToMaster::Leaving { term: other.ballot.term }, out);
             self.hang_up(now, out);
             (self.next, self.avoided, self.deadline) = (address, None, now);

@@ -1,22 +1,33 @@
-//! Looking for a better master while the present one lacks a quorum.
+//! Looking for a better master than the present one.
 //!
 //! The node keeps its link meanwhile. If nodes took turns at every address, no master might ever hear all
 //! of them at once.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use reshuffle_wire::control::ToMaster;
+use reshuffle_wire::{control::ToMaster, election::Standing};
 
-use super::GIVE_UP_AFTER;
 use crate::{LinkId, Outbox, Time, machine::ms};
 
 const PROBE_EVERY: Duration = ms(1000);
+/// Even a master with a quorum may be the wrong one: a blank standby takes wiped workers for a new job.
+const PROBE_WITH_QUORUM_EVERY: Duration = ms(10_000);
+const ANSWER_WITHIN: Duration = ms(4000);
+/// By then every node that can reach the highest-ranked master has moved there.
+const GATHERED_AFTER: Duration = ms(10_000);
+/// How long a node stays with a lower-ranked master that it has chosen to try.
+const TRY_FOR: Duration = ms(5000);
+/// Longer than that, or nodes would take each other's trials for a reason to start their own.
+pub const SETTLED_AFTER: Duration = ms(8000);
 
 #[derive(Default)]
 pub struct Search {
     /// Unanswered probes: the index of the address, and when it was dialled.
     probes: BTreeMap<LinkId, (usize, Time)>,
-    probe_at: Time,
+    probed_at: Option<Time>,
+    /// Of the present master, and since when it has had a quorum or lacked one.
+    present: Option<(Standing, Time)>,
+    trial_ends: Time,
 }
 
 impl Search {
@@ -24,22 +35,44 @@ impl Search {
         self.probes.contains_key(&link)
     }
 
-    /// Asks every master but the present one how it stands. Returns when to be polled again.
+    pub fn lacks_quorum(&self) -> bool {
+        self.present.is_some_and(|(standing, _)| !standing.has_quorum)
+    }
+
+    /// Notes what the present master says of itself.
+    pub fn set_standing(&mut self, now: Time, standing: Standing) {
+        let unchanged = self.present.filter(|(last, _)| last.has_quorum == standing.has_quorum);
+        self.present = Some((standing, unchanged.map_or(now, |(_, since)| since)));
+    }
+
+    /// Notes a release by the present master, which does not send its standing again for that.
+    pub fn set_serial(&mut self, serial: u64) {
+        if let Some((standing, _)) = &mut self.present {
+            standing.serial = serial;
+        }
+    }
+
+    /// Asks every master but the present one how it stands, from time to time. Returns when next.
     pub fn poll(&mut self, now: Time, addresses: &[String], present: usize, out: &mut Outbox) -> Time {
-        if now >= self.probe_at {
-            self.probe_at = now + PROBE_EVERY;
-            for (link, _) in self.probes.extract_if(.., |_, (_, since)| now >= *since + GIVE_UP_AFTER) {
-                out.close(link);
-            }
-            for (index, address) in addresses.iter().enumerate() {
-                if index != present && self.probes.values().all(|(probed, _)| *probed != index) {
-                    let link = out.dial_master(address);
-                    out.send(link, &ToMaster::AskStanding);
-                    self.probes.insert(link, (index, now));
-                }
+        if self.present.is_none() {
+            return Time::MAX;
+        }
+        let every = if self.lacks_quorum() { PROBE_EVERY } else { PROBE_WITH_QUORUM_EVERY };
+        if let Some(due) = self.probed_at.map(|at| at + every).filter(|&due| now < due) {
+            return due;
+        }
+        self.probed_at = Some(now);
+        for (link, _) in self.probes.extract_if(.., |_, (_, since)| now >= *since + ANSWER_WITHIN) {
+            out.close(link);
+        }
+        for (index, address) in addresses.iter().enumerate() {
+            if index != present && self.probes.values().all(|(probed, _)| *probed != index) {
+                let link = out.dial_master(address);
+                out.send(link, &ToMaster::AskStanding);
+                self.probes.insert(link, (index, now));
             }
         }
-        self.probe_at
+        now + every
     }
 
     /// The probe was answered, or its link broke. Returns the index of its address.
@@ -47,8 +80,27 @@ impl Search {
         self.probes.remove(&link).map(|(index, _)| index)
     }
 
+    /// Whether to leave the present master for one that stands like this.
+    pub fn prefers(&mut self, now: Time, other: &Standing) -> bool {
+        let Some((present, since)) = self.present.filter(|(present, _)| present.job == other.job) else {
+            return false;
+        };
+        if other.rank() > present.rank() {
+            return other.has_quorum || now >= self.trial_ends;
+        }
+        // Its workers evidently cannot come here, so a quorum can form only there.
+        let is_worth_a_try =
+            !present.has_quorum && other.has_settled_workers && now >= since + GATHERED_AFTER;
+        if is_worth_a_try {
+            self.trial_ends = now + TRY_FOR;
+        }
+        is_worth_a_try
+    }
+
+    /// The node has left the present master.
     pub fn stop(&mut self, out: &mut Outbox) {
-        for link in std::mem::take(self).probes.into_keys() {
+        (self.present, self.probed_at) = (None, None);
+        for link in std::mem::take(&mut self.probes).into_keys() {
             out.close(link);
         }
     }
