@@ -73,9 +73,6 @@ impl Cluster {
         indexing::stage(corpus, &manifest)?;
         check_disk(&manifest, nodes)?;
         let key_bytes = KeyBytes::of(&manifest.some_keys()?);
-        for warning in warnings(&job.spec(&manifest), key_bytes, &nodes.workers, nodes.disk) {
-            eprintln!("warning: {warning}");
-        }
         let masters = masters::addresses(nodes)?;
         let mut cluster = Self {
             processes: Vec::new(),
@@ -113,6 +110,9 @@ impl Cluster {
         cluster.await_status(|status| status.spec == spec).inspect_err(|_| {
             _ = description_before.and_then(|before| fs::write(cluster.folder.description(), before));
         })?;
+        for warning in warnings(&spec, key_bytes, &nodes.workers, nodes.disk) {
+            eprintln!("warning: {warning}");
+        }
         (1..cluster.masters.len()).try_for_each(|number| launch_master(&mut cluster, number))?;
 
         let master_args = ["--master".to_owned(), cluster.masters.join(",")];
