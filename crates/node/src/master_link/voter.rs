@@ -22,3 +22,17 @@ pub fn vote(voter: &mut Voter, term: Term, poll: &Poll, roster: &Membership) -> 
     }
     true
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_two_masters_with_one_term_only_the_higher_is_answered_once_it_has_asked() {
+        let (mut voter, roster) = (Voter::default(), Membership::numbered(1).unwrap());
+        let answered = [(3, 1), (3, 2), (3, 1), (3, 2), (4, 1)].map(|(term, master)| {
+            vote(&mut voter, term, &Poll { round: 1, master, proposal: None }, &roster)
+        });
+        assert_eq!(answered, [true, true, false, true, true]);
+    }
+}

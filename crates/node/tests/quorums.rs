@@ -1,0 +1,104 @@
+//! What a master with no etcd may do on heartbeats alone, and what takes a round of votes.
+//!
+//! The schedules that make these rules matter are too rare for the simulation to be sure of meeting them.
+
+mod common;
+
+use common::{Stage, WORKER};
+use reshuffle_node::LinkId;
+use reshuffle_wire::control::{Order, ToMaster};
+
+const W0: LinkId = LinkId(10);
+const W1: LinkId = LinkId(11);
+const W2: LinkId = LinkId(12);
+const RESTARTED: LinkId = LinkId(21);
+const OPERATOR: LinkId = LinkId(30);
+/// Each message takes 200 ms, so two workers speak this often in more than the 600 s of `--evict-after`.
+const UNTIL_OVERDUE: usize = 1600;
+
+fn send_heartbeats(stage: &mut Stage, workers: &[LinkId], times: usize) {
+    for &worker in workers.iter().cycle().take(times * workers.len()) {
+        stage.say(worker, &ToMaster::Worker(Default::default()));
+    }
+}
+
+/// For long enough that an election or an eviction can run its course.
+fn answer_polls(stage: &mut Stage, workers: &[LinkId]) {
+    for &worker in workers.iter().cycle().take(10 * workers.len()) {
+        let rounds = stage.orders_to(worker).filter_map(|order| match order {
+            Order::Poll(poll) => Some(poll.round),
+            _ => None,
+        });
+        stage.say(worker, &ToMaster::Vote { round: rounds.last().unwrap_or(0) });
+    }
+}
+
+fn is_caught_up(stage: &Stage, worker: LinkId) -> bool {
+    stage.orders_to(worker).any(|order| order == Order::CaughtUp)
+}
+
+fn members_told_to(stage: &Stage, worker: LinkId) -> Vec<String> {
+    let rosters = stage.orders_to(worker).filter_map(|order| match order {
+        Order::Direct(directive) => directive.roster,
+        _ => None,
+    });
+    rosters.last().unwrap().members.into()
+}
+
+/// Three workers have come and caught up. The first `members` of them are the job's.
+fn elected(members: usize) -> Stage {
+    let mut stage = Stage::new(members, Default::default());
+    for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
+        stage.greet(link, name, WORKER);
+    }
+    send_heartbeats(&mut stage, &[W0, W1, W2], 1);
+    answer_polls(&mut stage, &[W0, W1, W2]);
+    assert!([W0, W1, W2].iter().all(|&worker| is_caught_up(&stage, worker)));
+    stage
+}
+
+fn restart_w1(stage: &mut Stage, others: &[LinkId]) {
+    stage.greet(RESTARTED, "w1", WORKER);
+    send_heartbeats(stage, &[others, &[RESTARTED]].concat(), 20);
+}
+
+#[test]
+fn a_restarted_worker_catches_up_only_when_a_majority_has_voted_since() {
+    let mut stage = elected(3);
+    restart_w1(&mut stage, &[W0, W2]);
+    answer_polls(&mut stage, &[RESTARTED, W0]);
+    assert!(!is_caught_up(&stage, RESTARTED));
+    answer_polls(&mut stage, &[RESTARTED, W0, W2]);
+    assert!(is_caught_up(&stage, RESTARTED));
+}
+
+#[test]
+fn an_eviction_waits_for_votes_since_heartbeats_may_be_old() {
+    let mut stage = elected(3);
+    send_heartbeats(&mut stage, &[W0, W1], UNTIL_OVERDUE);
+    assert_eq!(members_told_to(&stage, W0), ["w0", "w1", "w2"]);
+    answer_polls(&mut stage, &[W0, W1]);
+    assert_eq!(members_told_to(&stage, W0), ["w0", "w1"]);
+}
+
+#[test]
+fn an_evicted_worker_keeps_its_vote_until_an_operator_removes_it() {
+    let mut stage = elected(3);
+    send_heartbeats(&mut stage, &[W0, W1], UNTIL_OVERDUE);
+    answer_polls(&mut stage, &[W0, W1]);
+    restart_w1(&mut stage, &[W0]);
+    answer_polls(&mut stage, &[W0, RESTARTED]);
+    assert!(!is_caught_up(&stage, RESTARTED));
+    stage.say(OPERATOR, &ToMaster::ChangeMembers { add: Vec::new(), remove: vec!["w2".into()] });
+    answer_polls(&mut stage, &[W0, RESTARTED]);
+    assert!(is_caught_up(&stage, RESTARTED));
+}
+
+#[test]
+fn workers_added_before_the_first_release_cannot_outvote_the_first_members() {
+    let mut stage = elected(1);
+    stage.say(OPERATOR, &ToMaster::ChangeMembers { add: vec!["w1".into(), "w2".into()], remove: Vec::new() });
+    send_heartbeats(&mut stage, &[W1, W2], UNTIL_OVERDUE);
+    answer_polls(&mut stage, &[W1, W2]);
+    assert_eq!(members_told_to(&stage, W1), ["w0", "w1", "w2"]);
+}
