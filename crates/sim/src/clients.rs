@@ -19,7 +19,7 @@ use reshuffle_wire::{
     message,
 };
 
-use crate::{dice::Dice, launcher::Launcher, network::Host};
+use crate::{launcher::Launcher, network::Host, random::Random};
 
 const LOOK_UP_EVERY: Duration = Duration::from_millis(250);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
@@ -50,7 +50,7 @@ pub struct Trainer {
     pending: Option<Request>,
     reading: Option<Reading>,
     rest_until: Time,
-    dice: Dice,
+    random: Random,
 }
 
 struct Reading {
@@ -64,9 +64,9 @@ struct Reading {
 }
 
 impl Trainer {
-    pub fn new(config: TrainerConfig, dice: Dice) -> Self {
+    pub fn new(config: TrainerConfig, random: Random) -> Self {
         let worker_name = Host::Worker(config.worker).to_string();
-        Self { config, worker_name, link: None, pending: None, reading: None, rest_until: Time::ZERO, dice }
+        Self { config, worker_name, link: None, pending: None, reading: None, rest_until: Time::ZERO, random }
     }
 
     fn host(&self) -> Host {
@@ -117,12 +117,12 @@ impl Trainer {
         if self.config.discards_as_read {
             self.tell(&Request::Discard { lease, positions }, out);
         }
-        self.rest_until = now + self.config.longest_training * self.dice.within(1..50) as u32 / 100;
+        self.rest_until = now + self.config.longest_training * self.random.within(1..50) as u32 / 100;
         if reading.position >= reading.header.count {
             return self.config.launcher.borrow_mut().finish(self.host(), reading.release);
         }
         // A loader process that starts late lists the slice anew.
-        if self.dice.one_in(6) {
+        if self.random.one_in(6) {
             self.ask(Request::Reopen { lease }, out);
         }
         self.reading = Some(reading);

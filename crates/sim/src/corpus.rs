@@ -18,7 +18,7 @@ use reshuffle_node::{
 };
 use reshuffle_plan::{Label, SampleId, SizeProfile};
 
-use crate::dice::Dice;
+use crate::random::Random;
 
 pub struct MemoryCorpus {
     labels: Vec<Label>,
@@ -113,7 +113,7 @@ struct InlinePool {
     encoder: Encoder,
     width: usize,
     finished: Rc<RefCell<Finished>>,
-    dice: Dice,
+    random: Random,
 }
 
 impl TaskPool for InlinePool {
@@ -123,16 +123,16 @@ impl TaskPool for InlinePool {
 
     fn submit(&mut self, mut task: Task) {
         task.run(&mut self.encoder);
-        let is_slow = matches!(task, Task::Plan(_)) && self.dice.one_in(30);
+        let is_slow = matches!(task, Task::Plan(_)) && self.random.one_in(30);
         let mut finished = self.finished.borrow_mut();
-        let due = finished.now + if is_slow { self.dice.millis(1..4000) } else { Duration::ZERO };
+        let due = finished.now + if is_slow { self.random.millis(1..4000) } else { Duration::ZERO };
         finished.tasks.push((due, task));
     }
 
     fn finished(&mut self) -> Option<Task> {
         let Finished { now, tasks } = &mut *self.finished.borrow_mut();
         let due: Vec<_> = (0..tasks.len()).filter(|&at| tasks[at].0 <= *now).collect();
-        (!due.is_empty()).then(|| tasks.swap_remove(self.dice.pick(&due)).1)
+        (!due.is_empty()).then(|| tasks.swap_remove(self.random.pick(&due)).1)
     }
 }
 
@@ -143,10 +143,10 @@ pub struct InlineSender {
 }
 
 impl InlineSender {
-    pub fn new(config: SenderConfig, corpus: Arc<MemoryCorpus>, mut dice: Dice) -> Self {
+    pub fn new(config: SenderConfig, corpus: Arc<MemoryCorpus>, mut random: Random) -> Self {
         let (encoder, finished) = (Encoder::new(corpus, config.identity.incarnation), Rc::default());
         let pool =
-            InlinePool { encoder, width: dice.pick(&[1, 4, 16]), finished: Rc::clone(&finished), dice };
+            InlinePool { encoder, width: random.pick(&[1, 4, 16]), finished: Rc::clone(&finished), random };
         Self { sender: Sender::new(config, Box::new(pool)), finished }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use reshuffle_plan::{Epoch, Membership};
 use reshuffle_wire::control::{JobState, Release};
 
-use crate::{dice::Dice, network::Host, scenario::Scenario};
+use crate::{network::Host, random::Random, scenario::Scenario};
 
 /// An epoch, and the membership if one is named.
 pub type Wish = (Epoch, Option<Membership>);
@@ -22,14 +22,14 @@ pub struct Launcher {
     redoing: bool,
     /// The last release that each trainer has read to the end.
     finished: BTreeMap<Host, Release>,
-    dice: Dice,
+    random: Random,
 }
 
 impl Launcher {
-    pub fn new(scenario: &Scenario, restless: bool, dice: Dice) -> Self {
+    pub fn new(scenario: &Scenario, restless: bool, random: Random) -> Self {
         let (roster, next_epoch) = (scenario.first_members(), scenario.first_epoch);
         let (release, releases, resting, redoing, finished) = Default::default();
-        Self { release, roster, releases, restless, resting, next_epoch, redoing, finished, dice }
+        Self { release, roster, releases, restless, resting, next_epoch, redoing, finished, random }
     }
 
     pub fn follow(&mut self, state: &JobState) {
@@ -37,10 +37,10 @@ impl Launcher {
             (self.release, self.redoing) = (state.release.clone(), false);
             if let Some(Release { epoch, .. }) = self.release {
                 self.releases += 1;
-                let far = self.dice.within(2..40);
-                self.next_epoch = match self.dice.below(12) {
+                let far = self.random.within(2..40);
+                self.next_epoch = match self.random.below(12) {
                     0 if self.restless => epoch + far,
-                    1 if self.restless && epoch > 0 => epoch.saturating_sub(self.dice.pick(&[1, 2, far])),
+                    1 if self.restless && epoch > 0 => epoch.saturating_sub(self.random.pick(&[1, 2, far])),
                     _ => epoch + 1,
                 };
             }
@@ -48,7 +48,7 @@ impl Launcher {
         if self.roster != state.roster.members {
             self.roster = state.roster.members.clone();
             let has_changed = self.release.as_ref().is_some_and(|release| release.members != self.roster);
-            self.redoing = has_changed && self.restless && self.dice.one_in(2);
+            self.redoing = has_changed && self.restless && self.random.one_in(2);
         }
     }
 

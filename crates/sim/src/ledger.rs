@@ -5,9 +5,9 @@ use std::{cell::RefCell, rc::Rc};
 use reshuffle_node::master::{Ledger, Record};
 use reshuffle_wire::control::{JobState, Release, Term};
 
-use crate::dice::Dice;
+use crate::random::Random;
 
-pub struct Registry {
+pub struct LedgerStore {
     pub record: Option<Record>,
     /// Every version that there has been, for an operator to put back.
     pub backups: Vec<Record>,
@@ -16,48 +16,48 @@ pub struct Registry {
     pub saves_fail: bool,
     is_shared: bool,
     elections: u64,
-    dice: Dice,
+    random: Random,
 }
 
-impl Registry {
-    pub fn new(is_shared: bool, dice: Dice) -> Rc<RefCell<Self>> {
+impl LedgerStore {
+    pub fn new(is_shared: bool, random: Random) -> Rc<RefCell<Self>> {
         let (record, backups, unjudged, saves_fail, elections) = Default::default();
-        Rc::new(RefCell::new(Self { record, backups, unjudged, saves_fail, is_shared, elections, dice }))
+        Rc::new(RefCell::new(Self { record, backups, unjudged, saves_fail, is_shared, elections, random }))
     }
 
     /// Ends the right of every earlier master to save.
-    pub fn elect(registry: &Rc<RefCell<Self>>) -> Box<dyn Ledger> {
-        registry.borrow_mut().elections += 1;
-        let election = registry.borrow().elections;
-        Box::new(Office { election, registry: registry.clone() })
+    pub fn elect(ledger_store: &Rc<RefCell<Self>>) -> Box<dyn Ledger> {
+        ledger_store.borrow_mut().elections += 1;
+        let election = ledger_store.borrow().elections;
+        Box::new(ElectedLedger { election, ledger_store: ledger_store.clone() })
     }
 }
 
-struct Office {
-    registry: Rc<RefCell<Registry>>,
+struct ElectedLedger {
+    ledger_store: Rc<RefCell<LedgerStore>>,
     election: u64,
 }
 
-impl Ledger for Office {
+impl Ledger for ElectedLedger {
     fn save(&mut self, record: &Record) -> Result<(), String> {
-        let registry = &mut *self.registry.borrow_mut();
-        if registry.elections != self.election {
+        let ledger_store = &mut *self.ledger_store.borrow_mut();
+        if ledger_store.elections != self.election {
             return Err("another master has been elected".into());
         }
         // A save that fails may still have taken effect.
-        if !registry.saves_fail || registry.dice.one_in(2) {
-            let before = registry.record.replace(record.clone());
-            registry.unjudged.push((
+        if !ledger_store.saves_fail || ledger_store.random.one_in(2) {
+            let before = ledger_store.record.replace(record.clone());
+            ledger_store.unjudged.push((
                 before.as_ref().and_then(|it| it.state.release.clone()),
                 record.term,
                 record.state.clone(),
             ));
-            registry.backups.extend(before);
+            ledger_store.backups.extend(before);
         }
-        if registry.saves_fail { Err("the ledger does not answer".into()) } else { Ok(()) }
+        if ledger_store.saves_fail { Err("the ledger does not answer".into()) } else { Ok(()) }
     }
 
     fn is_shared(&self) -> bool {
-        self.registry.borrow().is_shared
+        self.ledger_store.borrow().is_shared
     }
 }

@@ -1,6 +1,6 @@
 //! The real master, senders, relays and workers on a simulated clock, network and disk.
 //!
-//! A seed fixes a small job and a storm of faults. A judge checks the promises at every step; then the
+//! A seed fixes a small job and a mix of faults. A judge checks the promises at every step; then the
 //! faults end, and the job must go on. Nothing else has a say, so a seed replays exactly:
 //!
 //! ```text
@@ -10,9 +10,9 @@
 
 mod clients;
 mod corpus;
-mod dice;
 mod faults;
 pub mod fuzz;
+mod inject;
 mod judge;
 mod launcher;
 mod ledger;
@@ -20,6 +20,8 @@ mod masters;
 mod network;
 mod pool;
 mod processes;
+mod random;
+mod recording;
 mod run;
 mod scenario;
 mod split;

@@ -24,7 +24,9 @@ fn main() -> ExitCode {
         Command::Sweep { from, seeds } => {
             let began = Instant::now();
             let reshuffle_sim::Sweep { total, failures } = reshuffle_sim::sweep(from..from + seeds);
-            failures.iter().for_each(|(seed, breach)| println!("seed {seed}: {breach}"));
+            for (seed, breach) in &failures {
+                println!("seed {seed}: {breach}");
+            }
             println!(
                 "{} of {seeds} seeds failed, in {:.0?}. The rest: {} faults, {} epochs, {:.1} simulated hours.",
                 failures.len(),

@@ -8,7 +8,7 @@ use reshuffle_node::{Vitals, master::Master};
 use crate::{
     faults::Repair,
     judge::Verdict,
-    ledger::Registry,
+    ledger::LedgerStore,
     network::Host,
     world::{Event, Process, World},
 };
@@ -29,16 +29,16 @@ impl World {
         if self.leader.is_some() || standbys.is_empty() {
             return Ok(());
         }
-        let host = self.dice.pick(&standbys);
+        let host = self.random.pick(&standbys);
         self.leader = Some(host);
         self.take_over(host)
     }
 
     fn take_over(&mut self, host: Host) -> Verdict {
         self.note(format_args!("{host} takes over its ledger"));
-        let registry = self.registry(host);
-        let (ledger, found) = (Registry::elect(&registry), registry.borrow().record.clone());
-        let config = self.scenario.master_config(self.dice.any() as u32);
+        let ledger_store = self.ledger_store(host);
+        let (ledger, found) = (LedgerStore::elect(&ledger_store), ledger_store.borrow().record.clone());
+        let config = self.scenario.master_config(self.random.any() as u32);
         let outcome = Master::take_over(config, found, ledger, self.now);
         self.judge_saves(host)?;
         match outcome {
@@ -63,12 +63,12 @@ impl World {
         leaders.sort();
         let Some((_, leader)) = leaders.pop() else { return };
         self.leader = Some(leader);
-        if let Some(record) = &self.registry(leader).borrow().record {
+        if let Some(record) = &self.ledger_store(leader).borrow().record {
             self.tell_launcher(leader, &record.state);
         }
-        if self.storm.is_over && self.judge.history.is_lost() {
+        if self.injection.is_over && self.judge.history.is_lost() {
             for (_, rival) in leaders {
-                self.spoil_record(rival, false, Duration::from_secs(10));
+                self.lose_record(rival, false, Duration::from_secs(10));
             }
         }
     }
@@ -77,18 +77,18 @@ impl World {
     pub fn expire_lease(&mut self) {
         let Some(leader) = self.leader.take_if(|_| self.scenario.shares_a_ledger) else { return };
         let asleep_for = self.processes[&leader].paused_until.saturating_sub(self.now);
-        let unaware_for = asleep_for + self.dice.millis(100..8000);
-        self.mend_after(unaware_for, Repair::StepDown(leader));
+        let unaware_for = asleep_for + self.random.millis(100..8000);
+        self.repair_after(unaware_for, Repair::StepDown(leader));
     }
 
     /// Loses the master's record, or puts an older one back.
-    pub fn spoil_record(&mut self, master: Host, put_back: bool, down_for: Duration) {
+    pub fn lose_record(&mut self, master: Host, put_back: bool, down_for: Duration) {
         self.stop(master, down_for, true);
-        let registry = self.registry(master);
+        let ledger_store = self.ledger_store(master);
         // The lease is kept with the record, so no master has it now.
-        drop(Registry::elect(&registry));
-        let registry = &mut *registry.borrow_mut();
-        registry.record =
-            (put_back && !registry.backups.is_empty()).then(|| self.dice.pick(&registry.backups));
+        drop(LedgerStore::elect(&ledger_store));
+        let ledger_store = &mut *ledger_store.borrow_mut();
+        ledger_store.record =
+            (put_back && !ledger_store.backups.is_empty()).then(|| self.random.pick(&ledger_store.backups));
     }
 }

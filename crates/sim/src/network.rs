@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use reshuffle_node::{LinkId, Time};
 
-use crate::dice::Dice;
+use crate::random::Random;
 
 /// A place where one process runs at a time. Its name is also its address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,14 +73,14 @@ pub struct Network {
     /// By (from, to).
     cut_until: BTreeMap<(Host, Host), Time>,
     longest_delay: Duration,
-    dice: Dice,
+    random: Random,
 }
 
 impl Network {
     const LOCAL_DELAY: Duration = Duration::from_micros(50);
 
-    pub fn new(longest_delay: Duration, dice: Dice) -> Self {
-        Self { lanes: Vec::new(), cut_until: BTreeMap::new(), longest_delay, dice }
+    pub fn new(longest_delay: Duration, random: Random) -> Self {
+        Self { lanes: Vec::new(), cut_until: BTreeMap::new(), longest_delay, random }
     }
 
     pub fn connect(&mut self, host: Host, peer: Host) -> End {
@@ -97,7 +97,7 @@ impl Network {
     pub fn send(&mut self, now: Time, to: End, packet: Packet) -> Option<Time> {
         let delay = match (to.host, to.peer) {
             (Host::Trainer(..), _) | (_, Host::Trainer(..)) => Self::LOCAL_DELAY,
-            _ => Duration::from_micros(self.dice.scale(50..self.longest_delay.as_micros() as u64)),
+            _ => Duration::from_micros(self.random.scale(50..self.longest_delay.as_micros() as u64)),
         };
         let lane = Some(self.lane(to)).filter(|lane| !lane.closing)?;
         lane.closing = matches!(packet, Packet::Close);

@@ -11,7 +11,7 @@ use std::{
 
 use reshuffle_node::worker::{DiskPool, Done, Task};
 
-use crate::dice::Dice;
+use crate::random::Random;
 
 const SLOW_SYNC: Duration = Duration::from_millis(250);
 
@@ -73,15 +73,15 @@ impl PoolHandle {
 
 /// How long a task takes before it acts, and after. A slow sync is slow on either side: it may cover only what
 /// was written before it began, and the power may go before it has covered anything.
-pub fn delays(task: &Task, syncs_are_slow: bool, dice: &mut Dice) -> (Duration, Duration) {
+pub fn delays(task: &Task, syncs_are_slow: bool, random: &mut Random) -> (Duration, Duration) {
     let mut delay = || {
-        let longest_micros = if dice.one_in(16) { 50_000 } else { 2000 };
-        Duration::from_micros(dice.scale(10..longest_micros))
+        let longest_micros = if random.one_in(16) { 50_000 } else { 2000 };
+        Duration::from_micros(random.scale(10..longest_micros))
     };
     let (before, after) = (delay(), delay());
     match task {
         Task::Sync(_) | Task::Shrink(_) | Task::SaveRecord(_) if syncs_are_slow => {
-            if dice.one_in(2) {
+            if random.one_in(2) {
                 (SLOW_SYNC, after)
             } else {
                 (before, SLOW_SYNC)

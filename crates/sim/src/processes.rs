@@ -26,7 +26,7 @@ use crate::{
 };
 
 const RESTART_AFTER: Duration = Duration::from_millis(500);
-const ROUNDS_EVERY: Duration = Duration::from_secs(2);
+const OPERATOR_LOOKS_EVERY: Duration = Duration::from_secs(2);
 /// Ample for every scenario, and little enough that the largest job a fuzzer can describe is planned quickly.
 const MEMORY: Memory = Memory { bytes: 2 << 20 };
 
@@ -83,15 +83,15 @@ impl World {
     pub fn start(&mut self, host: Host) -> Verdict {
         self.note(format_args!("{host} starts"));
         self.judge.started(host, &self.scenario);
-        let identity = Identity { name: host.to_string(), incarnation: self.dice.any() as u32 };
-        let (scenario, dice) = (&self.scenario, self.dice.fork());
+        let identity = Identity { name: host.to_string(), incarnation: self.random.any() as u32 };
+        let (scenario, random) = (&self.scenario, self.random.fork());
         let machine: Box<dyn Machine> = match host {
             Host::Master(_) => {
                 self.processes.insert(host, Process::new(None));
                 return Ok(());
             }
             Host::Sender(_) => {
-                Box::new(InlineSender::new(scenario.sender_config(identity), scenario.corpus.clone(), dice))
+                Box::new(InlineSender::new(scenario.sender_config(identity), scenario.corpus.clone(), random))
             }
             Host::Relay(_) => Box::new(scenario.relay(identity)),
             Host::Worker(worker) => {
@@ -112,7 +112,7 @@ impl World {
                     folder: self.folders[worker].clone(),
                     launcher: self.launcher.clone(),
                 };
-                Box::new(Trainer::new(config, dice))
+                Box::new(Trainer::new(config, random))
             }
             Host::Operator => Box::new(Operator(self.requests.clone())),
         };
@@ -134,10 +134,9 @@ impl World {
         }
         if !has_power {
             // It does not even refuse connections.
-            self.scenario
-                .nodes()
-                .into_iter()
-                .for_each(|peer| self.network.cut(peer, host, self.now + down_for));
+            for peer in self.scenario.nodes() {
+                self.network.cut(peer, host, self.now + down_for);
+            }
         }
         self.leader.take_if(|leader| *leader == host);
         self.after(down_for, Event::Start(host));
@@ -160,8 +159,8 @@ impl World {
 
     /// An operator restarts a worker with more disk, if it says that it needs that and really does.
     /// If the job has had to begin anew, one that remembers the run before is wiped.
-    pub fn do_the_rounds(&mut self) -> Verdict {
-        self.after(ROUNDS_EVERY, Event::Rounds);
+    pub fn act_as_operator(&mut self) -> Verdict {
+        self.after(OPERATOR_LOOKS_EVERY, Event::OperatorLooks);
         for worker in 0..self.folders.len() {
             let host = Host::Worker(worker);
             let vitals = self.processes.get(&host).and_then(|it| it.machine.as_ref()?.vitals(self.now));
@@ -172,7 +171,7 @@ impl World {
                 self.scenario.workers[worker].disk_bytes = None;
                 self.stop(host, RESTART_AFTER, true);
             }
-            if is_of_another_run && self.storm.is_over && self.judge.history.is_lost() {
+            if is_of_another_run && self.injection.is_over && self.judge.history.is_lost() {
                 self.note(format_args!("{host} is given an empty folder"));
                 self.swap_disk(worker, &Snapshot::default(), RESTART_AFTER)?;
             }

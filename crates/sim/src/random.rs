@@ -5,17 +5,17 @@ use std::{ops::Range, time::Duration};
 use reshuffle_plan::Key;
 
 /// Built on the planner's pinned generator, so that a seed means the same after any upgrade.
-pub struct Dice {
+pub struct Random {
     key: Key,
     rolls: u64,
 }
 
-impl Dice {
+impl Random {
     pub fn new(seed: u64, purpose: &str) -> Self {
         Self { key: Key::new(seed, purpose), rolls: 0 }
     }
 
-    /// Dice whose use has no effect on these.
+    /// Another generator, whose use has no effect on this one.
     pub fn fork(&mut self) -> Self {
         Self::new(self.any(), "fork")
     }

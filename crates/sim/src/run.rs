@@ -14,7 +14,7 @@ use crate::{
     faults::Fault,
     judge::{Verdict, ensure},
     network::Host,
-    scenario::{Scenario, Weather},
+    scenario::{FaultMix, Scenario},
     trace::Trace,
     world::World,
 };
@@ -74,27 +74,29 @@ impl Outcome {
         self.fingerprint ^= other.fingerprint;
         self.releases += other.releases;
         self.simulated += other.simulated;
-        other.faults.into_iter().for_each(|(fault, count)| *self.faults.entry(fault).or_default() += count);
+        for (fault, count) in other.faults {
+            *self.faults.entry(fault).or_default() += count;
+        }
     }
 }
 
 fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
     let mut world = World::new(Scenario::draw(seed), seed, trace);
     let began = world.now;
-    world.weather_the_storm()?;
+    world.run_until_faults_have_ended()?;
     world.finish()?;
-    match world.scenario.weather {
-        Weather::Calm => check_the_accounts(&world)?,
-        Weather::MasterCrashes => check_nothing_was_resent(&world, seed)?,
-        Weather::Storm => {}
+    match world.scenario.fault_mix {
+        FaultMix::None => check_the_accounts(&world)?,
+        FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,
+        FaultMix::Random => {}
     }
     let (fingerprint, releases) = (world.trace.fingerprint, world.releases());
-    Ok(Outcome { fingerprint, releases, simulated: world.now - began, faults: world.storm.struck })
+    Ok(Outcome { fingerprint, releases, simulated: world.now - began, faults: world.injection.counts })
 }
 
 /// Each packet counts once, towards the release that it was sent for. The last one's count may be on its way.
 fn check_the_accounts(world: &World) -> Verdict {
-    let record = world.registries[0].borrow().record.clone().ok_or("there is no record")?;
+    let record = world.ledger_stores[0].borrow().record.clone().ok_or("there is no record")?;
     let mut recorded = 0;
     for (figures, &sent) in record.epochs.iter().rev().skip(1).rev().zip(&world.judge.link.payload_by_release)
     {
@@ -108,13 +110,14 @@ fn check_the_accounts(world: &World) -> Verdict {
     Ok(())
 }
 
-fn check_nothing_was_resent(stormy: &World, seed: u64) -> Verdict {
-    let scenario = Scenario { faults: Vec::new(), ..stormy.scenario.clone() };
-    let mut peaceful = World::new(scenario, seed, Trace::default());
-    peaceful.weather_the_storm()?;
-    peaceful.finish()?;
-    let crashes: u64 = stormy.storm.struck.values().sum();
-    let mut totals = stormy.judge.link.payload_by_release.iter().zip(&peaceful.judge.link.payload_by_release);
+fn check_nothing_was_resent(faulty: &World, seed: u64) -> Verdict {
+    let scenario = Scenario { faults: Vec::new(), ..faulty.scenario.clone() };
+    let mut faultless = World::new(scenario, seed, Trace::default());
+    faultless.run_until_faults_have_ended()?;
+    faultless.finish()?;
+    let crashes: u64 = faulty.injection.counts.values().sum();
+    let mut totals =
+        faulty.judge.link.payload_by_release.iter().zip(&faultless.judge.link.payload_by_release);
     let (&sent, &needed) = totals.next_back().ok_or("no epoch was released")?;
     ensure!(
         sent <= needed + crashes * RESENT_BYTES_A_CRASH,
@@ -136,18 +139,18 @@ impl World {
         Ok(done(self))
     }
 
-    pub fn run_storm(&mut self) -> Verdict {
-        let (lasts, releases) = self.scenario.storm_lasts;
+    pub fn run_with_faults(&mut self) -> Verdict {
+        let (lasts, releases) = self.scenario.faults_last;
         self.run_until(self.now + lasts, |world| world.releases() >= releases).map(drop)
     }
 
-    fn weather_the_storm(&mut self) -> Verdict {
-        self.run_storm()?;
-        self.storm.is_over = true;
+    fn run_until_faults_have_ended(&mut self) -> Verdict {
+        self.run_with_faults()?;
+        self.injection.is_over = true;
         self.launcher.borrow_mut().restless = false;
         // Epochs that go by while a fault wears off prove nothing, and only make the seed slow.
         self.launcher.borrow_mut().resting = true;
-        self.run_until(self.storm.mended_at, |_| false)?;
+        self.run_until(self.injection.repaired_at, |_| false)?;
         self.launcher.borrow_mut().resting = false;
         Ok(())
     }

@@ -12,8 +12,8 @@ use reshuffle_wire::{
 use twox_hash::XxHash3_64;
 
 use crate::{
-    fuzz::{Pieces, Step, compact},
     network::{End, Host},
+    recording::{Pieces, Step, compact},
 };
 
 #[derive(Default)]

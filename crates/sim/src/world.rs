@@ -17,15 +17,15 @@ use reshuffle_wire::{
 
 use crate::{
     clients::Folder,
-    dice::Dice,
-    faults::{Repair, Storm},
-    fuzz::Step,
+    faults::{Injection, Repair},
     judge::{Judge, Verdict},
     launcher::Launcher,
-    ledger::Registry,
+    ledger::LedgerStore,
     network::{End, Host, Network, Packet},
     pool::{self, PoolHandle, Stage},
-    scenario::{Scenario, Weather},
+    random::Random,
+    recording::Step,
+    scenario::{FaultMix, Scenario},
     trace::Trace,
 };
 
@@ -39,7 +39,7 @@ pub enum Event {
     /// A worker's task acts, or ends. The delay is from the one to the other.
     Task(usize, PoolHandle, Box<Stage>, Duration),
     Election,
-    Rounds,
+    OperatorLooks,
     Fault,
     Repair(Repair),
 }
@@ -55,14 +55,14 @@ pub struct World {
     pub folders: Vec<Folder>,
     pub pools: Vec<PoolHandle>,
     /// One for each master, or one for all.
-    pub registries: Vec<Rc<RefCell<Registry>>>,
+    pub ledger_stores: Vec<Rc<RefCell<LedgerStore>>>,
     pub leader: Option<Host>,
     pub launcher: Rc<RefCell<Launcher>>,
     pub requests: Rc<RefCell<Vec<(Host, ToMaster)>>>,
-    pub storm: Storm,
+    pub injection: Injection,
     pub judge: Judge,
     pub trace: Trace,
-    pub dice: Dice,
+    pub random: Random,
     addresses: BTreeMap<String, Host>,
 }
 
@@ -85,36 +85,38 @@ impl Process {
 
 impl World {
     pub fn new(scenario: Scenario, seed: u64, trace: Trace) -> Self {
-        let mut dice = Dice::new(seed, "world");
+        let mut random = Random::new(seed, "world");
         let folders: Vec<_> = scenario.workers.iter().map(|_| Folder::default()).collect();
-        let launcher = Launcher::new(&scenario, scenario.weather == Weather::Storm, dice.fork());
+        let launcher = Launcher::new(&scenario, scenario.fault_mix == FaultMix::Random, random.fork());
         let ledgers = if scenario.shares_a_ledger { 1 } else { scenario.masters };
         let mut world = Self {
             now: Time::from_secs(1000),
             events: BTreeMap::new(),
             events_made: 0,
-            network: Network::new(scenario.longest_delay, dice.fork()),
+            network: Network::new(scenario.longest_delay, random.fork()),
             processes: BTreeMap::new(),
-            registries: (0..ledgers).map(|_| Registry::new(scenario.shares_a_ledger, dice.fork())).collect(),
+            ledger_stores: (0..ledgers)
+                .map(|_| LedgerStore::new(scenario.shares_a_ledger, random.fork()))
+                .collect(),
             leader: None,
             launcher: Rc::new(RefCell::new(launcher)),
             requests: Rc::default(),
-            storm: Storm::default(),
+            injection: Injection::default(),
             judge: Judge::new(&scenario, &folders),
             addresses: scenario.nodes().into_iter().map(|host| (host.to_string(), host)).collect(),
             pools: vec![PoolHandle::default(); folders.len()],
             folders,
             scenario,
             trace,
-            dice,
+            random,
         };
         let trainers = (0..world.folders.len()).flat_map(|worker| world.scenario.trainers(worker));
         for host in trainers.chain(world.scenario.nodes()).chain([Host::Operator]).collect::<Vec<_>>() {
-            let delay = world.dice.millis(1..300);
+            let delay = world.random.millis(1..300);
             world.after(delay, Event::Start(host));
         }
         world.after(Duration::ZERO, Event::Election);
-        world.after(Duration::ZERO, Event::Rounds);
+        world.after(Duration::ZERO, Event::OperatorLooks);
         world.after(world.scenario.fault_gap / 2, Event::Fault);
         world
     }
@@ -137,11 +139,11 @@ impl World {
             Event::Start(host) => self.start(host)?,
             Event::Task(worker, pool, stage, delay) => self.advance_task(worker, pool, *stage, delay)?,
             Event::Election => self.hold_election()?,
-            Event::Rounds => self.do_the_rounds()?,
+            Event::OperatorLooks => self.act_as_operator()?,
             Event::Fault => self.plan_fault()?,
             Event::Repair(repair) => self.repair(repair)?,
         }
-        self.spring_ambush()
+        self.inject_if_due()
     }
 
     pub fn wake(&mut self, host: Host, at: Time) {
@@ -164,7 +166,7 @@ impl World {
             Ok(Some(packet)) => packet,
             Ok(None) => return,
             Err(until) => {
-                let resend_after = self.dice.millis(1..200);
+                let resend_after = self.random.millis(1..200);
                 return self.after(until - self.now + resend_after, Event::Arrive(end));
             }
         };
@@ -196,7 +198,7 @@ impl World {
         }
         self.judge.takes_a_turn(host, now);
         // Like the shell, it may leave some of what has arrived for after the next poll.
-        let batch = if self.dice.one_in(4) { self.dice.below(4) } else { usize::MAX };
+        let batch = if self.random.one_in(4) { self.random.below(4) } else { usize::MAX };
         for _ in 0..batch {
             let next = self.next_to_read(host).and_then(|at| self.processes.get_mut(&host)?.inbox.remove(at));
             let Some((end, packet)) = next else { break };
@@ -219,7 +221,7 @@ impl World {
         self.call(host, |machine, out| wake = machine.poll(now, out))?;
         if let Host::Worker(worker) = host {
             for task in self.pools[worker].take_submitted() {
-                let (before, after) = pool::delays(&task, self.scenario.disks_lag, &mut self.dice);
+                let (before, after) = pool::delays(&task, self.scenario.disks_lag, &mut self.random);
                 let stage = Box::new(Stage::Submitted(task));
                 self.after(before, Event::Task(worker, self.pools[worker].clone(), stage, after));
             }
@@ -283,14 +285,14 @@ impl World {
         exit.map_or(Ok(()), |why| self.exit(host, why))
     }
 
-    pub fn registry(&self, master: Host) -> Rc<RefCell<Registry>> {
+    pub fn ledger_store(&self, master: Host) -> Rc<RefCell<LedgerStore>> {
         let Host::Master(number) = master else { unreachable!("{master} has no ledger") };
-        self.registries[number % self.registries.len()].clone()
+        self.ledger_stores[number % self.ledger_stores.len()].clone()
     }
 
     pub fn judge_saves(&mut self, host: Host) -> Verdict {
         let Host::Master(_) = host else { return Ok(()) };
-        let saves = std::mem::take(&mut self.registry(host).borrow_mut().unjudged);
+        let saves = std::mem::take(&mut self.ledger_store(host).borrow_mut().unjudged);
         for (before, term, state) in saves {
             self.note(format_args!("{host} saves term {term} {:?} {:?}", state.roster, state.release));
             self.judge.saved(host, before, term, &state)?;
@@ -324,7 +326,7 @@ impl World {
         let body = whole.slice(LENGTH_BYTES..);
         assert_eq!(whole.first_chunk().map(|&prefix| message::body_length(prefix)), Some(Ok(body.len())));
         self.judge.sent(self.now, end, &body).inspect_err(|_| self.trace.unsent(self.now, end, &body))?;
-        self.storm.overhear(end, &body);
+        self.injection.overhear(end, &body);
         self.transmit(end.other(), Packet::Message(body));
         Ok(())
     }

@@ -9,42 +9,32 @@ use reshuffle_wire::{
     message,
     relay::FromRelay,
 };
-use serde::{Deserialize, Serialize};
 
 use super::{Pieces, body_of};
 use crate::{
     clients::Folder,
     corpus::{InlineSender, MemoryCorpus},
-    dice::Dice,
     faults::Fault,
-    ledger::Registry,
+    ledger::LedgerStore,
     network::Host,
-    scenario::{Scenario, Weather},
+    random::Random,
+    recording::Step,
+    scenario::{FaultMix, Scenario},
     trace::Trace,
     world::World,
 };
-
-/// A piece is the microseconds since the last one, then this, then any message. Links are counted among
-/// those that are open.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum Step {
-    Poll,
-    Accept,
-    Receive { link: u8 },
-    Close { link: u8 },
-}
 
 /// The first piece of an input picks one.
 static JOBS: LazyLock<Vec<Scenario>> = LazyLock::new(|| (0..).zip(SchemeKind::ALL).map(small_job).collect());
 
 fn small_job((seed, scheme): (u64, SchemeKind)) -> Scenario {
     let corpus = MemoryCorpus::new((0..14).map(|sample| sample * 3).chain([9500]).collect(), u32::MAX);
-    let mut job = Scenario::plain(corpus, 4, &mut Dice::new(seed, "small job"));
-    (job.weather, job.faults) =
-        (Weather::Storm, vec![Fault::Leave, Fault::Join, Fault::Reset, Fault::FlipBytes]);
+    let mut job = Scenario::plain(corpus, 4, &mut Random::new(seed, "small job"));
+    (job.fault_mix, job.faults) =
+        (FaultMix::Random, vec![Fault::Leave, Fault::Join, Fault::Reset, Fault::FlipBytes]);
     (job.spec.scheme, job.spec.spare, job.link.loss.rate) = (scheme, 1.5, 0.2);
     (job.longest_training, job.fault_gap) = (Duration::from_millis(50), Duration::from_millis(500));
-    job.storm_lasts.1 = 3;
+    job.faults_last.1 = 3;
     job
 }
 
@@ -52,7 +42,7 @@ pub fn examples(host: Host) -> Vec<Pieces> {
     let record = |seed: u64| {
         let job = seed as usize % JOBS.len();
         let mut world = World::new(JOBS[job].clone(), seed, Trace::recording(host));
-        world.run_storm().expect("the promises hold");
+        world.run_with_faults().expect("the promises hold");
         [vec![vec![job as u8]], world.trace.recorded].concat()
     };
     (0..8).map(record).collect()
@@ -95,13 +85,15 @@ pub fn feed(host: Host, pieces: &Pieces) {
 }
 
 fn start(host: Host, job: &Scenario, now: Time) -> Box<dyn Machine> {
-    let (identity, dice) = (Identity { name: host.to_string(), incarnation: 1 }, Dice::new(0, "fuzz"));
+    let (identity, random) = (Identity { name: host.to_string(), incarnation: 1 }, Random::new(0, "fuzz"));
     match host {
         Host::Master(_) => {
-            let ledger = Registry::elect(&Registry::new(false, dice));
+            let ledger = LedgerStore::elect(&LedgerStore::new(false, random));
             Box::new(Master::take_over(job.master_config(1), None, ledger, now).expect("the ledger works"))
         }
-        Host::Sender(_) => Box::new(InlineSender::new(job.sender_config(identity), job.corpus.clone(), dice)),
+        Host::Sender(_) => {
+            Box::new(InlineSender::new(job.sender_config(identity), job.corpus.clone(), random))
+        }
         Host::Relay(_) => Box::new(job.relay(identity)),
         _ => {
             // A master may describe a job of any size, and the worker reserves room for it.

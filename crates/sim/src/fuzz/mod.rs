@@ -11,11 +11,11 @@ mod parsers;
 
 use reshuffle_wire::message::{self, Message};
 
-pub(crate) use self::machines::Step;
 pub use self::mutate::mutate;
-use crate::network::Host;
-
-pub type Pieces = Vec<Vec<u8>>;
+use crate::{
+    network::Host,
+    recording::{Pieces, Step, compact},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Target {
@@ -86,9 +86,4 @@ fn join(pieces: &Pieces) -> Vec<u8> {
 /// A message without its length.
 fn body_of(message: &impl Message) -> Vec<u8> {
     message::encode(message)[message::LENGTH_BYTES..].to_vec()
-}
-
-/// A value in postcard's encoding, which steps, files and a relay's messages use.
-pub(crate) fn compact(value: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("writing to a Vec cannot fail")
 }

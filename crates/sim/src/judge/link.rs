@@ -9,7 +9,7 @@ use reshuffle_wire::{
 use super::{Verdict, ensure, slices::Slices};
 use crate::{
     network::{End, Host},
-    scenario::{Scenario, Weather},
+    scenario::{FaultMix, Scenario},
 };
 
 pub struct LinkWatch {
@@ -25,7 +25,7 @@ pub struct LinkWatch {
 impl LinkWatch {
     pub fn new(scenario: &Scenario) -> Self {
         let (last, link_bytes, payload_by_release, payload_bytes) = Default::default();
-        let promises_half = scenario.weather == Weather::Calm;
+        let promises_half = scenario.fault_mix == FaultMix::None;
         Self { promises_half, last, link_bytes, payload_by_release, payload_bytes }
     }
 

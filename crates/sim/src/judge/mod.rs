@@ -161,7 +161,7 @@ impl Judge {
         self.workers[worker].disk.broke();
     }
 
-    pub fn disk_mended(&mut self, worker: usize) {
+    pub fn disk_repaired(&mut self, worker: usize) {
         self.workers[worker].disk.faults -= 1;
     }
 

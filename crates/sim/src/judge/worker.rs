@@ -18,7 +18,7 @@ use crate::{
     clients::Folder,
     launcher::Wish,
     network::{End, Host},
-    scenario::{Scenario, Weather, WorkerSetup},
+    scenario::{FaultMix, Scenario, WorkerSetup},
 };
 
 /// How long a worker with a healthy disk may take to make a new term durable.
@@ -70,7 +70,7 @@ impl WorkerWatch {
             worker,
             name,
             setup: scenario.workers[worker],
-            only_master_fails: scenario.weather == Weather::MasterCrashes,
+            only_master_fails: scenario.fault_mix == FaultMix::MasterCrashes,
             disk,
             leases,
             durable_term: 0,
@@ -185,7 +185,7 @@ impl WorkerWatch {
         };
         let index = roster.index_of(name).ok_or("a worker that is no member has needs")?;
         let arrivals = slices.arrivals(goal, roster, index);
-        // In a storm a sample can be lost or pushed out, and be wanted again for good reason.
+        // Under faults a sample can be lost or pushed out, and be wanted again for good reason.
         if self.only_master_fails {
             let held = self.disk.durable();
             let offered = arrivals.iter().flat_map(|arrival| arrival.wants.iter());

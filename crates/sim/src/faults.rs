@@ -1,0 +1,105 @@
+//! The kinds of fault, and the state of their injection. Each fault ends by itself.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use reshuffle_node::Time;
+use reshuffle_store::Snapshot;
+use reshuffle_wire::{
+    control::{FromMaster, Order, Term},
+    message,
+};
+
+use crate::network::{End, Host};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    Kill,
+    KillMaster,
+    KillTrainer,
+    PowerCut,
+    /// Every machine at once.
+    Blackout,
+    Pause,
+    Stall,
+    Reset,
+    Partition,
+    OneWayPartition,
+    /// A partition that outlasts `--evict-after`, with workers that change sides.
+    Split,
+    Wipe,
+    OlderDisk,
+    OtherWorkersDisk,
+    FlipBytes,
+    FailWrites,
+    FailSyncs,
+    FullDisk,
+    /// A power cut in the middle of one of the store's calls.
+    DyingDisk,
+    LoseLease,
+    PauseMaster,
+    /// An order of an earlier term turns up on a node's link.
+    StaleOrder,
+    FailSaves,
+    LoseRecord,
+    OlderRecord,
+    CorpusOutage,
+    Join,
+    Leave,
+}
+
+impl Fault {
+    #[rustfmt::skip]
+    pub const ALL: [Self; 28] = [
+        Self::Kill, Self::KillMaster, Self::KillTrainer, Self::PowerCut, Self::Blackout, Self::Pause,
+        Self::Stall, Self::Reset, Self::Partition, Self::OneWayPartition, Self::Split, Self::Wipe,
+        Self::OlderDisk, Self::OtherWorkersDisk, Self::FlipBytes, Self::FailWrites, Self::FailSyncs, Self::FullDisk,
+        Self::DyingDisk, Self::LoseLease, Self::PauseMaster, Self::StaleOrder, Self::FailSaves,
+        Self::LoseRecord, Self::OlderRecord, Self::CorpusOutage, Self::Join, Self::Leave,
+    ];
+}
+
+/// What ends a fault, or carries it on.
+#[derive(Clone, Copy, Debug)]
+pub enum Repair {
+    Disk(usize),
+    DeadDisk(usize),
+    Ledger,
+    Corpus,
+    StepDown(Host),
+    ChangeSides(usize),
+}
+
+/// The faults so far, and what later ones need to know of the past.
+#[derive(Default)]
+pub struct Injection {
+    pub is_over: bool,
+    /// When the last fault so far will have ended.
+    pub repaired_at: Time,
+    pub counts: BTreeMap<Fault, u64>,
+    pub split: Split,
+    /// How many more messages until a fault. Timing by messages finds the short, busy moments.
+    pub messages_until_fault: Option<u64>,
+    pub old_disks: BTreeMap<usize, Snapshot>,
+    pub first_welcome: Option<(Term, Bytes)>,
+}
+
+impl Injection {
+    pub fn overhear(&mut self, from: End, body: &Bytes) {
+        self.messages_until_fault = self.messages_until_fault.map(|messages| messages.saturating_sub(1));
+        if let (Host::Master(_), None) = (from.host, &self.first_welcome)
+            && let Ok(FromMaster { term, order: Order::Welcome { .. } }) = message::decode(body)
+        {
+            self.first_welcome = Some((term, body.clone()));
+        }
+    }
+}
+
+/// The sides of the present or last [`Fault::Split`].
+#[derive(Default)]
+pub struct Split {
+    pub until: Time,
+    pub sides: BTreeMap<Host, bool>,
+    /// The workers' disks as the split began.
+    pub old_disks: Vec<Snapshot>,
+}
