@@ -199,7 +199,7 @@ def jpeg_bytes(image):
 
 
 def write_mds(folder, samples=30, compression=None):
-    writer, _ = streaming_library.load()
+    writer = streaming_library.load("format.mds").MDSWriter
     columns = {name: encoding for name, (encoding, _) in mds_sample(0).items()}
     with writer(out=str(folder), columns=columns, compression=compression, size_limit=60_000) as out:
         for number in range(samples):
@@ -212,7 +212,7 @@ def test_mds_reads_as_in_streaming(up, tmp_path, folder, compression):
     write_mds(folder, compression=compression)
     # Streaming leaves a shard that it has unpacked beside the compressed one.
     shutil.copy(tmp_path / "plain/shard.00001.mds", folder)
-    dataset = streaming_library.load()[1](str(tmp_path / "plain"))
+    dataset = streaming_library.load("local").LocalDataset(str(tmp_path / "plain"))
     samples = received(up(2, corpus=folder), decode=bytes)
     rows = [reshuffle.row(sample, allow_unsafe_types=True) for sample in samples.values()]
     assert comparable(sorted(rows, key=lambda row: -row["int"])) == comparable(dataset[:])
@@ -253,7 +253,7 @@ def test_tokens_come_in_the_windows_of_numpy(up, folder, name, dtype):
 def test_only_the_chosen_columns_are_sent(up, folder, ending):
     rows = [{"id": number, "noise": random.randbytes(5000).hex(), "text": "NaN"} for number in range(20)]
     if ending == "mds":
-        with streaming_library.load()[0](
+        with streaming_library.load("format.mds").MDSWriter(
             out=str(folder), columns={"id": "int", "noise": "str", "text": "str"}
         ) as out:
             for row in rows:
@@ -293,6 +293,22 @@ def test_text_stays_compressed_on_the_link_and_on_disk(up, folder, scheme):
     status = cluster.status()
     assert status["epochs"][0]["link_bytes"] < 0.65 * text_bytes
     assert max(worker["disk_used_bytes"] for worker in status["workers"]) < 0.65 * 3 * text_bytes / 6
+
+
+@pytest.mark.parametrize("spare", [0, 2])
+def test_rows_that_compress_unevenly_survive_loss_and_faults(up, folder, spare):
+    """Rows of one length are stored in 30 to 4,000 bytes, so a worker cannot foresee their room."""
+    rng = random.Random(0)
+    rows = [{"data": rng.randbytes(rng.choice([0, 500, 4000])).ljust(4000)} for _ in range(1500)]
+    pq.write_table(pa.Table.from_pylist(rows), folder / "a.parquet")
+    cluster = up(6, "--spare", spare, "--loss", 0.02, "--senders", 2, corpus=folder)
+    for epoch, victim in enumerate([None, "s0", "w1", None, "m0", "w4", None]):
+        if victim:
+            cluster.kill(victim)
+            if victim == "w4":
+                shutil.rmtree(cluster.nodes[victim]["dir"])
+            cluster.restart(victim)
+        assert received(cluster, epoch) == keyed("a.parquet", rows)
 
 
 def test_slices_do_not_depend_on_how_the_files_were_written(up, tmp_path):

@@ -77,11 +77,9 @@ impl LockedFolder<'_> {
     /// The error for a write that failed while the file `name` was being staged.
     pub fn write_error(&self, name: &str, cause: io::Error) -> CorpusError {
         match cause.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
-                self.no_room(format!(
-                    "{name} did not fit ({cause}), and a corpus takes about 1.5 times its compressed size"
-                ))
-            }
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => self.no_room(
+                format!("{name} did not fit ({cause}), and text takes about 1.4 times its compressed size"),
+            ),
             _ => CorpusError::writing(&self.folder.0)(cause),
         }
     }
