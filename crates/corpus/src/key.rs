@@ -60,8 +60,8 @@ pub fn printable(name: &[u8]) -> String {
     text
 }
 
-/// Enough of a corpus's numbers to weigh its keys by.
-pub(crate) fn spread(samples: u32) -> impl Iterator<Item = u32> {
-    const KEYS_WEIGHED: u32 = 500;
-    (0..samples).step_by(samples.div_ceil(KEYS_WEIGHED) as usize)
+/// A few of a corpus's ids, which are enough to estimate the size of its keys.
+pub(crate) fn evenly_spaced(samples: u32) -> impl Iterator<Item = u32> {
+    const COUNT: u32 = 500;
+    (0..samples).step_by(samples.div_ceil(COUNT) as usize)
 }

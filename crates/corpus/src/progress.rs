@@ -42,7 +42,7 @@ thread_local! {
     static THREAD_NUMBER: usize = THREADS.fetch_add(1, Relaxed);
 }
 
-pub struct Meter<'a> {
+pub struct ProgressMeter<'a> {
     listener: &'a (dyn Fn(IndexProgress) + Sync),
     /// The stage and its totals. Held during a report, so that counts never seem to go backwards.
     stage: Mutex<IndexProgress>,
@@ -59,7 +59,7 @@ struct Count {
     bytes: AtomicU64,
 }
 
-impl<'a> Meter<'a> {
+impl<'a> ProgressMeter<'a> {
     pub fn new(listener: &'a (dyn Fn(IndexProgress) + Sync)) -> Self {
         Self {
             listener,

@@ -8,8 +8,8 @@ use crate::{
     Change, CorpusError, Location, Manifest, Synthetic,
     error::shown,
     manifest::{Entry, Files, Origin, StagedFile},
-    progress::Meter,
-    source::{self, DistantSource, File, Part, Reads, Source, Stamp, Storage},
+    progress::ProgressMeter,
+    source::{self, File, Part, Reads, RemoteSource, Source, Stamp, Storage},
     staging::{StagingFolder, restore},
 };
 
@@ -30,7 +30,7 @@ pub trait Corpus: Send + Sync {
     fn useful_concurrency(&self) -> usize;
 
     /// `Some` if a read is mostly waiting, so that it pays to have hundreds under way.
-    fn distant(&self) -> Option<DistantCorpus<'_>> {
+    fn remote(&self) -> Option<RemoteCorpus<'_>> {
         None
     }
 }
@@ -42,27 +42,27 @@ const LOCAL_CONCURRENCY: usize = 4;
 /// made when it is first read, which holds up that read; [`stage`](crate::stage) makes them all beforehand.
 pub fn open(location: &Location, manifest: Manifest, staging: &Path) -> Result<Arc<dyn Corpus>, CorpusError> {
     match (source::connect(location)?, manifest.origin()) {
-        (Storage::Files(source), Origin::Files(files)) => Ok(Arc::new(Stored {
+        (Storage::Files(source), Origin::Files(files)) => Ok(Arc::new(FileCorpus {
             source,
             files: files.clone(),
             staging: StagingFolder::new(staging),
             manifest,
         })),
         (Storage::Synthetic(&synthetic), Origin::Synthetic(indexed)) if synthetic == *indexed => {
-            Ok(Arc::new(Generated { synthetic, manifest }))
+            Ok(Arc::new(SyntheticCorpus { synthetic, manifest }))
         }
         _ => Err(manifest.of_another_corpus()),
     }
 }
 
-struct Stored {
+struct FileCorpus {
     source: Box<dyn Source>,
     manifest: Manifest,
     files: Files,
     staging: StagingFolder,
 }
 
-impl Stored {
+impl FileCorpus {
     /// Where a sample lies. The path comes from the manifest, which has checked it.
     fn find(&self, sample: SampleId) -> Result<Part, CorpusError> {
         let Entry { size, key: mut path, place, .. } = self.manifest.entry(sample)?;
@@ -89,7 +89,7 @@ impl Stored {
             &self.files,
             std::slice::from_ref(staged),
             &self.staging,
-            &Meter::new(&|_| ()),
+            &ProgressMeter::new(&|_| ()),
         )?;
         read().map_err(|cause| CorpusError::reading(&path, cause))
     }
@@ -99,19 +99,19 @@ impl Stored {
     }
 }
 
-pub struct DistantCorpus<'a> {
-    corpus: &'a Stored,
-    source: &'a dyn DistantSource,
+pub struct RemoteCorpus<'a> {
+    corpus: &'a FileCorpus,
+    source: &'a dyn RemoteSource,
 }
 
-impl DistantCorpus<'_> {
+impl RemoteCorpus<'_> {
     /// Starts to read these samples whole, side by side. `done` is called on any thread, and must not block.
     pub fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
         self.source.read_ahead(samples.iter().map(|&sample| self.corpus.find(sample)).collect(), done);
     }
 }
 
-impl Corpus for Stored {
+impl Corpus for FileCorpus {
     fn digest(&self) -> [u8; 32] {
         self.manifest.digest()
     }
@@ -148,18 +148,18 @@ impl Corpus for Stored {
         if self.is_all_staged() { LOCAL_CONCURRENCY } else { self.source.useful_concurrency() }
     }
 
-    fn distant(&self) -> Option<DistantCorpus<'_>> {
-        let source = self.source.distant().filter(|_| self.files.staged.is_empty())?;
-        Some(DistantCorpus { corpus: self, source })
+    fn remote(&self) -> Option<RemoteCorpus<'_>> {
+        let source = self.source.remote().filter(|_| self.files.staged.is_empty())?;
+        Some(RemoteCorpus { corpus: self, source })
     }
 }
 
-struct Generated {
+struct SyntheticCorpus {
     synthetic: Synthetic,
     manifest: Manifest,
 }
 
-impl Corpus for Generated {
+impl Corpus for SyntheticCorpus {
     fn digest(&self) -> [u8; 32] {
         self.manifest.digest()
     }

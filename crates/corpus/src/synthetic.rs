@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use reshuffle_plan::{SampleId, SizeProfile};
 use serde::{Deserialize, Serialize};
 
-use crate::{CorpusError, key::spread};
+use crate::{CorpusError, key::evenly_spaced};
 
 /// Incompressible samples of log-normal sizes. File number `n` has the key `n` in decimal and `size(n)` bytes.
 /// Ids rank files of one size by a hash of the key, so an id need not be its file's number; their sizes agree.
@@ -58,7 +58,7 @@ impl Synthetic {
 
     /// Like the manifest's [`some_keys`](crate::Manifest::some_keys).
     pub fn some_keys(&self) -> Vec<Vec<u8>> {
-        spread(self.samples).map(Self::key).collect()
+        evenly_spaced(self.samples).map(Self::key).collect()
     }
 
     /// Writes the samples as real files, which index to the same digest. Overwrites nothing.

@@ -9,7 +9,7 @@ use super::error::FormatError;
 use crate::{
     CorpusError,
     file_kind::split_compression,
-    progress::Meter,
+    progress::ProgressMeter,
     source::{File, Source},
 };
 
@@ -25,7 +25,7 @@ pub struct Input<'a> {
     pub source: &'a dyn Source,
     pub file: &'a File,
     /// Is told of all bytes that are read from the storage.
-    pub meter: &'a Meter<'a>,
+    pub meter: &'a ProgressMeter<'a>,
 }
 
 impl<'a> Input<'a> {

@@ -17,7 +17,7 @@ use crate::{
     key::printable,
     manifest::{Files, Origin, StagedFile},
     parallel::on_threads,
-    progress::Meter,
+    progress::ProgressMeter,
     source::{File, Source},
     staging::{FILES_AT_ONCE, StagingFolder},
 };
@@ -31,12 +31,12 @@ pub fn index(
     old: Option<Manifest>,
     path: &Path,
     options: &IndexOptions,
-    meter: &Meter,
+    meter: &ProgressMeter,
 ) -> Result<Manifest, CorpusError> {
     let selection = &options.selection;
     let Listing { files, skips_metadata, fingerprint } = Listing::of(source, selection, meter)?;
     let classes = classes::of(&files, selection.format);
-    let (mut known, expected) = match old.as_ref().map(|old| recall(old, options)).transpose() {
+    let (mut known, expected) = match old.as_ref().map(|old| earlier_results(old, options)).transpose() {
         Ok(Some(known)) if !options.refresh => (known.clone(), Some(known)),
         Err(error) if !options.refresh => return Err(error),
         known => (known.ok().flatten().unwrap_or_default(), None),
@@ -94,7 +94,7 @@ pub fn index(
 }
 
 /// The files of an earlier manifest. A refresh takes none that would now be divided or compressed otherwise.
-fn recall(manifest: &Manifest, options: &IndexOptions) -> Result<ByPath, CorpusError> {
+fn earlier_results(manifest: &Manifest, options: &IndexOptions) -> Result<ByPath, CorpusError> {
     let Origin::Files(files) = manifest.origin() else { return Ok(ByPath::default()) };
     let is_comparable = files.selection.within_a_file() == options.selection.within_a_file()
         && (files.staged.is_empty() || files.compressor == reshuffle_compression::compressor());
@@ -139,9 +139,9 @@ fn passes(source: &dyn Source, mut files: Vec<File>, selection: &Selection) -> V
     let staged =
         files.extract_if(.., |file| FileKind::of(&file.path, selection.format).is_staged()).collect();
     let mut passes = vec![(FILES_AT_ONCE, staged)];
-    if let Some(source) = source.distant() {
+    if let Some(source) = source.remote() {
         passes.push((
-            source.most_reads(),
+            source.max_reads(),
             files.extract_if(.., |it| it.stamp.bytes <= SMALL_FILE_BYTES).collect(),
         ));
     }

@@ -11,7 +11,7 @@ use crate::{
     filter::Filter,
     formats::{Input, listed_shards},
     manifest::Files,
-    progress::Meter,
+    progress::ProgressMeter,
     source::{File, Source},
 };
 
@@ -24,7 +24,11 @@ pub struct Listing {
 }
 
 /// Whether the corpus still has the files that `indexed` was made from. Keeps no listing in memory.
-pub fn is_unchanged(source: &dyn Source, indexed: &Files, meter: &Meter) -> Result<bool, CorpusError> {
+pub fn is_unchanged(
+    source: &dyn Source,
+    indexed: &Files,
+    meter: &ProgressMeter,
+) -> Result<bool, CorpusError> {
     let sum = Mutex::new(0u128);
     list(source, &Filter::new(&indexed.selection.exclude)?, meter, &|file| {
         if !(indexed.skips_metadata && is_metadata(&file.path)) {
@@ -37,7 +41,11 @@ pub fn is_unchanged(source: &dyn Source, indexed: &Files, meter: &Meter) -> Resu
 }
 
 impl Listing {
-    pub fn of(source: &dyn Source, selection: &Selection, meter: &Meter) -> Result<Self, CorpusError> {
+    pub fn of(
+        source: &dyn Source,
+        selection: &Selection,
+        meter: &ProgressMeter,
+    ) -> Result<Self, CorpusError> {
         let (filter, files) = (Filter::new(&selection.exclude)?, Mutex::new(Vec::new()));
         list(source, &filter, meter, &|file| files.lock().unwrap().push(file))?;
         for glob in filter.unmatched() {
@@ -77,7 +85,7 @@ impl Listing {
 fn list(
     source: &dyn Source,
     filter: &Filter,
-    meter: &Meter,
+    meter: &ProgressMeter,
     found: &(dyn Fn(File) + Sync),
 ) -> Result<(), CorpusError> {
     meter.begin(IndexStage::Listing, 0, 0);
@@ -124,7 +132,7 @@ fn mds_shards(
     mut files: Vec<File>,
     metadata: &[File],
     filter: &Filter,
-    meter: &Meter,
+    meter: &ProgressMeter,
 ) -> Result<Vec<File>, CorpusError> {
     let is_present = |path: &&Vec<u8>| files.binary_search_by(|file| file.path.cmp(path)).is_ok();
     let (mut listed, mut repeats) = (FxHashSet::default(), FxHashSet::default());

@@ -17,7 +17,7 @@ use crate::{
     CorpusError, IndexProgress, Location, Manifest, Selection,
     error::shown,
     manifest::{Origin, beside},
-    progress::Meter,
+    progress::ProgressMeter,
     source::{self, Storage},
 };
 
@@ -35,7 +35,7 @@ pub fn index(
 ) -> Result<Manifest, CorpusError> {
     let storage = source::connect(location)?;
     options.check(location)?;
-    let meter = Meter::new(progress);
+    let meter = ProgressMeter::new(progress);
     let is_current = |manifest: &Manifest| is_current(&storage, manifest, &options.selection, &meter);
     // The usual case takes no lock, so that nodes start side by side and a manifest may be read-only.
     if !options.refresh
@@ -54,7 +54,7 @@ pub fn index(
     }
 }
 
-/// A damaged manifest counts as none, since all of it can be made again. Someone else's file does not,
+/// Opens the manifest, if there is one. A damaged one counts as none, since all of it can be made again. Someone else's file does not,
 /// nor does one of another version.
 fn existing(path: &Path) -> Result<Option<Manifest>, CorpusError> {
     match path.exists().then(|| Manifest::open(path)).transpose() {
@@ -70,7 +70,7 @@ fn is_current(
     storage: &Storage,
     manifest: &Manifest,
     selection: &Selection,
-    meter: &Meter,
+    meter: &ProgressMeter,
 ) -> Result<bool, CorpusError> {
     manifest.check_selection(selection)?;
     match (storage, manifest.origin()) {

@@ -8,10 +8,10 @@ use reshuffle_plan::SizeProfile;
 use crate::{
     CorpusError, IndexStage, Manifest, Synthetic, key,
     manifest::{Draft, Entry, Origin},
-    progress::Meter,
+    progress::ProgressMeter,
 };
 
-pub fn index(synthetic: &Synthetic, path: &Path, meter: &Meter) -> Result<Manifest, CorpusError> {
+pub fn index(synthetic: &Synthetic, path: &Path, meter: &ProgressMeter) -> Result<Manifest, CorpusError> {
     synthetic.check().map_err(|problem| {
         CorpusError::unusable(
             format!("synthetic:{synthetic}"),

@@ -123,7 +123,7 @@ pub struct Place {
 }
 
 impl Entry {
-    /// Anyone can forge a checksum, so what would lead outside the corpus is refused on its own account.
+    /// Whether it stays inside the corpus and its file. The checksum does not show that, since anyone can forge one.
     pub fn is_valid(&self) -> bool {
         let inside_its_file = |place: &Place| {
             self.key.split_at_checked(place.path_bytes).is_some_and(|(path, suffix)| {

@@ -16,7 +16,7 @@ use super::format::{
 use crate::{
     CorpusError, Selection,
     error::shown,
-    key::spread,
+    key::evenly_spaced,
     seal::{VERSION, unseal},
     source::open_without_blocking,
 };
@@ -105,7 +105,7 @@ impl Manifest {
 
     /// For forecasts: a few keys, spread over the corpus.
     pub fn some_keys(&self) -> Result<Vec<Vec<u8>>, CorpusError> {
-        spread(self.sizes().samples()).map(|sample| Ok(self.label(sample)?.key)).collect()
+        evenly_spaced(self.sizes().samples()).map(|sample| Ok(self.label(sample)?.key)).collect()
     }
 
     pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {

@@ -24,7 +24,7 @@ pub struct Folder {
     only: Option<Vec<u8>>,
 }
 
-/// A plain open of a FIFO would wait for a writer for ever. The flag does nothing to a regular file.
+/// Opens a file for reading. A plain open of a FIFO would wait for a writer for ever. The flag does nothing to a regular file.
 pub fn open_without_blocking(path: &Path) -> io::Result<fs::File> {
     fs::File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY).open(path)
 }
@@ -92,7 +92,7 @@ impl Folder {
     }
 }
 
-/// The change time is there because tools that edit a file often put its modification time back.
+/// A file's size and times. The change time is there because tools that edit a file often put its modification time back.
 fn stamp(metadata: &fs::Metadata) -> Stamp {
     let times = [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
     let version = twox_hash::XxHash3_64::oneshot(times.map(i64::to_le_bytes).as_flattened());
@@ -108,7 +108,7 @@ impl Source for Folder {
         self.walk(self.only.clone().unwrap_or_default(), &[], filter, found)
     }
 
-    /// Times are not compared here, so that each sender may have its own copy of the corpus.
+    /// Compares the size but not the times, so that each sender may have its own copy of the corpus.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
         if self.only.as_ref().is_some_and(|only| *only != file.path) {
             return Err(self.changed(&file.path, Change::Removed));

@@ -53,7 +53,7 @@ pub trait Source: Send + Sync {
 
     fn useful_concurrency(&self) -> usize;
 
-    fn distant(&self) -> Option<&dyn DistantSource> {
+    fn remote(&self) -> Option<&dyn RemoteSource> {
         None
     }
 
@@ -66,9 +66,9 @@ pub trait Source: Send + Sync {
 }
 
 /// A source whose reads are mostly waiting.
-pub trait DistantSource {
+pub trait RemoteSource {
     /// How many small reads it will have in flight.
-    fn most_reads(&self) -> usize;
+    fn max_reads(&self) -> usize;
 
     /// Starts to read these parts side by side, and calls `done` on any thread. A part that could not be found fails in its turn.
     fn read_ahead(&self, parts: Vec<Result<Part, CorpusError>>, done: Box<dyn FnOnce(Reads) + Send>);

@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use crate::{
     CorpusError, Location,
     manifest::{StagedCopy, StagedFile},
-    progress::Meter,
+    progress::ProgressMeter,
     source::File,
 };
 
@@ -44,7 +44,7 @@ impl StagingFolder {
     }
 
     /// Waits for whoever else is staging here, and clears away what a process that died left unfinished.
-    pub fn lock(&self, corpus: &Location, meter: &Meter) -> Result<LockedFolder<'_>, CorpusError> {
+    pub fn lock(&self, corpus: &Location, meter: &ProgressMeter) -> Result<LockedFolder<'_>, CorpusError> {
         corpus.refuse_path_inside("the staging folder", &self.0)?;
         let lock = meter.lock(&self.0.join("lock")).map_err(CorpusError::writing(&self.0))?;
         let locked = LockedFolder { folder: self, lock };

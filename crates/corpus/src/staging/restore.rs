@@ -11,7 +11,7 @@ use crate::{
     formats::Input,
     manifest::{Files, Origin, StagedFile},
     parallel::on_threads,
-    progress::Meter,
+    progress::ProgressMeter,
     source::{self, File, Source, Stamp, Storage},
 };
 
@@ -24,9 +24,13 @@ pub fn stage(
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<(), CorpusError> {
     match (source::connect(location)?, manifest.origin()) {
-        (Storage::Files(source), Origin::Files(files)) => {
-            restore(&*source, files, &files.staged, &StagingFolder::new(folder), &Meter::new(progress))
-        }
+        (Storage::Files(source), Origin::Files(files)) => restore(
+            &*source,
+            files,
+            &files.staged,
+            &StagingFolder::new(folder),
+            &ProgressMeter::new(progress),
+        ),
         _ => Ok(()),
     }
 }
@@ -37,7 +41,7 @@ pub fn restore(
     files: &Files,
     wanted: &[StagedFile],
     folder: &StagingFolder,
-    meter: &Meter,
+    meter: &ProgressMeter,
 ) -> Result<(), CorpusError> {
     let missing = || wanted.iter().filter(|staged| !folder.holds(&staged.copy)).collect::<Vec<_>>();
     if missing().is_empty() {

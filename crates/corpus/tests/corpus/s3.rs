@@ -100,7 +100,7 @@ fn a_request_that_hangs_is_made_again() {
 
 fn read_ahead(corpus: &dyn Corpus, samples: &[u32]) -> Reads {
     let (done, reads) = mpsc::channel();
-    corpus.distant().unwrap().read_ahead(samples, Box::new(move |reads| done.send(reads).unwrap()));
+    corpus.remote().unwrap().read_ahead(samples, Box::new(move |reads| done.send(reads).unwrap()));
     reads.recv_timeout(Duration::from_secs(120)).expect("the reads never ended")
 }
 

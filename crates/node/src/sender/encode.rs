@@ -165,13 +165,13 @@ impl Encoder {
     }
 
     pub fn reads_ahead(&self) -> bool {
-        self.corpus.distant().is_some()
+        self.corpus.remote().is_some()
     }
 
     /// Starts all the reads of the batch's next advance at once, and hands it to `then` when they are over.
     /// Gives it back if there is nothing to gain: the corpus is near, or the next block is a stripe of many.
     pub fn read_ahead(&self, mut batch: Batch, then: impl FnOnce(Batch) + Send + 'static) -> Option<Batch> {
-        let Some(corpus) = self.corpus.distant() else { return Some(batch) };
+        let Some(corpus) = self.corpus.remote() else { return Some(batch) };
         let (mut samples, mut bytes) = (Vec::new(), 0);
         for item in &batch.items {
             // An error here is met again, and reported, in its item's turn.

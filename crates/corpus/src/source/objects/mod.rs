@@ -3,7 +3,7 @@
 mod client;
 mod failure;
 
+mod requests;
 mod source;
-mod traffic;
 
 pub use source::Objects;

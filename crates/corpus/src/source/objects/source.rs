@@ -12,14 +12,14 @@ use object_store::{
 use super::{
     client::{self, Client, block_on},
     failure::{Failure, settings_remedy},
-    traffic::Traffic,
+    requests::RequestLimiter,
 };
 use crate::{
     Change, CorpusError, Location, ObjectUrl,
     filter::Filter,
     key::printable,
     object_url::Store,
-    source::interface::{DistantSource, File, Part, Reads, Source, Stamp},
+    source::interface::{File, Part, Reads, RemoteSource, Source, Stamp},
 };
 
 /// Threads for reads of megabytes, each of which holds that much memory.
@@ -39,7 +39,7 @@ pub struct Objects {
     location: Location,
     store: Store,
     client: Client,
-    traffic: Arc<Traffic>,
+    requests: Arc<RequestLimiter>,
     /// `s3://bucket/`
     url: String,
     /// Keys are relative to this. Empty, or ends in a slash.
@@ -50,9 +50,9 @@ pub struct Objects {
 
 impl Objects {
     pub fn new(url: &ObjectUrl) -> Result<Self, CorpusError> {
-        let (location, store, traffic) =
-            (Location::Objects(url.clone()), url.store, Arc::new(Traffic::new()));
-        let client = client::connect(url, traffic.most_reads).map_err(|cause| {
+        let (location, store, requests) =
+            (Location::Objects(url.clone()), url.store, Arc::new(RequestLimiter::new()));
+        let client = client::connect(url, requests.max_reads).map_err(|cause| {
             CorpusError::unusable(
                 url.to_string(),
                 format!("cannot be opened: {cause}"),
@@ -60,7 +60,7 @@ impl Objects {
             )
         })?;
         let (root, only) = url.root_and_files();
-        Ok(Self { location, store, client, traffic, url: url.base(), root, only: only.map(Arc::from) })
+        Ok(Self { location, store, client, requests, url: url.base(), root, only: only.map(Arc::from) })
     }
 
     fn object(&self, path: &[u8]) -> Result<Path, CorpusError> {
@@ -168,17 +168,17 @@ impl Objects {
         stream::iter(wanted).map(head).buffered(LISTING_HEADS).try_collect().await
     }
 
-    /// A store that turns this request away while it serves others is not down, only busy.
+    /// Asks again for as long as the store throttles this request while it serves others, since it is busy and not down.
     async fn get(&self, object: &Path, options: &GetOptions) -> Result<GetResult, Failure> {
         loop {
-            let served = self.traffic.served();
+            let served = self.requests.served();
             match self
-                .traffic
+                .requests
                 .hedged(|| again_if_cut_short(|| self.client.objects.get_opts(object, options.clone())))
                 .await
                 .map_err(Failure::from)
             {
-                Err(Failure { status: Some(429 | 503), .. }) if self.traffic.served() > served => {}
+                Err(Failure { status: Some(429 | 503), .. }) if self.requests.served() > served => {}
                 reply => return reply,
             }
         }
@@ -205,7 +205,7 @@ impl Objects {
             range: Some((offset..offset + into.len() as u64).into()),
             ..Default::default()
         };
-        let _turn = self.traffic.turn().await;
+        let _permit = self.requests.permit().await;
         let reply = self.get(&self.object(&file.path)?, &options).await.map_err(failed)?;
         // Not every store honours If-Match.
         if !file.stamp.admits(&stamp(&reply.meta)) {
@@ -229,7 +229,7 @@ impl Objects {
     }
 }
 
-/// object_store does not ask again if a listing breaks off, or the text of an error, whose status is then lost.
+/// Asks again if a reply breaks off. object_store does not if a listing breaks off, or the text of an error, whose status is then lost.
 async fn again_if_cut_short<T, F>(ask: impl Fn() -> F) -> object_store::Result<T>
 where
     F: Future<Output = object_store::Result<T>>,
@@ -245,9 +245,9 @@ where
     }
 }
 
-impl DistantSource for Objects {
-    fn most_reads(&self) -> usize {
-        self.traffic.most_reads
+impl RemoteSource for Objects {
+    fn max_reads(&self) -> usize {
+        self.requests.max_reads
     }
 
     fn read_ahead(&self, parts: Vec<Result<Part, CorpusError>>, done: Box<dyn FnOnce(Reads) + Send>) {
@@ -265,7 +265,7 @@ impl DistantSource for Objects {
     }
 }
 
-/// Some stores quote an ETag in a reply's header but not in a listing.
+/// An object's size and version. The ETag loses its quotes, which some stores give in a header but not in a listing.
 fn stamp(meta: &ObjectMeta) -> Stamp {
     let version = match meta.e_tag.as_deref().filter(|etag| !etag.starts_with("W/")) {
         Some(etag) => etag.trim_matches('"').into(),
@@ -299,7 +299,7 @@ impl Source for Objects {
         LARGE_READS
     }
 
-    fn distant(&self) -> Option<&dyn DistantSource> {
+    fn remote(&self) -> Option<&dyn RemoteSource> {
         Some(self)
     }
 

@@ -16,39 +16,39 @@ use tokio::{
     time::sleep,
 };
 
-const MOST_READS: u64 = 512;
+const MAX_READS: u64 = 512;
 const READS_PER_HEDGE: usize = 8;
-/// How many waits make one estimate of what is late.
-const WAITS: usize = 64;
+/// How many latencies make one estimate of what is late.
+const LATENCIES: usize = 64;
 /// Below this a delay is as likely to be our own, and costs little.
-const LEAST_PATIENCE: Duration = Duration::from_millis(50);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 
-pub struct Traffic {
-    pub most_reads: usize,
+pub struct RequestLimiter {
+    pub max_reads: usize,
     reads: Semaphore,
     /// Apart from `reads`, so that a second try never queues behind first ones.
     hedges: Semaphore,
-    waits: Mutex<Waits>,
+    latencies: Mutex<Latencies>,
     served: AtomicU64,
 }
 
 #[derive(Default)]
-struct Waits {
+struct Latencies {
     latest: Vec<Duration>,
-    patience: Option<Duration>,
+    hedge_delay: Option<Duration>,
 }
 
-impl Traffic {
+impl RequestLimiter {
     pub fn new() -> Self {
         // Each request takes a socket, and the rest of the process needs some too.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let most_reads = (descriptors / 4).clamp(1, MOST_READS) as usize;
-        let (reads, hedges) = (Semaphore::new(most_reads), Semaphore::new(most_reads / READS_PER_HEDGE));
-        Self { most_reads, reads, hedges, waits: Mutex::default(), served: 0.into() }
+        let max_reads = (descriptors / 4).clamp(1, MAX_READS) as usize;
+        let (reads, hedges) = (Semaphore::new(max_reads), Semaphore::new(max_reads / READS_PER_HEDGE));
+        Self { max_reads, reads, hedges, latencies: Mutex::default(), served: 0.into() }
     }
 
-    /// Hold it until the reply has been read to its end.
-    pub async fn turn(&self) -> SemaphorePermit<'_> {
+    /// Waits until another read may start. Hold the permit until the reply has been read to its end.
+    pub async fn permit(&self) -> SemaphorePermit<'_> {
         self.reads.acquire().await.expect("it is never closed")
     }
 
@@ -63,7 +63,7 @@ impl Traffic {
         let (began, ask) = (Instant::now(), &ask);
         let again = |times_late| async move {
             self.until_late(began, times_late).await;
-            let _turn = self.hedges.acquire().await;
+            let _permit = self.hedges.acquire().await;
             // Most requests never get here, and need no room for another.
             Box::pin(ask()).await
         };
@@ -71,29 +71,29 @@ impl Traffic {
         let hedges = select(second, third).map(|either| either.factor_first().0);
         let answer = select(pin!(ask()), hedges).await.factor_first().0?;
         self.served.fetch_add(1, Ordering::Relaxed);
-        self.waits.lock().unwrap().add(began.elapsed());
+        self.latencies.lock().unwrap().add(began.elapsed());
         Ok(answer)
     }
 
     async fn until_late(&self, began: Instant, times: u32) {
         loop {
             // Nothing is late until we know what is usual.
-            let patience = self.waits.lock().unwrap().patience;
-            match patience.map(|patience| (patience * times).saturating_sub(began.elapsed())) {
+            let hedge_delay = self.latencies.lock().unwrap().hedge_delay;
+            match hedge_delay.map(|hedge_delay| (hedge_delay * times).saturating_sub(began.elapsed())) {
                 Some(Duration::ZERO) => return,
-                left => sleep(left.unwrap_or(LEAST_PATIENCE)).await,
+                left => sleep(left.unwrap_or(MIN_HEDGE_DELAY)).await,
             }
         }
     }
 }
 
-impl Waits {
-    /// Late is twice what nine in ten take. So a store that is slow for everybody is not asked more.
-    fn add(&mut self, wait: Duration) {
-        self.latest.push(wait);
-        if self.latest.len() == WAITS {
-            let usual = *self.latest.select_nth_unstable(WAITS * 9 / 10).1;
-            self.patience = Some(LEAST_PATIENCE.max(2 * usual));
+impl Latencies {
+    /// Sets the hedge delay to twice the 90th percentile, so that a store that is slow for everybody is not asked more.
+    fn add(&mut self, latency: Duration) {
+        self.latest.push(latency);
+        if self.latest.len() == LATENCIES {
+            let usual = *self.latest.select_nth_unstable(LATENCIES * 9 / 10).1;
+            self.hedge_delay = Some(MIN_HEDGE_DELAY.max(2 * usual));
             self.latest.clear();
         }
     }
