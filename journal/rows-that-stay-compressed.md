@@ -79,6 +79,7 @@ Arrow and Parquet take the unstripped program from 20 to 31 MB, and the other st
 
 - `datasets` leaves the results of `map` as `cache-*.arrow` beside the data, and Streaming leaves an unpacked shard beside the compressed one. Either would have repeated every row.
 - An Arrow stream that is cut between two batches reads as a shorter one in the library, so we require its end marker.
+- Of 22,000 randomly damaged Parquet and Arrow files, nine made the Parquet library panic. That is caught, so that the error still names the file.
 - Python writes `NaN` into JSON, which a strict parser refuses.
 - My own test data had a changed schema: a file whose lists are all empty gets `list<null>` from pyarrow.
 - `datetime + pandas.Timedelta` drops nanoseconds without a word. Only comparing every type with pyarrow's own reader showed it.

@@ -46,4 +46,5 @@ have [since been measured](a-store-that-answers-late.md). A listing is one chain
   braces as WebDataset's users write it, or the server speaks WebDAV.
 - **A file or a folder?** Spark writes a folder called `x.parquet`. Asking the store would make keys depend on its answer, and a sender's start on its being up. So the URL alone decides, and a slash at its end means a folder.
 - **Weak ETags,** which proxies give, satisfy no `If-Match`. There the time of modification stands in, and is compared in each reply.
+- **By hand,** jobs on Parquet and on tar shards also ran from nginx, named by a range.
 - **Not tried:** Azure's emulator, which is neither on PyPI nor in Debian, and any real cloud. So signing for Google and Azure rests on `object_store`'s own tests.

@@ -154,6 +154,17 @@ def test_what_datasets_writes_reads_as_in_datasets(up, tmp_path):
         assert sorted(rows, key=lambda row: row["id"]) == list(dataset)
 
 
+def test_an_image_column_of_datasets_decodes_as_in_datasets(up, folder):
+    import datasets
+
+    images = [mds_sample(number)["png"][1] for number in range(4)]
+    features = datasets.Features({"id": datasets.Value("int64"), "image": datasets.Image()})
+    dataset = datasets.Dataset.from_dict({"id": range(4), "image": images}, features)
+    dataset.to_parquet(folder / "a.parquet")
+    rows = {key: features.decode_example(row) for key, row in received(up(2, corpus=folder)).items()}
+    assert comparable(rows) == comparable(keyed("a.parquet", dataset))
+
+
 def test_json_lines_come_as_they_were_written(up, folder):
     lines = [
         json.dumps(row).encode() for row in [*text_rows(range(30)), {"loss": float("nan"), "猫": "\ud800"}]
