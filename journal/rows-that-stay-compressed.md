@@ -53,27 +53,30 @@ A row of Parquet lies in a compressed page among thousands, so reading rows in s
 | the manuals of Linux 6.1 and Python 3.11, by `--text` | 14,289 | 2.83 | 1.32 | 1.000 | 1.43 | 0.236 to 0.245 |
 
 The same run sets one loader process beside `StreamingDataset` on uncompressed MDS, in samples a second: the median of five rounds, and the worst. The 32-core VM was busy with other
-work, with a load of 70 to 200, so trust only the order. Streaming's two figures for text show how far they move.
+work, with a load of about 30, so trust only the order. The two rows for text show how far the figures move.
 
 | | reshuffle | Streaming 0.13 |
 |---|---|---|
-| text, first row above | 62,000 (50,000) | 11,900 (8,700) |
-| text, second row | 77,000 (58,000) | 4,700 (4,100) |
-| JPEGs of 110 KB in Parquet, not decoded, second run | 17,000 (16,300) | 2,800 (2,200) |
+| text, first row above | 58,000 (47,900) | 10,300 (7,700) |
+| text, second row | 41,700 (39,600) | 6,100 (5,400) |
+| JPEGs of 110 KB in Parquet, not decoded, second run | 5,500 (3,600) | 3,900 (3,200) |
+
+Before workers read their samples back, the JPEGs came at 17,000 a second. The likely cause, not confirmed, is that reading back drops from the page cache
+the very samples that the trainer of a lone worker is reading.
 
 Ranking by uncompressed size costs little on text, and more where rows compress very unevenly. These are gains over five later epochs of `reshuffle bench --workers 16`:
 
 | corpus | gain | largest worker |
 |---|---|---|
-| 429,000 rows of that text, 950 B each when stored | 5.14 to 5.21 | 36 MB |
-| as many plain samples of 900 B, sigma 0.2 | 5.43 to 5.47 | 38 MB |
+| 429,000 rows of that text, 950 B each when stored | 5.14 to 5.21 | 83 MB |
+| as many plain samples of 900 B, sigma 0.2 | 5.43 to 5.47 | 85 MB |
 | 32,000 rows of 4,000 B, of which 0, 500 or all are random | 3.59 to 3.75 | |
 | 32,000 rows: half 2,000 random bytes, half 8,000 that compress to 400 | 2.98 to 6.72 | |
 
 In the last, lanes that are equal before compression are not equal after it, so epochs differ. A rough estimate of compressed size, frozen as our own, would mend both. It was not built, since
 no real corpus at hand needs it.
 
-Arrow and Parquet take the unstripped program from 20 to 31 MB, and the other stores to 34. A worker's resident memory did not grow.
+Arrow and Parquet take the unstripped program from 20 to 31 MB, and the other stores to 34. A worker takes no more memory for rows than for plain samples.
 
 ## What the real writers taught
 
