@@ -187,7 +187,7 @@ pub fn address(text: &str) -> Result<String, &'static str> {
     has_port.then(|| text.to_owned()).ok_or("write an address as HOST:PORT")
 }
 
-fn spare(text: &str) -> Result<f64, String> {
+pub fn spare(text: &str) -> Result<f64, String> {
     let spare = text.parse::<f64>().ok().filter(|spare| (0.0..=JobSpec::MAX_SPARE).contains(spare));
     spare
         .map(f64::abs)

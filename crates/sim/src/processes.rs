@@ -12,6 +12,7 @@ use reshuffle_node::{
     sender::SenderConfig,
     worker::{DiskPool, TrainerFiles, Worker, WorkerConfig},
 };
+use reshuffle_plan::DiskLimit;
 use reshuffle_store::{OpenError, Snapshot};
 use reshuffle_wire::local::{LocalRank, NO_LEASE};
 
@@ -21,7 +22,7 @@ use crate::{
     judge::Verdict,
     network::{Host, Packet},
     pool::SimulatedPool,
-    scenario::Scenario,
+    scenario::{Scenario, WorkerSetup},
     world::{Event, Process, World},
 };
 
@@ -70,7 +71,10 @@ impl Scenario {
             fresh_store_identity: u64::from(identity.incarnation) + 1,
             identity,
             masters: self.master_addresses(),
-            disk: self.workers[worker].disk_bytes.into(),
+            disk: match self.workers[worker] {
+                WorkerSetup { disk_bytes: None, own_spare: Some(spare), .. } => DiskLimit::OwnSpare(spare),
+                WorkerSetup { disk_bytes, .. } => disk_bytes.into(),
+            },
             memory: MEMORY,
             trainer_files: TrainerFiles { data: "data".into(), lease: "lease".into(), write_lease },
             age_of: |_| Duration::ZERO,

@@ -50,6 +50,8 @@ pub struct Scenario {
 #[derive(Clone, Copy, Debug)]
 pub struct WorkerSetup {
     pub disk_bytes: Option<u64>,
+    /// Counts only where there is no `disk_bytes`.
+    pub own_spare: Option<f64>,
     pub ranks: u16,
     pub discards_as_read: bool,
 }
@@ -70,6 +72,7 @@ impl Scenario {
         let (sizes, digest) = (corpus.sizes(), MemoryCorpus::DIGEST);
         let worker = |_| WorkerSetup {
             disk_bytes: None,
+            own_spare: None,
             ranks: random.pick(&[1, 1, 2, 3]),
             discards_as_read: random.one_in(3),
         };
@@ -165,6 +168,13 @@ impl Scenario {
             } else {
                 (some_fixed && random.one_in(2)).then_some(fixed)
             };
+        }
+
+        let spares = &mut Random::new(scenario.spec.seed, "own spares");
+        if spares.one_in(6) {
+            for worker in &mut scenario.workers {
+                worker.own_spare = spares.pick(&[None, Some(0.0), Some(0.5), Some(3.0), Some(20.0)]);
+            }
         }
 
         let pass_bits = 8.0 * (corpus_bytes + 100 * u64::from(scenario.spec.sizes.samples())) as f64;

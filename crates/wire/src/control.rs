@@ -8,7 +8,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use reshuffle_plan::{Epoch, JobSpec, Membership, Needs, Stream, WorkerIx};
+use reshuffle_plan::{DiskLimit, Epoch, JobSpec, Membership, Needs, Stream, WorkerIx};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -82,7 +82,7 @@ pub enum ToMaster {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a hello holds it in a box")]
 pub enum Role {
-    Worker { disk_bytes: Option<u64>, remembered: Option<JobState> },
+    Worker { disk: DiskLimit, remembered: Option<JobState> },
     Sender { corpus: [u8; 32] },
     Relay { address: String },
 }

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use reshuffle_node::worker::{TrainerFiles, Worker, WorkerConfig};
+use reshuffle_plan::DiskLimit;
 use reshuffle_shell::DiskThreads;
 use reshuffle_store::{FolderDisk, OpenError};
 use reshuffle_wire::{
@@ -35,6 +36,10 @@ pub struct Args {
     /// The most sample bytes that it may hold [default: its slice plus the job's spare]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     disk: Option<u64>,
+    /// Instead of --disk: hold its slice, whatever its size in each epoch, plus so many slices
+    #[arg(long, value_name = "SLICES", value_parser = flags::spare, allow_negative_numbers = true)]
+    #[arg(conflicts_with = "disk")]
+    own_spare: Option<f64>,
     /// Let trainers of other users in the folder's group read from this worker [default: only its own user]
     #[arg(long)]
     allow_group: bool,
@@ -72,7 +77,7 @@ pub fn run(args: Args) -> Result<()> {
     let config = WorkerConfig {
         identity,
         masters,
-        disk: args.disk.into(),
+        disk: args.own_spare.map_or(args.disk.into(), DiskLimit::OwnSpare),
         memory: host::memory(),
         fresh_store_identity: host::random().max(1),
         trainer_files: TrainerFiles {

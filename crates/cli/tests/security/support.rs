@@ -154,7 +154,10 @@ impl Job {
     /// What each kind of node says of itself in its hello to the master.
     pub fn introductions(&self) -> [(Role, control::Role); 3] {
         [
-            (Role::Worker, control::Role::Worker { disk_bytes: None, remembered: None }),
+            (
+                Role::Worker,
+                control::Role::Worker { disk: reshuffle_plan::DiskLimit::JobSpare, remembered: None },
+            ),
             (Role::Sender, control::Role::Sender { corpus: self.status().spec.corpus }),
             (Role::Relay, control::Role::Relay { address: "127.0.0.1:1".into() }),
         ]

@@ -111,13 +111,13 @@ impl Master {
         let Hello { term_seen, name, incarnation, role, voter } = hello;
         self.observe_term(now, term_seen);
         let kind = match role {
-            Role::Worker { disk_bytes, remembered } => {
+            Role::Worker { disk, remembered } => {
                 if let Some(state) = remembered {
                     self.restore_if_later(now, state, out);
                 }
                 let is_caught_up = voter.is_caught_up || self.ledger.is_shared();
                 self.merge_votes(now, voter);
-                let applicant = Applicant { name, incarnation, disk_bytes, is_caught_up, heard_at: now };
+                let applicant = Applicant { name, incarnation, disk, is_caught_up, heard_at: now };
                 return self.admit_or_challenge(now, link, applicant, out);
             }
             Role::Sender { .. } => NodeKind::Sender(SenderReport::default()),

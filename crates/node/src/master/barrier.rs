@@ -149,7 +149,7 @@ impl Master {
         // Redoing the current epoch is a step too: most of it is already held, and so is not sent.
         let follows =
             |release: &Release| epoch > 0 && matches!(epoch.checked_sub(release.epoch), Some(0 | 1));
-        if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk_bytes, &state.spec, workers)) {
+        if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk, &state.spec, workers)) {
             Stream::Everything
         } else if state.release.as_ref().is_some_and(follows) {
             Stream::Step

@@ -73,8 +73,8 @@ impl Master {
         overdue.first()?;
         let mut rest = self.members().filter(|(name, _)| overdue.binary_search(name).is_err());
         let needed = self.record.state.spec.sizes.ample_disk(rest.clone().count() as u32);
-        let (name, disk) =
-            rest.find_map(|(name, slot)| Some((name, slot.disk_bytes.filter(|&disk| disk < needed)?)))?;
+        let (name, disk) = rest
+            .find_map(|(name, slot)| Some((name, slot.disk.fixed_bytes().filter(|&disk| disk < needed)?)))?;
         Some(format!(
             "cannot evict {}: slices may need {needed} bytes, and the --disk of {name} is {disk}; \
              bring back what is lost, add workers, or raise --disk; or, to go on regardless, run {}",

@@ -41,7 +41,7 @@ impl Master {
     }
 
     fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
-        let Applicant { name, incarnation, disk_bytes, is_caught_up, heard_at } = applicant;
+        let Applicant { name, incarnation, disk, is_caught_up, heard_at } = applicant;
         if let Some(old) = self.workers.get(&name).and_then(|slot| slot.link) {
             self.hang_up(now, old, out);
         }
@@ -49,7 +49,7 @@ impl Master {
         if slot.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
             self.record.note_as(EventKind::Recovery, now, format!("worker {name} restarted"));
         }
-        (slot.link, slot.disk_bytes, slot.heard_at) = (Some(link), disk_bytes, heard_at);
+        (slot.link, slot.disk, slot.heard_at) = (Some(link), disk, heard_at);
         (slot.told, slot.votes) = (Told::nothing(now), Votes::new(is_caught_up));
         (slot.rights, slot.silence) = (self.electorate.rights(&name), Duration::ZERO);
         let rivals =

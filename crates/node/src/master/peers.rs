@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reshuffle_plan::{Needs, WorkerIx};
+use reshuffle_plan::{DiskLimit, Needs, WorkerIx};
 use reshuffle_wire::{
     control::{GoalId, GoalProgress, RelayAddress, RelayAssignment, SenderReport, WorkerReport},
     election::Ballot,
@@ -30,7 +30,7 @@ pub enum Peer {
 pub struct Applicant {
     pub name: String,
     pub incarnation: Incarnation,
-    pub disk_bytes: Option<u64>,
+    pub disk: DiskLimit,
     pub is_caught_up: bool,
     pub heard_at: Time,
 }
@@ -42,7 +42,7 @@ pub struct WorkerSlot {
     pub link: Option<LinkId>,
     /// Of the process last seen under this name.
     pub incarnation: Option<Incarnation>,
-    pub disk_bytes: Option<u64>,
+    pub disk: DiskLimit,
     pub store_identity: Option<u64>,
     pub heard_at: Time,
     pub noted_silent: bool,
@@ -131,7 +131,7 @@ impl WorkerSlot {
             index: None,
             link: None,
             incarnation: None,
-            disk_bytes: None,
+            disk: DiskLimit::default(),
             store_identity: None,
             heard_at: now,
             noted_silent: false,

@@ -325,7 +325,7 @@ impl Machine for Worker {
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         let remembered = || self.state.as_ref().map(|state| state.job.clone());
-        let role = || Role::Worker { disk_bytes: self.disk.fixed_bytes(), remembered: remembered() };
+        let role = || Role::Worker { disk: self.disk, remembered: remembered() };
         let master_due = self.master.poll(now, out, role);
         while let Some(done) = self.pool.finished() {
             self.finish_task(now, done, out);

@@ -12,7 +12,7 @@ use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
 };
 
-pub const WORKER: Role = Role::Worker { disk_bytes: None, remembered: None };
+pub const WORKER: Role = Role::Worker { disk: reshuffle_plan::DiskLimit::JobSpare, remembered: None };
 
 struct AnyLedger;
 

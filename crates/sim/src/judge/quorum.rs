@@ -86,8 +86,8 @@ impl QuorumWatch {
         let Some(heard) = self.workers.get_mut(&from.to_string()) else { return };
         match message {
             ToMaster::Hello { role, .. } => {
-                if let Role::Worker { disk_bytes, remembered } = &**role {
-                    heard.disk_bytes = *disk_bytes;
+                if let Role::Worker { disk, remembered } = &**role {
+                    heard.disk_bytes = disk.fixed_bytes();
                     self.remembered.extend(remembered.iter().map(|state| state.roster.clone()));
                 }
             }

@@ -110,7 +110,8 @@ impl WorkerWatch {
             }
         }
         (known.goal, known.acknowledged) = (goal, false);
-        let spare_bytes = slices.spec.spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count());
+        let spare = self.setup.own_spare.unwrap_or(slices.spec.spare);
+        let spare_bytes = spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count());
         let budget = |slice_bytes| self.setup.disk_bytes.unwrap_or(slice_bytes + spare_bytes as u64);
         let readable_bytes = slices.corpus.bytes_of(&*known.readable);
         if let Some(goal) = goal {
