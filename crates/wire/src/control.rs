@@ -102,6 +102,8 @@ pub struct WorkerReport {
     /// Changes when the store is wiped. Zero until the store is open.
     pub store_identity: u64,
     pub disk_used_bytes: u64,
+    /// The length of its data file plus what its file system has free, once it has looked, if that keeps count.
+    pub disk_capacity_bytes: Option<u64>,
     /// Samples that failed their hash since the worker started.
     pub damaged_samples: u64,
     pub problem: Option<String>,

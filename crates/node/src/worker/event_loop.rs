@@ -236,6 +236,7 @@ impl Worker {
             progress: state.zip(cache).and_then(|(state, cache)| self.progress(state, cache)),
             store_identity: cache.map_or(0, |cache| cache.store().header().identity),
             disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
+            disk_capacity_bytes: cache.and_then(SampleCache::disk_capacity_bytes),
             damaged_samples: cache.map_or(0, SampleCache::damaged_samples),
             problem: shortfall.cloned().or_else(|| self.storage.problem(now)),
             is_blocked: shortfall.is_some(),

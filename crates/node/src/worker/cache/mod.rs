@@ -336,6 +336,11 @@ impl SampleCache {
         ms(10) + Duration::from_micros(self.plan().tracked_samples() as u64)
     }
 
+    /// How long the data file could be, if nothing else took room from its file system.
+    pub fn disk_capacity_bytes(&self) -> Option<u64> {
+        self.reservation.disk_capacity_bytes
+    }
+
     pub fn damaged_samples(&self) -> u64 {
         self.contents.damaged_samples
     }

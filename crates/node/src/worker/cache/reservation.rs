@@ -30,6 +30,8 @@ pub struct Reservation {
     was_refused: bool,
     /// What growing leaves free. It doubles after the first giving back, so that nothing is given back twice.
     margin_bytes: u64,
+    /// The file's length plus the file system's free room, at the last look.
+    pub disk_capacity_bytes: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,11 +52,12 @@ impl Reservation {
             asked_for: (0, 0),
             was_refused: false,
             margin_bytes: LAST_ROOM_BYTES,
+            disk_capacity_bytes: None,
         }
     }
 
     pub fn begin_plan(&mut self, contents: &mut Contents) {
-        *self = Self { phase: Phase::Shrinking, margin_bytes: self.margin_bytes, ..Self::new() };
+        (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, u64::MAX, (0, 0));
         self.tell_plan(contents);
     }
 
@@ -90,6 +93,7 @@ impl Reservation {
     pub fn finish_look(&mut self, now: Time, grown: Grown, contents: &mut Contents) -> io::Result<()> {
         contents.store.finish_grow(&grown);
         let (capacity, (needed, _)) = (contents.store.capacity_bytes(), self.lengths(contents));
+        self.disk_capacity_bytes = grown.free_bytes.map(|free| free.saturating_add(capacity));
         let is_short = grown.free_bytes.is_some_and(|free| free < LAST_ROOM_BYTES);
         if (std::mem::take(&mut self.was_refused) || is_short) && capacity > needed {
             if self.ceiling_bytes == u64::MAX {

@@ -241,9 +241,10 @@ fn a_disk_that_stalls_fills_the_backlog_and_then_loses_nothing() {
 #[test]
 fn the_whole_budget_is_reserved_before_any_sample_has_come() {
     let mut rig = Rig::new(MemoryDisk::new(), 100, 100);
+    rig.disk.set_capacity(Some(rig.disk.bookkeeping_bytes() + (5 << 20)));
     rig.follow(slice_of(10), 3000, &[]);
     rig.settle();
-    assert_eq!(rig.disk.file_len(File::Data), 3000);
+    assert_eq!((rig.disk.file_len(File::Data), rig.cache.disk_capacity_bytes()), (3000, Some(5 << 20)));
 }
 
 #[test]
