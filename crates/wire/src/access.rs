@@ -125,6 +125,7 @@ fn needed_at_relay(message: &ToRelay) -> Permission {
         | ToRelay::CountTowards { .. } => ACT_AS_SENDER,
         ToRelay::Hello { caller: Caller::Worker { .. }, .. }
         | ToRelay::Consumed { .. }
+        | ToRelay::DiskIsBusy
         | ToRelay::Probe { .. }
         | ToRelay::Repair(_)
         | ToRelay::Fetch { .. } => ACT_AS_WORKER,

@@ -48,6 +48,9 @@ pub enum ToRelay {
     /// From a sender: what follows leads up to the release with this serial. The master says so too, but
     /// the next stream can overtake its word.
     CountTowards { serial: u64 },
+
+    /// From a worker, a few times a second while it does not read because its disk has fallen behind.
+    DiskIsBusy,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -191,6 +191,7 @@ impl Relay {
         out: &mut Outbox,
     ) -> Result<(), Malformed> {
         match message {
+            ToRelay::DiskIsBusy => self.workers.note_busy_disk(now, link),
             ToRelay::Consumed { bytes } => self.workers.consumed(now, link, bytes),
             ToRelay::Ping => self.tell_worker(link, &FromRelay::Probed { number: 0 }, out),
             ToRelay::Probe { number } => _ = self.probes.insert(link, number),

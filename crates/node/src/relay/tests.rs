@@ -138,6 +138,30 @@ fn a_small_relay_holds_back_before_its_links_would_be_cut() {
     assert!(240 * (bursts << 18) < memory.bytes / 2, "{bursts} bursts");
 }
 
+#[test]
+fn a_worker_whose_disk_is_busy_is_waited_for_unless_it_is_one_of_many_or_has_hung() {
+    for (workers, says_so, after, is_waited_for) in
+        [(8, true, 5000, true), (8, false, 5000, false), (8, true, 10_000, false), (240, true, 5000, false)]
+    {
+        let (mut relay, slow, out) = (relay(), LinkId(1), &mut Outbox::default());
+        (1..=workers).for_each(|worker| relay.workers.add(Time::ZERO, LinkId(worker), format!("w{worker}")));
+        let mut message = frames_head(1 << 20);
+        message.resize(message.len() + (1 << 20), 0);
+        let (message, to) = (Bytes::from(message), Receivers::These([address_of("w1")][..].into()));
+        for _ in 0..40 {
+            relay.workers.deliver(Time::ZERO, &to, &message, out);
+        }
+        if says_so {
+            relay.workers.note_busy_disk(ms(after), slow);
+        }
+        assert_eq!(
+            relay.workers.is_congested(ms(after), 1),
+            is_waited_for,
+            "{workers} workers, after {after} ms"
+        );
+    }
+}
+
 const SENDER: LinkId = LinkId(1);
 const WORKER: LinkId = LinkId(2);
 const BLOCK: BlockId = BlockId { sender: 2, number: 7 };

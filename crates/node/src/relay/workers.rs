@@ -2,6 +2,7 @@
 //!
 //! A full queue drops, so one slow worker never stalls the others. But when many queues are long it is the link
 //! that is too fast, and dropping would only send the same bytes twice. The relay is then *congested*, and pauses.
+//! So it is for workers that wait for their disks, unless they are so few that fetching what they miss is cheap.
 
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ use crate::{LinkId, Memory, Outbox, Time, machine::ms};
 /// A worker that takes nothing in for this long is not waited for, and one that is sent nothing for this
 /// long has no say in whether the link is too fast.
 const INACTIVE_AFTER: Duration = ms(1000);
+/// A worker that says that its disk is busy is waited for this long. A disk that takes longer has hung.
+const BUSY_DISK_HANGS_AFTER: Duration = ms(10_000);
 /// Congestion is checked after this long or this many bytes, since a check takes a pass over all workers.
 /// The time alone would not do: with no cap, all that the senders have waiting could cross in one instant.
 const CHECK_EVERY: Duration = ms(1);
@@ -55,6 +58,8 @@ struct WorkerQueue {
     sent_at: Time,
     /// When it last got shorter, or was empty.
     moved_at: Time,
+    /// Until when its last word that its disk is busy holds.
+    disk_busy_until: Time,
 }
 
 impl WorkerQueue {
@@ -113,6 +118,7 @@ impl Workers {
             consumed_bytes: 0,
             sent_at: Time::ZERO,
             moved_at: now,
+            disk_busy_until: Time::ZERO,
         };
         let old = self.queues.insert(link, queue);
         assert!(old.is_none(), "two workers on one link");
@@ -153,6 +159,12 @@ impl Workers {
         }
     }
 
+    pub fn note_busy_disk(&mut self, now: Time, link: LinkId) {
+        if let Some(worker) = self.queues.get_mut(&link) {
+            worker.disk_busy_until = now + INACTIVE_AFTER;
+        }
+    }
+
     /// Copies a burst to its receivers, and returns how many of them had a full queue.
     pub fn deliver(&mut self, now: Time, to: &Receivers, frames: &Bytes, out: &mut Outbox) -> u64 {
         let full_bytes = FULL_PER_LONG * self.long_queue_bytes();
@@ -187,13 +199,24 @@ impl Workers {
         if now >= self.check_at || self.unchecked_bytes >= CHECK_EVERY_BYTES {
             (self.check_at, self.unchecked_bytes) = (now + CHECK_EVERY, 0);
             let (active, behind) = self.count_active_and_behind(now, relays);
-            let is_congested = behind > (active / 4).max(1) || (behind == active && active > 0);
+            let is_congested =
+                behind > (active / 4).max(1) || (behind == active && active > 0) || self.waits_for_disks(now);
             if is_congested != self.is_congested {
                 tracing::debug!(is_congested, active, behind, "the workers' queues have changed");
             }
             self.is_congested = is_congested;
         }
         self.is_congested
+    }
+
+    /// Whether queues that wait for disks are about to drop. As the master does, it leaves one worker in 32 behind.
+    fn waits_for_disks(&self, now: Time) -> bool {
+        let half_full_bytes = FULL_PER_LONG / 2 * self.long_queue_bytes();
+        let is_waiting = |worker: &&WorkerQueue| {
+            let is_working = now < worker.disk_busy_until && now < worker.moved_at + BUSY_DISK_HANGS_AFTER;
+            is_working && worker.queued_bytes() > half_full_bytes
+        };
+        self.queues.values().filter(is_waiting).count() > (self.queues.len() + 16) / 32
     }
 
     /// How many workers are taking part in the stream, and how many of those have a long queue.

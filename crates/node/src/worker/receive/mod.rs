@@ -80,7 +80,7 @@ impl Receiver {
         out: &mut Outbox,
     ) {
         if cache.is_full() {
-            self.transport.note_backpressure(now);
+            self.transport.hold_back(now, out);
         }
         for fetch in self.transport.poll(now, hello, out) {
             self.fetcher.transport_has_ended(fetch, cache);

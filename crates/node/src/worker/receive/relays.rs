@@ -6,6 +6,8 @@
 //! Nothing here guesses by a timer that data is lost. A relay answers probes, fetches and requests for repair
 //! behind whatever it has queued for us, so once the answer is in, what is missing will not come.
 
+use std::time::Duration;
+
 use reshuffle_wire::{
     control::RelayAddress,
     frame::{BlockId, frames},
@@ -14,9 +16,10 @@ use reshuffle_wire::{
     repair::Assembler,
 };
 
-use crate::{LinkId, Outbox, Time, relay_links::RelayLinks, worker::cache::SampleCache};
+use crate::{LinkId, Outbox, Time, machine::ms, relay_links::RelayLinks, worker::cache::SampleCache};
 
 const ACK_BYTES: u64 = 256 << 10;
+const SAY_BUSY_EVERY: Duration = ms(200);
 
 /// Probes and fetches share one series of numbers.
 pub type RequestId = u64;
@@ -24,6 +27,7 @@ pub type RequestId = u64;
 pub struct RelayTransport {
     links: RelayLinks<Connection>,
     last_request: RequestId,
+    say_busy_at: Time,
 }
 
 /// What is kept for each link to a relay.
@@ -51,7 +55,7 @@ impl Request {
 
 impl RelayTransport {
     pub fn new() -> Self {
-        Self { links: RelayLinks::new(), last_request: 0 }
+        Self { links: RelayLinks::new(), last_request: 0, say_busy_at: Time::ZERO }
     }
 
     pub fn list(&mut self, now: Time, relays: Vec<RelayAddress>, out: &mut Outbox) {
@@ -122,10 +126,16 @@ impl RelayTransport {
         }
     }
 
-    /// The worker is not reading from the relays, so their silence says nothing about them.
-    pub fn note_backpressure(&mut self, now: Time) {
+    /// Call it at every poll while the worker does not read from the relays. It asks them to wait rather than
+    /// drop, and their silence meanwhile says nothing about them.
+    pub fn hold_back(&mut self, now: Time, out: &mut Outbox) {
+        if now < self.say_busy_at {
+            return;
+        }
+        self.say_busy_at = now + SAY_BUSY_EVERY;
         for link in self.links.confirmed().map(|link| link.id).collect::<Vec<_>>() {
             self.links.heard(now, link);
+            out.send(link, &ToRelay::DiskIsBusy);
         }
     }
 
