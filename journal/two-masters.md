@@ -67,6 +67,8 @@ evict and release. That found a third, in 1 seed of 4,000: a master that was pau
 |---|---|
 | A job grew from two workers to eight. The first two were wiped and dialled a blank standby first, which took them for a new job, for good. | Nodes probe the other masters even under a quorum, every 10 s, and prefer the later release. Behind a partition this cannot be told from a new job; it is a known limit. |
 | A folder left by an earlier run with the same corpus and seed knew a higher serial, and replaced a healthy leader's membership, with etcd too. | The first release fixes a random run id, and a folder of another run is refused. Refusing later serials while a majority is heard would not have covered two workers, or a power cut. |
+| With the run id, a blank standby that had met such a folder refused the real workers when its turn came. | Until it has released an epoch, a master goes with the run that more workers remember. |
+| A wiped worker reached only an old master for 2 s, took its old release, and told a trainer that its slice had expired. | Without a quorum, a restarted worker is directed only if it has no other master's address. That replaced the 2 s. |
 | Two workers could reach both masters and two only the lower-ranked. Nobody moved. | After 10 s without a quorum, nodes try a master that still has workers of its own. At first visitors counted as such, and in 2 seeds of 8,000 two groups changed places for ever. |
 | A sender that started while another job's master had the address stayed bound to that job. | A master with no release welcomes nobody until most of its workers have come. |
 | `members remove` went to an idle standby while the leader was paused, and exited 0. | It fails. |

@@ -79,6 +79,13 @@ BUGS = {
     "count a restarted worker before it has caught up": [
         ("node/src/master/admission.rs", "voter.is_caught_up || self.ledger.is_shared()", "true"),
     ],
+    "release before a quorum has voted": [
+        (
+            ELECTION,
+            "slot.votes.answered == number)",
+            "slot.votes.answered == number || self.election.is_won())",
+        ),
+    ],
     "forget what an earlier master proposed": [
         (ELECTION, "accepted.filter(is_news)", "accepted.filter(is_news).filter(|_| false)"),
     ],

@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+import time
 
 import pytest
 
@@ -137,6 +138,9 @@ def test_a_worker_folder_of_another_job(up):
     ours.nodes["w0"]["argv"] = ["reshuffle", *map(str, with_flag(ours.nodes["w0"], "--dir", folder))]
     ours.restart("w0")
     wait_until(lambda: "belongs to another job" in ours.log.read_text(), "the worker says so")
+    time.sleep(3)
+    (line,) = [line for line in ours.log.read_text().splitlines() if "belongs to another job" in line]
+    assert "give the worker an empty --dir" in line
     assert ours.worker_status("w0")["presence"] == "absent"
     assert ours.exit_status("w0") is None
     assert (folder / "reshuffle.data").read_bytes() == samples

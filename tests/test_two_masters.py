@@ -6,6 +6,7 @@ import shlex
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -35,7 +36,7 @@ def restart(cluster, name, wiped=False):
     cluster.restart(name)
 
 
-def describe_copy(cluster, name, copy, **flags):
+def describe_copy(cluster, name, copy, /, **flags):
     """Describes a node like another, for `restart` to start."""
     cluster.nodes[copy] = {**cluster.nodes[name], "argv": list(cluster.nodes[name]["argv"])}
     for option, value in {"name": copy, **flags}.items():
@@ -293,3 +294,40 @@ def test_a_worker_that_is_added_back_has_the_whole_time_again(up):
     wait_until(lambda: "w2" not in cluster.status()["members"], "w2 is evicted again")
     *_, added, evicted = (it["unix_s"] for it in cluster.status()["events"] if it["kind"] == "membership")
     assert evicted - added > EVICT_AFTER_S - 1
+
+
+def test_a_standby_that_has_met_a_leftover_folder_still_takes_over(up, corpus):
+    earlier = up(2)
+    earlier.epoch(0)
+    earlier.stop()
+    cluster = up(3)
+    cluster.epoch(0)
+    second = describe_second_master(cluster)
+    cluster.restart("m1")
+    describe_copy(cluster, "w0", "leftover", name="w0", dir=earlier.nodes["w0"]["dir"], master=second)
+    cluster.restart("leftover")
+    wait_until(lambda: status_of(cluster, "m1").get("members") == earlier.workers, "m1 believes the leftover")
+    cluster.kill("leftover")
+    cluster.kill("m0")
+    for name in ("r0", "s0", *cluster.workers):
+        set_flag(cluster, name, "--master", second)
+        restart(cluster, name)
+    assert_whole(cluster.epoch(1), corpus)
+
+
+def test_a_wiped_worker_takes_no_old_release_from_a_master_that_has_no_quorum(up, corpus):
+    cluster = up(3)
+    first, second = flag(cluster, "m0", "--listen"), describe_second_master(cluster)
+    cluster.epoch(0)
+    cluster.kill("m0")
+    cluster.restart("m1")
+    for name in ("r0", "s0", *cluster.workers):
+        set_flag(cluster, name, "--master", f"{first},{second}" if name == "w0" else second)
+        restart(cluster, name)
+    part = cluster.epoch(1)["w0"]
+    cluster.signal("m1", signal.SIGSTOP)
+    cluster.restart("m0")
+    wait_until(lambda: status_of(cluster, "m0"), "the old master listens")
+    restart(cluster, "w0", wiped=True)
+    threading.Timer(6, cluster.signal, ["m1", signal.SIGCONT]).start()
+    assert list(part) == [corpus[key] for key in part.keys]

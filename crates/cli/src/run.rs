@@ -12,6 +12,7 @@ use reshuffle_shell::{
     operator::{self, OperatorError},
 };
 use reshuffle_wire::{
+    access::Role,
     access::needed_at_master,
     control::ToMaster,
     status::{Status, with_run},
@@ -40,8 +41,8 @@ impl Run {
     fn try_to_ask(&self, request: &ToMaster) -> Result<Result<Status>> {
         let security = self.security.load(needed_at_master(request).roles)?;
         match operator::ask(&self.addresses()?, request, &security, ANSWER_WITHIN) {
-            Ok(status) => Ok(Ok(status.with_run(&self.run))),
-            Err(OperatorError::Refused(line)) => Err(anyhow!(with_run(&line, &self.run))),
+            Ok(status) => Ok(Ok(status.with_run(&self.as_typed()))),
+            Err(OperatorError::Refused(line)) => Err(anyhow!(with_run(&line, &self.as_typed()))),
             Err(OperatorError::Unreachable(cause)) => {
                 Ok(Err(anyhow!("no master of {} answers ({cause}); start one", self.run)))
             }
@@ -72,6 +73,12 @@ impl Run {
         }
         let newest = records.iter().max_by_key(|record| (record.state.key(), record.term));
         Ok(newest.map(|record| record.status()))
+    }
+
+    /// The arguments with which an operator's command reaches this job.
+    fn as_typed(&self) -> String {
+        let security = self.security.to_args(Role::Operator).unwrap_or_default();
+        [vec![self.run.clone()], security].concat().join(" ")
     }
 
     fn master_dirs(&self) -> Vec<PathBuf> {

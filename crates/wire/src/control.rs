@@ -19,7 +19,7 @@ use crate::{
     version,
 };
 pub use crate::{
-    job_state::{JobState, Release, Roster, Term},
+    job_state::{JobState, Release, Roster, RunId, Term},
     shared_link::{LinkSettings, Loss, Tally},
 };
 

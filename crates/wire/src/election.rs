@@ -54,6 +54,8 @@ pub struct Voter {
     pub accepted: Option<Proposal>,
     /// It knows all that an earlier process under its name may have voted for.
     pub is_caught_up: bool,
+    /// It was given several addresses, so it may have followed another master before it restarted.
+    pub knows_other_masters: bool,
 }
 
 /// Asks a worker to promise the order's term, and to accept the proposal if there is one.

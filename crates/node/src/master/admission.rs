@@ -2,17 +2,15 @@
 
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{JobState, Order, Role, SenderReport, Term, ToMaster},
+    control::{Order, Role, SenderReport, Term, ToMaster},
     election::Voter,
     frame::Incarnation,
     message::DecodeError,
-    status::EventKind,
 };
 
 use super::{
-    GATHER_FOR, Master,
-    election::MAX_COUNT,
-    peers::{Applicant, Node, NodeKind, Peer, Told, clipped},
+    Master,
+    peers::{Applicant, Node, NodeKind, Peer, Told, Votes, clipped},
     record::difference,
     roster::PendingChange,
 };
@@ -32,7 +30,7 @@ impl Master {
         match message {
             ToMaster::Hello { term_seen, name, incarnation, role, voter } => {
                 let hello = Hello { term_seen, name, incarnation, role: *role, voter: *voter };
-                match self.objection_to(now, &hello) {
+                match self.objection_to(now, &hello, out) {
                     Some(answer) => self.answer_and_close(now, link, answer, out),
                     None => self.on_hello(now, link, hello, out),
                 }
@@ -71,7 +69,8 @@ impl Master {
 
     /// The answer for a node that cannot be admitted.
     /// A node that has worked for another job may be right and this master wrong, so it is not made to exit.
-    fn objection_to(&self, now: Time, Hello { term_seen, name, role, .. }: &Hello) -> Option<Order> {
+    fn objection_to(&mut self, now: Time, hello: &Hello, out: &mut Outbox) -> Option<Order> {
+        let Hello { term_seen, name, role, .. } = hello;
         if let Err(error) = Membership::check_name(name) {
             return Some(Order::Refused(error.to_string()));
         }
@@ -92,17 +91,7 @@ impl Master {
                     difference(&state.spec, spec)
                 )))
             }
-            // Its releases would pass for later ones of this run, and bring their membership with them.
-            Role::Worker { remembered: Some(state), .. }
-                if state.roster.run != self.record.state.roster.run =>
-            {
-                let (theirs, ours) = (state.release.as_ref()?, self.record.state.release.as_ref()?);
-                Some(Order::WrongJob(format!(
-                    "the folder of worker {name} belongs to another run of this job, at epoch {}, than the master's, \
-                     at epoch {}; give whichever is left over an empty --dir",
-                    theirs.epoch, ours.epoch
-                )))
-            }
+            Role::Worker { remembered: Some(state), .. } => self.objection_to_run(now, name, state, out),
             _ => None,
         }
     }
@@ -113,11 +102,12 @@ impl Master {
         let kind = match role {
             Role::Worker { disk, remembered } => {
                 if let Some(state) = remembered {
-                    self.restore_if_later(now, state, out);
+                    self.restore_if_later(now, &name, state, out);
                 }
                 let is_caught_up = voter.is_caught_up || self.ledger.is_shared();
+                let votes = Votes::new(is_caught_up, voter.knows_other_masters);
                 self.merge_votes(now, voter);
-                let applicant = Applicant { name, incarnation, disk, is_caught_up, heard_at: now };
+                let applicant = Applicant { name, incarnation, disk, votes, heard_at: now };
                 return self.admit_or_challenge(now, link, applicant, out);
             }
             Role::Sender { .. } => NodeKind::Sender(SenderReport::default()),
@@ -133,36 +123,5 @@ impl Master {
         }
         self.peers.insert(link, Peer::Node);
         self.nodes.insert(link, Node { name, incarnation, kind, heard_at: now, told: Told::nothing(now) });
-    }
-
-    /// Takes a worker's copy of the job's state, if that is later than the record's.
-    /// A worker knows more than the record if that was lost or put back from a copy, or if another master
-    /// has led since.
-    fn restore_if_later(&mut self, now: Time, remembered: JobState, out: &mut Outbox) {
-        let state = &mut self.record.state;
-        // A roster that a quorum has not heard of was never confirmed, and must not overrule a leader's.
-        let is_later = match self.election.is_won() {
-            true => remembered.serial() > state.serial(),
-            false => remembered.key() > state.key(),
-        };
-        let (serial, term, version) = remembered.key();
-        if !is_later || serial.max(term).max(version) >= MAX_COUNT {
-            return;
-        }
-        if serial > state.serial() {
-            (state.release, state.jump) = (remembered.release, remembered.jump);
-        }
-        state.roster = remembered.roster;
-        self.record.note_as(EventKind::Recovery, now, "restored the job record from a worker".into());
-        self.update_slots(now);
-        self.save(out);
-
-        // Those who were told of the old state must say hello again, and others may know of a later one still.
-        self.election.resign();
-        (self.delivery, self.gathering_until) = (None, Some(now + GATHER_FOR));
-        let welcomed = self.links_told().filter(|(_, told)| told.welcome).map(|(link, _)| link);
-        for link in welcomed.collect::<Vec<_>>() {
-            self.hang_up(now, link, out);
-        }
     }
 }

@@ -73,6 +73,10 @@ impl Election {
         self.phase == Phase::Leading
     }
 
+    pub fn forget_proposal(&mut self) {
+        self.proposal = None;
+    }
+
     /// Forgets any claim to lead.
     pub fn resign(&mut self) {
         self.enter(Phase::Waiting, RoundState::Closed);

@@ -14,7 +14,7 @@
 //! | `delivery`, `segments`, `relay_rates` | who sends which part of the stream, and how fast |
 //! | `repeat`, `outage` | when a stream is sent again |
 //! | `orders`, `status` | what goes out |
-//! | `record`, `accounts` | what is saved |
+//! | `record`, `accounts`, `restore` | what is saved, and how it is got back from the workers |
 
 mod accounts;
 mod admission;
@@ -31,6 +31,7 @@ mod record;
 mod relay_rates;
 mod repeat;
 mod reports;
+mod restore;
 mod roster;
 mod segments;
 mod status;
@@ -40,7 +41,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use reshuffle_plan::{JobId, JobSpec, Membership};
 use reshuffle_wire::{
-    control::{FromMaster, Goal, JobState, LinkSettings, Order, RelayAddress, Roster, ToMaster},
+    control::{FromMaster, Goal, JobState, LinkSettings, Order, RelayAddress, Roster, RunId, ToMaster},
     frame::Incarnation,
     message,
     status::CorpusPaths,
@@ -102,6 +103,8 @@ pub struct Master {
     /// Until then, or until every member has reported, no node is welcomed: one of them may know of a
     /// later term, release or roster than the record does.
     gathering_until: Option<Time>,
+    /// Workers that were turned away for remembering another run of the job, and when last.
+    of_other_runs: BTreeMap<String, (RunId, Time)>,
     /// Operators' changes that came while gathering.
     deferred: Vec<(LinkId, ToMaster)>,
     /// By the operator's link.
@@ -169,6 +172,7 @@ impl Master {
             outage: TotalOutage::default(),
             accounts: Accounts::default(),
             gathering_until: Some(now + GATHER_FOR),
+            of_other_runs: BTreeMap::new(),
             deferred: Vec::new(),
             unconfirmed: BTreeMap::new(),
             deposed: false,

@@ -7,7 +7,7 @@ use reshuffle_wire::{control::Order, status::EventKind};
 
 use super::{
     Master,
-    peers::{Applicant, NODE_GONE_AFTER, Peer, Told, Votes, WorkerSlot},
+    peers::{Applicant, NODE_GONE_AFTER, Peer, Told, WorkerSlot},
 };
 use crate::{LinkId, Outbox, Time};
 
@@ -41,7 +41,7 @@ impl Master {
     }
 
     fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
-        let Applicant { name, incarnation, disk, is_caught_up, heard_at } = applicant;
+        let Applicant { name, incarnation, disk, votes, heard_at } = applicant;
         if let Some(old) = self.workers.get(&name).and_then(|slot| slot.link) {
             self.hang_up(now, old, out);
         }
@@ -50,7 +50,7 @@ impl Master {
             self.record.note_as(EventKind::Recovery, now, format!("worker {name} restarted"));
         }
         (slot.link, slot.disk, slot.heard_at) = (Some(link), disk, heard_at);
-        (slot.told, slot.votes) = (Told::nothing(now), Votes::new(is_caught_up));
+        (slot.told, slot.votes) = (Told::nothing(now), votes);
         (slot.rights, slot.silence) = (self.electorate.rights(&name), Duration::ZERO);
         let rivals =
             self.peers.iter().filter(|(_, peer)| matches!(peer, Peer::Challenger(it) if it.name == name));

@@ -1,17 +1,12 @@
 //! Sending each node what has changed since it was last told. Its [`Told`] records what that was.
 
-use std::time::Duration;
-
 use reshuffle_wire::control::{Directive, Order, RelayAddress, RelayAssignment, Release};
 
 use super::{
     Master,
     peers::{NodeKind, Told},
 };
-use crate::{LinkId, Outbox, Time, machine::ms};
-
-/// How long a master with no quorum holds a welcome back.
-const HOLD_WELCOME_FOR: Duration = ms(2000);
+use crate::{LinkId, Outbox, Time};
 
 impl Master {
     /// Every node's link, with what it has carried.
@@ -22,15 +17,21 @@ impl Master {
 
     /// Sends the job's settings to nodes that have had no order yet. That binds a blank node to this job.
     ///
-    /// Without a quorum this master may be out of date, so a newcomer is first given time to find a better.
-    /// With no release either it may be a mistake on another job's address, so it waits for most of its workers.
+    /// Without a quorum this master may be out of date, so a worker that may have forgotten another must wait.
+    /// With no release either it may be a mistake on another job's address, so all wait for most of its workers.
     pub(super) fn welcome_newcomers(&mut self, now: Time, out: &mut Outbox) {
-        let (has_quorum, state, mut links) = (self.hears_quorum(now), &self.record.state, Vec::new());
+        let (has_quorum, state) = (self.hears_quorum(now), &self.record.state);
         let live = self.members().filter(|(_, slot)| slot.is_live(now)).count();
-        let is_a_job = state.release.is_some() || live * 2 > state.roster.members.names().len();
-        for (link, told) in self.links_told() {
-            if !told.welcome && (has_quorum || is_a_job && now >= told.hello_at + HOLD_WELCOME_FOR) {
-                told.welcome = true;
+        if !has_quorum && state.release.is_none() && live * 2 <= state.roster.members.names().len() {
+            return;
+        }
+        let workers = self.workers.values_mut();
+        let workers =
+            workers.filter(|slot| has_quorum || slot.votes.is_caught_up || !slot.votes.knows_other_masters);
+        let workers = workers.filter_map(|slot| Some((slot.link?, &mut slot.told)));
+        let mut links = Vec::new();
+        for (link, told) in workers.chain(self.nodes.iter_mut().map(|(&link, node)| (link, &mut node.told))) {
+            if !std::mem::replace(&mut told.welcome, true) {
                 links.push(link);
             }
         }

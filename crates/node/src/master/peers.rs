@@ -31,7 +31,7 @@ pub struct Applicant {
     pub name: String,
     pub incarnation: Incarnation,
     pub disk: DiskLimit,
-    pub is_caught_up: bool,
+    pub votes: Votes,
     pub heard_at: Time,
 }
 
@@ -69,14 +69,15 @@ pub struct VotingRights {
 #[derive(Default)]
 pub struct Votes {
     pub is_caught_up: bool,
+    pub knows_other_masters: bool,
     /// The last rounds in which it was polled, and has answered.
     pub polled: u64,
     pub answered: u64,
 }
 
 impl Votes {
-    pub fn new(is_caught_up: bool) -> Self {
-        Self { is_caught_up, ..Self::default() }
+    pub fn new(is_caught_up: bool, knows_other_masters: bool) -> Self {
+        Self { is_caught_up, knows_other_masters, ..Self::default() }
     }
 
     pub fn answer(&mut self, round: u64) {
@@ -87,7 +88,7 @@ impl Votes {
 /// What a link has carried so far.
 #[derive(Default)]
 pub struct Told {
-    /// When the node said hello, from which its welcome is timed.
+    /// When the node said hello.
     pub hello_at: Time,
     pub welcome: bool,
     /// The ballot of the last standing, and its serial if it lacked a quorum.

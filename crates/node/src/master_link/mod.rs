@@ -62,6 +62,7 @@ impl MasterLink {
     pub fn new(identity: Identity, addresses: Vec<String>, term: Term) -> Self {
         assert!(!addresses.is_empty(), "a node needs a master's address");
         Self {
+            voter: Voter { knows_other_masters: addresses.len() > 1, ..Voter::default() },
             identity,
             addresses,
             next: 0,
@@ -71,7 +72,6 @@ impl MasterLink {
             avoided: None,
             search: Search::default(),
             term,
-            voter: Voter::default(),
             job: None,
             wrong_job: None,
         }
@@ -234,7 +234,8 @@ impl MasterLink {
 
     /// For a worker that finds, only after the welcome, that its disk belongs to another job.
     pub fn disown_job(&mut self, now: Time, line: String, out: &mut Outbox) {
-        (self.job, self.term, self.voter) = (None, 0, Voter::default());
+        (self.job, self.term, self.voter) =
+            (None, 0, Voter { knows_other_masters: self.voter.knows_other_masters, ..Voter::default() });
         self.pass_over(now, line, out);
     }
 

@@ -123,6 +123,7 @@ impl MasterWatch {
         master: Host,
         before: Option<Release>,
         state: &JobState,
+        history_is_lost: bool,
     ) -> Result<Option<Release>, String> {
         self.courses.insert((state.serial(), state.coming_epoch()));
         if before == state.release {
@@ -130,6 +131,10 @@ impl MasterWatch {
         }
         let mut heard = self.conversations.iter().filter(|(end, _)| end.host == master);
         let is_restored = heard.any(|(_, talk)| talk.remembered == state.release);
+        // Only a job that has begun anew has two runs, between which a master may change.
+        if is_restored && history_is_lost {
+            return Ok(None);
+        }
         let serial = before.as_ref().map_or(0, |before| before.serial);
         let Some(release) = state.release.clone().filter(|release| release.serial > serial) else {
             return Err(format!("promise 4: the record went from {before:?} to {:?}", state.release));

@@ -84,7 +84,8 @@ impl Judge {
         self.link.sent(from, body);
         match (from.host, from.peer) {
             (Host::Master(_), _) => {
-                let order = read(body);
+                let order: FromMaster = read(body);
+                self.quorums.entry(from.host).and_modify(|watch| watch.ordered(&order.order));
                 self.fence.ordered(from, &order)?;
                 self.masters.ordered(from, &order.order)
             }
@@ -140,7 +141,10 @@ impl Judge {
     /// `before` is the release that the master's ledger held.
     pub fn saved(&mut self, master: Host, before: Option<Release>, term: Term, state: &JobState) -> Verdict {
         self.quorums.get_mut(&master).expect("it has started").saved(master, term, state)?;
-        let Some(release) = self.masters.saved(master, before, state)? else { return Ok(()) };
+        let Some(release) = self.masters.saved(master, before, state, self.history.is_lost())? else {
+            return Ok(());
+        };
+        self.quorums[&master].released(master, &release, state)?;
         self.history.released(&release)?;
         self.link.released(release, &mut self.slices)
     }

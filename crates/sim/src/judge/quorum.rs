@@ -1,4 +1,4 @@
-//! A master claims a term only while it hears a quorum. Every member that it removes of its own accord was
+//! A master claims a term only while it hears a quorum, and releases only on its votes. Every member that it removes of its own accord was
 //! silent for long enough while it heard a majority, and leaves a majority whose disks hold the corpus.
 
 use std::{
@@ -8,7 +8,7 @@ use std::{
 
 use reshuffle_node::Time;
 use reshuffle_plan::Membership;
-use reshuffle_wire::control::{JobState, Role, Roster, Term, ToMaster};
+use reshuffle_wire::control::{JobState, Order, Release, Role, Roster, Term, ToMaster};
 
 use super::{Verdict, ensure};
 use crate::{network::Host, scenario::Scenario};
@@ -31,6 +31,10 @@ pub struct QuorumWatch {
     asked_to_remove: BTreeSet<String>,
     remembered: Vec<Roster>,
     last_turn: Option<Time>,
+    /// The number of the last poll.
+    round: u64,
+    /// Who voted on the last release that it saved.
+    last_voters: Membership,
 }
 
 #[derive(Default)]
@@ -39,6 +43,7 @@ struct Heard {
     ago: Option<Duration>,
     /// The part of that in which a majority was heard.
     silence: Duration,
+    last_vote: u64,
     disk_bytes: Option<u64>,
 }
 
@@ -54,6 +59,8 @@ impl QuorumWatch {
             asked_to_remove: BTreeSet::new(),
             remembered: Vec::new(),
             last_turn: None,
+            round: 0,
+            last_voters: scenario.first_members(),
         }
     }
 
@@ -91,11 +98,30 @@ impl QuorumWatch {
                     self.remembered.extend(remembered.iter().map(|state| state.roster.clone()));
                 }
             }
+            ToMaster::Vote { round } => heard.last_vote = *round,
             // A probe says nothing of whom the worker follows.
             ToMaster::AskStanding => return,
             _ => {}
         }
         (heard.ago, heard.silence) = (Some(Duration::ZERO), Duration::ZERO);
+    }
+
+    pub fn ordered(&mut self, order: &Order) {
+        if let Order::Poll(poll) = order {
+            self.round = poll.round;
+        }
+    }
+
+    /// Checks the votes for a release of this master's own, which it has just saved.
+    pub fn released(&self, master: Host, release: &Release, state: &JobState) -> Verdict {
+        let (voters, has_voted) =
+            (self.last_voters.names(), |name: &&String| self.workers[*name].last_vote == self.round);
+        let mut kept = voters.iter().filter(|name| state.roster.members.contains(name));
+        ensure!(
+            voters.iter().filter(has_voted).count() * 2 > voters.len() || kept.all(|name| has_voted(&name)),
+            "promise 1: {master} makes {release:?} before a quorum has voted for it"
+        );
+        Ok(())
     }
 
     pub fn saved(&mut self, master: Host, term: Term, state: &JobState) -> Verdict {
@@ -110,7 +136,7 @@ impl QuorumWatch {
         let members = &state.roster.members;
         let before = self.members.replace(members.clone()).unwrap_or_else(|| members.clone());
         if let Some(release) = &state.release {
-            self.voters = release.members.clone();
+            self.last_voters = std::mem::replace(&mut self.voters, release.members.clone());
         }
         let left = before.names().iter().filter(|name| !members.contains(name));
         let evicted: Vec<_> = left.filter(|name| !self.asked_to_remove.remove(*name)).collect();
