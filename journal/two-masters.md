@@ -72,6 +72,7 @@ evict and release. That found a third, in 1 seed of 4,000: a master that was pau
 | Two workers could reach both masters and two only the lower-ranked. Nobody moved. | After 10 s without a quorum, nodes try a master that still has workers of its own. At first visitors counted as such, and in 2 seeds of 8,000 two groups changed places for ever. |
 | A sender that started while another job's master had the address stayed bound to that job. | A master with no release welcomes nobody until most of its workers have come. |
 | `members remove` went to an idle standby while the leader was paused, and exited 0. | It fails. |
+| With no `--disk`, two workers were evicted and the rest filled their file systems for good. | Workers report the room that they really have. |
 | A worker that was added back was evicted 10 ms later, for its old silence. | Silence starts anew. |
 
 ## What it costs

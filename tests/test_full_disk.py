@@ -132,3 +132,16 @@ def test_a_master_that_starts_on_a_full_disk_waits_for_room(up, disks, corpus):
             cluster.restart("m0")
             wait_until(lambda: "make room" in cluster.log.read_text(), "the master says why")
         assert_whole(cluster.epoch(1), corpus)
+
+
+def test_no_eviction_leaves_slices_that_a_file_system_cannot_hold(up, disks, large_corpus, tmp_path):
+    flags = ("--evict-after", "3s")
+    with up(3, *flags, corpus=tmp_path / "large", environment=disks.environment) as cluster:
+        disks.set_capacity(folder_of(cluster, "w0"), sum(map(len, large_corpus.values())) * 45 // 100)
+        cluster.epoch(0)
+        cluster.kill("w2")
+        line = wait_until(lambda: cluster.status()["next"]["blocked"], "the job is blocked")
+        assert "cannot evict w2" in line
+        assert "file system of w0" in line
+        cluster.restart("w2")
+        assert_whole(cluster.epoch(1), large_corpus)

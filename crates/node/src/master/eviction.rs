@@ -73,11 +73,19 @@ impl Master {
         overdue.first()?;
         let mut rest = self.members().filter(|(name, _)| overdue.binary_search(name).is_err());
         let needed = self.record.state.spec.sizes.ample_disk(rest.clone().count() as u32);
-        let (name, disk) = rest
-            .find_map(|(name, slot)| Some((name, slot.disk.fixed_bytes().filter(|&disk| disk < needed)?)))?;
+        let (name, (what, bytes)) = rest.find_map(|(name, slot)| {
+            let capacity = slot.report.as_ref().and_then(|report| report.disk_capacity_bytes);
+            let limits = [("--disk", slot.disk.fixed_bytes()), ("room on the file system", capacity)];
+            Some((
+                name,
+                limits
+                    .into_iter()
+                    .find_map(|(what, bytes)| Some((what, bytes.filter(|&bytes| bytes < needed)?)))?,
+            ))
+        })?;
         Some(format!(
-            "cannot evict {}: slices may need {needed} bytes, and the --disk of {name} is {disk}; \
-             bring back what is lost, add workers, or raise --disk; or, to go on regardless, run {}",
+            "cannot evict {}: slices may need {needed} bytes, and the {what} of {name} is {bytes}; \
+             bring back what is lost, add workers, or give them more; or, to go on regardless, run {}",
             some_of(overdue.iter()),
             removal_command(overdue.iter()),
         ))
