@@ -2,73 +2,47 @@
 
 use std::time::Duration;
 
-const PREFIXES: [(&str, f64); 10] = [
-    ("", 1.0),
-    ("k", 1e3),
-    ("m", 1e6),
-    ("g", 1e9),
-    ("t", 1e12),
-    ("p", 1e15),
-    ("ki", 1024.0),
-    ("mi", 1_048_576.0),
-    ("gi", 1_073_741_824.0),
-    ("ti", 1_099_511_627_776.0),
-];
+use bytesize::ByteSize;
 
-/// A number that is finite and not negative, and the unit after it.
-fn split(text: &str) -> Option<(f64, &str)> {
-    let number = text.trim_end_matches(|c: char| c.is_ascii_alphabetic() || c == '/');
-    let value: f64 = number.trim().replace('_', "").parse().ok()?;
-    (0.0..1e19).contains(&value).then_some((value, &text[number.len()..]))
-}
+/// Larger values are refused, so that adding them up, or adding them to a clock, cannot overflow.
+const MAX_BYTES: u64 = i64::MAX as u64;
+const MAX_DURATION: Duration = Duration::from_secs(10_000_000_000);
 
-fn scaled(value: f64, prefix: &str) -> Option<u64> {
-    let (_, factor) = PREFIXES.iter().find(|(known, _)| known.eq_ignore_ascii_case(prefix))?;
-    Some(value * factor).filter(|value| *value < 9e18).map(|value| value.round() as u64)
-}
-
+/// Parses a size. A number without a unit is in bytes, and may have an exponent.
 pub fn bytes(text: &str) -> Result<u64, &'static str> {
-    let parsed =
-        split(text).and_then(|(value, unit)| scaled(value, unit.strip_suffix(['B', 'b']).unwrap_or(unit)));
-    parsed.ok_or("write a size such as 125000, 16KB or 1.5GiB")
+    let bytes = match text.parse::<f64>() {
+        Ok(number) => (number >= 0.0).then_some(number.round() as u64),
+        Err(_) => text.parse::<ByteSize>().ok().map(|size| size.as_u64()),
+    };
+    bytes.filter(|&bytes| bytes <= MAX_BYTES).ok_or("write a size such as 125000, 16KB or 1.5GiB")
 }
 
+/// Parses a rate. It is in bits unless its unit ends in a capital B, as in `100MB/s`.
 pub fn bits_per_second(text: &str) -> Result<u64, &'static str> {
-    let parsed = split(text).and_then(|(value, unit)| {
-        let unit = unit.strip_suffix("/s").unwrap_or(unit);
-        let in_bits = ["bits", "bit", "bps"].iter().find_map(|suffix| unit.strip_suffix(suffix));
-        match unit.strip_suffix('B') {
-            Some(prefix) => scaled(value * 8.0, prefix),
-            None => scaled(value, in_bits.unwrap_or(unit)),
-        }
-    });
-    parsed.filter(|&rate| rate > 0).ok_or("write a rate above zero such as 800Mbit or 100Gbit")
+    let amount = text.strip_suffix("/s").unwrap_or(text);
+    let in_bits = ["bits", "bit", "bps"].iter().find_map(|unit| amount.strip_suffix(unit));
+    let bits_each = if amount.ends_with('B') { 8 } else { 1 };
+    let rate = bytes(in_bits.unwrap_or(amount)).ok().and_then(|count| count.checked_mul(bits_each));
+    rate.filter(|&rate| rate > 0).ok_or("write a rate above zero such as 800Mbit or 100Gbit")
 }
 
+/// Parses a length of time. A number without a unit is in seconds.
 pub fn duration(text: &str) -> Result<Duration, &'static str> {
-    let units =
-        [("", 1.0), ("s", 1.0), ("ms", 1e-3), ("m", 60.0), ("min", 60.0), ("h", 3600.0), ("d", 86_400.0)];
-    let seconds =
-        split(text).and_then(|(value, unit)| Some(value * units.iter().find(|(known, _)| *known == unit)?.1));
-    seconds
-        .filter(|seconds| *seconds < 1e10)
-        .map(Duration::from_secs_f64)
-        .ok_or("write a time such as 30, 2.5s or 10m")
+    let duration = match text.parse::<f64>() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
+        Err(_) => humantime::parse_duration(text).ok(),
+    };
+    duration.filter(|&duration| duration < MAX_DURATION).ok_or("write a time such as 30, 2.5s or 10m")
 }
 
-/// Three figures and a prefix.
-fn rounded(value: f64, unit: &str) -> String {
-    let power = (1..6).take_while(|&power| value >= 999.5 * 1e3_f64.powi(power - 1)).count();
-    let value = value / 1e3_f64.powi(power as i32);
-    let decimals = if power == 0 { 0 } else { [9.995, 99.95].iter().filter(|&&limit| value < limit).count() };
-    format!("{value:.decimals$} {}{unit}", ["", "k", "M", "G", "T", "P"][power])
-}
-
+/// Shows a size to three figures.
 pub fn show_bytes(bytes: u64) -> String {
-    rounded(bytes as f64, "B")
+    let decimals = 2 - bytes.max(1).ilog10() as usize % 3;
+    format!("{:.decimals$}", ByteSize(bytes).display().si())
 }
 
-/// Where disks hold the whole corpus only control crosses the link, and the gain's digits mean nothing.
+/// Shows a gain, but not the digits of a huge one. Where disks hold the whole corpus only the master's
+/// orders cross the link, and those digits mean nothing.
 pub fn show_gain(gain: f64) -> String {
     match gain {
         ..1000.0 => format!("{gain:.2}"),
@@ -78,7 +52,7 @@ pub fn show_gain(gain: f64) -> String {
 }
 
 pub fn show_rate(bits_per_second: Option<u64>) -> String {
-    bits_per_second.map_or("no cap".into(), |rate| rounded(rate as f64, "bit/s"))
+    bits_per_second.map_or("no cap".into(), |rate| show_bytes(rate).replace('B', "bit/s"))
 }
 
 #[cfg(test)]
@@ -92,7 +66,7 @@ mod tests {
             [125_000, 16_000, 3 << 29, 1_000_000].map(Ok)
         );
         assert_eq!(["800Mbit", "0.8Gbit/s", "100MB/s", "8e8"].map(bits_per_second), [Ok(800_000_000); 4]);
-        assert_eq!(["90", "90s", "1.5m"].map(duration), [Ok(Duration::from_secs(90)); 3]);
+        assert_eq!(["90", "90s", "1.5m", "1min 30s"].map(duration), [Ok(Duration::from_secs(90)); 4]);
     }
 
     #[test]
@@ -113,6 +87,7 @@ mod tests {
 
     #[test]
     fn sizes_are_shown_to_three_figures() {
-        assert_eq!([0, 999, 999_600, 7_200_000_000].map(show_bytes), ["0 B", "999 B", "1.00 MB", "7.20 GB"]);
+        assert_eq!([0, 999, 16_040, 7_200_000_000].map(show_bytes), ["0 B", "999 B", "16.0 kB", "7.20 GB"]);
+        assert_eq!([Some(800_000_000), None].map(show_rate), ["800 Mbit/s", "no cap"]);
     }
 }
