@@ -193,14 +193,14 @@ fn repair_frames(sharding: Sharding, receivers: usize, loss: f64) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_plan::Key;
+    use reshuffle_plan::RandomKey;
 
     use super::*;
 
     #[test]
     fn expected_repair_matches_drawn_losses() {
         for (block_bytes, receivers, percent) in [(250_000, 6, 1), (2_000_000, 6, 1), (125_000, 1, 5)] {
-            let (sharding, key, mut draws) = (Sharding::of(block_bytes), Key::new(0, "loss"), 0..);
+            let (sharding, key, mut draws) = (Sharding::of(block_bytes), RandomKey::new(0, "loss"), 0..);
             let mut lost_before_enough = || {
                 let heard = draws.by_ref().map(|draw| key.draw_below(draw, 100) >= percent);
                 let last =

@@ -8,7 +8,7 @@
 mod common;
 
 use common::argument;
-use reshuffle_plan::{JobSpec, Key, Membership, SampleId, SchemeKind, scheme, slice};
+use reshuffle_plan::{JobSpec, Membership, RandomKey, SampleId, SchemeKind, scheme, slice};
 
 const LAGS: usize = 16;
 const BATCH: usize = 32;
@@ -29,7 +29,7 @@ struct PathOrders {
 
 impl PathOrders {
     fn new(samples: u32) -> Self {
-        let (key, by_size) = (Key::new(0, "paths"), Vec::from_iter(0..samples));
+        let (key, by_size) = (RandomKey::new(0, "paths"), Vec::from_iter(0..samples));
         let mut unrelated = by_size.clone();
         key.shuffle(&mut unrelated);
         let blurred_rank = |sample: SampleId| sample + key.named("class").draw_below(sample.into(), samples);
@@ -49,7 +49,9 @@ impl Partition {
     fn new(parts: Vec<Vec<SampleId>>) -> Self {
         let mut part_of = vec![0; parts.iter().map(Vec::len).sum()];
         for (index, part) in parts.iter().enumerate() {
-            part.iter().for_each(|&sample| part_of[sample as usize] = index);
+            for &sample in part {
+                part_of[sample as usize] = index;
+            }
         }
         Self { parts, part_of }
     }
@@ -84,7 +86,9 @@ impl Partition {
                 pairs += *arrived;
                 *arrived += 1;
             }
-            part.iter().for_each(|&sample| arrived[later.part_of[sample as usize]] = 0);
+            for &sample in part {
+                arrived[later.part_of[sample as usize]] = 0;
+            }
         }
         pairs as f64 / (self.pairs() * later.chance_together())
     }
@@ -98,10 +102,9 @@ impl Partition {
     /// How many samples go from each part to each part.
     fn moves(&self, next: &Self) -> Vec<u32> {
         let mut moves = vec![0; self.parts.len() * next.parts.len()];
-        self.part_of
-            .iter()
-            .zip(&next.part_of)
-            .for_each(|(from, to)| moves[from * next.parts.len() + to] += 1);
+        for (from, to) in self.part_of.iter().zip(&next.part_of) {
+            moves[from * next.parts.len() + to] += 1;
+        }
         moves
     }
 }
@@ -143,7 +146,7 @@ fn planned(spec: &JobSpec, workers: u32, epochs: u64) -> Vec<Partition> {
 
 /// Deals shards of consecutive paths to the workers, afresh or not, and always reorders each slice.
 fn dealt(samples: u32, shard: usize, afresh: bool, workers: u32, epochs: u64) -> Vec<Partition> {
-    let (key, paths) = (Key::new(0, "poor shuffles"), PathOrders::new(samples).unrelated);
+    let (key, paths) = (RandomKey::new(0, "poor shuffles"), PathOrders::new(samples).unrelated);
     let deal = |epoch: u64| {
         let mut shards: Vec<_> = paths.chunks(shard).collect();
         key.with(if afresh { epoch } else { 0 }).shuffle(&mut shards);

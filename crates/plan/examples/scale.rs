@@ -36,7 +36,7 @@ fn main() {
         format!("all that it holds then: {held} samples")
     });
 
-    // Long enough for every lane to start a period, and then to go on from there.
+    // Long enough for every lane to start a rotation, and then to go on from there.
     let mut planner = scheme(&spec, &members);
     for epoch in first..first + 8 {
         timed(|| {

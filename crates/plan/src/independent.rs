@@ -1,21 +1,21 @@
 //! The shuffle that draws a fresh uniform permutation of the corpus for every epoch.
 
 use crate::{
-    Epoch, JobSpec, Key, Membership, Permutation, SampleId, WorkerIx,
+    Epoch, JobSpec, Membership, Permutation, RandomKey, SampleId, WorkerIx,
     seats::{Seats, Stratum},
 };
 
-pub(crate) struct Independent {
-    key: Key,
+pub(crate) struct IndependentShuffle {
+    key: RandomKey,
     samples: u32,
     seats: Seats,
 }
 
-impl Independent {
+impl IndependentShuffle {
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
         let samples = spec.sizes.samples();
         let seats = Seats::new(spec.seed, members, [Stratum::uncut(0..samples, 1)]);
-        Self { key: Key::new(spec.seed, "independent"), samples, seats }
+        Self { key: RandomKey::new(spec.seed, "independent"), samples, seats }
     }
 
     pub fn owner(&self, epoch: Epoch, sample: SampleId) -> WorkerIx {
@@ -33,7 +33,7 @@ impl Independent {
         self.seats.of(worker).map(move |seat| seating.inverse(seat))
     }
 
-    /// From samples to seats.
+    /// The epoch's permutation from samples to seats.
     pub fn seating(&self, epoch: Epoch) -> Permutation {
         Permutation::new(self.key.with(epoch), self.samples)
     }

@@ -22,20 +22,20 @@ pub struct JobSpec {
     pub classes: String,
 }
 
-/// Derived from the spec, not drawn at random, so it survives the loss of the job record.
+/// Tells one job from another. It is derived from the spec, so it survives the loss of the job record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobId(pub [u8; 16]);
 
 impl JobSpec {
     pub const MAX_SPARE: f64 = 1e6;
 
-    /// One worker's. The layouts and the budget that they must fit both go by this.
+    /// One worker's spare. The layouts and the budget that they must fit both go by this.
     pub(crate) fn spare_bytes(&self, workers: u32) -> u64 {
         (self.spare * self.sizes.bytes() as f64 / f64::from(workers)) as u64
     }
 
-    /// The number in the key rises whenever a seed comes to mean other slices, so that no disk or checkpoint
-    /// from before passes for this job's.
+    /// Hashes the spec. The number in the hash's context rises whenever a seed comes to mean other slices, so
+    /// that no disk or checkpoint from before passes for this job's.
     pub fn id(&self) -> JobId {
         let mut hasher = blake3::Hasher::new_derive_key("reshuffle job id 5");
         hasher.update(&self.corpus).update(&self.seed.to_le_bytes()).update(&self.spare.to_le_bytes());

@@ -2,16 +2,17 @@
 //! membership and the epoch, so every process reaches the same answer without being told.
 
 mod disk_plan;
-mod footprint;
 mod independent;
 mod job;
 mod label;
 mod lookahead;
 mod membership;
+mod memory;
 mod needs;
 mod permutation;
 mod ring;
 mod scheme;
+mod search;
 mod seats;
 mod segments;
 mod sizes;
@@ -22,10 +23,10 @@ pub use disk_plan::{Budget, Cohort, Departure, DiskLimit, DiskPlan, Share};
 pub use job::{JobId, JobSpec, SchemeKind};
 pub use label::Label;
 pub use membership::{Membership, MembershipError};
-pub use needs::{Broadcast, Needs, StorageMap, Stream, Wanted, bits, peel};
-pub use permutation::{Key, Permutation};
+pub use needs::{Broadcast, Needs, StorageMap, Wanted, bits, peel};
+pub use permutation::{Permutation, RandomKey};
 pub use scheme::{
-    Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme, chain,
+    Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme, Stream, chain,
 };
 pub use sizes::SizeProfile;
 
@@ -70,6 +71,9 @@ pub fn slice(
 ) -> Vec<SampleId> {
     let mut samples = scheme.slice(epoch, worker);
     samples.sort_unstable();
-    Key::new(spec.seed, "order").named(&members.names()[worker as usize]).with(epoch).shuffle(&mut samples);
+    RandomKey::new(spec.seed, "order")
+        .named(&members.names()[worker as usize])
+        .with(epoch)
+        .shuffle(&mut samples);
     samples
 }

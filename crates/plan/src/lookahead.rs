@@ -7,16 +7,16 @@ use smallvec::SmallVec;
 
 use crate::{
     Arrival, Epoch, Group, Holding, JobSpec, Membership, SampleId, Scheme, WorkerIx,
-    independent::Independent,
+    independent::IndependentShuffle,
     scheme::{distinct, merge_holdings},
     segments::{Segments, link_bytes},
 };
 
-/// Planning takes time in proportion to the window, and a longer one has almost nothing left to save.
+/// The longest window. Planning takes time in proportion to it, and more would save almost nothing.
 const MAX_WINDOW: u32 = 64;
 
 pub(crate) struct Lookahead {
-    shuffle: Independent,
+    shuffle: IndependentShuffle,
     window: u32,
     /// Samples before this one have a window one epoch longer, which uses up a fraction of spare.
     longer_before: SampleId,
@@ -28,12 +28,12 @@ impl Lookahead {
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
         let sizes = &spec.sizes;
         let mean_window = (1.0 + 2.0 * usable_spare(spec, members)).min(MAX_WINDOW.into());
-        let (window, longer_before) = (mean_window.floor(), sizes.smallest_share(mean_window.fract()));
+        let (window, longer_before) = (mean_window.floor(), sizes.smallest_making_up(mean_window.fract()));
         let step_segments = Segments::weighted(sizes, |end| {
             let cut = end.min(longer_before);
             link_bytes(sizes, 0..cut) / (window + 1.0) + link_bytes(sizes, cut..end) / window
         });
-        let (shuffle, layout_segments) = (Independent::new(spec, members), Segments::new(sizes));
+        let (shuffle, layout_segments) = (IndependentShuffle::new(spec, members), Segments::new(sizes));
         Self { shuffle, window: window as u32, longer_before, step_segments, layout_segments }
     }
 
@@ -57,8 +57,9 @@ impl Lookahead {
     }
 }
 
-/// What a worker holds varies by chance, and a copy that does not fit costs a whole plain send. The
-/// window has no say in the slices, so the margin for this can be fitted to the number of workers.
+/// The spare, less a margin. What a worker holds varies by chance, and a copy that does not fit costs a whole
+/// plain send. The window has no say in the slices, so the margin for this can be fitted to the number of
+/// workers.
 fn usable_spare(spec: &JobSpec, members: &Membership) -> f64 {
     let slice_samples = f64::from(spec.sizes.samples()) / f64::from(members.count());
     let deviation = (spec.spare * spec.sizes.unevenness() / slice_samples).sqrt();

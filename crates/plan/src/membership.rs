@@ -31,7 +31,9 @@ impl Membership {
         if !(1..=Self::MAX_WORKERS).contains(&names.len()) {
             return Err(MembershipError::Count);
         }
-        names.iter().try_for_each(|name| Self::check_name(name))?;
+        for name in &names {
+            Self::check_name(name)?;
+        }
         names.sort_unstable();
         match names.windows(2).find(|pair| pair[0] == pair[1]) {
             Some(pair) => Err(MembershipError::Duplicate(pair[0].clone())),
@@ -44,7 +46,7 @@ impl Membership {
         Self::new((0..count.min(Self::MAX_WORKERS + 1)).map(|number| format!("w{number}")))
     }
 
-    /// Names end up in paths, logs and comma-separated flags, so they are kept plain.
+    /// Accepts only plain names, since they end up in paths, logs and comma-separated flags.
     pub fn check_name(name: &str) -> Result<(), MembershipError> {
         let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
         if plain && (1..=128).contains(&name.len()) && !name.starts_with('.') {

@@ -4,18 +4,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::{Epoch, Group, Mask, Receiver, SEGMENTS, SampleId, Scheme, SizeProfile, WorkerIx};
-
-/// What the senders broadcast to bring the workers to an epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stream {
-    /// The scheme's step from the epoch before.
-    Step,
-    /// Each sample once, plain, to all its holders: for the first epoch and for jumps.
-    Fill,
-    /// Each sample once, plain, to everybody: for disks that can hold the whole corpus.
-    Everything,
-}
+use crate::{Epoch, Group, Mask, Receiver, SEGMENTS, SampleId, Scheme, SizeProfile, Stream, WorkerIx};
 
 /// How one worker departs from the layout. Without faults both lists are empty. Lists are sorted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +37,7 @@ impl Needs {
         }
     }
 
+    /// The receiver as it really is: without what the worker lacks or does not want.
     fn amend(&self, receiver: Receiver, samples: &[SampleId]) -> Receiver {
         let keep = |mask, test: &dyn Fn(SampleId) -> bool| {
             bits(mask).filter(|&bit| test(samples[bit])).fold(0, |kept, bit| kept | 1 << bit)
@@ -95,7 +85,11 @@ impl StorageMap {
         segment: u32,
         emit: &mut dyn FnMut(Broadcast),
     ) {
-        let mut emit = |broadcast: Option<Broadcast>| broadcast.into_iter().for_each(&mut *emit);
+        let mut emit = |broadcast| {
+            if let Some(broadcast) = broadcast {
+                emit(broadcast);
+            }
+        };
         match stream {
             Stream::Step => scheme.groups(epoch, segment, &mut |group| emit(self.adapt(group))),
             Stream::Fill => scheme.holders(epoch, segment, &mut |sample, holders| {
@@ -140,7 +134,7 @@ impl StorageMap {
             let longest = |&packet| bits(packet).map(|bit| group.samples[bit]).max().unwrap_or(0);
             packets.iter().map(|packet| self.sizes.estimate(longest(packet))).sum()
         };
-        let coded = mend(group, &receivers);
+        let coded = complete_packets(group, &receivers);
         // On a tie plain wins: it depends on nobody's disk.
         let packets = std::cmp::min_by_key(plain, coded, cost);
 
@@ -156,7 +150,7 @@ impl StorageMap {
 }
 
 /// Adds plain packets until everybody can decode, then drops those that nobody relies on.
-fn mend(group: &Group, receivers: &[Receiver]) -> SmallVec<[Mask; 4]> {
+fn complete_packets(group: &Group, receivers: &[Receiver]) -> SmallVec<[Mask; 4]> {
     let mut packets = group.packets.clone();
     let unreached =
         |receiver: &Receiver, packets: &[Mask]| receiver.wants & !peel(receiver.holds, packets, |_, _| {});
@@ -210,7 +204,9 @@ mod tests {
 
     fn map(default: Needs) -> StorageMap {
         let mut map = StorageMap::new(6, SizeProfile::of(20, |_| 100));
-        (0..6).for_each(|worker| map.set(worker, default.clone()));
+        for worker in 0..6 {
+            map.set(worker, default.clone());
+        }
         map
     }
 

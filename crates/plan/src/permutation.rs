@@ -7,10 +7,10 @@ const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// A source of random-looking numbers, from which unrelated sources can be derived cheaply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Key(u64);
+pub struct RandomKey(u64);
 
-impl Key {
-    /// Keys with different purposes are unrelated, even for one seed.
+impl RandomKey {
+    /// The key of a seed for one purpose. Keys with different purposes are unrelated, even for one seed.
     pub fn new(seed: u64, purpose: &str) -> Self {
         Self(seed).named(purpose)
     }
@@ -64,7 +64,7 @@ enum Form {
 const TABLE_LEN: usize = 16;
 
 impl Permutation {
-    pub fn new(key: Key, len: u32) -> Self {
+    pub fn new(key: RandomKey, len: u32) -> Self {
         if len as usize > TABLE_LEN {
             return Self { len, form: Form::Feistel(Feistel::covering(key, len)) };
         }
@@ -98,8 +98,8 @@ impl Permutation {
         (0..self.len).map(|value| self.walk(value, |value| grid[value as usize])).collect()
     }
 
-    /// The grid is up to one row too large. Following a value's cycle until it is back in range
-    /// keeps the map a bijection.
+    /// Applies `step` until the value is back in range. The grid is up to one row too large, and this keeps
+    /// the map a bijection.
     fn walk(&self, mut value: u32, step: impl Fn(u32) -> u32) -> u32 {
         loop {
             value = step(value);
@@ -113,14 +113,14 @@ impl Permutation {
 /// Permutes a nearly square grid by rotating each row at random, then each column, and so on.
 #[derive(Clone, Copy, Debug)]
 struct Feistel {
-    key: Key,
+    key: RandomKey,
     rows: u32,
     columns: u32,
     passes: u32,
 }
 
 impl Feistel {
-    fn covering(key: Key, len: u32) -> Self {
+    fn covering(key: RandomKey, len: u32) -> Self {
         let columns = (len - 1).isqrt() + 1;
         // Two values of one row keep their distance through a pass with chance 1 / columns.
         let passes = if len <= 256 { 7 } else { 4 };
@@ -145,7 +145,8 @@ impl Feistel {
         row * self.columns + column
     }
 
-    /// Works back from the last round, so that each round only moves runs of known answers about.
+    /// `forward` of the whole grid. It works back from the last round, so each round only moves runs of
+    /// answers.
     fn all(&self) -> Vec<u32> {
         let columns = self.columns as usize;
         let mut grid: Vec<u32> = (0..self.rows * self.columns).collect();
@@ -182,7 +183,7 @@ mod tests {
     fn inverse_undoes_forward_around_every_power_of_two() {
         let edges = (1..=32).flat_map(|bits| [-1, 0, 1].map(|offset| (1i64 << bits) + offset));
         for len in (1..300).chain(edges.filter_map(|len| u32::try_from(len).ok())) {
-            let permutation = Permutation::new(Key::new(len.into(), "test"), len);
+            let permutation = Permutation::new(RandomKey::new(len.into(), "test"), len);
             for value in (0..len.min(70_000)).chain([len - 1]) {
                 let image = permutation.forward(value);
                 assert!(image < len);
@@ -194,7 +195,7 @@ mod tests {
     #[test]
     fn all_agrees_with_forward() {
         for len in (1..300).chain([65_535, 65_536, 65_537]) {
-            let permutation = Permutation::new(Key::new(len.into(), "test"), len);
+            let permutation = Permutation::new(RandomKey::new(len.into(), "test"), len);
             assert!(permutation.all().into_iter().eq((0..len).map(|value| permutation.forward(value))));
         }
     }
@@ -204,7 +205,7 @@ mod tests {
         for len in [2, 3, 5, 16, 17, 20, 25, 37, 257] {
             let pairs = len * (len - 1);
             let expected = (400_000 / pairs).max(10);
-            let (key, mut counts) = (Key::new(0, "test"), vec![0u32; (len * len) as usize]);
+            let (key, mut counts) = (RandomKey::new(0, "test"), vec![0u32; (len * len) as usize]);
             for trial in 0..pairs * expected {
                 let permutation = Permutation::new(key.with(trial.into()), len);
                 counts[(permutation.forward(0) * len + permutation.forward(1)) as usize] += 1;

@@ -4,9 +4,21 @@
 //! fixes the *step* from one epoch's layout to the next, as a stream of groups. Senders see that
 //! stream whole; a worker sees only its own part. Faults and disk sizes are no concern of a scheme.
 
+use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::{Epoch, SampleId, Stream, WorkerIx};
+use crate::{Epoch, SampleId, WorkerIx};
+
+/// What the senders broadcast to bring the workers to an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stream {
+    /// The scheme's step from the epoch before.
+    Step,
+    /// Each sample once, plain, to all its holders: for the first epoch and for jumps.
+    Fill,
+    /// Each sample once, plain, to everybody: for disks that can hold the whole corpus.
+    Everything,
+}
 
 /// A stream is cut into this many segments of about equal bytes. They are the unit in which work is
 /// shared among senders, and in which a worker says how far ahead it has room.

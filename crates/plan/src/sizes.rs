@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SampleId, segments::first_where};
+use crate::{SampleId, search::first_where};
 
-/// Each run starts a sixteenth above the last, so fewer than this reach any size.
+/// The most runs in a valid profile. Each starts a sixteenth above the last, so fewer reach any size.
 const MAX_RUNS: usize = 1024;
 
 /// Runs of consecutive samples whose sizes are within a few percent of each other.
@@ -116,9 +116,9 @@ impl SizeProfile {
         self.bytes_before(samples.end) - self.bytes_before(samples.start)
     }
 
-    /// How many of the smallest samples it takes to make up `share` of all bytes.
-    pub(crate) fn smallest_share(&self, share: f64) -> SampleId {
-        first_where(0..self.samples(), |end| self.bytes_before(end) as f64 >= share * self.bytes() as f64)
+    /// How many of the smallest samples it takes to make up `fraction` of all bytes.
+    pub(crate) fn smallest_making_up(&self, fraction: f64) -> SampleId {
+        first_where(0..self.samples(), |end| self.bytes_before(end) as f64 >= fraction * self.bytes() as f64)
     }
 
     /// The runs that overlap `within`, cut to fit, each with its mean size.

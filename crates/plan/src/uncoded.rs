@@ -2,17 +2,17 @@
 
 use crate::{
     Arrival, Epoch, Group, Holding, JobSpec, Membership, SampleId, Scheme, WorkerIx,
-    independent::Independent, segments::Segments,
+    independent::IndependentShuffle, segments::Segments,
 };
 
 pub(crate) struct Uncoded {
-    shuffle: Independent,
+    shuffle: IndependentShuffle,
     segments: Segments,
 }
 
 impl Uncoded {
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
-        Self { shuffle: Independent::new(spec, members), segments: Segments::new(&spec.sizes) }
+        Self { shuffle: IndependentShuffle::new(spec, members), segments: Segments::new(&spec.sizes) }
     }
 }
 

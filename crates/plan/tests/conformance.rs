@@ -192,7 +192,7 @@ fn ring_lanes_restart_without_a_gap() {
         let mut job = Job::new(SchemeKind::Ring, workers, equal(samples), spare);
         let restarts = first_restarts(&job.spec);
         job.check(restarts.iter().min().unwrap() - 20..restarts.iter().max().unwrap() + 20);
-        // An era of so small a job has 4,096 periods, of four epochs or of one.
+        // An era of so small a job has 4,096 rotations, of four epochs or of one.
         let era_epochs = if spare == 0.0 { 4_096 } else { 4 * 4_096 };
         for restart in restarts.iter().flat_map(|first| [*first, first + era_epochs]) {
             job.check(restart - 14..restart + 14);

@@ -19,8 +19,9 @@ fn structured(workers: usize, samples: u32, spare: f64) -> Box<dyn Scheme> {
 
 fn packets(scheme: &mut dyn Scheme, epoch: Epoch) -> usize {
     let mut packets = 0;
-    (0..SEGMENTS)
-        .for_each(|segment| scheme.groups(epoch, segment, &mut |group| packets += group.packets.len()));
+    for segment in 0..SEGMENTS {
+        scheme.groups(epoch, segment, &mut |group| packets += group.packets.len());
+    }
     packets
 }
 

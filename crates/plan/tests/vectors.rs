@@ -1,7 +1,9 @@
 //! Pins what a seed means. If one of these fails, resumed jobs would get other slices than they had,
 //! and nodes of different versions would disagree: undo the change, or make it a new kind of job.
 
-use reshuffle_plan::{Epoch, JobSpec, Key, Membership, Permutation, SchemeKind, SizeProfile, scheme, slice};
+use reshuffle_plan::{
+    Epoch, JobSpec, Membership, Permutation, RandomKey, SchemeKind, SizeProfile, scheme, slice,
+};
 
 fn spec(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> JobSpec {
     JobSpec { seed: 42, scheme, spare, sizes, corpus: [0; 32], classes: String::new() }
@@ -39,7 +41,7 @@ fn the_job_id() {
 #[test]
 fn permutations() {
     let first =
-        |len| [0, 1, 2, 3, 4].map(|value| Permutation::new(Key::new(42, "vector"), len).forward(value));
+        |len| [0, 1, 2, 3, 4].map(|value| Permutation::new(RandomKey::new(42, "vector"), len).forward(value));
     assert_eq!(
         [5, 16, 17, 65_537, u32::MAX].map(first),
         [

@@ -2,17 +2,17 @@
 
 use std::{ops::Range, time::Duration};
 
-use reshuffle_plan::Key;
+use reshuffle_plan::RandomKey;
 
 /// Built on the planner's pinned generator, so that a seed means the same after any upgrade.
 pub struct Random {
-    key: Key,
+    key: RandomKey,
     rolls: u64,
 }
 
 impl Random {
     pub fn new(seed: u64, purpose: &str) -> Self {
-        Self { key: Key::new(seed, purpose), rolls: 0 }
+        Self { key: RandomKey::new(seed, purpose), rolls: 0 }
     }
 
     /// Another generator, whose use has no effect on this one.

@@ -1,11 +1,11 @@
 //! Jobs for the examples to measure.
 
-use reshuffle_plan::{JobSpec, Key, SchemeKind, SizeProfile};
+use reshuffle_plan::{JobSpec, RandomKey, SchemeKind, SizeProfile};
 
 /// Spare 2, and log-normal sizes with a mean of 16 KB.
 pub fn spec(scheme: SchemeKind, samples: u32, sigma: f64) -> JobSpec {
     // Enough draws for the shape of the distribution; a larger corpus repeats each of them.
-    let (key, draws) = (Key::new(0, "sizes"), samples.min(1 << 20));
+    let (key, draws) = (RandomKey::new(0, "sizes"), samples.min(1 << 20));
     let uniform = |index: u64| (key.draw(index) as f64 + 1.0) / u64::MAX as f64;
     let normal = |draw: u64| {
         (-2.0 * uniform(2 * draw).ln()).sqrt() * (std::f64::consts::TAU * uniform(2 * draw + 1)).cos()

@@ -2,56 +2,53 @@
 
 use std::ops::Range;
 
-use crate::{
-    SampleId, SizeProfile,
-    segments::{first_where, link_bytes},
-};
+use crate::{SampleId, SizeProfile, search::first_where, segments::link_bytes};
 
-/// A sample only ever visits the seats of its lane, so no saving may make a lane thinner than this.
-const THIN_LANE: u32 = 16;
+/// No saving may make a lane shorter than this, since a sample only ever visits the seats of its lane.
+const MIN_CUT_LANE_LEN: u32 = 16;
 
 /// A corpus too small even for lanes of this length does without some phases.
-const SHORTEST_LANE: u32 = 4;
+const MIN_LANE_LEN: u32 = 4;
 
-/// A cut that saves this share of the corpus's bytes is made however small the corpus is.
+/// A cut that saves this fraction of the corpus's bytes is made however small the corpus is.
 const GREAT_SAVING: f64 = 0.06;
 
-/// Samples that cost the same in every epoch, because each phase has an equal share of their bytes.
+/// Samples that cost the same in every epoch, because each phase has equally many of their bytes.
 pub(super) struct Band {
     pub samples: Range<SampleId>,
     /// One range for each phase. Together they are `samples`.
-    pub shares: Vec<Range<SampleId>>,
-    /// A share holds the samples with its own numbers, and so is a narrower band for free. Otherwise it
-    /// holds as many, drawn at random from the whole band.
+    pub phases: Vec<Range<SampleId>>,
+    /// Whether each range holds the samples with its own numbers, and so is a narrower band for free.
+    /// Otherwise it holds as many, drawn at random from the whole band.
     pub is_sorted: bool,
-    pub period: u32,
+    pub rotation_epochs: u32,
     padding: f64,
 }
 
 impl Band {
-    pub fn new(sizes: &SizeProfile, samples: Range<SampleId>, period: u32) -> Self {
-        let phases = (samples.len() as u32 / SHORTEST_LANE).clamp(1, period);
+    pub fn new(sizes: &SizeProfile, samples: Range<SampleId>, rotation_epochs: u32) -> Self {
+        let count = (samples.len() as u32 / MIN_LANE_LEN).clamp(1, rotation_epochs);
         let mixed = Self {
-            shares: equal_pieces(samples.clone(), phases).collect(),
+            phases: equal_pieces(samples.clone(), count).collect(),
             is_sorted: false,
             padding: padding(sizes, samples.clone()),
             samples,
-            period,
+            rotation_epochs,
         };
-        let shares = equal_bytes(sizes, mixed.samples.clone(), period);
-        let padding = shares.iter().map(|share| padding(sizes, share.clone())).sum();
-        let is_thin = shares.iter().any(|share| share.len() < THIN_LANE as usize);
-        if is_thin || !is_worthwhile(sizes, mixed.padding - padding) {
+        let phases = equal_bytes(sizes, mixed.samples.clone(), rotation_epochs);
+        let padding = phases.iter().map(|phase| padding(sizes, phase.clone())).sum();
+        let is_too_short = phases.iter().any(|phase| phase.len() < MIN_CUT_LANE_LEN as usize);
+        if is_too_short || !is_worthwhile(sizes, mixed.padding - padding) {
             return mixed;
         }
-        Self { shares, is_sorted: true, padding, ..mixed }
+        Self { phases, is_sorted: true, padding, ..mixed }
     }
 
     /// The two bands that pad least, and what they save.
     fn best_cut(&self, sizes: &SizeProfile) -> Option<([Self; 2], f64)> {
-        let (Range { start, end }, min_len) = (self.samples.clone(), THIN_LANE * self.period);
+        let (Range { start, end }, min_len) = (self.samples.clone(), MIN_CUT_LANE_LEN * self.rotation_epochs);
         let cut_at = |cut| {
-            let halves = [start..cut, cut..end].map(|half| Self::new(sizes, half, self.period));
+            let halves = [start..cut, cut..end].map(|half| Self::new(sizes, half, self.rotation_epochs));
             let saving = self.padding - halves[0].padding - halves[1].padding;
             (halves, saving)
         };
@@ -61,7 +58,7 @@ impl Band {
     }
 }
 
-/// Makes the most useful cuts first. The bands stay in order.
+/// Cuts `bands` further, the most useful cuts first. The bands stay in order.
 pub(super) fn cut(sizes: &SizeProfile, bands: Vec<Band>) -> Vec<Band> {
     let with_best_cut = |band: Band| (band.best_cut(sizes), band);
     let mut bands: Vec<_> = bands.into_iter().map(with_best_cut).collect();
@@ -78,13 +75,13 @@ pub(super) fn cut(sizes: &SizeProfile, bands: Vec<Band>) -> Vec<Band> {
     bands.into_iter().map(|(_, band)| band).collect()
 }
 
-/// Every lane of like sizes bends the shuffle's statistics by about one part in the length of a slice.
-/// Lanes may not depend on the workers, so this guesses that length from the corpus.
+/// How many cuts the shuffle can afford. Every lane of like sizes biases its statistics by about one part in
+/// the length of a slice. Lanes may not depend on the workers, so this guesses that length from the corpus.
 fn most_cuts(samples: u32) -> u32 {
     (samples.isqrt() / 96).max((samples / 4_000).min(2))
 }
 
-/// Whether more lanes of like sizes save as large a share of the bytes as each bends the statistics.
+/// Whether more lanes of like sizes save as large a fraction of the bytes as each biases the statistics.
 fn is_worthwhile(sizes: &SizeProfile, saving: f64) -> bool {
     saving * f64::from(sizes.samples().isqrt()) > sizes.bytes() as f64
 }
@@ -97,19 +94,19 @@ pub(super) fn equal_pieces(range: Range<SampleId>, count: u32) -> impl Iterator<
 
 fn equal_bytes(sizes: &SizeProfile, samples: Range<SampleId>, count: u32) -> Vec<Range<SampleId>> {
     let bytes_before = |end| link_bytes(sizes, samples.start..end);
-    let share = bytes_before(samples.end) / f64::from(count);
-    let bound = |index| first_where(samples.clone(), |end| bytes_before(end) >= share * f64::from(index));
+    let each = bytes_before(samples.end) / f64::from(count);
+    let bound = |index| first_where(samples.clone(), |end| bytes_before(end) >= each * f64::from(index));
     let bounds: Vec<_> = (0..count).map(bound).chain([samples.end]).collect();
     bounds.windows(2).map(|pair| pair[0]..pair[1]).collect()
 }
 
-/// A ring of three costs its two larger samples, so padding goes by how far the least of three random
-/// samples falls short of the mean.
+/// Estimates the bytes lost to padding. A ring of three costs its two larger samples, so they go by how far
+/// the least of three random samples falls short of the mean.
 fn padding(sizes: &SizeProfile, samples: Range<SampleId>) -> f64 {
     let len = samples.len() as f64;
     let all_three_from = |start: SampleId| {
-        let share = f64::from(samples.end - start) / len;
-        share * share * share
+        let fraction = f64::from(samples.end - start) / len;
+        fraction * fraction * fraction
     };
     let shortfall = |(run, size): (Range<SampleId>, f64)| {
         size * (run.len() as f64 - len * (all_three_from(run.start) - all_three_from(run.end)))
@@ -138,8 +135,8 @@ mod tests {
         let rising = SizeProfile::of(4_000, |sample| 1_000 + 10 * u64::from(sample));
         let band = Band::new(&rising, 0..4_000, 4);
         assert!(band.is_sorted);
-        for share in band.shares {
-            assert!((rising.estimate_range(share) * 4).abs_diff(rising.bytes()) < rising.bytes() / 100);
+        for phase in band.phases {
+            assert!((rising.estimate_range(phase) * 4).abs_diff(rising.bytes()) < rising.bytes() / 100);
         }
         assert!(!Band::new(&SizeProfile::of(4_000, |_| 1_000), 0..4_000, 4).is_sorted);
     }

@@ -1,46 +1,57 @@
-//! Follows a lane from period to period, so that a running job never replays its history.
+//! Follows a lane from rotation to rotation, so that a running job never replays its history.
 //!
-//! All that a period inherits from the past is who sat where in its source epochs. A worker follows
+//! All that a rotation inherits from the past is who sat where in its source epochs. A worker follows
 //! that for its own seats, and a sender for a whole lane.
 
-use super::lane::{Lane, Rings, Slot, round};
+use super::{
+    lane::{Lane, Rings, Slot, shifted},
+    shape::Move,
+};
 
-/// Some part of a lane's seating in the source epochs of one period.
+/// Some part of a lane's seating in the source epochs of one rotation.
 pub(super) trait Sources: Clone {
-    /// Takes the fresh seatings with which `period` starts an era.
-    fn restart(&mut self, lane: &Lane, period: u64);
+    /// Takes the fresh seatings with which `rotation` starts an era.
+    fn restart(&mut self, lane: &Lane, rotation: u64);
 
-    /// Plays `period` forwards (`direction` 1) or takes it back (-1).
-    fn play(&mut self, lane: &Lane, period: u64, direction: i32);
+    /// Plays `rotation` forwards (`direction` 1) or takes it back (-1).
+    fn play(&mut self, lane: &Lane, rotation: u64, direction: i32);
 }
 
+/// Sources, and the rotation that they are of.
 pub(super) struct Cursor<S> {
-    period: Option<u64>,
+    rotation: Option<u64>,
     sources: S,
 }
 
 impl<S: Sources> Cursor<S> {
     pub fn new(sources: S) -> Self {
-        Self { period: None, sources }
+        Self { rotation: None, sources }
     }
 
+    /// The sources of the rotation `target`. Plays from where the cursor stands, or from the start of the
+    /// era if that is nearer.
     pub fn seek(&mut self, lane: &Lane, target: u64) -> &S {
         let era = lane.era_start(target);
-        let useful = |&period: &u64| lane.era_start(period) == era && period.abs_diff(target) <= target - era;
-        let from = self.period.filter(useful).unwrap_or_else(|| {
+        let useful =
+            |&rotation: &u64| lane.era_start(rotation) == era && rotation.abs_diff(target) <= target - era;
+        let from = self.rotation.filter(useful).unwrap_or_else(|| {
             self.sources.restart(lane, era);
             era
         });
-        (from..target).for_each(|period| self.sources.play(lane, period, 1));
-        (target..from).rev().for_each(|period| self.sources.play(lane, period, -1));
-        self.period = Some(target);
+        for rotation in from..target {
+            self.sources.play(lane, rotation, 1);
+        }
+        for rotation in (target..from).rev() {
+            self.sources.play(lane, rotation, -1);
+        }
+        self.rotation = Some(target);
         &self.sources
     }
 
-    /// The seating of the last epochs of `period`, even if the next period restarts and ignores it.
-    pub fn after(&mut self, lane: &Lane, period: u64) -> S {
-        let mut sources = self.seek(lane, period).clone();
-        sources.play(lane, period, 1);
+    /// The seating of the last epochs of `rotation`, even if the next rotation restarts and ignores it.
+    pub fn after(&mut self, lane: &Lane, rotation: u64) -> S {
+        let mut sources = self.seek(lane, rotation).clone();
+        sources.play(lane, rotation, 1);
         sources
     }
 }
@@ -78,32 +89,36 @@ impl Occupants {
         position_of: impl Fn(Slot) -> u32,
         sample_at: impl Fn(u32) -> Slot,
     ) {
-        for (step, samples) in lane.last_steps().iter().zip(self.samples.chunks_mut(self.seats.len())) {
+        for (&Move { mate, .. }, samples) in
+            lane.last_moves().iter().zip(self.samples.chunks_mut(self.seats.len()))
+        {
             for sample in samples {
                 let position = position_of(*sample);
-                *sample = sample_at(round(&rings.around(position), position, -direction * step.mate as i32));
+                *sample = sample_at(shifted(&rings.around(position), position, -direction * mate as i32));
             }
         }
     }
 }
 
 impl Sources for Occupants {
-    fn restart(&mut self, lane: &Lane, period: u64) {
+    fn restart(&mut self, lane: &Lane, rotation: u64) {
         for (source, samples) in (0..).zip(self.samples.chunks_mut(self.seats.len())) {
-            let seating = lane.fresh_seating(period, source);
+            let seating = lane.fresh_seating(rotation, source);
             for (sample, &seat) in samples.iter_mut().zip(&self.seats) {
                 *sample = seating.inverse(seat.into()) as Slot;
             }
         }
     }
 
-    fn play(&mut self, lane: &Lane, period: u64, direction: i32) {
-        let rings = lane.rings(period);
+    fn play(&mut self, lane: &Lane, rotation: u64, direction: i32) {
+        let rings = lane.rings(rotation);
         if self.samples.len() * SAMPLES_A_LOOKUP < lane.len as usize {
             return self.pass_on(lane, &rings, direction, |it| rings.position(it), |it| rings.sample(it));
         }
         let (samples, mut positions) = (rings.all_samples(), vec![0; lane.len as usize]);
-        (0..).zip(&samples).for_each(|(position, &sample)| positions[sample as usize] = position);
+        for (position, &sample) in (0..).zip(&samples) {
+            positions[sample as usize] = position;
+        }
         self.pass_on(
             lane,
             &rings,
@@ -133,23 +148,26 @@ impl Seating {
 }
 
 impl Sources for Seating {
-    fn restart(&mut self, lane: &Lane, period: u64) {
+    fn restart(&mut self, lane: &Lane, rotation: u64) {
         for (source, seats) in (0..).zip(self.seats.chunks_mut(self.lane_len)) {
-            let fresh = lane.fresh_seating(period, source).all();
-            seats.iter_mut().zip(fresh).for_each(|(seat, fresh)| *seat = fresh as Slot);
+            let fresh = lane.fresh_seating(rotation, source).all();
+            for (seat, fresh) in seats.iter_mut().zip(fresh) {
+                *seat = fresh as Slot;
+            }
         }
     }
 
-    fn play(&mut self, lane: &Lane, period: u64, direction: i32) {
-        let rings = lane.rings(period);
+    fn play(&mut self, lane: &Lane, rotation: u64, direction: i32) {
+        let rings = lane.rings(rotation);
         let samples = rings.all_samples();
         let sample = |position: u32| samples[position as usize] as usize;
-        for (step, seats) in lane.last_steps().iter().zip(self.seats.chunks_mut(self.lane_len)) {
+        for (&Move { mate, .. }, seats) in lane.last_moves().iter().zip(self.seats.chunks_mut(self.lane_len))
+        {
             let before = seats.to_vec();
             for ring in rings.starting_in(0..lane.len) {
                 for position in ring.clone() {
                     seats[sample(position)] =
-                        before[sample(round(&ring, position, direction * step.mate as i32))];
+                        before[sample(shifted(&ring, position, direction * mate as i32))];
                 }
             }
         }

@@ -1,56 +1,56 @@
-//! A set of samples that trade a fixed set of seats among themselves, and the calendar they do it by.
+//! A set of samples that trade a fixed set of seats among themselves, and when they do so.
 
 use std::ops::Range;
 
-use super::shape::{Shape, Step};
-use crate::{Epoch, Key, Permutation, SampleId, seats::Seat};
+use super::shape::{Move, Shape};
+use crate::{Epoch, Permutation, RandomKey, SampleId, seats::Seat};
 
 /// The number of a sample, or of a seat, within its lane.
 pub(super) type Slot = u16;
 
 pub(super) const MAX_LANE_LEN: u32 = 1 << Slot::BITS;
 
-/// Each period builds on the last, so reaching one from nothing means replaying those before it. To
-/// bound that, a lane restarts from fresh seatings after each era, at the price of one uncoded period.
-/// An era has this many periods, or more if the corpus is small.
-const LEAST_ERA_PERIODS: u64 = 256;
+/// An *era* has this many rotations, or more if the corpus is small. After each, a lane restarts from fresh
+/// seatings, at the price of one uncoded rotation. That bounds the cost of reaching an epoch from nothing,
+/// since each rotation builds on the last and so must be replayed.
+const LEAST_ERA_ROTATIONS: u64 = 256;
 
-/// A smaller corpus has fewer lanes, so a restart weighs more in its epoch, and a replay costs less.
-/// Its eras have this many samples times periods. A sender is silent while it replays a lane, and with
-/// twice as many it could be taken for dead.
+/// Samples times rotations in an era of a small corpus. Such a corpus has fewer lanes, so a restart weighs
+/// more in its epoch, and a replay costs less. More would hold up the stream for too long
+/// while a sender replays a lane.
 const ERA_WORK: u64 = 1 << 27;
 
-/// Even a period of a tiny lane takes some time, and any trainer may ask for any epoch.
-const MOST_ERA_PERIODS: u64 = 4096;
+/// The longest era. Replaying even a tiny lane takes some time, and any trainer may ask for any epoch.
+const MOST_ERA_ROTATIONS: u64 = 4096;
 
 /// No lane restarts before this, so most jobs never pay for it. Longer eras put it off further.
 const FIRST_RESTART: Epoch = 1024;
 
-pub(super) fn era_periods(corpus_samples: u32) -> u64 {
-    (ERA_WORK / u64::from(corpus_samples)).clamp(LEAST_ERA_PERIODS, MOST_ERA_PERIODS)
+pub(super) fn era_rotations(corpus_samples: u32) -> u64 {
+    (ERA_WORK / u64::from(corpus_samples)).clamp(LEAST_ERA_ROTATIONS, MOST_ERA_ROTATIONS)
 }
 
-/// The number of a lane's first period. Any would do, but rings are drawn by it, so to change it would
+/// The number of a lane's first rotation. Any would do, but rings are drawn by it, so to change it would
 /// change every job's slices.
-const FIRST_PERIOD: u64 = 3;
+const FIRST_ROTATION: u64 = 3;
 
 /// `len` consecutive seats, and the samples with the same numbers unless a `mix` draws others.
 #[derive(Clone, Copy)]
 pub(super) struct Lane<'a> {
-    pub key: Key,
+    pub key: RandomKey,
     pub first: Seat,
     pub len: u32,
-    pub mix: Option<&'a Mix>,
-    /// The step of its first period at which the lane stands in epoch 0.
-    pub phase: u32,
-    pub era_periods: u64,
+    pub mix: Option<&'a BandOrder>,
+    /// Its phase in epoch 0.
+    pub first_phase: u32,
+    pub era_rotations: u64,
     pub shape: Shape,
-    pub route: &'a [Step],
+    pub route: &'a [Move],
 }
 
 /// Deals the samples of a band to its lanes at random.
 #[derive(Clone, Copy)]
-pub(super) struct Mix {
+pub(super) struct BandOrder {
     pub first: SampleId,
     pub order: Permutation,
 }
@@ -82,56 +82,58 @@ impl Lane<'_> {
         before(seats.start)..before(seats.end)
     }
 
-    /// The period that `epoch` falls in, and its step within that.
+    /// The rotation that `epoch` falls in, and its phase.
     pub fn clock(&self, epoch: Epoch) -> (u64, u32) {
-        let period = u64::from(self.shape.period());
-        // Rings of two may have a period of one epoch, whose count would overflow if it started above 0.
-        let first = if self.shape.ring_len == 2 { 0 } else { FIRST_PERIOD };
-        let step = epoch % period + u64::from(self.phase);
-        (first + epoch / period + step / period, (step % period) as u32)
+        let epochs = u64::from(self.shape.rotation_epochs());
+        // Rings of two may have a rotation of one epoch, whose count would overflow if it started above 0.
+        let first = if self.shape.ring_len == 2 { 0 } else { FIRST_ROTATION };
+        let phase = epoch % epochs + u64::from(self.first_phase);
+        (first + epoch / epochs + phase / epochs, (phase % epochs) as u32)
     }
 
-    /// The period whose rings are sent in the step to `epoch`, if any.
-    pub fn period_started_by(&self, epoch: Epoch) -> Option<u64> {
-        let (period, step) = self.clock(epoch);
-        (epoch > 0 && step == 0).then_some(period)
+    /// The rotation whose rings are sent in the step to `epoch`, if any.
+    pub fn rotation_started_by(&self, epoch: Epoch) -> Option<u64> {
+        let (rotation, phase) = self.clock(epoch);
+        (epoch > 0 && phase == 0).then_some(rotation)
     }
 
-    /// The latest period, up to `period`, whose sources are fresh seatings. Lanes restart at different times.
-    pub fn era_start(&self, period: u64) -> u64 {
-        let since_first = period.checked_sub(self.first_restarted_period());
-        since_first.map_or(0, |since| period - since % self.era_periods)
+    /// The latest rotation, up to `rotation`, whose sources are fresh seatings. Lanes restart at different
+    /// times.
+    pub fn era_start(&self, rotation: u64) -> u64 {
+        let since_first = rotation.checked_sub(self.first_restarted_rotation());
+        since_first.map_or(0, |since| rotation - since % self.era_rotations)
     }
 
     /// The first epoch whose step sends this lane plain.
     pub fn first_restart(&self) -> Epoch {
-        let (period, step) = self.clock(0);
-        (self.first_restarted_period() - period) * u64::from(self.shape.period()) - u64::from(step)
+        let (rotation, phase) = self.clock(0);
+        (self.first_restarted_rotation() - rotation) * u64::from(self.shape.rotation_epochs())
+            - u64::from(phase)
     }
 
-    fn first_restarted_period(&self) -> u64 {
-        let stagger = self.key.draw(Purpose::Eras as u64) % LEAST_ERA_PERIODS;
-        let earliest = FIRST_RESTART / u64::from(self.shape.period()) + FIRST_PERIOD + 2;
-        earliest + (self.era_periods - LEAST_ERA_PERIODS) + stagger
+    fn first_restarted_rotation(&self) -> u64 {
+        let stagger = self.key.draw(Purpose::Eras as u64) % LEAST_ERA_ROTATIONS;
+        let earliest = FIRST_RESTART / u64::from(self.shape.rotation_epochs()) + FIRST_ROTATION + 2;
+        earliest + (self.era_rotations - LEAST_ERA_ROTATIONS) + stagger
     }
 
-    /// From samples to seats, for one source of a period that starts an era.
-    pub fn fresh_seating(&self, period: u64, source: u32) -> Permutation {
-        Permutation::new(self.key.with(Purpose::Seating as u64).with(period).with(source.into()), self.len)
+    /// From samples to seats, for one source of a rotation that starts an era.
+    pub fn fresh_seating(&self, rotation: u64, source: u32) -> Permutation {
+        Permutation::new(self.key.with(Purpose::Seating as u64).with(rotation).with(source.into()), self.len)
     }
 
-    pub fn rings(&self, period: u64) -> Rings {
-        let order = Permutation::new(self.key.with(Purpose::Rings as u64).with(period), self.len);
+    pub fn rings(&self, rotation: u64) -> Rings {
+        let order = Permutation::new(self.key.with(Purpose::Rings as u64).with(rotation), self.len);
         Rings { order, ring_len: self.shape.ring_len, lane_len: self.len }
     }
 
-    /// The steps that become the next period's sources.
-    pub fn last_steps(&self) -> &[Step] {
+    /// The moves whose seatings become the next rotation's sources.
+    pub fn last_moves(&self) -> &[Move] {
         &self.route[self.route.len() - self.shape.sources as usize..]
     }
 }
 
-/// A lane's samples in one period's random order, cut into rings. The last ring takes the remainder too.
+/// A lane's samples in one rotation's random order, cut into rings. The last ring takes the remainder too.
 ///
 /// The first sample is a ring by itself and keeps its own seats. Without it no sample could, and so every
 /// seat of the lane is as likely as any other, whichever seat the sample had before.
@@ -158,6 +160,7 @@ impl Rings {
         self.order.all()
     }
 
+    /// The ring that has `position`.
     pub fn around(&self, position: u32) -> Ring {
         self.ring(self.first_index(position + 1) - 1)
     }
@@ -166,7 +169,7 @@ impl Rings {
         (self.first_index(positions.start)..self.first_index(positions.end)).map(|index| self.ring(index))
     }
 
-    /// Of the first ring that starts at `position` or later.
+    /// The number of the first ring that starts at `position` or later.
     fn first_index(&self, position: u32) -> u32 {
         if position == 0 { 0 } else { (1 + (position - 1).div_ceil(self.ring_len)).min(self.count()) }
     }
@@ -182,9 +185,9 @@ impl Rings {
 }
 
 /// The position that is `places` further round `ring`, or back if negative.
-pub(super) fn round(ring: &Ring, position: u32, places: i32) -> u32 {
+pub(super) fn shifted(ring: &Ring, position: u32, places: i32) -> u32 {
     let mut offset = (position - ring.start) as i32 + places;
-    // Never more than two turns, and much quicker than a division.
+    // Never more than two laps, and much quicker than a division.
     while !(0..ring.len() as i32).contains(&offset) {
         offset -= offset.signum() * ring.len() as i32;
     }

@@ -1,23 +1,24 @@
 //! Divides the corpus into lanes, from the seed, the sizes before compression and the spare alone.
 //!
-//! Two neighbouring shapes share the corpus so as to fill the spare. Each part is cut into size bands,
-//! each band into one share for every phase, and each share into lanes of bounded length.
+//! Two neighbouring shapes divide the corpus so as to fill the spare. Each part is cut into size bands,
+//! each band into one range for every phase, and each range into lanes of bounded length.
 
 use std::{collections::BTreeMap, ops::Range};
 
 use super::{
     bands::{self, Band, equal_pieces},
-    lane::{Lane, MAX_LANE_LEN, Mix, era_periods},
-    shape::{Shape, Step},
+    lane::{BandOrder, Lane, MAX_LANE_LEN, era_rotations},
+    shape::{Move, Shape},
     strata::strata,
 };
 use crate::{
-    Epoch, JobSpec, Key, Permutation, SampleId, SizeProfile,
+    Epoch, JobSpec, Permutation, RandomKey, SampleId, SizeProfile,
     seats::{Seat, Stratum},
     segments::{Segments, link_bytes},
 };
 
-/// Workers' holdings are not exactly equal, and a copy that does not fit costs a whole plain send.
+/// The fraction of the spare that the layout fills. Workers' holdings are not exactly equal, and
+/// a copy that does not fit costs a whole plain send.
 /// What is left over also lets a worker write a few samples before it frees those that decoded them.
 const USABLE_SPARE: f64 = 0.975;
 
@@ -25,12 +26,12 @@ const USABLE_SPARE: f64 = 0.975;
 const LEAST_SAMPLES_A_PHASE: u32 = 64;
 
 pub(super) struct Lanes {
-    key: Key,
+    key: RandomKey,
     sizes: SizeProfile,
-    era_periods: u64,
+    era_rotations: u64,
     parts: Vec<Part>,
     /// In the order of their seats.
-    lanes: Vec<Outline>,
+    lanes: Vec<LaneSpec>,
     strata: Vec<Stratum>,
 }
 
@@ -38,44 +39,44 @@ pub(super) struct Lanes {
 struct Part {
     samples: Range<SampleId>,
     shape: Shape,
-    route: Vec<Step>,
+    route: Vec<Move>,
 }
 
 /// What tells one lane from the others of its part.
-struct Outline {
+struct LaneSpec {
     seats: Range<Seat>,
     part: usize,
-    phase: u32,
-    mix: Option<Mix>,
+    first_phase: u32,
+    mix: Option<BandOrder>,
     /// What it would cost to send each of its samples once.
     link_bytes: f64,
 }
 
 impl Lanes {
     pub fn new(spec: &JobSpec) -> Self {
-        let (sizes, key) = (&spec.sizes.uncompressed(), Key::new(spec.seed, "ring"));
+        let (sizes, key) = (&spec.sizes.uncompressed(), RandomKey::new(spec.seed, "ring"));
         let parts = mix_shapes(sizes, 1.0 + USABLE_SPARE * spec.spare);
-        let whole = |part: &Part| Band::new(sizes, part.samples.clone(), part.shape.period());
+        let whole = |part: &Part| Band::new(sizes, part.samples.clone(), part.shape.rotation_epochs());
         let bands = bands::cut(sizes, parts.iter().map(whole).collect());
         let mut lanes = Vec::new();
         for (number, band) in (0..).zip(&bands) {
             let part = parts.partition_point(|part| part.samples.end <= band.samples.start);
             let order = Permutation::new(key.named("mix").with(number.into()), band.samples.len() as u32);
-            let mix = (!band.is_sorted).then_some(Mix { first: band.samples.start, order });
-            let phases = band.shares.len() as u32;
-            for (index, share) in (0..).zip(&band.shares) {
-                // Each band's widest share, which pads most, falls in another phase than the last band's.
-                let phase = (index + number) % phases * band.period / phases;
-                for seats in equal_pieces(share.clone(), (share.len() as u32).div_ceil(MAX_LANE_LEN)) {
+            let mix = (!band.is_sorted).then_some(BandOrder { first: band.samples.start, order });
+            let count = band.phases.len() as u32;
+            for (index, range) in (0..).zip(&band.phases) {
+                // Each band's widest range, which pads most, falls in another phase than the last band's.
+                let first_phase = (index + number) % count * band.rotation_epochs / count;
+                for seats in equal_pieces(range.clone(), (range.len() as u32).div_ceil(MAX_LANE_LEN)) {
                     let like = if band.is_sorted { &seats } else { &band.samples };
                     let link_bytes = link_bytes(sizes, like.clone()) / like.len() as f64 * seats.len() as f64;
-                    lanes.push(Outline { seats, part, phase, mix, link_bytes });
+                    lanes.push(LaneSpec { seats, part, first_phase, mix, link_bytes });
                 }
             }
         }
         Self {
             key,
-            era_periods: era_periods(sizes.samples()),
+            era_rotations: era_rotations(sizes.samples()),
             parts,
             lanes,
             strata: strata(sizes, &bands),
@@ -95,56 +96,57 @@ impl Lanes {
     pub fn within(&self, seats: Range<Seat>) -> impl Iterator<Item = Lane<'_>> {
         let from_first = self.lanes[self.index(seats.start)..].iter();
         from_first
-            .take_while(move |outline| outline.seats.start.max(seats.start) < seats.end)
-            .map(|outline| self.lane(outline))
+            .take_while(move |spec| spec.seats.start.max(seats.start) < seats.end)
+            .map(|spec| self.lane(spec))
     }
 
-    /// For filling empty disks. A sample counts as the seat with its slot.
+    /// The segments of a stream that fills empty disks. A sample counts as the seat with its slot.
     pub fn layout_segments(&self) -> Segments {
         self.segments(|_| 1.0)
     }
 
-    /// For the step to `epoch`. A ring counts as the seat whose slot is its first position.
+    /// The segments of the step to `epoch`. A ring counts as the seat whose slot is its first position.
     ///
     /// The richer shape gives disks most to write for a byte on the link, so it comes early, while a
     /// slow disk still has time to catch up.
     fn step_segments(&self, epoch: Epoch) -> Segments {
         let segments = self.segments(|lane| match lane.clock(epoch) {
-            (_, 0) => f64::from(lane.shape.period()) / f64::from(lane.shape.gain()),
+            (_, 0) => f64::from(lane.shape.rotation_epochs()) / f64::from(lane.shape.gain()),
             _ => 0.0,
         });
-        segments.hastening(self.parts[self.parts.len() - 1].samples.start)
+        segments.bringing_forward(self.parts[self.parts.len() - 1].samples.start)
     }
 
-    /// A lane's bytes are spread evenly over its seats, since its samples come in random order.
-    fn segments(&self, share_sent: impl Fn(&Lane) -> f64) -> Segments {
+    /// Cuts a stream that sends this fraction of each lane's bytes. They are spread evenly over the lane's
+    /// seats, since its samples come in random order.
+    fn segments(&self, fraction_sent: impl Fn(&Lane) -> f64) -> Segments {
         let mut totals = vec![0.0];
-        for outline in &self.lanes {
-            totals.push(totals[totals.len() - 1] + outline.link_bytes * share_sent(&self.lane(outline)));
+        for spec in &self.lanes {
+            totals.push(totals[totals.len() - 1] + spec.link_bytes * fraction_sent(&self.lane(spec)));
         }
         Segments::weighted(&self.sizes, |end| {
             let index = self.index(end);
-            let Some(Outline { seats, .. }) = self.lanes.get(index) else { return totals[index] };
-            let share = f64::from(end - seats.start) / seats.len() as f64;
-            totals[index] + share * (totals[index + 1] - totals[index])
+            let Some(LaneSpec { seats, .. }) = self.lanes.get(index) else { return totals[index] };
+            let fraction = f64::from(end - seats.start) / seats.len() as f64;
+            totals[index] + fraction * (totals[index + 1] - totals[index])
         })
     }
 
     fn index(&self, seat: Seat) -> usize {
-        self.lanes.partition_point(|outline| outline.seats.end <= seat)
+        self.lanes.partition_point(|spec| spec.seats.end <= seat)
     }
 
-    fn lane<'a>(&'a self, outline: &'a Outline) -> Lane<'a> {
-        let Part { shape, route, .. } = &self.parts[outline.part];
-        let (first, len) = (outline.seats.start, outline.seats.len() as u32);
-        let (key, mix) = (self.key.with(first.into()), outline.mix.as_ref());
+    fn lane<'a>(&'a self, spec: &'a LaneSpec) -> Lane<'a> {
+        let Part { shape, route, .. } = &self.parts[spec.part];
+        let (first, len) = (spec.seats.start, spec.seats.len() as u32);
+        let (key, mix) = (self.key.with(first.into()), spec.mix.as_ref());
         Lane {
             key,
             first,
             len,
             mix,
-            phase: outline.phase,
-            era_periods: self.era_periods,
+            first_phase: spec.first_phase,
+            era_rotations: self.era_rotations,
             shape: *shape,
             route,
         }
@@ -153,12 +155,12 @@ impl Lanes {
 
 /// The segments of the steps that were lately asked for.
 #[derive(Default)]
-pub(super) struct Steps(BTreeMap<Epoch, Segments>);
+pub(super) struct StepSegments(BTreeMap<Epoch, Segments>);
 
-impl Steps {
+impl StepSegments {
     pub fn to(&mut self, lanes: &Lanes, epoch: Epoch) -> &Segments {
         if !self.0.contains_key(&epoch) {
-            let longest = lanes.parts.iter().map(|part| part.shape.period()).max().unwrap_or(0);
+            let longest = lanes.parts.iter().map(|part| part.shape.rotation_epochs()).max().unwrap_or(0);
             self.0.retain(|kept, _| kept.abs_diff(epoch) <= longest.into());
         }
         self.0.entry(epoch).or_insert_with(|| lanes.step_segments(epoch))
@@ -169,14 +171,15 @@ impl Steps {
 /// for the same bytes they are more numerous, so they spread more evenly over the workers.
 fn mix_shapes(sizes: &SizeProfile, disk: f64) -> Vec<Part> {
     let samples = sizes.samples();
-    let least_samples = |shape: Shape| LEAST_SAMPLES_A_PHASE * shape.period();
+    let least_samples = |shape: Shape| LEAST_SAMPLES_A_PHASE * shape.rotation_epochs();
     // Shapes of up to two sources are always allowed, as even a tiny corpus should halve its bytes.
-    let ladder = Shape::ladder().take_while(|&shape| shape.sources <= 2 || least_samples(shape) <= samples);
-    let (fitting, beyond): (Vec<_>, Vec<_>) = ladder.partition(|shape| shape.disk() <= disk);
+    let candidates =
+        Shape::candidates().take_while(|&shape| shape.sources <= 2 || least_samples(shape) <= samples);
+    let (fitting, beyond): (Vec<_>, Vec<_>) = candidates.partition(|shape| shape.disk() <= disk);
     let lean = *fitting.last().expect("the first shape needs no spare");
     let part = |samples, shape: Shape| Part { samples, shape, route: shape.route() };
     if let Some(&rich) = beyond.first() {
-        let cut = sizes.smallest_share((disk - lean.disk()) / (rich.disk() - lean.disk()));
+        let cut = sizes.smallest_making_up((disk - lean.disk()) / (rich.disk() - lean.disk()));
         let cut = cut.min(samples.saturating_sub(least_samples(lean)));
         if cut >= least_samples(rich) {
             return vec![part(0..cut, rich), part(cut..samples, lean)];

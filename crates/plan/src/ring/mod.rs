@@ -1,10 +1,15 @@
 //! The default scheme: a shuffle that is made to be coded.
 //!
-//! At the start of a period a lane's samples are put in random rings, of three in the usual shape. Over
+//! The corpus is divided into *lanes*, whose samples trade a fixed set of seats among themselves. A lane goes
+//! through *rotations*, of four epochs in the usual shape, and its *phase* is its epoch within one.
+//!
+//! At the start of a rotation a lane's samples are put in random rings, of three in the usual shape. Over
 //! the next four epochs each sample takes, one by one, the four seats that its two ring-mates had in the
-//! last two epochs. Each of those six seats holds one of `x`, `y` and `z` and needs the other two, so the
-//! two packets `x^y` and `y^z` make twelve deliveries. The period's last two epochs leave the side
-//! information for the next rings. Lanes start their periods in turn, so every epoch costs the same.
+//! last two epochs, the *sources*.
+//!
+//! Each of those six seats holds one of `x`, `y` and `z` and needs the other two, so the two packets `x^y`
+//! and `y^z` make twelve deliveries. The rotation's last two epochs leave the side information for the next
+//! rings. Lanes start their rotations in turn, so every epoch costs the same.
 
 mod bands;
 mod cache;
@@ -20,7 +25,7 @@ mod worker;
 pub(crate) use self::returns::excess_returns;
 use self::{
     cache::Cache,
-    lanes::{Lanes, Steps},
+    lanes::{Lanes, StepSegments},
     sender::LaneCursor,
     worker::OwnSeats,
 };
@@ -31,13 +36,14 @@ use crate::{
     segments::Segments,
 };
 
-/// For each of the two views. Past it a job still runs, but replays some lanes from the start of their era.
+/// The memory for workers' cursors, and again for senders'. Past it a job still runs, but replays some lanes
+/// from the start of their era.
 const CACHE_BYTES: usize = 256 << 20;
 
 pub(crate) struct RingScheme {
     lanes: Lanes,
     seats: Seats,
-    steps: Steps,
+    steps: StepSegments,
     layout_segments: Segments,
     workers: Cache<WorkerIx, Vec<OwnSeats>>,
     /// By the lane's first seat.
@@ -53,7 +59,7 @@ impl RingScheme {
         let lanes = Lanes::new(spec);
         Self {
             seats: Seats::new(spec.seed, members, lanes.strata()),
-            steps: Steps::default(),
+            steps: StepSegments::default(),
             layout_segments: lanes.layout_segments(),
             workers: Cache::new(CACHE_BYTES),
             seatings: Cache::new(CACHE_BYTES),
@@ -84,8 +90,8 @@ impl Scheme for RingScheme {
         let segments = self.steps.to(&self.lanes, epoch);
         for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
             let lane = self.lanes.of(own.lane_first);
-            if let Some(period) = lane.period_started_by(epoch) {
-                own.arrivals(&lane, segments, period, &mut arrivals);
+            if let Some(rotation) = lane.rotation_started_by(epoch) {
+                own.arrivals(&lane, segments, rotation, &mut arrivals);
             }
         }
         arrivals
@@ -94,9 +100,9 @@ impl Scheme for RingScheme {
     fn groups(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(&Group)) {
         let numbers = self.steps.to(&self.lanes, epoch).samples(segment);
         for lane in self.lanes.within(numbers.clone()) {
-            if let Some(period) = lane.period_started_by(epoch) {
+            if let Some(rotation) = lane.rotation_started_by(epoch) {
                 let cursor = self.seatings.get(lane.first, || LaneCursor::new(&lane));
-                cursor.groups(&lane, &self.seats, period, numbers.clone(), emit);
+                cursor.groups(&lane, &self.seats, rotation, numbers.clone(), emit);
             }
         }
     }
@@ -105,7 +111,7 @@ impl Scheme for RingScheme {
         let mut uses = Vec::new();
         for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
             let lane = self.lanes.of(own.lane_first);
-            if stream == Stream::Step && lane.period_started_by(epoch).is_none() {
+            if stream == Stream::Step && lane.rotation_started_by(epoch).is_none() {
                 continue;
             }
             own.last_uses(&self.lanes, &mut self.steps, epoch, &mut uses);

@@ -1,5 +1,5 @@
-//! How far the lanes bend the shuffle. A sample is as likely to take any seat of its lane, so it keeps
-//! returning to the workers that have more than their share of those.
+//! How far the lanes bias the shuffle. A sample is as likely to take any seat of its lane, so it keeps
+//! returning to the workers that have most of those.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,8 @@ use crate::{JobSpec, Membership, seats::Seats};
 
 /// In a larger job, as many workers as have so many seats stand for the rest.
 const SEATS_COUNTED: u64 = 1 << 20;
-/// Seats dealt by mere chance would give an excess of lanes / samples a worker. Below this they are not counted.
+/// Seats dealt by mere chance would give an excess of lanes / samples a worker. Below this they are not
+/// counted.
 const SLIGHT_EXCESS: f64 = 0.01;
 
 pub(crate) fn excess_returns(spec: &JobSpec, members: &Membership) -> f64 {
@@ -23,7 +24,9 @@ pub(crate) fn excess_returns(spec: &JobSpec, members: &Membership) -> f64 {
     let (mut returns, mut independent) = (0.0, 0.0);
     for worker in 0..counted as u32 {
         let mut own = BTreeMap::<_, f64>::new();
-        seats.of(worker).for_each(|seat| *own.entry(lanes.of(seat).first).or_default() += 1.0);
+        for seat in seats.of(worker) {
+            *own.entry(lanes.of(seat).first).or_default() += 1.0;
+        }
         returns += own.iter().map(|(&first, own)| own * own / f64::from(lanes.of(first).len)).sum::<f64>();
         independent += own.values().sum::<f64>().powi(2) / f64::from(samples);
     }

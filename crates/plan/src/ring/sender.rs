@@ -6,7 +6,8 @@ use smallvec::SmallVec;
 
 use super::{
     cursor::{Cursor, Seating},
-    lane::{Lane, Ring, Rings, Slot, round},
+    lane::{Lane, Ring, Rings, Slot, shifted},
+    shape::Move,
 };
 use crate::{
     Epoch, Group, Mask, Receiver, SampleId, WorkerIx,
@@ -17,32 +18,37 @@ use crate::{
 /// The cursors of one lane.
 pub(super) struct LaneCursor {
     current: Cursor<Seating>,
-    /// What workers held when the last era ended, and the period which that preceded.
+    /// What workers held when the last era ended, and the rotation which that preceded.
     before_restart: Option<(u64, Seating)>,
 }
 
 impl LaneCursor {
-    /// With about the bytes that it takes.
+    /// A new cursor, and about the bytes that it takes.
     pub fn new(lane: &Lane) -> (Self, usize) {
         let bytes = (lane.len * lane.shape.sources) as usize * size_of::<Slot>();
         (Self { current: Cursor::new(Seating::new(lane)), before_restart: None }, bytes)
     }
 
-    /// The groups that start `period`, for the rings that count as the seats with these `numbers`.
+    /// The groups that start `rotation`, for the rings that count as the seats with these `numbers`.
     pub fn groups(
         &mut self,
         lane: &Lane,
         seats: &Seats,
-        period: u64,
+        rotation: u64,
         numbers: Range<Seat>,
         emit: &mut dyn FnMut(&Group),
     ) {
-        if lane.era_start(period) != period {
+        if lane.era_start(rotation) != rotation {
             self.before_restart = None;
-        } else if self.before_restart.as_ref().is_none_or(|(restart, _)| *restart != period) {
-            self.before_restart = Some((period, self.current.after(lane, period - 1)));
+        } else if self.before_restart.as_ref().is_none_or(|(restart, _)| *restart != rotation) {
+            self.before_restart = Some((rotation, self.current.after(lane, rotation - 1)));
         }
-        let view = View { lane, seats, rings: lane.rings(period), seating: self.current.seek(lane, period) };
+        let view = RotationView {
+            lane,
+            seats,
+            rings: lane.rings(rotation),
+            seating: self.current.seek(lane, rotation),
+        };
         for ring in view.rings.starting_in(lane.slots(numbers)) {
             match &self.before_restart {
                 None => view.coded_group(&ring, emit),
@@ -51,6 +57,7 @@ impl LaneCursor {
         }
     }
 
+    /// The holders at `epoch` of the samples that count as the seats with these `numbers`.
     pub fn holders(
         &mut self,
         lane: &Lane,
@@ -59,39 +66,40 @@ impl LaneCursor {
         numbers: Range<Seat>,
         emit: &mut dyn FnMut(SampleId, &[WorkerIx]),
     ) {
-        let (period, now) = lane.clock(epoch);
-        let view = View { lane, seats, rings: lane.rings(period), seating: self.current.seek(lane, period) };
+        let (rotation, now) = lane.clock(epoch);
+        let view = RotationView {
+            lane,
+            seats,
+            rings: lane.rings(rotation),
+            seating: self.current.seek(lane, rotation),
+        };
         for sample in lane.slots(numbers).map(|slot| slot as Slot) {
-            let times = (now..lane.shape.period()).chain(lane.shape.first_holder(now)..now);
-            let owners = view.owners(view.rings.position(sample), times);
+            let phases = (now..lane.shape.rotation_epochs()).chain(lane.shape.first_holder(now)..now);
+            let owners = view.owners(view.rings.position(sample), phases);
             emit(lane.sample(sample), &owners);
         }
     }
 }
 
-/// One period of one lane.
-struct View<'a> {
+/// One rotation of one lane.
+struct RotationView<'a> {
     lane: &'a Lane<'a>,
     seats: &'a Seats,
     rings: Rings,
     seating: &'a Seating,
 }
 
-impl View<'_> {
+impl RotationView<'_> {
     fn worker(&self, seating: &Seating, source: u32, sample: Slot) -> WorkerIx {
         self.seats.worker(self.lane.seat(seating.seat(source, sample)))
     }
 
-    /// The distinct owners of the sample at `position`, in some steps of the period.
-    fn owners(&self, position: u32, times: impl Iterator<Item = u32>) -> SmallVec<[WorkerIx; 8]> {
+    /// The distinct owners of the sample at `position`, in some phases of the rotation.
+    fn owners(&self, position: u32, phases: impl Iterator<Item = u32>) -> SmallVec<[WorkerIx; 8]> {
         let ring = self.rings.around(position);
-        distinct(times.map(|time| {
-            let step = self.lane.route[time as usize];
-            self.worker(
-                self.seating,
-                step.source,
-                self.rings.sample(round(&ring, position, step.mate as i32)),
-            )
+        distinct(phases.map(|phase| {
+            let Move { source, mate } = self.lane.route[phase as usize];
+            self.worker(self.seating, source, self.rings.sample(shifted(&ring, position, mate as i32)))
         }))
     }
 
@@ -106,8 +114,9 @@ impl View<'_> {
         };
         let mut group = Group::default();
         for (position, &member) in ring.clone().zip(&members) {
-            let heirs = (1..self.lane.shape.ring_len).map(|mate| bit(round(ring, position, -(mate as i32))));
-            let (holds, wants) = (bit(position), heirs.fold(0, |mask, heir| mask | heir));
+            let successors =
+                (1..self.lane.shape.ring_len).map(|mate| bit(shifted(ring, position, -(mate as i32))));
+            let (holds, wants) = (bit(position), successors.fold(0, |mask, successor| mask | successor));
             for source in 0..self.lane.shape.sources {
                 let worker = self.worker(self.seating, source, member);
                 match group.receivers.iter_mut().find(|receiver| receiver.worker == worker) {
@@ -130,11 +139,11 @@ impl View<'_> {
         }
     }
 
-    /// When an era starts, what workers hold has nothing to do with the new rings.
+    /// The ring's samples, plain. When an era starts, what workers hold has nothing to do with the new rings.
     fn plain_groups(&self, ring: &Ring, held: &Seating, emit: &mut dyn FnMut(&Group)) {
         for position in ring.clone() {
             let sample = self.rings.sample(position);
-            let mut receivers = self.owners(position, 0..self.lane.shape.period());
+            let mut receivers = self.owners(position, 0..self.lane.shape.rotation_epochs());
             for source in 0..self.lane.shape.sources {
                 let holder = self.worker(held, source, sample);
                 receivers.retain(|worker| *worker != holder);

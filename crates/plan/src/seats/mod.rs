@@ -8,49 +8,28 @@
 //! hash of its name and the round, and takes what is left of it. A change of membership leaves
 //! everyone's picks as they were, so most cells go to the same worker as before.
 
+mod allocation;
+mod caps;
 mod quotas;
-mod rations;
+mod stratum;
 
-use std::ops::Range;
+pub(crate) use self::stratum::{Seat, Stratum};
+use self::{
+    allocation::{Allocation, Claimant},
+    quotas::quotas,
+};
+use crate::{Membership, RandomKey, WorkerIx};
 
-use self::{quotas::quotas, rations::Rations};
-use crate::{Key, Membership, WorkerIx};
-
-/// There are as many seats as samples.
-pub(crate) type Seat = u32;
-
-/// Bounds the time and memory that a stratum takes, however many seats it has.
-const MAX_CELLS: u32 = 1 << 16;
-
-/// A range of seats of which every worker gets an equal share.
-#[derive(Clone, Debug)]
-pub(crate) struct Stratum {
-    pub seats: Range<Seat>,
-    /// Seats go to workers so many at a time, evenly spaced over the stratum. Longer cells even out what
-    /// lies within the stratum too, and move more seats when the membership changes.
-    pub cell_len: u32,
-    /// The ends of ranges within the stratum, of which every worker gets a nearly equal share.
-    pub cuts: Vec<Seat>,
-    /// The mean size of the samples that take these seats.
-    pub seat_bytes: u64,
-    /// Whether the remainder goes to the workers with the fewest bytes so far, and not the fewest seats.
-    pub evens_bytes: bool,
-}
-
-impl Stratum {
-    pub fn uncut(seats: Range<Seat>, cell_len: u32) -> Self {
-        Self { seats, cell_len, cuts: Vec::new(), seat_bytes: 0, evens_bytes: false }
-    }
-}
-
+/// The map between seats and workers, in both directions.
 pub(crate) struct Seats {
-    strata: Vec<Shares>,
+    /// One for each stratum, in the order of their seats.
+    allocations: Vec<Allocation>,
 }
 
 impl Seats {
-    /// The strata are consecutive and not empty.
+    /// Deals the seats of `strata`, which must be consecutive and not empty, to the members.
     pub fn new(seed: u64, members: &Membership, strata: impl IntoIterator<Item = Stratum>) -> Self {
-        let root = Key::new(seed, "seats");
+        let root = RandomKey::new(seed, "seats");
         let mut claimants: Vec<_> = (0..)
             .zip(members.names())
             .map(|(worker, name)| Claimant { worker, key: root.named(name), lacks: 0 })
@@ -59,131 +38,29 @@ impl Seats {
 
         let mut strata: Vec<_> = strata.into_iter().collect();
         let quotas = quotas(&mut strata, claimants.len());
-        let share = |(index, (stratum, quotas)): (u64, (Stratum, Vec<u32>))| {
-            let claim = |(claimant, lacks): (&Claimant, u32)| Claimant {
+        let mut allocations = Vec::new();
+        for (index, (stratum, quotas)) in (0..).zip(strata.into_iter().zip(quotas)) {
+            let with_quota = |(claimant, lacks): (&Claimant, u32)| Claimant {
                 key: claimant.key.with(index),
                 lacks,
                 ..*claimant
             };
-            Shares::new(stratum, claimants.iter().zip(quotas).map(claim).collect())
-        };
-        let mut strata: Vec<Shares> = (0..).zip(strata.into_iter().zip(quotas)).map(share).collect();
-        strata.sort_by_key(|shares| shares.cells.seats.start);
-        Self { strata }
+            allocations
+                .push(Allocation::new(stratum, claimants.iter().zip(quotas).map(with_quota).collect()));
+        }
+        allocations.sort_by_key(|allocation| allocation.seats().start);
+        Self { allocations }
     }
 
     pub fn worker(&self, seat: Seat) -> WorkerIx {
-        self.strata[self.strata.partition_point(|shares| shares.cells.seats.end <= seat)].worker(seat)
+        let index = self.allocations.partition_point(|allocation| allocation.seats().end <= seat);
+        self.allocations[index].worker(seat)
     }
 
-    /// In no particular order.
+    /// The worker's seats, in no particular order.
     pub fn of(&self, worker: WorkerIx) -> impl Iterator<Item = Seat> {
-        self.strata.iter().flat_map(move |shares| shares.of(worker))
+        self.allocations.iter().flat_map(move |allocation| allocation.of(worker))
     }
-}
-
-#[derive(Clone, Copy)]
-struct Claimant {
-    worker: WorkerIx,
-    key: Key,
-    lacks: u32,
-}
-
-/// A stratum's seats, dealt round its cells like cards, so that each cell spans the whole range of sizes.
-struct Cells {
-    seats: Range<Seat>,
-    count: u32,
-}
-
-impl Cells {
-    fn new(Stratum { seats, cell_len, .. }: &Stratum) -> Self {
-        Self { seats: seats.clone(), count: (seats.len() as u32).div_ceil(*cell_len).min(MAX_CELLS) }
-    }
-
-    fn len(&self, cell: u32) -> u32 {
-        (self.seats.len() as u32).saturating_sub(cell).div_ceil(self.count)
-    }
-
-    /// Cells start at different points of the stratum, so that what is left of half-taken ones differs.
-    fn seat(&self, cell: u32, place: u32) -> Seat {
-        self.seats.start + (place + cell) % self.len(cell) * self.count + cell
-    }
-
-    /// The inverse of `seat`.
-    fn locate(&self, seat: Seat) -> (u32, u32) {
-        let offset = seat - self.seats.start;
-        let (cell, row) = (offset % self.count, offset / self.count);
-        let len = self.len(cell);
-        (cell, (row + len - cell % len) % len)
-    }
-}
-
-/// What one worker took of one cell.
-struct Claim {
-    cell: u16,
-    worker: u16,
-    places: Range<u32>,
-}
-
-/// One stratum, shared out.
-struct Shares {
-    cells: Cells,
-    /// Sorted by cell, then place.
-    claims: Vec<Claim>,
-    first_claim_of_cell: Vec<u32>,
-    claims_by_worker: Vec<u32>,
-}
-
-impl Shares {
-    fn new(stratum: Stratum, claimants: Vec<Claimant>) -> Self {
-        let cells = Cells::new(&stratum);
-        let rations = Rations::new(&cells, &stratum.cuts, claimants.len() as u32);
-        let mut claims = claim_in_rounds(&cells, claimants, rations);
-        claims.sort_unstable_by_key(|claim| (claim.cell, claim.places.start));
-        let indices = 0..claims.len() as u32;
-        let opens_cell = |&index: &u32| claims[index as usize].places.start == 0;
-        let first_claim_of_cell = indices.clone().filter(opens_cell).collect();
-        let mut claims_by_worker: Vec<u32> = indices.collect();
-        claims_by_worker.sort_by_key(|&index| claims[index as usize].worker);
-        Self { cells, claims, first_claim_of_cell, claims_by_worker }
-    }
-
-    fn worker(&self, seat: Seat) -> WorkerIx {
-        let (cell, place) = self.cells.locate(seat);
-        let claims = &self.claims[self.first_claim_of_cell[cell as usize] as usize..];
-        claims.iter().find(|claim| place < claim.places.end).expect("every seat is claimed").worker.into()
-    }
-
-    fn of(&self, worker: WorkerIx) -> impl Iterator<Item = Seat> {
-        let claim = |&index: &u32| &self.claims[index as usize];
-        let first = self.claims_by_worker.partition_point(|index| u32::from(claim(index).worker) < worker);
-        let claims = self.claims_by_worker[first..].iter().map(claim);
-        claims
-            .take_while(move |claim| u32::from(claim.worker) == worker)
-            .flat_map(|claim| claim.places.clone().map(|place| self.cells.seat(claim.cell.into(), place)))
-    }
-}
-
-/// Takes about `cells * ln(cells)` picks: the last free cells are found by chance, like any other.
-fn claim_in_rounds(cells: &Cells, mut claimants: Vec<Claimant>, mut rations: Rations) -> Vec<Claim> {
-    let mut free: Vec<Range<u32>> = (0..cells.count).map(|cell| 0..cells.len(cell)).collect();
-    let (mut claims, mut round) = (Vec::new(), 0);
-    while !claimants.is_empty() {
-        claimants.retain_mut(|claimant| {
-            let cell = claimant.key.draw_below(round, cells.count);
-            let free = &mut free[cell as usize];
-            let taken = claimant.lacks.min(free.end - free.start);
-            if taken > 0 && rations.allow(claimant, cell, round) {
-                let places = free.start..free.start + taken;
-                claims.push(Claim { cell: cell as u16, worker: claimant.worker as u16, places });
-                free.start += taken;
-                claimant.lacks -= taken;
-            }
-            claimant.lacks > 0
-        });
-        round += 1;
-    }
-    claims
 }
 
 #[cfg(test)]
@@ -223,8 +100,8 @@ mod tests {
             let seats = Seats::new(1, &Membership::numbered(workers as usize).unwrap(), [stratum]);
             for range in cuts.windows(2).map(|pair| pair[0]..pair[1]) {
                 let mean = range.len() as f64 / f64::from(workers);
-                let share = |worker| seats.of(worker).filter(|seat| range.contains(seat)).count() as f64;
-                let squares: f64 = (0..workers).map(|worker| (share(worker) - mean).powi(2)).sum();
+                let count = |worker| seats.of(worker).filter(|seat| range.contains(seat)).count() as f64;
+                let squares: f64 = (0..workers).map(|worker| (count(worker) - mean).powi(2)).sum();
                 // By chance the two would be about equal.
                 assert!(squares * 4.0 < range.len() as f64, "{workers} workers, {range:?}: {squares}");
             }

@@ -1,11 +1,11 @@
 //! How many seats of each stratum each worker gets.
 //!
 //! A stratum is split evenly, so all that there is to decide is who gets its remainder. That matters where
-//! samples are huge: a seat stays with its worker, and one seat too many overfills a disk in every period.
+//! samples are huge: a seat stays with its worker, and one seat too many overfills a disk again and again.
 
 use std::cmp::Reverse;
 
-use super::Stratum;
+use super::stratum::Stratum;
 
 /// What one worker has been given so far.
 #[derive(Clone, Copy, Default)]
@@ -14,7 +14,7 @@ struct Total {
     bytes: u64,
 }
 
-/// Puts `strata` in the order in which they are shared out, and gives each one's quotas by the worker's rank.
+/// Puts `strata` in the order in which they are handed out, and gives each one's quotas by the worker's rank.
 /// Over all strata, no worker has two seats more than another.
 pub(super) fn quotas(strata: &mut [Stratum], workers: usize) -> Vec<Vec<u32>> {
     // A change of membership shifts a stratum's remainder by its seats a worker, and with it the remainders
@@ -23,7 +23,8 @@ pub(super) fn quotas(strata: &mut [Stratum], workers: usize) -> Vec<Vec<u32>> {
     let (last, others) = strata.split_last().expect("there is a stratum");
     // The last stratum can make up for a lead of so many seats.
     let most_lead = (last.seats.len() / workers).max(1) as u32;
-    // Strata take turns to start from the back, so that one's remainder can grow without displacing the next one's.
+    // Strata take turns to start from the back, so that one's remainder can grow without displacing the next
+    // one's.
     let ranks = |index: usize| (0..workers).map(|rank| [rank, workers - 1 - rank][index % 2]).collect();
 
     let mut totals = vec![Total::default(); workers];
@@ -33,6 +34,7 @@ pub(super) fn quotas(strata: &mut [Stratum], workers: usize) -> Vec<Vec<u32>> {
     quotas
 }
 
+/// The quotas of any stratum but the last. Its remainder goes to the workers that have least so far.
 fn split_evenly(stratum: &Stratum, mut ranks: Vec<usize>, most_lead: u32, totals: &mut [Total]) -> Vec<u32> {
     if stratum.evens_bytes {
         let fewest = totals.iter().map(|total| total.seats).min().unwrap_or(0);
@@ -50,7 +52,8 @@ fn split_evenly(stratum: &Stratum, mut ranks: Vec<usize>, most_lead: u32, totals
     quotas
 }
 
-/// Those that are ahead stay ahead, if anybody must be.
+/// The quotas of the last stratum, which level the workers' totals. Those that are ahead stay ahead, if
+/// anybody must be.
 fn level(stratum: &Stratum, mut ranks: Vec<usize>, totals: &[Total]) -> Vec<u32> {
     let seats = stratum.seats.len() + totals.iter().map(|total| total.seats as usize).sum::<usize>();
     let (each, remainder) = ((seats / totals.len()) as u32, seats % totals.len());

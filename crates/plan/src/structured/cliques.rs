@@ -4,16 +4,16 @@
 //! Each either completes a team, together with the latest to have queued for its other members, or queues.
 
 use super::layout::Layout;
-use super::queues::{Address, Queues};
+use super::queues::{QueueId, Queues};
 use super::transfer::{Transfer, remove_taken};
-use crate::{Key, WorkerIx};
+use crate::{RandomKey, WorkerIx};
 
-/// With a large spare a transfer fits thousands of teams. It tries only this many, and fewer still
+/// The most teams that a transfer tries, of the thousands that it fits with a large spare. It tries fewer
 /// in a corpus so large that the queues would outgrow `MAX_JOINS`, at 16 bytes each.
 const MAX_TEAMS: f64 = 36.0;
 const MAX_JOINS: f64 = 2e8;
 
-/// A search that is expected to place a smaller share of the transfers is not worth its time.
+/// A search that is expected to place a smaller fraction of the transfers is not worth its time.
 const MIN_YIELD: f64 = 0.005;
 
 /// So many transfers have their teams' queues fetched from memory together.
@@ -41,13 +41,17 @@ pub(super) fn take(
         for (index, &transfer) in (first as u32..).zip(transfers[first..].iter().take(BATCH)) {
             finder.add_teams(index, transfer, layout, &mut teams);
         }
-        queues.warm(teams.iter().flat_map(|team| [team.queue(0), team.queue(size - 1)]));
+        queues.prefetch(teams.iter().flat_map(|team| [team.queue(0), team.queue(size - 1)]));
         for choices in teams.chunk_by(|a, b| a.transfer == b.transfer) {
             if choices.iter().any(|team| team.complete(size, &mut queues, &mut clique)) {
-                clique.iter().for_each(|&member| queues.taken[member as usize] = true);
+                for &member in &clique {
+                    queues.taken[member as usize] = true;
+                }
                 found(&mut clique.iter().map(|&member| transfers[member as usize]));
             } else {
-                choices.iter().for_each(|team| queues.join(team.queue(team.rank), team.transfer));
+                for team in choices {
+                    queues.join(team.queue(team.rank), team.transfer);
+                }
             }
         }
     }
@@ -65,8 +69,8 @@ struct Team {
 }
 
 impl Team {
-    fn queue(&self, rank: usize) -> Address {
-        Address { place: self.key, offset: rank }
+    fn queue(&self, rank: usize) -> QueueId {
+        QueueId { place: self.key, offset: rank }
     }
 
     /// Whether a transfer is waiting for every other member. If so, `clique` has them all.
@@ -89,7 +93,7 @@ struct TeamFinder {
 
 impl TeamFinder {
     fn new(size: usize, workers: u32, most_teams: f64) -> Self {
-        let key = Key::new(0, "teams");
+        let key = RandomKey::new(0, "teams");
         let tags = (0..workers).map(|worker| key.draw(worker.into())).collect();
         let mut shortlist_len = size - 1;
         while choose(shortlist_len + 1, size - 1) <= most_teams {
@@ -133,12 +137,12 @@ fn queue_count(size: usize, layout: &Layout) -> f64 {
     choose(layout.workers() as usize, size) * size as f64
 }
 
-/// Roughly the share of transfers that find a clique, were holders drawn at random.
+/// Roughly the fraction of transfers that find a clique, were holders drawn at random.
 fn expected_yield(size: usize, layout: &Layout, transfers: &[Transfer]) -> f64 {
     let fits: f64 =
         transfers.iter().map(|transfer| choose(layout.holders(transfer.sample).len(), size - 1)).sum();
     let queue_length = fits / queue_count(size, layout);
-    (1..size).fold(fits / transfers.len().max(1) as f64, |share, _| share * queue_length.min(1.0))
+    (1..size).fold(fits / transfers.len().max(1) as f64, |fraction, _| fraction * queue_length.min(1.0))
 }
 
 fn choose(n: usize, k: usize) -> f64 {

@@ -47,10 +47,10 @@ impl Cover {
         let (mut transfers, mut broadcasts) = (Vec::new(), Vec::new());
         // Every search below keeps this order, and so matches samples of like size.
         for sample in (0..after.samples()).rev() {
-            let mut newcomers = after.newcomers(before, sample);
-            let Some(to) = newcomers.next() else { continue };
+            let mut new_holders = after.new_holders(before, sample);
+            let Some(to) = new_holders.next() else { continue };
             // Only the first epoch of an era has samples that go to several workers.
-            if newcomers.next().is_some() { &mut broadcasts } else { &mut transfers }
+            if new_holders.next().is_some() { &mut broadcasts } else { &mut transfers }
                 .push(Transfer { sample, to });
         }
         let most_holders = transfers.iter().map(|transfer| before.holders(transfer.sample).len()).max();
@@ -98,7 +98,7 @@ impl Cover {
         let transfers = self.transfers(entry);
         let packets = match entry.shape {
             Shape::Plain => {
-                return Group::plain(transfers[0].sample, after.newcomers(before, transfers[0].sample));
+                return Group::plain(transfers[0].sample, after.new_holders(before, transfers[0].sample));
             }
             Shape::Clique => [entry.all()].into_iter().collect(),
             // Any one sample unlocks a chain in any order. Size order pads the least.

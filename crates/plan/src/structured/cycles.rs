@@ -21,7 +21,9 @@ pub(super) fn take(
     let mut taken = vec![false; transfers.len()];
     for (index, transfer) in transfers.iter().enumerate() {
         let Some(cycle) = search.close(index, longest, layout, transfers) else {
-            layout.holders(transfer.sample).for_each(|holder| search.held[holder as usize].push(index));
+            for holder in layout.holders(transfer.sample) {
+                search.held[holder as usize].push(index);
+            }
             continue;
         };
         for &member in &cycle {

@@ -1,21 +1,21 @@
 //! Who holds each sample: its owner and a few helpers, and how that changes from epoch to epoch.
 
 use crate::{
-    Epoch, Holding, JobSpec, Key, Membership, Permutation, SampleId, SizeProfile, WorkerIx,
-    independent::Independent,
+    Epoch, Holding, JobSpec, Membership, Permutation, RandomKey, SampleId, SizeProfile, WorkerIx,
+    independent::IndependentShuffle,
 };
 
-/// Each layout follows from the one before, so reaching an epoch means replaying the updates. Helpers
-/// are dealt afresh this often, which bounds the replay and costs that one epoch up to a pass.
+/// Helpers are dealt afresh this often, which costs that one epoch up to a pass. It bounds the cost of
+/// reaching an epoch, since each layout follows from the one before and so must be replayed.
 pub(super) const ERA_EPOCHS: Epoch = 1024;
 
 const VACANT: u16 = u16::MAX;
 
 /// What is the same in all of a job's layouts.
 pub(super) struct Rules {
-    shuffle: Independent,
+    shuffle: IndependentShuffle,
     worker_in_seat: Vec<u16>,
-    helper_key: Key,
+    helper_key: RandomKey,
     pub sizes: SizeProfile,
     workers: u32,
     /// What each worker's helper copies may weigh.
@@ -28,11 +28,11 @@ impl Rules {
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
         let workers = members.count();
         let spare_bytes = spec.spare_bytes(workers);
-        let shuffle = Independent::new(spec, members);
+        let shuffle = IndependentShuffle::new(spec, members);
         Self {
             worker_in_seat: shuffle.seat_table(),
             shuffle,
-            helper_key: Key::new(spec.seed, "helpers"),
+            helper_key: RandomKey::new(spec.seed, "helpers"),
             sizes: spec.sizes.clone(),
             workers,
             spare_bytes,
@@ -44,7 +44,7 @@ impl Rules {
         self.deal(self.shuffle.seating(epoch))
     }
 
-    /// Each sample's `rank`-th choice of helper. Every rank shares the corpus evenly among the workers.
+    /// Each sample's `rank`-th choice of helper. Every rank divides the corpus evenly among the workers.
     fn helper_choices(&self, rank: usize) -> Vec<u16> {
         self.deal(Permutation::new(self.helper_key.with(rank as u64), self.sizes.samples()))
     }
@@ -53,7 +53,7 @@ impl Rules {
         seating.all().into_iter().map(|seat| self.worker_in_seat[seat as usize]).collect()
     }
 
-    /// A fraction of a helper is spread evenly over the ids, and so over the sizes.
+    /// How many helpers the sample should have. A fraction of one is spread evenly over the ids and sizes.
     fn helpers_of(&self, sample: SampleId) -> usize {
         let before = |sample: SampleId| (f64::from(sample) * self.helpers.fract()) as usize;
         self.helpers as usize + before(sample + 1) - before(sample)
@@ -79,7 +79,9 @@ impl Layout {
         let (samples, width) = (rules.sizes.samples(), 1 + rules.helpers.ceil() as usize);
         let rows = vec![VACANT; samples as usize * width];
         let mut layout = Self { epoch, rows, width, helper_bytes: vec![0; rules.workers as usize] };
-        (0..).zip(rules.owners(epoch)).for_each(|(sample, owner)| layout.row_mut(sample)[0] = owner);
+        for (sample, owner) in (0..).zip(rules.owners(epoch)) {
+            layout.row_mut(sample)[0] = owner;
+        }
 
         // Everyone's first choices come before any second choice, since they alone are balanced.
         for place in 1..width {
@@ -178,7 +180,7 @@ impl Layout {
     }
 
     /// The workers that hold `sample` here and did not in `before`.
-    pub fn newcomers(&self, before: &Self, sample: SampleId) -> impl Iterator<Item = WorkerIx> {
+    pub fn new_holders(&self, before: &Self, sample: SampleId) -> impl Iterator<Item = WorkerIx> {
         self.holders(sample).filter(move |&worker| !before.holds(worker, sample))
     }
 }

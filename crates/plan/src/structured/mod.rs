@@ -89,7 +89,9 @@ impl Scheme for Structured {
 
     fn groups(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(&Group)) {
         let step = self.step(epoch);
-        step.segment(segment).iter().for_each(|&entry| emit(&step.group(entry)));
+        for &entry in step.segment(segment) {
+            emit(&step.group(entry));
+        }
     }
 
     fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx])) {

@@ -1,11 +1,11 @@
 //! Last-in, first-out queues of transfers, millions of them, from which taken transfers vanish.
 //!
 //! This is a chained hash table whose first nodes are stored in place. A general one took most of a
-//! large step's time, waiting for memory; here the caller can [`Queues::warm`] many places at once.
+//! large step's time, waiting for memory; here the caller can [`Queues::prefetch`] many places at once.
 
 /// Names a queue. Neighbouring `offset`s of one `place` share a cache line.
 #[derive(Clone, Copy)]
-pub(super) struct Address {
+pub(super) struct QueueId {
     pub place: u64,
     pub offset: usize,
 }
@@ -34,21 +34,22 @@ impl Queues {
         Self { nodes, heads, unused: Vec::new(), taken: vec![false; transfers] }
     }
 
-    /// Loads that do not depend on each other overlap, so touching places first hides their latency.
-    pub fn warm(&self, addresses: impl Iterator<Item = Address>) {
-        std::hint::black_box(addresses.fold(0, |sum, address| sum ^ self.nodes[self.find(address).0].key));
+    /// Loads these queues into the cache. Loads that do not depend on each other overlap, which hides
+    /// latency.
+    pub fn prefetch(&self, queues: impl Iterator<Item = QueueId>) {
+        std::hint::black_box(queues.fold(0, |sum, queue| sum ^ self.nodes[self.find(queue).0].key));
     }
 
-    pub fn join(&mut self, address: Address, transfer: u32) {
-        let (head, key) = self.find(address);
+    pub fn join(&mut self, queue: QueueId, transfer: u32) {
+        let (head, key) = self.find(queue);
         let node = self.nodes[head];
-        let older = if self.is_waiting(node) { self.stow(node) } else { node.older };
+        let older = if self.is_waiting(node) { self.store_node(node) } else { node.older };
         self.nodes[head] = Node { key, transfer, older };
     }
 
     /// The last transfer to have joined that is not yet taken.
-    pub fn latest(&mut self, address: Address) -> Option<u32> {
-        let (mut at, key) = self.find(address);
+    pub fn latest(&mut self, queue: QueueId) -> Option<u32> {
+        let (mut at, key) = self.find(queue);
         loop {
             let node = self.nodes[at];
             let waiting = self.is_waiting(node);
@@ -65,7 +66,7 @@ impl Queues {
         }
     }
 
-    fn find(&self, Address { place, offset }: Address) -> (usize, u64) {
+    fn find(&self, QueueId { place, offset }: QueueId) -> (usize, u64) {
         let first = (u128::from(place) * (self.heads - crate::MAX_GROUP_SAMPLES) as u128) >> 64;
         (first as usize + offset, place.wrapping_add(offset as u64))
     }
@@ -74,7 +75,7 @@ impl Queues {
         self.taken.get(node.transfer as usize) == Some(&false)
     }
 
-    fn stow(&mut self, node: Node) -> u32 {
+    fn store_node(&mut self, node: Node) -> u32 {
         if let Some(at) = self.unused.pop() {
             self.nodes[at as usize] = node;
             return at;

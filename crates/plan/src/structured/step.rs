@@ -9,7 +9,7 @@ use crate::{Group, SEGMENTS, SizeProfile};
 pub(super) struct Step {
     before: Arc<Layout>,
     pub after: Arc<Layout>,
-    /// Its plain sends come last, when the coded groups have freed their side information.
+    /// The groups. Plain sends come last, when the coded groups have freed their side information.
     pub cover: Cover,
     /// Where each segment starts in the cover, and where the last one ends.
     bounds: Vec<usize>,

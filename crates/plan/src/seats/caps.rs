@@ -1,24 +1,24 @@
-//! Shares out many ranges of one stratum nearly evenly, for far less movement than a stratum for each.
+//! Divides many ranges of one stratum nearly evenly, for far less movement than a stratum for each.
 //!
-//! A worker passes over a cell if it already has its ration of that kind of cell. Rations add up to a
+//! A worker passes over a cell if it has reached its cap for that kind of cell. Caps add up to a
 //! little more than there is, so a cell that a change of membership frees soon finds a worker with room.
 
 use std::collections::BTreeMap;
 
-use super::{Cells, Claimant, Seat};
-use crate::WorkerIx;
+use super::stratum::{Cells, Seat};
+use crate::{RandomKey, WorkerIx};
 
-/// A ration is at least this part of a cell too large. Tighter ones move more seats.
+/// A cap is at least this part of a cell too large. Tighter ones move more seats.
 const LEAST_SLACK_DIVISOR: u64 = 5;
 
 /// With so many seats of each range a worker, the slack is a whole cell, and it grows with the square.
-/// Chance alone shares long ranges well enough, and moves least.
+/// Chance alone divides long ranges well enough, and moves least.
 const SEATS_FOR_A_CELL_OF_SLACK: u64 = 32;
 
-/// The last free cells may suit nobody, so rations end after so many rounds for each cell of a worker.
+/// The last free cells may suit nobody, so caps end after so many rounds for each cell of a worker.
 const ROUNDS_A_CELL: u64 = 64;
 
-pub(super) struct Rations {
+pub(super) struct Caps {
     /// Cells between two of these are of one kind: each range has as many seats in one as in another.
     kind_bounds: Vec<u32>,
     workers: u32,
@@ -29,7 +29,7 @@ pub(super) struct Rations {
     left: BTreeMap<(WorkerIx, usize), u64>,
 }
 
-impl Rations {
+impl Caps {
     pub fn new(cells: &Cells, cuts: &[Seat], workers: u32) -> Self {
         let first_cells = cuts.iter().map(|cut| (cut - cells.seats.start) % cells.count);
         let mut kind_bounds: Vec<_> = first_cells.chain([0, cells.count]).collect();
@@ -41,16 +41,16 @@ impl Rations {
         Self { kind_bounds, workers, slack, rounds, left: BTreeMap::new() }
     }
 
-    /// If so, the cell counts as taken.
-    pub fn allow(&mut self, claimant: &Claimant, cell: u32, round: u64) -> bool {
+    /// Counts `cell` against the worker's cap, unless that is reached. Returns whether it may take the cell.
+    pub fn try_take(&mut self, worker: WorkerIx, key: RandomKey, cell: u32, round: u64) -> bool {
         if round >= self.rounds {
             return true;
         }
         let kind = self.kind_bounds.partition_point(|&bound| bound <= cell);
-        let left = self.left.entry((claimant.worker, kind)).or_insert_with(|| {
+        let left = self.left.entry((worker, kind)).or_insert_with(|| {
             let cells = self.kind_bounds[kind] - self.kind_bounds[kind - 1];
-            // Each worker rounds at a point of its own, so no change of membership alters every ration.
-            let rounding = claimant.key.with(kind as u64).draw_below(0, self.workers);
+            // Each worker rounds at a point of its own, so no change of membership alters every cap.
+            let rounding = key.with(kind as u64).draw_below(0, self.workers);
             (u64::from(cells + rounding) + self.slack) / u64::from(self.workers)
         });
         let is_allowed = *left > 0;
