@@ -2,8 +2,8 @@
 """Does every epoch after the first send at most half the bytes of uncoded delivery?
 
 Asks `reshuffle plan` for the worst of 12 epochs, over a grid of workers, samples and spreads of size, with
-samples of 16 KB on average and a spare of 2. Cells in brackets carry a warning, because over 5% of the
-bytes are in samples above a quarter of a slice. Exits non-zero if any other cell gains less than 2.
+samples of 16 KB on average and a spare of 2. Cells in brackets carry a warning that they may not.
+Exits non-zero if any other cell gains less than 2.
 
     cargo build --release && python benchmarks/sweep.py [--seeds 3] [--bench]
 """

@@ -91,6 +91,8 @@ copies that do not fit, each of which comes plain to one worker. Gains for 24 wo
 
 ## Does every epoch save half?
 
+**The warnings below now [come from a short forecast](warnings-from-the-forecast.md),** and jobs of 24 workers or fewer [gain less](what-each-mechanism-buys.md#keepsakes) than these tables say.
+
     python benchmarks/sweep.py --seeds 2
 
 The worst gain of 12 epochs, and of two seeds in the smaller jobs, for `ring` with a spare of 2 and samples of 16 KB on

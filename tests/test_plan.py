@@ -72,7 +72,7 @@ def test_a_job_that_may_not_halve_its_bytes_says_so_up_front(command):
     assert "warning" not in run(f"{command} --workers 4 --samples 400 --sample-size 2000").stderr
 
 
-def test_a_dear_first_epoch_is_foretold_with_its_cost():
+def test_a_costly_first_epoch_is_foretold_with_its_cost():
     job = "--workers 4 --samples 4000 --sample-size 500"
     bench = run(f"bench {job} --epochs 1 --json")
     passes = json.loads(bench.stdout)["epochs"][0]["link_bytes"] / (4000 * 500)

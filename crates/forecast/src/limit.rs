@@ -5,36 +5,37 @@
 //! sent to its next `L` owners, while its last `h` owners still hold it. The test below searches all
 //! lives over a finite horizon and finds none cheaper, which is numerical evidence and not a proof.
 
-/// In passes an epoch, with `disk_slices` of disk on each worker. With few workers a scheme can do
-/// better, because a sample's next owner often holds it already.
+/// The least link traffic, in passes an epoch, with `disk_slices` of disk on each worker. With few workers a
+/// scheme can do better, because a sample's next owner often holds it already.
 pub fn least_passes(disk_slices: f64) -> f64 {
-    let (mut lean, mut rich) = (Cycle { period: 1.0, holders: 1.0 }, Cycle { period: 2.0, holders: 1.0 });
+    let (mut lean, mut rich) = (Cycle { epochs: 1.0, holders: 1.0 }, Cycle { epochs: 2.0, holders: 1.0 });
     while rich.disk() < disk_slices {
         (lean, rich) = (rich, rich.next());
     }
-    let share = ((disk_slices - lean.disk()) / (rich.disk() - lean.disk())).max(0.0);
-    (1.0 - share) / lean.gain() + share / rich.gain()
+    let fraction = ((disk_slices - lean.disk()) / (rich.disk() - lean.disk())).max(0.0);
+    (1.0 - fraction) / lean.gain() + fraction / rich.gain()
 }
 
+/// A sample's life: sent every so many `epochs`, while so many `holders` still have it.
 #[derive(Clone, Copy)]
 struct Cycle {
-    period: f64,
+    epochs: f64,
     holders: f64,
 }
 
 impl Cycle {
     fn gain(self) -> f64 {
-        self.period + self.holders
+        self.epochs + self.holders
     }
 
     fn disk(self) -> f64 {
-        (self.period + 1.0) / 2.0 + self.holders * (self.holders - 1.0) / (2.0 * self.period)
+        (self.epochs + 1.0) / 2.0 + self.holders * (self.holders - 1.0) / (2.0 * self.epochs)
     }
 
     /// The cycle that gains one more for the least disk.
     fn next(self) -> Self {
         let (longer, wider) =
-            (Self { period: self.period + 1.0, ..self }, Self { holders: self.holders + 1.0, ..self });
+            (Self { epochs: self.epochs + 1.0, ..self }, Self { holders: self.holders + 1.0, ..self });
         if longer.disk() <= wider.disk() { longer } else { wider }
     }
 }
@@ -68,7 +69,9 @@ mod tests {
             let states =
                 (0..1 << HORIZON).flat_map(|future| (0..=EXTRAS).map(move |extras| (future, extras)));
             steps = states.map(|(future, extras)| best_step(&value, future, extras)).collect();
-            value.iter_mut().zip(&steps).for_each(|(value, step)| *value += step / 2.0);
+            for (value, step) in value.iter_mut().zip(&steps) {
+                *value += step / 2.0;
+            }
         }
         steps.into_iter().fold(f64::MAX, f64::min)
     }

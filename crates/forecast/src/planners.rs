@@ -1,11 +1,11 @@
-//! Shares the planning among threads.
+//! Divides the planning among threads.
 
 use std::{ops::Range, sync::Mutex};
 
 use rayon::prelude::*;
 use reshuffle_plan::{JobSpec, Membership, Scheme, SchemeKind, scheme};
 
-/// Each planner caches cursors, so more of them would cost more memory than they save time.
+/// The most planners. Each caches cursors, so more would cost more memory than they save time.
 const MAX_PLANNERS: usize = 16;
 
 pub(crate) struct Planners(Vec<Mutex<Box<dyn Scheme>>>);

@@ -1,20 +1,21 @@
-//! A job's epochs, one after another: the workers say what they need, and the senders' stream is weighed.
+//! A job's epochs, one after another: the workers say what they need, and the senders' stream is counted.
 
 use rayon::prelude::*;
 use reshuffle_plan::{Budget, Epoch, Needs, SEGMENTS, SchemeKind, Share, StorageMap, Stream, WorkerIx};
 
 use crate::disk::{Disk, Turn};
-use crate::link::{Scales, Traffic, orders};
+use crate::figures::{DiskTooSmall, Figures, Forecast};
+use crate::job::Job;
 use crate::planners::Planners;
-use crate::{DiskTooSmall, Figures, Forecast, Job};
+use crate::traffic::{Traffic, TrafficMeter, orders};
 
-/// Following a disk costs several times as much as planning its stream. So only the disks of about this
-/// many samples are followed at first, and of at least this many workers.
+/// At first only the disks of about this many samples are followed, and of at least this many workers,
+/// because following a disk costs several times as much as planning its stream.
 const FOLLOWED_SAMPLES: u64 = 500_000;
 const FOLLOWED_WORKERS: u64 = 8;
 
-/// While few samples are exceptions, each costs the same whatever other workers do, and the followed
-/// workers' cost can be scaled up. Past this share of a slice, every disk is followed.
+/// Every disk is followed once more than this fraction of the samples are exceptions. Below it, each costs
+/// the same whatever other workers do, and the followed workers' cost can be scaled up.
 const MAX_SCALED_EXCEPTIONS: f64 = 0.02;
 
 /// Enough epochs for a steady figure. A large job needs fewer, since its epochs differ less.
@@ -27,17 +28,42 @@ pub fn usual_epochs(job: &Job) -> u32 {
     }
 }
 
-/// Plans epoch 0 and so many `epochs` after it, at least one.
+/// Plans epoch 0 and so many `epochs` after it, at least one, and sums them up.
 pub fn forecast(job: &Job, epochs: u32) -> Result<Forecast, DiskTooSmall> {
+    let PlannedEpochs { first, later, workers_followed } = plan_epochs(job, epochs.max(1))?;
+    let mean = |bytes: fn(&Figures) -> u64| {
+        (later.iter().map(|epoch| u128::from(bytes(epoch))).sum::<u128>() / later.len() as u128) as u64
+    };
+    let steady = Figures {
+        link_bytes: mean(|epoch| epoch.link_bytes),
+        payload_bytes: mean(|epoch| epoch.payload_bytes),
+        repair_bytes: mean(|epoch| epoch.repair_bytes),
+        uncoded_bytes: mean(|epoch| epoch.uncoded_bytes),
+        period_s: later.iter().map(|epoch| epoch.period_s).sum::<f64>() / later.len() as f64,
+        peak_disk_slices: later.iter().map(|epoch| epoch.peak_disk_slices).fold(0.0, f64::max),
+    };
+    let worst_epoch = *later.iter().min_by(|a, b| a.gain().total_cmp(&b.gain())).expect("at least one");
+    let epochs_planned = later.len() as u32;
+    Ok(Forecast { steady, worst_epoch, first_epoch: first, epochs_planned, workers_followed })
+}
+
+pub(crate) struct PlannedEpochs {
+    pub first: Figures,
+    pub later: Vec<Figures>,
+    pub workers_followed: u32,
+}
+
+/// Plans epoch 0 and so many `epochs` after it. Follows only a few disks, if they can stand for the rest.
+pub(crate) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskTooSmall> {
     let planners = Planners::new(&job.spec, &job.members);
     let workers = u64::from(job.members.count());
     let few = (workers * FOLLOWED_SAMPLES / u64::from(job.spec.sizes.samples())).max(FOLLOWED_WORKERS);
     let follow = |count: u64| {
         let disks = (0..count).map(|index| ((index * workers / count) as WorkerIx, Disk::default()));
-        Run { job, planners: &planners, disks: disks.collect() }.forecast(epochs.max(1))
+        Run { job, planners: &planners, disks: disks.collect() }.plan(epochs)
     };
     match follow(few.min(workers))? {
-        Some(forecast) => Ok(forecast),
+        Some(planned) => Ok(planned),
         None => Ok(follow(workers)?.expect("nobody is left to stand for")),
     }
 }
@@ -50,28 +76,15 @@ struct Run<'a> {
 
 impl Run<'_> {
     /// `None` if the followed disks cannot stand for the others.
-    fn forecast(mut self, epochs_planned: u32) -> Result<Option<Forecast>, DiskTooSmall> {
+    fn plan(mut self, last_epoch: u32) -> Result<Option<PlannedEpochs>, DiskTooSmall> {
         let mut epochs = Vec::new();
-        for epoch in 0..=epochs_planned.into() {
+        for epoch in 0..=last_epoch.into() {
             let turns = self.turn_disks(epoch)?;
             let Some(traffic) = self.traffic(epoch, &turns) else { return Ok(None) };
             epochs.push(self.figures(traffic, &turns));
         }
-        let later = &epochs[1..];
-        let mean = |bytes: fn(&Figures) -> u64| {
-            (later.iter().map(|epoch| u128::from(bytes(epoch))).sum::<u128>() / later.len() as u128) as u64
-        };
-        let steady = Figures {
-            link_bytes: mean(|epoch| epoch.link_bytes),
-            payload_bytes: mean(|epoch| epoch.payload_bytes),
-            repair_bytes: mean(|epoch| epoch.repair_bytes),
-            uncoded_bytes: mean(|epoch| epoch.uncoded_bytes),
-            period_s: later.iter().map(|epoch| epoch.period_s).sum::<f64>() / later.len() as f64,
-            peak_disk_slices: later.iter().map(|epoch| epoch.peak_disk_slices).fold(0.0, f64::max),
-        };
-        let worst_epoch = *later.iter().min_by(|a, b| a.gain().total_cmp(&b.gain())).expect("at least one");
-        let workers_followed = self.disks.len() as u32;
-        Ok(Some(Forecast { steady, worst_epoch, first_epoch: epochs[0], epochs_planned, workers_followed }))
+        let (first, workers_followed) = (epochs.remove(0), self.disks.len() as u32);
+        Ok(Some(PlannedEpochs { first, later: epochs, workers_followed }))
     }
 
     fn stream(&self, epoch: Epoch) -> Stream {
@@ -95,16 +108,20 @@ impl Run<'_> {
         turns.collect()
     }
 
+    /// The epoch's bytes, or `None` if the followed disks cannot stand for the others.
     fn traffic(&self, epoch: Epoch, turns: &[Turn]) -> Option<Traffic> {
         let (job, workers) = (self.job, self.job.members.count());
-        let mut scales = Scales::new(job);
-        let fetched = turns.iter().flat_map(|turn| &turn.fetched).map(|&sample| scales.fetch(sample)).sum();
-        // A default budget shrinks with a light slice, so even a disk for the whole corpus may want some again.
+        let mut meter = TrafficMeter::new(job);
+        let fetched = turns.iter().flat_map(|turn| &turn.fetched).map(|&sample| meter.fetch(sample)).sum();
+        // A default budget shrinks with a light slice, so even a disk for the whole corpus may want some
+        // again.
         if self.stream(epoch) == Stream::Everything && turns.iter().all(|turn| turn.needs == Needs::NOTHING) {
             return Some(fetched);
         }
         let mut map = StorageMap::new(workers, job.spec.sizes.clone());
-        (0..workers).for_each(|worker| map.set(worker, Needs::NO_EXCEPTIONS));
+        for worker in 0..workers {
+            map.set(worker, Needs::NO_EXCEPTIONS);
+        }
         let exceptions: usize = turns.iter().map(|turn| turn.exceptions).sum();
         let scale = f64::from(workers) / turns.len() as f64;
         let mut on_layout = None;
@@ -112,21 +129,23 @@ impl Run<'_> {
             if exceptions as f64 * scale > MAX_SCALED_EXCEPTIONS * f64::from(job.spec.sizes.samples()) {
                 return None;
             }
-            on_layout = Some(self.weigh_stream(epoch, &map));
+            on_layout = Some(self.stream_traffic(epoch, &map));
         }
-        self.disks.iter().zip(turns).for_each(|((worker, _), turn)| map.set(*worker, turn.needs.clone()));
-        let traffic = self.weigh_stream(epoch, &map) + fetched;
+        for ((worker, _), turn) in self.disks.iter().zip(turns) {
+            map.set(*worker, turn.needs.clone());
+        }
+        let traffic = self.stream_traffic(epoch, &map) + fetched;
         let scaled = |on_layout: Traffic| traffic.times(scale) + on_layout.times(1.0 - scale);
         Some(on_layout.map_or(traffic, scaled) + orders(job, epoch))
     }
 
-    fn weigh_stream(&self, epoch: Epoch, map: &StorageMap) -> Traffic {
+    fn stream_traffic(&self, epoch: Epoch, map: &StorageMap) -> Traffic {
         let stream = self.stream(epoch);
         let parts = self.planners.split(SEGMENTS, |scheme, segments| {
-            let (mut scales, mut traffic) = (Scales::new(self.job), Traffic::default());
+            let (mut meter, mut traffic) = (TrafficMeter::new(self.job), Traffic::default());
             for segment in segments {
                 map.broadcasts(scheme, stream, epoch, segment, &mut |broadcast| {
-                    traffic = traffic + scales.broadcast(&broadcast);
+                    traffic = traffic + meter.broadcast(&broadcast);
                 });
             }
             traffic

@@ -1,6 +1,7 @@
 //! How much spare a target period needs.
 
-/// Beyond this a forecast grows slow, and more workers with more disk between them are the better remedy.
+/// The search ends here. Beyond it a forecast grows slow, and more workers with more disk between them are
+/// the better remedy.
 pub const MAX_SPARE_SEARCHED: f64 = 16.0;
 
 const STEPS_A_SLICE: f64 = 20.0;

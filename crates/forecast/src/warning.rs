@@ -1,10 +1,11 @@
-//! All that a job should hear before it starts. None of it takes planning an epoch.
+//! All that a job should hear before it starts. It takes under a second to work out, whatever the job.
 
 use reshuffle_plan::{Budget, JobSpec, Membership, SchemeKind, excess_returns};
 
 use crate::{
-    Caveat, Job, KeyBytes, caveat,
-    link::{Scales, orders},
+    caveat::{Caveat, caveat},
+    job::{Job, KeyBytes},
+    traffic::{TrafficMeter, orders},
 };
 
 const MOST_JUMP_PASSES: f64 = 1.05;
@@ -20,7 +21,7 @@ pub enum Warning {
          {:.2} passes, not {MOST_JUMP_PASSES}; larger samples would cost less",
         (passes * 100.0).ceil() / 100.0
     )]
-    DearJumps { passes: f64 },
+    CostlyJumps { passes: f64 },
     #[error(
         "with slices this short, ring gives a sample to the same worker again {}% more often than chance; if \
          that matters, use --scheme lookahead",
@@ -39,13 +40,13 @@ pub fn warnings(
     let all = [
         caveat(spec, key_bytes, members.count(), disk).map(Warning::OverHalf),
         // A corpus of empty files has no pass to measure by.
-        (passes > MOST_JUMP_PASSES && passes.is_finite()).then_some(Warning::DearJumps { passes }),
+        (passes > MOST_JUMP_PASSES && passes.is_finite()).then_some(Warning::CostlyJumps { passes }),
         (excess > MOST_EXCESS_RETURNS).then_some(Warning::ShortSlices { excess }),
     ];
     all.into_iter().flatten().collect()
 }
 
-/// Each sample goes once, plain, to as many workers as the layout has copies.
+/// What a jump costs, in passes. Each sample goes once, plain, to as many workers as the layout has copies.
 fn jump_passes(spec: &JobSpec, key_bytes: KeyBytes, members: &Membership, disk: Option<u64>) -> f64 {
     let (sizes, workers) = (&spec.sizes, members.count());
     let job = Job {
@@ -62,10 +63,10 @@ fn jump_passes(spec: &JobSpec, key_bytes: KeyBytes, members: &Membership, disk: 
         SchemeKind::Uncoded => 1.0,
         _ => f64::min(1.0 + spec.spare, workers.into()),
     };
-    let mut scales = Scales::new(&job);
-    let address_bytes = scales.address_bytes(copies);
+    let mut meter = TrafficMeter::new(&job);
+    let address_bytes = meter.address_bytes(copies);
     let headers = sizes.runs(0..sizes.samples()).map(|(run, _)| {
-        let traffic = scales.unaddressed(run.start.midpoint(run.end));
+        let traffic = meter.unaddressed(run.start.midpoint(run.end));
         (traffic.link - traffic.payload + address_bytes) * run.len() as f64
     });
     1.0 + (headers.sum::<f64>() + orders(&job, 0).link) / sizes.bytes() as f64

@@ -192,7 +192,7 @@ fn the_caveat_on_tiny_samples_comes_before_the_promise_fails() {
 }
 
 #[test]
-fn a_dear_jump_is_warned_of_with_the_figure_that_planning_it_gives() {
+fn a_costly_jump_is_warned_of_with_the_figure_that_planning_it_gives() {
     let paths = KeyBytes { first: 22.5, later: 14.5 };
     let cases = [
         USUAL,
@@ -209,7 +209,7 @@ fn a_dear_jump_is_warned_of_with_the_figure_that_planning_it_gives() {
             case.try_plan(1).unwrap().first_epoch.link_bytes as f64 / case.spec().sizes.bytes() as f64;
         match case.warnings()[..] {
             [] => assert!(planned <= 1.05, "{case:?}: {planned}"),
-            [Warning::DearJumps { passes }] => {
+            [Warning::CostlyJumps { passes }] => {
                 assert!(
                     planned > 1.05 && (passes - planned).abs() < 0.003,
                     "{case:?}: {passes}, not {planned}"

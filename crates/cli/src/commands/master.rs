@@ -94,9 +94,14 @@ pub fn run(args: Args) -> Result<()> {
     };
     // A damaged label is for the senders to report. It must not keep a replacement from taking over.
     let key_bytes = KeyBytes::of(&manifest.some_keys().unwrap_or_default());
-    for warning in warnings(&config.spec, key_bytes, &config.members, None) {
-        tracing::warn!("{warning}");
-    }
+    let (spec, members, span) = (config.spec.clone(), config.members.clone(), tracing::Span::current());
+    // The warnings take a short forecast, which a replacement should not wait for.
+    std::thread::spawn(move || {
+        let _entered = span.enter();
+        for warning in warnings(&spec, key_bytes, &members, None) {
+            tracing::warn!("{warning}");
+        }
+    });
     await_room(|| ledger.post_address(address).with_context(unreadable))?;
 
     if etcd_urls.is_empty() {

@@ -1,4 +1,4 @@
-//! What a broadcast weighs on the link: its packets, labels and frames, and the repair that it can expect.
+//! What a broadcast costs on the link: its packets, labels and frames, and the repair that it can expect.
 
 use std::{iter::Sum, ops::Add};
 
@@ -8,36 +8,12 @@ use reshuffle_wire::{
     control::{Directive, FromMaster, Goal, Order, Roster},
     election::{Poll, ProposedRelease},
     frame::Sharding,
-    key, message,
+    message,
     relay::{Address, AddressBook, Envelope, Purpose, Receivers, frames_head},
 };
 use rustc_hash::FxHashMap;
 
-use crate::Job;
-
-/// Keys cross the link with their samples. This is what they add to a block, on average.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct KeyBytes {
-    pub first: f64,
-    /// Each of the others can draw on the one before.
-    pub later: f64,
-}
-
-impl KeyBytes {
-    pub fn of(keys: &[Vec<u8>]) -> Self {
-        let added = |key: &[u8], before: &[u8]| {
-            let mut bytes = Vec::new();
-            key::write(key, before, &mut bytes);
-            // Even an empty key takes one.
-            (bytes.len() - 1) as f64 / keys.len() as f64
-        };
-        let pairs = keys.iter().zip(keys.iter().cycle().skip(1));
-        Self {
-            first: keys.iter().map(|key| added(key, &[])).sum(),
-            later: pairs.map(|(before, key)| added(key, before)).sum(),
-        }
-    }
-}
+use crate::job::{Job, KeyBytes};
 
 /// Bytes, as expected values.
 #[derive(Clone, Copy, Debug, Default)]
@@ -89,9 +65,10 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
     Traffic { link: each as f64 * f64::from(job.members.count()), ..Traffic::default() }
 }
 
-pub(crate) struct Scales<'a> {
+/// Counts the bytes of blocks without making them.
+pub(crate) struct TrafficMeter<'a> {
     job: &'a Job<'a>,
-    /// A real header, reused. Its keys are empty, and are weighed by their means instead.
+    /// A real header, reused. Its keys are empty, and are counted by their means instead.
     header: Header,
     written: Vec<u8>,
     addresses: AddressBook,
@@ -100,7 +77,7 @@ pub(crate) struct Scales<'a> {
     repair_frames: FxHashMap<(u16, usize), f64>,
 }
 
-impl<'a> Scales<'a> {
+impl<'a> TrafficMeter<'a> {
     pub fn new(job: &'a Job<'a>) -> Self {
         let header = Header { labels: Vec::new(), packets: Default::default(), stripe: 0 };
         Self {
@@ -114,21 +91,21 @@ impl<'a> Scales<'a> {
     }
 
     pub fn broadcast(&mut self, Broadcast { samples, packets, receivers }: &Broadcast) -> Traffic {
-        self.weigh(samples, packets, receivers.len(), self.addresses.receivers(receivers))
+        self.group_traffic(samples, packets, receivers.len(), self.addresses.receivers(receivers))
     }
 
-    /// It goes to the asker's whole address.
+    /// One sample that a worker asks for by itself. It goes to the asker's whole address.
     pub fn fetch(&mut self, sample: SampleId) -> Traffic {
-        let traffic = self.weigh(&[sample], &[1], 1, Receivers::These([Address::MAX][..].into()));
+        let traffic = self.group_traffic(&[sample], &[1], 1, Receivers::These([Address::MAX][..].into()));
         Traffic { repair: traffic.link, ..traffic }
     }
 
     /// One sample, plain, with an empty list of receivers.
     pub fn unaddressed(&mut self, sample: SampleId) -> Traffic {
-        self.weigh(&[sample], &[1], 1, Receivers::These(Default::default()))
+        self.group_traffic(&[sample], &[1], 1, Receivers::These(Default::default()))
     }
 
-    /// What such a list weighs on average, if it has so many `receivers`.
+    /// What such a list takes on average, if it has so many `receivers`.
     pub fn address_bytes(&self, receivers: f64) -> f64 {
         let all = Vec::from_iter(0..self.job.members.count());
         if receivers == all.len() as f64 {
@@ -138,16 +115,22 @@ impl<'a> Scales<'a> {
         receivers * each.sum::<usize>() as f64 / all.len() as f64
     }
 
-    fn weigh(&mut self, samples: &[SampleId], packets: &[Mask], receivers: usize, to: Receivers) -> Traffic {
+    fn group_traffic(
+        &mut self,
+        samples: &[SampleId],
+        packets: &[Mask],
+        receivers: usize,
+        to: Receivers,
+    ) -> Traffic {
         let label = |&sample| Label { sample, size: self.job.size(sample), hash: [0; 32], key: Vec::new() };
         self.header.labels.clear();
         self.header.labels.extend(samples.iter().map(label));
         self.header.packets = packets.into();
         let mut envelope = Envelope { to, purpose: Purpose::Stream, payload_bytes: 0 };
-        (0..self.header.stripes()).map(|stripe| self.weigh_stripe(stripe, receivers, &mut envelope)).sum()
+        (0..self.header.stripes()).map(|stripe| self.stripe_traffic(stripe, receivers, &mut envelope)).sum()
     }
 
-    fn weigh_stripe(&mut self, stripe: u32, receivers: usize, envelope: &mut Envelope) -> Traffic {
+    fn stripe_traffic(&mut self, stripe: u32, receivers: usize, envelope: &mut Envelope) -> Traffic {
         self.header.stripe = stripe;
         self.written.clear();
         self.header.write(&mut self.written);

@@ -1,0 +1,269 @@
+//! Says up front when a job cannot count on sending at most half the bytes of uncoded delivery.
+//!
+//! The answer comes from a short forecast of the job, or of a scaled-down copy if it is large. The cause is
+//! found by forecasting again with one thing after another put right. See
+//! journal/warnings-from-the-forecast.md.
+
+use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
+
+use crate::{
+    figures::Figures,
+    job::{Job, KeyBytes},
+    run::plan_epochs,
+};
+
+/// Why a job that has the default scheme and two slices of spare may still save less than half.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Caveat {
+    #[error(
+        "a --disk of {slices:.2} slices cannot hold the layout, so an epoch may cost more than half of uncoded \
+         delivery; raise it, or lower --spare to what fits"
+    )]
+    SmallDisk { slices: f64 },
+    #[error(
+        "so many of the bytes are in a few large samples, of up to {largest_bytes} bytes, that an epoch may cost \
+         more than half of uncoded delivery, and a jump over a pass; split them, use fewer workers or raise --disk"
+    )]
+    UnevenSamples { largest_bytes: u64 },
+    #[error(
+        "slices of {samples} samples and {bytes} bytes are so small that chance and the master's own orders may \
+         take an epoch over half of uncoded delivery; use fewer workers or a larger corpus"
+    )]
+    TinySlices { samples: u32, bytes: u64 },
+    #[error(
+        "samples of {mean_bytes} bytes weigh too little beside their hashes and keys, so an epoch may cost \
+         more than half of uncoded delivery; pack several into each sample"
+    )]
+    TinySamples { mean_bytes: u64 },
+}
+
+/// Bounds the time that the check takes: the copies of samples that it follows, summed over its epochs.
+const MAX_COPIES_PLANNED: f64 = 400_000.0;
+/// Enough for a disk that is too small to show its full cost.
+const MIN_EPOCHS: u32 = 8;
+const MAX_EPOCHS: u32 = 96;
+
+/// A scaled-down copy keeps at least so many workers and samples.
+const MIN_MODEL_WORKERS: f64 = 8.0;
+const MIN_MODEL_SAMPLES: u32 = 1024;
+/// No ring uses more, and more would only slow the check down.
+const MAX_MODEL_SPARE: f64 = 40.0;
+
+/// With fewer samples a rare epoch moves hardly any, and then any order at all is over half.
+const MIN_SAMPLES: u32 = 16;
+
+/// No planned epoch may cost more of uncoded delivery: half, less a tenth for what a forecast may be off by.
+const MAX_PLANNED_COST: f64 = 0.45;
+/// The mean epoch must be under half by so many standard deviations, since a job runs for more than are
+/// planned.
+const DEVIATIONS: f64 = 4.5;
+/// The most that the master's orders to one worker add to a short epoch. A forecast counts only the least.
+const MAX_ORDER_BYTES: f64 = 200.0;
+
+/// Checks the job in a fraction of a second, whatever its size. `None` also for the schemes and spares of
+/// which nothing is promised.
+pub fn caveat(spec: &JobSpec, key_bytes: KeyBytes, workers: u32, disk: Option<u64>) -> Option<Caveat> {
+    let (sizes, slice_bytes) = (&spec.sizes, spec.sizes.bytes() as f64 / f64::from(workers));
+    let disk_slices = disk.map(|disk| disk as f64 / slice_bytes.max(1.0));
+    // A disk of less than one slice is an error, which gets a line of its own.
+    let is_refused = disk_slices.is_some_and(|slices| slices < 1.0);
+    if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || workers == 1 || is_refused {
+        return None;
+    }
+    let tiny_slices = Caveat::TinySlices { samples: sizes.samples() / workers, bytes: slice_bytes as u64 };
+    if sizes.samples() < workers.max(MIN_SAMPLES) {
+        return Some(tiny_slices);
+    }
+    let mut model = Model::of(spec, key_bytes, workers, disk_slices);
+    if model.stays_under_half() {
+        return None;
+    }
+
+    if let Some(slices) = model.disk_slices.take_if(|slices| *slices < 1.0 + model.spare)
+        && model.stays_under_half()
+    {
+        return Some(Caveat::SmallDisk { slices });
+    }
+    let mean_bytes = sizes.bytes() / u64::from(sizes.samples());
+    model.sizes.fill(mean_bytes);
+    let long_slices = Model {
+        workers: min_model_workers(1.0 + model.spare),
+        sizes: vec![mean_bytes; MIN_MODEL_SAMPLES as usize],
+        ..model
+    };
+    Some(if !long_slices.stays_under_half() {
+        Caveat::TinySamples { mean_bytes }
+    } else if sizes.largest() > mean_bytes && model.stays_under_half() {
+        Caveat::UnevenSamples { largest_bytes: sizes.largest() }
+    } else {
+        tiny_slices
+    })
+}
+
+/// The fewest workers for a scaled-down copy. With fewer, each disk would hold much of the corpus, and the
+/// copy would flatter the job.
+fn min_model_workers(copies: f64) -> u32 {
+    MIN_MODEL_WORKERS.max(2.0 * copies) as u32
+}
+
+/// A job that is small enough to forecast at once.
+struct Model {
+    seed: u64,
+    spare: f64,
+    workers: u32,
+    /// In rising order.
+    sizes: Vec<u64>,
+    key_bytes: KeyBytes,
+    disk_slices: Option<f64>,
+}
+
+impl Model {
+    /// The job itself, or a copy in which each sample stands for several of like size. The copy gives up
+    /// workers first and only then samples a worker. Shorter slices fare worse, so it errs towards a warning.
+    fn of(spec: &JobSpec, key_bytes: KeyBytes, workers: u32, disk_slices: Option<f64>) -> Self {
+        let spare = spec.spare.min(MAX_MODEL_SPARE);
+        let disk_slices = disk_slices.map(|slices| slices.min(1.0 + MAX_MODEL_SPARE));
+        let mut model = Self { seed: spec.seed, spare, workers, sizes: Vec::new(), key_bytes, disk_slices };
+        let all = u64::from(spec.sizes.samples());
+        let affordable = (MAX_COPIES_PLANNED / model.copies() / f64::from(MIN_EPOCHS)) as u32;
+        let kept = all.min(affordable.max(MIN_MODEL_SAMPLES).into());
+        let in_proportion = (u64::from(workers) * kept / all) as u32;
+        model.workers = in_proportion.max(min_model_workers(model.copies())).min(workers);
+        for index in 0..kept {
+            let samples = (index * all / kept) as u32..((index + 1) * all / kept) as u32;
+            model.sizes.push(spec.sizes.estimate_range(samples.clone()) / samples.len() as u64);
+        }
+        model.sizes.sort_unstable();
+        model
+    }
+
+    /// The most copies of a sample that the disks may hold.
+    fn copies(&self) -> f64 {
+        self.disk_slices.unwrap_or(0.0).max(1.0 + self.spare).min(self.workers.into())
+    }
+
+    fn stays_under_half(&self) -> bool {
+        let size = |sample| self.sizes[sample as usize];
+        let sizes = SizeProfile::of(self.sizes.len() as u32, size);
+        let slice_bytes = sizes.bytes() as f64 / f64::from(self.workers);
+        let job = Job {
+            spec: JobSpec {
+                seed: self.seed,
+                scheme: SchemeKind::Ring,
+                spare: self.spare,
+                sizes,
+                corpus: [0; 32],
+                classes: String::new(),
+            },
+            members: Membership::numbered(self.workers as usize).expect("no more than the job has"),
+            sizes: &size,
+            key_bytes: self.key_bytes,
+            disk: self.disk_slices.map(|slices| (slices * slice_bytes) as u64),
+            bits_per_second: 1,
+            loss: 0.0,
+        };
+        let affordable = MAX_COPIES_PLANNED / self.copies() / self.sizes.len() as f64;
+        let epochs = (affordable as u32).clamp(MIN_EPOCHS, MAX_EPOCHS);
+        // The global pool would leave a thread for each core behind, in processes that run for months.
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+        let Ok(epochs) = pool.install(|| plan_epochs(&job, epochs)) else { return false };
+        let order_bytes = MAX_ORDER_BYTES * f64::from(self.workers);
+        let cost =
+            |epoch: &Figures| (epoch.link_bytes as f64 + order_bytes) / epoch.uncoded_bytes.max(1) as f64;
+        let costs: Vec<f64> = epochs.later.iter().map(cost).collect();
+        let (mean, deviation) = mean_and_deviation(&costs);
+        costs.iter().all(|&cost| cost <= MAX_PLANNED_COST) && mean + DEVIATIONS * deviation <= 0.5
+    }
+}
+
+fn mean_and_deviation(values: &[f64]) -> (f64, f64) {
+    let count = values.len() as f64;
+    let mean = values.iter().sum::<f64>() / count;
+    let variance = values.iter().map(|value| (value - mean).powi(2)).sum::<f64>() / count;
+    (mean, variance.sqrt())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ring(sizes: SizeProfile) -> JobSpec {
+        JobSpec {
+            seed: 0,
+            scheme: SchemeKind::Ring,
+            spare: 2.0,
+            sizes,
+            corpus: [0; 32],
+            classes: String::new(),
+        }
+    }
+
+    fn of(workers: u32, samples: u32, size: u64, disk: Option<u64>) -> Option<Caveat> {
+        let sizes = SizeProfile::of(samples, |_| size);
+        caveat(&ring(sizes), KeyBytes { first: 5.0, later: 5.0 }, workers, disk)
+    }
+
+    #[test]
+    fn disks_far_below_the_layout_are_warned_of() {
+        assert_eq!(of(12, 1200, 10_000, Some(1_300_000)), Some(Caveat::SmallDisk { slices: 1.3 }));
+        assert_eq!(of(12, 1200, 10_000, Some(3_000_000)), None);
+    }
+
+    /// With the light samples, `reshuffle plan` has epochs over half.
+    #[test]
+    fn light_samples_need_a_disk_nearer_to_the_layout_than_heavy_ones() {
+        assert_eq!(of(12, 1200, 10_000, Some(2_400_000)), None);
+        assert_eq!(of(12, 1200, 100, Some(24_000)), Some(Caveat::SmallDisk { slices: 2.4 }));
+    }
+
+    #[test]
+    fn a_large_job_is_judged_by_a_copy_that_keeps_its_largest_samples() {
+        let with_tail = |tail_bytes: u64| {
+            let sizes =
+                SizeProfile::of(1_000_000, |sample| if sample < 999_980 { 10_000 } else { tail_bytes });
+            caveat(&ring(sizes), KeyBytes::default(), 240, None)
+        };
+        assert_eq!(with_tail(1_000_000), None);
+        assert_eq!(with_tail(1_000_000_000), Some(Caveat::UnevenSamples { largest_bytes: 1_000_000_000 }));
+    }
+
+    /// `reshuffle bench` has shown each of these jobs with an epoch over half.
+    #[test]
+    fn slices_that_chance_and_orders_outweigh_are_warned_of() {
+        for (workers, samples, size) in [(16, 6, 120), (4, 9, 128), (4, 9, 200), (4, 6, 200), (2, 4, 16_000)]
+        {
+            let tiny_slices = Caveat::TinySlices { samples, bytes: u64::from(samples) * size };
+            assert_eq!(of(workers, workers * samples, size, None), Some(tiny_slices));
+        }
+    }
+
+    #[test]
+    fn disks_that_only_just_hold_a_corpus_of_tiny_uneven_samples_are_warned_of() {
+        let of_three = |scale: u64, disk| {
+            let sizes = SizeProfile::of(120, |sample| u64::from(1 + sample) * scale);
+            caveat(&ring(sizes), KeyBytes { first: 33.0, later: 33.0 }, 3, disk)
+        };
+        assert!(matches!(of_three(1, None), Some(Caveat::TinySamples { .. })));
+        assert_eq!((of_three(1, Some(1 << 20)), of_three(100, None)), (None, None));
+    }
+
+    /// With 20 of them, `reshuffle bench` has shown epochs at 0.6 of uncoded delivery.
+    #[test]
+    fn a_few_heavy_samples_among_many_light_ones_are_warned_of() {
+        let with_heavy = |heavy: u32| {
+            let sizes = SizeProfile::of(200, |sample| if sample < 200 - heavy { 100 } else { 45_000 });
+            caveat(&ring(sizes), KeyBytes::default(), 4, None)
+        };
+        assert!(matches!(with_heavy(20), Some(Caveat::UnevenSamples { .. })));
+        assert_eq!(with_heavy(80), None);
+    }
+
+    #[test]
+    fn small_jobs_that_stay_well_under_half_are_not() {
+        for (workers, samples, size) in
+            [(16, 600, 120), (4, 64, 400), (9, 4, 16_000), (3, 16, 128), (1, 1, 1)]
+        {
+            assert_eq!(of(workers, workers * samples, size, None), None, "{workers} x {samples} x {size}");
+        }
+    }
+}

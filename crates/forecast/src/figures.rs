@@ -1,0 +1,48 @@
+//! What a forecast says.
+
+use serde::Serialize;
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Forecast {
+    /// The mean of the epochs after the first, with the highest of their peaks of disk.
+    #[serde(flatten)]
+    pub steady: Figures,
+    /// The one of those epochs that saves the least.
+    pub worst_epoch: Figures,
+    /// Epoch 0, which starts from empty disks.
+    pub first_epoch: Figures,
+    /// How many epochs after the first were planned.
+    pub epochs_planned: u32,
+    /// How many workers' disks were followed. In a large job a few stand for the rest, as long as they
+    /// hardly depart from the layout.
+    pub workers_followed: u32,
+}
+
+/// One epoch. The names are those of `reshuffle status --json`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Figures {
+    pub link_bytes: u64,
+    pub payload_bytes: u64,
+    /// Lost frames made good, and samples that single workers ask for plain.
+    pub repair_bytes: u64,
+    /// The samples that change owner.
+    pub uncoded_bytes: u64,
+    /// The time that `link_bytes` take on the link.
+    pub period_s: f64,
+    /// The most that any worker needs at any instant, if it frees each sample as soon as it may.
+    pub peak_disk_slices: f64,
+}
+
+impl Figures {
+    /// Uncoded bytes over link bytes. Infinite if nothing has to be sent.
+    pub fn gain(&self) -> f64 {
+        if self.link_bytes == 0 { f64::INFINITY } else { self.uncoded_bytes as f64 / self.link_bytes as f64 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a disk of {disk_bytes} bytes cannot hold a slice of {slice_bytes}; raise --disk or add workers")]
+pub struct DiskTooSmall {
+    pub disk_bytes: u64,
+    pub slice_bytes: u64,
+}
