@@ -1,5 +1,7 @@
 # Few workers: keepsakes
 
+**Keepsakes have since [been removed](what-each-mechanism-buys.md#keepsakes).** They were last in 49cc790.
+
 **The problem.** At 8 workers `ring` sent 0.159 of the corpus an epoch, just as at 240, although an eighth of the samples
 stay where they are. Against a cache with foresight that left us at 0.27 of its time at 16 workers, where a quarter was asked.
 When two seats of a ring fall on one worker it is sent less, but a packet is saved only if *no* receiver needs it. What the

@@ -1,5 +1,7 @@
 # The link at the turn of an epoch
 
+**The outlook has since [been removed, and the pace too](what-each-mechanism-buys.md).**
+
 ## The problem
 
 Even its best epochs took the scaled job 0.2 s longer than its bytes on 32 cores, and 0.4 s on 8. Timestamps from every node showed
