@@ -1,8 +1,8 @@
 //! Replaces a file's text whole and durably, even on a full disk.
 //!
-//! Two files take turns, and each is padded with blanks so that the text can grow. Otherwise a full disk could
-//! stop a job for good: workers give room back only once a master has spoken, and a master speaks only once it
-//! has saved.
+//! Two files take turns, and each is padded with blanks so that the text can grow. Otherwise a full disk
+//! could stop a job for good: workers give room back only once a master has spoken, and a master speaks only
+//! once it has saved.
 
 use std::{fs, io, path::Path};
 
@@ -25,7 +25,7 @@ impl DoubleBuffer {
 
     pub fn replace(&self, text: &[u8]) -> io::Result<()> {
         let (current, spare) = (self.folder.entry(self.name), self.folder.entry(self.spare_name));
-        self.folder.take_turns(&current, &spare, || write_padded(&spare, text))?;
+        self.folder.swap_in(&current, &spare, || write_padded(&spare, text))?;
         // Grow the other file now too, since the disk may be full by the time the next text needs it.
         if len_of(&spare) < padded_len(text) && write_padded(&spare, text).is_ok() {
             _ = self.folder.sync();

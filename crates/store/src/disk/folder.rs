@@ -167,7 +167,7 @@ impl Disk for FolderDisk {
         let _guard = self.replacing_header.lock().unwrap_or_else(PoisonError::into_inner);
         self.sync_names()?;
         let (next, header) = (self.dir.join(NEXT_HEADER), self.dir.join(HEADER));
-        self.locked_dir.take_turns(&header, &next, || overwrite(&next, bytes)?.sync_data())
+        self.locked_dir.swap_in(&header, &next, || overwrite(&next, bytes)?.sync_data())
     }
 }
 

@@ -1,4 +1,4 @@
-//! Replacing a file whole and durably, with no need of a free block: two files take turns under its name.
+//! Replacing a file whole and durably, with no need of a free block: it swaps names with a spare.
 
 use std::{
     fs::{self, File},
@@ -10,17 +10,18 @@ use std::{
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use crate::Folder;
+use crate::handle::Folder;
 
 impl Folder {
-    /// Both paths lead into this folder. `write_spare` must leave the spare durable; it then becomes `current`.
-    pub fn take_turns(
+    /// Replaces `current` with what `write_spare` leaves in `spare`, which must be durable. The old file
+    /// becomes the next spare. Both paths lead into this folder.
+    pub fn swap_in(
         &self,
         current: &Path,
         spare: &Path,
         write_spare: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        // Until the last exchange is durable, a crash would make the spare the current one again.
+        // Until the last swap is durable, a crash would make the spare the current one again.
         self.sync_if_due()?;
         write_spare()?;
         self.names_are_synced.store(false, Relaxed);
@@ -30,7 +31,7 @@ impl Folder {
         self.sync_if_due()
     }
 
-    /// A [sync](Self::sync) is due once after the folder is opened, and once after each exchange.
+    /// Syncs the folder, unless that has been done since it was opened and since the last swap.
     pub fn sync_if_due(&self) -> io::Result<()> {
         if !self.names_are_synced.load(Relaxed) {
             self.sync()?;
@@ -40,7 +41,8 @@ impl Folder {
     }
 }
 
-/// Keeps the file's blocks, where truncating it first would let a neighbour take them. It is not yet durable.
+/// Writes `bytes` over the file, without syncing. That keeps its blocks, where truncating it first would let
+/// a neighbour take them.
 pub fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<File> {
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
     file.write_all_at(bytes, 0)?;
