@@ -1,3 +1,5 @@
+//! Why a call fails. Each message gives the cause and, where there is one, the remedy.
+
 use std::{io, path::PathBuf, time::Duration};
 
 use reshuffle_wire::{local::Refusal, version::OtherVersion};

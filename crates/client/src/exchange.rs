@@ -14,13 +14,13 @@ use reshuffle_wire::{
 };
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use crate::{ClientError, OnWait};
+use crate::{error::ClientError, wait::OnWait};
 
-/// No system call blocks for longer, which is what keeps Ctrl-C and timeouts prompt.
+/// The longest that any system call blocks, which is what keeps Ctrl-C and timeouts prompt.
 const TICK: Duration = Duration::from_millis(50);
 
-/// A worker needs a moment to learn from the master whom it waits for. A shorter timeout is stretched
-/// until it has said so, but no further than this.
+/// A shorter timeout is stretched up to this, until the worker has said what it waits for. It needs a moment
+/// to learn that from the master.
 const EXPLAIN_WITHIN: Duration = Duration::from_millis(1500);
 
 pub enum Answer {
@@ -30,6 +30,7 @@ pub enum Answer {
 
 /// Why one connection brought no answer.
 enum Failure {
+    /// The worker went away, so the request is sent again.
     Lost(io::Error),
     Final(ClientError),
 }
@@ -48,7 +49,7 @@ pub struct Exchange<'a> {
     timeout: Option<Duration>,
     progress: Progress,
     /// Whether `progress` names the real obstacle.
-    explained: bool,
+    knows_cause: bool,
     on_wait: OnWait<'a>,
 }
 
@@ -56,18 +57,18 @@ impl<'a> Exchange<'a> {
     pub fn new(socket: &'a Path, goal: String, timeout: Option<Duration>, on_wait: OnWait<'a>) -> Self {
         let waiting_for = format!("the worker at {} to answer", socket.display());
         let progress = Progress { waiting_for, ..Progress::default() };
-        Self { socket, goal, started: Instant::now(), timeout, progress, explained: false, on_wait }
+        Self { socket, goal, started: Instant::now(), timeout, progress, knows_cause: false, on_wait }
     }
 
     /// Returns once something listens on the socket.
     pub fn reach(&mut self) -> Result<(), ClientError> {
         loop {
-            let cause = match dial(self.socket) {
+            let cause = match connect_to(self.socket) {
                 Ok(_) => return Ok(()),
                 Err(cause) => cause,
             };
-            self.explained = true;
-            if self.overdue() || !may_pass(&cause) {
+            self.knows_cause = true;
+            if self.is_overdue() || !is_transient(&cause) {
                 return Err(ClientError::Unreachable { socket: self.socket.into(), cause });
             }
             self.report()?;
@@ -75,15 +76,16 @@ impl<'a> Exchange<'a> {
         }
     }
 
+    /// Sends the request and waits for its answer, across restarts of the worker.
     pub fn ask(&mut self, request: &Request) -> Result<Answer, ClientError> {
-        self.persist(|exchange| {
+        self.retry_while_lost(|exchange| {
             let stream = exchange.send(request)?;
             exchange.receive_answer(&stream)
         })
     }
 
-    /// Sends a request that has no answer, once.
-    pub fn tell(&mut self, request: &Request) -> bool {
+    /// Sends a request that has no answer, once. Returns whether it was sent.
+    pub fn send_once(&mut self, request: &Request) -> bool {
         self.send(request).is_ok()
     }
 
@@ -91,7 +93,10 @@ impl<'a> Exchange<'a> {
         ClientError::Protocol { socket: self.socket.into() }
     }
 
-    fn persist<T>(&mut self, attempt: impl Fn(&mut Self) -> Result<T, Failure>) -> Result<T, ClientError> {
+    fn retry_while_lost<T>(
+        &mut self,
+        attempt: impl Fn(&mut Self) -> Result<T, Failure>,
+    ) -> Result<T, ClientError> {
         loop {
             match attempt(self) {
                 Ok(answer) => return Ok(answer),
@@ -99,7 +104,7 @@ impl<'a> Exchange<'a> {
                 Err(Failure::Lost(cause)) => {
                     let socket = self.socket.display();
                     self.progress.waiting_for = format!("the worker at {socket} to come back ({cause})");
-                    self.explained = true;
+                    self.knows_cause = true;
                     self.tick()?;
                     thread::sleep(TICK);
                 }
@@ -108,12 +113,12 @@ impl<'a> Exchange<'a> {
     }
 
     fn send(&mut self, request: &Request) -> Result<Socket, Failure> {
-        let stream = dial(self.socket).map_err(Failure::Lost)?;
+        let stream = connect_to(self.socket).map_err(Failure::Lost)?;
         let mut rest = &message::encode(request)[..];
         while !rest.is_empty() {
             match stream.send(rest) {
                 Ok(sent) => rest = &rest[sent..],
-                Err(error) if is_idle(&error) => self.tick()?,
+                Err(error) if is_timeout(&error) => self.tick()?,
                 Err(error) => return Err(Failure::Lost(error)),
             }
         }
@@ -124,9 +129,9 @@ impl<'a> Exchange<'a> {
         loop {
             match self.receive(stream)? {
                 Response::Waiting(progress) => {
-                    self.explained = !progress.waiting_for.is_empty();
+                    self.knows_cause = !progress.waiting_for.is_empty();
                     self.progress = progress;
-                    if !self.explained {
+                    if !self.knows_cause {
                         self.progress.waiting_for = "samples or word from the master".into();
                     }
                     self.tick()?;
@@ -171,16 +176,17 @@ impl<'a> Exchange<'a> {
             match stream.read(buffer) {
                 Ok(0) => return Err(Failure::Lost(io::Error::other("it hung up"))),
                 Ok(read) => buffer = &mut buffer[read..],
-                Err(error) if is_idle(&error) => self.tick()?,
+                Err(error) if is_timeout(&error) => self.tick()?,
                 Err(error) => return Err(Failure::Lost(error)),
             }
         }
         Ok(())
     }
 
+    /// Reports progress, and fails if the caller has given up or the time is over.
     fn tick(&mut self) -> Result<(), ClientError> {
         self.report()?;
-        if self.overdue() {
+        if self.is_overdue() {
             return Err(ClientError::TimedOut {
                 goal: self.goal.clone(),
                 after: self.started.elapsed(),
@@ -194,13 +200,13 @@ impl<'a> Exchange<'a> {
         (self.on_wait)(&self.progress).continue_value().ok_or(ClientError::Interrupted)
     }
 
-    fn overdue(&self) -> bool {
-        let least = if self.explained { Duration::ZERO } else { EXPLAIN_WITHIN };
+    fn is_overdue(&self) -> bool {
+        let least = if self.knows_cause { Duration::ZERO } else { EXPLAIN_WITHIN };
         self.timeout.is_some_and(|timeout| self.started.elapsed() >= timeout.max(least))
     }
 }
 
-fn dial(path: &Path) -> io::Result<Socket> {
+fn connect_to(path: &Path) -> io::Result<Socket> {
     let stream = Socket::new(Domain::UNIX, Type::STREAM, None)?;
     stream.set_read_timeout(Some(TICK))?;
     // This also bounds `connect`, which blocks once a paused worker's backlog is full.
@@ -216,11 +222,11 @@ fn dial(path: &Path) -> io::Result<Socket> {
     Ok(stream)
 }
 
-fn is_idle(error: &io::Error) -> bool {
+fn is_timeout(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut | ErrorKind::Interrupted)
 }
 
 /// Whether a worker that is only starting, or busy, could explain this failure to connect.
-fn may_pass(error: &io::Error) -> bool {
-    is_idle(error) || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused)
+fn is_transient(error: &io::Error) -> bool {
+    is_timeout(error) || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused)
 }

@@ -15,18 +15,20 @@ use std::{
 
 use reshuffle_wire::local::{Lease, SliceHeader};
 
-/// Less than it takes to wipe a worker and bring it back, and enough for a thousand small reads.
+/// How long a descriptor is used: less than it takes to wipe a worker and bring it back, and enough for a
+/// thousand small reads.
 const REOPEN_AFTER: Duration = Duration::from_millis(2);
-/// A process starts one thread in this time, however many slices it reads.
+/// How long idle files stay open. A process starts one closing thread in this time, however many slices it
+/// reads.
 const CLOSE_AFTER: Duration = Duration::from_millis(100);
 
 static CLOSER: Mutex<Closer> = Mutex::new(Closer::IDLE);
 
-type Kept = Mutex<Option<Arc<Files>>>;
+type CachedFiles = Mutex<Option<Arc<Files>>>;
 
-/// While it holds files, a thread is waiting to close them.
+/// One slice's open files. While it holds any, a thread is waiting to close them.
 #[derive(Debug, Default)]
-pub(crate) struct OpenFiles(Arc<Kept>);
+pub(crate) struct OpenFiles(Arc<CachedFiles>);
 
 #[derive(Debug)]
 pub(crate) struct Files {
@@ -36,50 +38,59 @@ pub(crate) struct Files {
 }
 
 impl OpenFiles {
+    /// The files as they were opened within [`REOPEN_AFTER`].
     pub fn recent(&self, header: &SliceHeader) -> io::Result<Arc<Files>> {
         // Never waits for the lock: after a fork, the thread that held it does not exist.
-        let Ok(mut kept) = self.0.try_lock() else { return Files::open(header) };
-        if let Some(files) = kept.as_ref().filter(|files| files.opened.elapsed() < REOPEN_AFTER) {
+        let Ok(mut cached) = self.0.try_lock() else { return Files::open(header) };
+        if let Some(files) = cached.as_ref().filter(|files| files.opened.elapsed() < REOPEN_AFTER) {
             return Ok(files.clone());
         }
-        let (last, files) = (kept.take(), Files::open(header)?);
-        if last.is_some() || Closer::take_on(&self.0).is_some() {
-            *kept = Some(files.clone());
+        let (last, files) = (cached.take(), Files::open(header)?);
+        if last.is_some() || Closer::schedule(&self.0) {
+            *cached = Some(files.clone());
         }
         Ok(files)
     }
 
     pub fn close(&self) {
-        self.0.try_lock().iter_mut().for_each(|kept| **kept = None);
+        if let Ok(mut cached) = self.0.try_lock() {
+            *cached = None;
+        }
     }
 }
 
 /// What the one closing thread has to do when it wakes.
 struct Closer {
-    /// A forked child inherits this, but not the thread.
+    /// The process in which that thread runs. A forked child inherits this, but not the thread.
     runs_in_process: Option<u32>,
-    due: Vec<Weak<Kept>>,
+    due: Vec<Weak<CachedFiles>>,
 }
 
 impl Closer {
     const IDLE: Self = Self { runs_in_process: None, due: Vec::new() };
 
-    /// Declines rather than wait for the lock.
-    fn take_on(kept: &Arc<Kept>) -> Option<()> {
-        let (mut closer, this_process) = (CLOSER.try_lock().ok()?, Some(process::id()));
+    /// Has the files closed soon, and returns whether they will be. It declines rather than wait for the
+    /// lock.
+    fn schedule(cached: &Arc<CachedFiles>) -> bool {
+        let Ok(mut closer) = CLOSER.try_lock() else { return false };
+        let this_process = Some(process::id());
         if closer.runs_in_process != this_process {
-            thread::Builder::new().name("reshuffle-close".into()).spawn(Self::run).ok()?;
+            if thread::Builder::new().name("reshuffle-close".into()).spawn(Self::run).is_err() {
+                return false;
+            }
             *closer = Self { runs_in_process: this_process, ..Self::IDLE };
         }
-        closer.due.push(Arc::downgrade(kept));
-        Some(())
+        closer.due.push(Arc::downgrade(cached));
+        true
     }
 
     fn run() {
         thread::sleep(CLOSE_AFTER);
         let due = CLOSER.lock().map(|mut closer| mem::replace(&mut *closer, Self::IDLE).due);
-        for kept in due.unwrap_or_default().iter().filter_map(Weak::upgrade) {
-            kept.lock().iter_mut().for_each(|kept| **kept = None);
+        for cached in due.unwrap_or_default().iter().filter_map(Weak::upgrade) {
+            if let Ok(mut cached) = cached.lock() {
+                *cached = None;
+            }
         }
     }
 }
@@ -105,8 +116,8 @@ mod tests {
         let open = || tempfile::tempfile().unwrap();
         let files = Arc::new(Files { data: open(), lease: open(), opened: Instant::now() });
         let slices: Vec<_> = (0..300).map(|_| Arc::new(Mutex::new(Some(files.clone())))).collect();
-        for kept in &slices {
-            while Closer::take_on(kept).is_none() {}
+        for cached in &slices {
+            while !Closer::schedule(cached) {}
         }
         let threads = std::fs::read_dir("/proc/self/task").unwrap().count();
         assert!(threads < 100, "{threads} threads");

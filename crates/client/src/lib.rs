@@ -8,20 +8,11 @@ mod error;
 mod exchange;
 mod files;
 mod slice;
+mod wait;
 mod worker;
-
-use std::ops::ControlFlow;
 
 pub use error::ClientError;
 pub use reshuffle_wire::local::{JobSummary, Lease, LocalRank, Progress, Refusal};
 pub use slice::Slice;
+pub use wait::{OnWait, keep_waiting};
 pub use worker::{Identity, Worker};
-
-/// Called about twenty times a second while a call waits. `Break` ends the call with
-/// [`ClientError::Interrupted`].
-pub type OnWait<'a> = &'a mut dyn FnMut(&Progress) -> ControlFlow<()>;
-
-/// The [`OnWait`] of a caller with nothing to show: `&mut keep_waiting`.
-pub fn keep_waiting(_: &Progress) -> ControlFlow<()> {
-    ControlFlow::Continue(())
-}

@@ -12,10 +12,10 @@ use reshuffle_plan::{Epoch, JobId, Membership};
 use reshuffle_wire::local::{Entry, Lease, Request, Response, SliceHeader};
 
 use crate::{
-    ClientError, OnWait,
+    error::ClientError,
     exchange::{Answer, Exchange},
     files::OpenFiles,
-    keep_waiting,
+    wait::{OnWait, keep_waiting},
 };
 
 /// (offset, length) in the data file.
@@ -23,14 +23,16 @@ type Extent = (u64, u64);
 
 /// How often the worker may vouch for a copy that we then cannot read before we stop believing it.
 const MAX_LOCATES: u32 = 8;
-/// Grows with each attempt, so that a worker has time to notice that its file was deleted.
+/// The pause before asking again. It grows with each attempt, so that a worker has time to notice that its
+/// file was deleted.
 const LOCATE_PAUSE: Duration = Duration::from_millis(50);
 
-/// A discard is only advice, so it never holds a trainer up for long.
+/// The longest that a discard holds a trainer up. It is only advice.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 const POSITIONS_PER_DISCARD: usize = 16_384;
 
+/// A worker's samples for one epoch, in training order.
 #[derive(Debug)]
 pub struct Slice {
     socket: PathBuf,
@@ -97,7 +99,7 @@ impl Slice {
         &self.socket
     }
 
-    /// Panics if the position is outside the slice.
+    /// The sample's key. Panics if the position is outside the slice.
     pub fn key(&self, position: usize) -> &[u8] {
         &self.entries[position].key
     }
@@ -133,8 +135,8 @@ impl Slice {
         size.ok_or_else(|| ClientError::Protocol { socket: self.socket.clone() })
     }
 
-    /// Fills `buffer`, which must be exactly [`Slice::size`] long, with the verified sample as it is stored. A
-    /// damaged copy is repaired first. After an error the buffer's contents mean nothing.
+    /// Fills `buffer`, which must be exactly [`Slice::size`] long, with the verified sample as it is stored.
+    /// A damaged copy is repaired first. After an error the buffer's contents mean nothing.
     pub fn read_into(&self, position: usize, buffer: &mut [u8], on_wait: OnWait) -> Result<(), ClientError> {
         let entry = self.entry(position)?;
         if let Some(extents) = &entry.extents
@@ -170,7 +172,8 @@ impl Slice {
         for batch in checked.collect::<Result<Vec<_>, _>>()?.chunks(POSITIONS_PER_DISCARD) {
             let request = Request::Discard { lease: self.header.lease, positions: batch.into() };
             let on_wait = &mut keep_waiting;
-            if !Exchange::new(&self.socket, "a discard".into(), Some(DISCARD_TIMEOUT), on_wait).tell(&request)
+            if !Exchange::new(&self.socket, "a discard".into(), Some(DISCARD_TIMEOUT), on_wait)
+                .send_once(&request)
             {
                 break;
             }
@@ -178,7 +181,8 @@ impl Slice {
         Ok(())
     }
 
-    /// For a forked child, which inherits the open files but not the thread that would close them.
+    /// Closes the files that are kept open between reads. A forked child inherits those, but not the thread
+    /// that would close them.
     pub fn close_files(&self) {
         self.files.close();
     }
@@ -192,6 +196,7 @@ impl Slice {
         Exchange::new(&self.socket, goal, Some(Self::READ_TIMEOUT), on_wait)
     }
 
+    /// Asks the worker where a good copy lies, which it fetches if need be.
     fn locate(&self, position: usize, exchange: &mut Exchange) -> Result<Vec<Extent>, ClientError> {
         match exchange.ask(&Request::Locate { lease: self.header.lease, position: position as u32 })? {
             Answer::Other(Response::Located(Entry { extents: Some(extents), .. })) => Ok(extents.into_vec()),

@@ -9,8 +9,10 @@ use reshuffle_plan::{Epoch, Membership};
 use reshuffle_wire::local::{JobSummary, LocalRank, Request, Response};
 
 use crate::{
-    ClientError, OnWait, Slice,
+    error::ClientError,
     exchange::{Answer, Exchange},
+    slice::Slice,
+    wait::OnWait,
 };
 
 #[derive(Clone, Debug)]
@@ -27,6 +29,7 @@ pub struct Identity {
 }
 
 impl Worker {
+    /// Returns once a worker listens on `socket`.
     pub fn connect_within(
         socket: &Path,
         timeout: Option<Duration>,
@@ -53,6 +56,7 @@ impl Worker {
         &self.socket
     }
 
+    /// Asks for the worker's name and its job.
     pub fn identify(&self, timeout: Option<Duration>, on_wait: OnWait) -> Result<Identity, ClientError> {
         let mut exchange = Exchange::new(&self.socket, "the worker".into(), timeout, on_wait);
         match exchange.ask(&Request::Identify)? {
@@ -62,7 +66,7 @@ impl Worker {
     }
 
     /// Gives up the previous slice, and returns when every member has asked for this epoch and holds
-    /// its own. Naming `members` redoes an epoch under a changed membership. The ask stands after a
+    /// its own. Naming `members` redoes an epoch under a changed membership. The request stands after a
     /// timeout or an interruption.
     pub fn epoch(
         &self,

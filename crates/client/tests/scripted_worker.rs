@@ -70,7 +70,9 @@ impl Machine {
                 stream.read_exact(&mut body).unwrap();
                 let responses = &script[requests.len()];
                 requests.push(message::decode(&body).unwrap());
-                responses.iter().for_each(|response| stream.write_all(&message::encode(response)).unwrap());
+                for response in responses {
+                    stream.write_all(&message::encode(response)).unwrap();
+                }
                 if let Some(Response::Waiting(_)) = responses.last() {
                     assert_eq!(stream.read(&mut prefix).unwrap(), 0);
                 }
