@@ -43,4 +43,4 @@ def test_bench_compares_the_period_with_the_time_of_its_bytes(tmp_path):
 
     link_bytes = sorted(epoch["link_bytes"] for epoch in epochs)
     assert outcome["median_bytes_time_s"] == link_bytes[1] * 8 / 200e6
-    assert steady["repair_share"] == sum(epoch["repair_bytes"] for epoch in epochs) / sum(link_bytes) > 0
+    assert steady["repair_fraction"] == sum(epoch["repair_bytes"] for epoch in epochs) / sum(link_bytes) > 0

@@ -14,7 +14,6 @@ use reshuffle_wire::{
 
 use crate::{
     corpus::{CorpusSpec, SelectionFlags},
-    monitor::MetricsFlag,
     security::SecurityFlags,
     units,
 };
@@ -34,7 +33,7 @@ pub struct JobFlags {
     /// Cap on the shared link, such as 800Mbit [default: none]
     #[arg(long, value_parser = units::bits_per_second, allow_hyphen_values = true)]
     pub rate: Option<u64>,
-    /// Share of frames that the relay drops, for each receiver apart
+    /// Fraction of frames that the relay drops, for each receiver apart
     #[arg(long, default_value_t = 0.0, value_parser = loss, allow_negative_numbers = true)]
     pub loss: f64,
     /// Mean length of a run of dropped frames; 1 drops them independently
@@ -129,10 +128,10 @@ pub struct NodeFlags {
     /// Each worker's budget for samples [default: its slice plus the spare]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     pub disk: Option<u64>,
-    /// How many senders share the reading and coding
+    /// How many senders divide the reading and coding
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub senders: u8,
-    /// How many relays share the link
+    /// How many relays divide the link
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub relays: u8,
     /// One leads and the others stand by; more than one needs --etcd
@@ -158,10 +157,18 @@ pub struct EtcdFlag {
 }
 
 impl EtcdFlag {
-    /// Checked here because clap would repeat a bad URL, password and all.
+    /// The URLs, checked. That is done here because clap would repeat a bad URL, password and all.
     pub fn urls(&self) -> Result<Vec<String>> {
         self.etcd.iter().map(|url| etcd::member_url(url).map_err(|line| anyhow!(line))).collect()
     }
+}
+
+#[derive(clap::Args, Clone, Debug)]
+pub struct MetricsFlag {
+    /// Serve /metrics and /health here. A master's cover the whole job [default: 127.0.0.1:7401 for a master,
+    /// a free port for the master of `up`, and none for other nodes]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    pub metrics: Option<String>,
 }
 
 pub fn location() -> impl TypedValueParser<Value = Location> {
@@ -198,7 +205,7 @@ fn loss(text: &str) -> Result<f64, &'static str> {
     text.parse()
         .ok()
         .filter(|loss| (0.0..1.0).contains(loss))
-        .ok_or("write a share from 0 to below 1, such as 0.01")
+        .ok_or("write a fraction from 0 to below 1, such as 0.01")
 }
 
 fn worker_loss(text: &str) -> Result<(String, f64), &'static str> {
@@ -206,7 +213,7 @@ fn worker_loss(text: &str) -> Result<(String, f64), &'static str> {
         text.split_once('=').and_then(|(name, loss)| Some((node_name(name).ok()?, loss.parse().ok()?)));
     parsed
         .filter(|(_, loss)| (0.0..=1.0).contains(loss))
-        .ok_or("write a worker's name and a share, such as w3=0.2")
+        .ok_or("write a worker's name and a fraction, such as w3=0.2")
 }
 
 fn repair(text: &str) -> Result<RepairMode, &'static str> {

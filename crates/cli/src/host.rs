@@ -9,10 +9,11 @@ use rustix::{
     process::{Resource, Rlimit, getrlimit, setrlimit},
 };
 
-const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
+const RETRY_FULL_DISK_EVERY: Duration = Duration::from_secs(1);
 
-/// A disk can be too full even for a folder or an empty file. Until it has those, a node has only its log.
-pub fn await_room<T>(mut create: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+/// Calls `create` until it no longer fails for want of space. A disk can be too full even for a folder or an
+/// empty file. Until it has those, a node has only its log.
+pub fn retry_while_disk_is_full<T>(mut create: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
     let is_full = |error: &anyhow::Error| {
         let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
         causes.any(|cause| matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
@@ -22,14 +23,15 @@ pub fn await_room<T>(mut create: impl FnMut() -> anyhow::Result<T>) -> anyhow::R
         tracing::warn!("the disk is too full to set up this node's folder; make room, and it will go on");
     }
     while outcome.as_ref().is_err_and(is_full) {
-        thread::sleep(LOOK_FOR_ROOM_EVERY);
+        thread::sleep(RETRY_FULL_DISK_EVERY);
         outcome = create();
     }
     outcome
 }
 
-/// A node that was killed a moment ago may not yet have let go of its port and its folder.
-pub fn outlast_predecessor<T, E>(
+/// Retries for two seconds while `attempt` finds its resource busy. A node that was killed a moment ago may
+/// not yet have let go of its port and its folder.
+pub fn retry_while_busy<T, E>(
     mut attempt: impl FnMut() -> Result<T, E>,
     is_busy: impl Fn(&E) -> bool,
 ) -> Result<T, E> {
@@ -42,7 +44,7 @@ pub fn outlast_predecessor<T, E>(
     attempt()
 }
 
-/// A thousand workers need more sockets than the usual soft limit allows.
+/// Raises the limit on open files as far as is allowed. A thousand workers need more than the usual one.
 pub fn allow_many_files() {
     let limit = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
@@ -56,7 +58,7 @@ pub fn ignores_signal(signal: libc::c_int) -> bool {
     }
 }
 
-/// Half of what the machine, the control group and `ulimit -v` allow.
+/// The memory that a node may use: half of what the machine, the control group and `ulimit -v` allow.
 pub fn memory() -> Memory {
     let machine = rustix::system::sysinfo();
     let machine_bytes = u64::from(machine.mem_unit).saturating_mul(machine.totalram as _);
@@ -75,8 +77,8 @@ pub fn free_bytes(path: &Path) -> Option<u64> {
     reshuffle_store::free_bytes(&std::path::absolute(path).ok()?.ancestors().find_map(open)?)
 }
 
-/// TLS allocates every record and frees them by the dozen. Left alone, glibc hands that memory back to the
-/// kernel each time, and faults it in again.
+/// Has the allocator keep what is freed. TLS allocates every record and frees them by the dozen. Left alone,
+/// glibc hands that memory back to the kernel each time, and faults it in again.
 pub fn keep_freed_memory() {
     #[cfg(target_env = "gnu")]
     for setting in [libc::M_TRIM_THRESHOLD, libc::M_MMAP_THRESHOLD] {
@@ -94,7 +96,7 @@ pub fn file_lengths(dir: &Path) -> impl Iterator<Item = u64> {
     fs::read_dir(dir).into_iter().flatten().flatten().filter_map(|file| Some(file.metadata().ok()?.len()))
 }
 
-/// For a node's command line, which `cluster.json` must be able to hold.
+/// A path as text, for a node's command line, which `cluster.json` must be able to hold.
 pub fn path_text(path: &Path) -> anyhow::Result<String> {
     path.to_str().map(str::to_owned).with_context(|| format!("{path:?} is not UTF-8; use a plainer path"))
 }

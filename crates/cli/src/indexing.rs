@@ -39,14 +39,14 @@ fn with_progress<T>(work: impl FnOnce(&(dyn Fn(IndexProgress) + Sync)) -> T) -> 
             bar.set_message(text);
         } else if let Some(mut logged_at) = logged_at.lock().ok().filter(|at| at.elapsed() >= LOG_EVERY) {
             *logged_at = Instant::now();
-            crate::logging::tell(&text);
+            crate::logging::notice(&text);
         }
     });
     bar.finish_and_clear();
     outcome
 }
 
-/// Draws only on a terminal.
+/// A bar that is drawn only on a terminal.
 pub fn progress_bar() -> ProgressBar {
     let style = ProgressStyle::with_template("{bar:30} {wide_msg}").expect("the template is valid");
     ProgressBar::new(1).with_style(style)

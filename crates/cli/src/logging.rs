@@ -47,8 +47,8 @@ fn is_json() -> bool {
     CHOSEN.get().is_some_and(|flags| flags.log_format == Format::Json)
 }
 
-/// JSON logs of many nodes end up in one place, so from now on each of this thread's lines says whose it is.
-pub fn sign(node: &str) {
+/// Adds the node's name to this thread's JSON lines from now on, since many nodes' logs end up in one place.
+pub fn tag_with_node(node: &str) {
     if is_json() {
         std::mem::forget(tracing::error_span!("node", node).entered());
     }
@@ -61,22 +61,23 @@ pub fn to_args() -> Vec<String> {
     ["--log-level", &level, "--log-format", format].map(str::to_owned).into()
 }
 
-/// A line for whoever started the program, which needs no time or level unless a program reads it.
-pub fn tell(line: &str) {
+/// Writes a line for whoever started the program, which needs no time or level unless a program reads it.
+pub fn notice(line: &str) {
     if is_json() { tracing::info!("{line}") } else { print_line(line) }
 }
 
-/// The program's last line.
-pub fn tell_fatal(line: &str) {
+/// Writes the program's last line.
+pub fn fatal(line: &str) {
     if is_json() { tracing::error!(fatal = true, "{line}") } else { print_line(&format!("error: {line}")) }
 }
 
-/// `eprintln!` would panic on a closed terminal or a full disk, and take the whole job with it.
+/// Writes to standard error, and ignores a failure. `eprintln!` would panic on a closed terminal or a full
+/// disk, and take the whole job with it.
 fn print_line(line: &str) {
     _ = writeln!(io::stderr(), "{line}");
 }
 
-/// What [`tell_fatal`] was given, if this line of a log is from it.
+/// What [`fatal`] was given, if this line of a log is from it.
 pub fn read_fatal(line: &str) -> Option<String> {
     line.strip_prefix("error: ").map(str::to_owned).or_else(|| {
         let record: serde_json::Value = serde_json::from_str(line).ok()?;

@@ -86,7 +86,7 @@ fn main() -> ExitCode {
     {
         return ExitCode::SUCCESS;
     }
-    logging::tell_fatal(&format!("{error:#}"));
+    logging::fatal(&format!("{error:#}"));
     ExitCode::from(REFUSED)
 }
 
@@ -119,7 +119,7 @@ fn dispatch(command: Command) -> anyhow::Result<()> {
     }
 }
 
-/// Help is printed whole; a mistake gets one line like any other.
+/// Turns clap's error into one line, like any other. Help is printed whole, and ends the program.
 fn flag_error(error: &clap::Error) -> anyhow::Error {
     if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
         error.exit();

@@ -20,7 +20,7 @@ use reshuffle_wire::{
 
 use crate::{cluster::RunFolder, flags, security::SecurityFlags};
 
-/// Enough for a master that has just started to hear from its workers first.
+/// How long a master is waited for: enough for one that has just started to hear from its workers first.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -37,7 +37,7 @@ impl Run {
         self.try_to_ask(request)?
     }
 
-    /// The inner error is that no master answers.
+    /// As [`Self::ask`]. The inner error is that no master answers.
     fn try_to_ask(&self, request: &ToMaster) -> Result<Result<Status>> {
         let security = self.security.load(needed_at_master(request).roles)?;
         match operator::ask(&self.addresses()?, request, &security, ANSWER_WITHIN) {
@@ -49,7 +49,7 @@ impl Run {
         }
     }
 
-    /// From the master if it answers, and else from the record that it left.
+    /// The job's status: from the master if it answers, and else from the record that it left.
     pub fn status(&self) -> Result<Status> {
         let recorded = self.recorded_status()?;
         // The port of a job that has stopped may since have gone to another.
@@ -60,7 +60,7 @@ impl Run {
         }
     }
 
-    /// From the newest record that a master has left. Fails only on a record of another version.
+    /// The status in the newest record that a master has left. Fails only on a record of another version.
     pub fn recorded_status(&self) -> Result<Option<Status>> {
         let mut records = Vec::new();
         for dir in self.master_dirs() {

@@ -1,6 +1,6 @@
 //! Running a real cluster under stand-in trainers, checking all that they get, and measuring it.
 
-mod room;
+mod free_space;
 mod trainer;
 mod usage;
 
@@ -19,8 +19,8 @@ use serde::Serialize;
 
 pub use self::trainer::Training;
 use self::{
-    trainer::Receipt,
-    usage::{Footprint, Usage},
+    trainer::Checksum,
+    usage::{FolderPeak, Usage},
 };
 use crate::{
     cluster::Cluster,
@@ -62,7 +62,7 @@ pub fn measure(
     let dir = dir.unwrap_or(temporary.path());
     // A generated corpus need not be hashed to know that it is too large.
     let known_bytes = if let Location::Synthetic(it) = &corpus.location { it.sizes().bytes() } else { 0 };
-    room::for_slices(dir, known_bytes, nodes)?;
+    free_space::check_for_slices(dir, known_bytes, nodes)?;
     let began = Instant::now();
     let mut cluster = Cluster::start(dir, corpus, job, nodes)?;
     let up_s = began.elapsed().as_secs_f64();
@@ -73,25 +73,25 @@ pub fn measure(
         cluster.folder.path.display()
     );
 
-    room::for_slices(dir, cluster.manifest.sizes().bytes(), nodes)?;
+    free_space::check_for_slices(dir, cluster.manifest.sizes().bytes(), nodes)?;
     cluster.warn_of_small_disk(job, nodes);
 
     let sockets: Vec<_> = cluster.nodes().filter_map(|node| node.socket.clone()).collect();
     let (manifest, stop) = (cluster.manifest.clone(), AtomicBool::new(false));
-    let (peak, receipts, whole) = thread::scope(|scope| {
+    let (peak, checksums, whole) = thread::scope(|scope| {
         let train = |socket| trainer::train(socket, training, &stop);
         let trainers: Vec<_> = sockets.iter().map(|socket| scope.spawn(move || train(socket))).collect();
-        let whole = scope.spawn(|| Receipt::of_corpus(&manifest));
+        let whole = scope.spawn(|| Checksum::of_corpus(&manifest));
         let watched = watch(&mut cluster, trainers, training);
         stop.store(true, Ordering::Relaxed);
-        let (peak, receipts) = watched?;
-        anyhow::Ok((peak, receipts, whole.join().expect("summing does not panic")?))
+        let (peak, checksums) = watched?;
+        anyhow::Ok((peak, checksums, whole.join().expect("summing does not panic")?))
     })?;
 
     for (index, epoch) in training.epochs.clone().enumerate() {
-        let slices = receipts.iter().map(|receipts| receipts[index]);
+        let slices = checksums.iter().map(|checksums| checksums[index]);
         ensure!(
-            slices.clone().fold(Receipt::default(), Receipt::plus) == whole,
+            slices.clone().fold(Checksum::default(), Checksum::plus) == whole,
             "epoch {epoch}: the slices are not the corpus"
         );
         let fewest = whole.samples / sockets.len() as u64;
@@ -107,7 +107,7 @@ pub fn measure(
     Ok(Outcome {
         median_bytes_time_s: steady.as_ref().zip(job.rate).map(bytes_time),
         steady,
-        samples_checked: receipts.iter().flatten().map(|receipt| receipt.samples).sum(),
+        samples_checked: checksums.iter().flatten().map(|checksum| checksum.samples).sum(),
         up_s,
         peak_disk_slices: peak.bytes as f64 / slice_bytes,
         files_per_worker: peak.files,
@@ -116,15 +116,15 @@ pub fn measure(
     })
 }
 
-type Trainer<'scope> = ScopedJoinHandle<'scope, Result<Vec<Receipt>>>;
+type Trainer<'scope> = ScopedJoinHandle<'scope, Result<Vec<Checksum>>>;
 
 /// Shows progress until all trainers are done. Returns the most files and bytes seen in a worker's folder.
 fn watch(
     cluster: &mut Cluster,
     mut trainers: Vec<Trainer>,
     training: &Training,
-) -> Result<(Footprint, Vec<Vec<Receipt>>)> {
-    let (bar, mut peak, mut receipts, mut shown) = (progress_bar(), Footprint::default(), Vec::new(), 0);
+) -> Result<(FolderPeak, Vec<Vec<Checksum>>)> {
+    let (bar, mut peak, mut checksums, mut shown) = (progress_bar(), FolderPeak::default(), Vec::new(), 0);
     bar.set_length(1000);
     while !trainers.is_empty() {
         thread::sleep(WATCH_EVERY);
@@ -133,21 +133,21 @@ fn watch(
             bail!("{ending}");
         }
         for trainer in trainers.extract_if(.., |trainer| trainer.is_finished()) {
-            receipts.push(trainer.join().expect("trainers do not panic")?);
+            checksums.push(trainer.join().expect("trainers do not panic")?);
         }
         for dir in cluster.nodes().filter(|node| node.role == "worker").filter_map(|node| node.dir.as_ref()) {
-            peak.cover(dir);
+            peak.observe(dir);
         }
         let Some(Status { epochs, workers, next: Some(next), .. }) = cluster.status() else {
-            room::for_master(&cluster.folder.path)?;
+            free_space::check_for_master(&cluster.folder.path)?;
             continue;
         };
         // A real job would wait for its disks, or go on with less side information. Neither is worth timing.
-        let ailing =
+        let failing =
             workers.iter().find_map(|it| Some(format!("worker {} {}", it.name, it.problem.as_ref()?)));
         // What only the epoch after the last runs into spoils nothing.
         if let Some(why) =
-            next.blocked.or(ailing).filter(|_| next.epoch.is_none_or(|it| training.epochs.contains(&it)))
+            next.blocked.or(failing).filter(|_| next.epoch.is_none_or(|it| training.epochs.contains(&it)))
         {
             bail!("{why}");
         }
@@ -168,5 +168,5 @@ fn watch(
         }
     }
     bar.finish_and_clear();
-    Ok((peak, receipts))
+    Ok((peak, checksums))
 }

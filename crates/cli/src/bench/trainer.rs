@@ -15,7 +15,7 @@ use reshuffle_plan::Epoch;
 
 use crate::host::random;
 
-/// A trainer that keeps pace sleeps, and discards what it has read, about this often.
+/// A trainer that is ahead of its time sleeps, and discards what it has read, about this often.
 const STEP: Duration = Duration::from_millis(20);
 
 pub struct Training {
@@ -25,15 +25,15 @@ pub struct Training {
     pub discard: bool,
 }
 
-/// Sums up a set of (key, hash) pairs in any order. Slices whose receipts add up to the manifest's hold
+/// Sums up a set of (key, hash) pairs in any order. Slices whose checksums add up to the manifest's hold
 /// each sample exactly once, and no table of the corpus is needed to see it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Receipt {
+pub struct Checksum {
     pub samples: u64,
     sum: u128,
 }
 
-impl Receipt {
+impl Checksum {
     fn of(key: &[u8], hash: &[u8; 32]) -> Self {
         let digest = blake3::keyed_hash(hash, key);
         Self {
@@ -54,20 +54,20 @@ impl Receipt {
     }
 }
 
-/// Returns a receipt for each epoch. The client hashes every byte that it reads.
-pub fn train(socket: &Path, training: &Training, stop: &AtomicBool) -> Result<Vec<Receipt>> {
+/// Returns a checksum for each epoch. The client hashes every byte that it reads.
+pub fn train(socket: &Path, training: &Training, stop: &AtomicBool) -> Result<Vec<Checksum>> {
     let is_stopped = || stop.load(Ordering::Relaxed);
     let on_wait = &mut |_: &_| if is_stopped() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    let (worker, mut receipts, mut sample) = (Worker::at(socket.into()), Vec::new(), Vec::new());
+    let (worker, mut checksums, mut sample) = (Worker::at(socket.into()), Vec::new(), Vec::new());
     for epoch in training.epochs.clone() {
         let slice = worker.epoch(epoch, None, None, on_wait)?;
         let time = training.time.mul_f64(1.0 - training.spread * random() as f64 / u64::MAX as f64);
-        let (began, mut receipt, mut discarded) = (Instant::now(), Receipt::default(), 0);
+        let (began, mut checksum, mut discarded) = (Instant::now(), Checksum::default(), 0);
         for position in 0..slice.len() {
             ensure!(!is_stopped(), "interrupted");
             sample.resize(slice.size(position, on_wait)?, 0);
             slice.read_into(position, &mut sample, on_wait)?;
-            receipt = receipt.plus(Receipt::of(slice.key(position), slice.hash(position)));
+            checksum = checksum.plus(Checksum::of(slice.key(position), slice.hash(position)));
             let ahead =
                 time.mul_f64((position + 1) as f64 / slice.len() as f64).saturating_sub(began.elapsed());
             if ahead >= STEP {
@@ -78,7 +78,7 @@ pub fn train(socket: &Path, training: &Training, stop: &AtomicBool) -> Result<Ve
             }
         }
         thread::sleep(time.saturating_sub(began.elapsed()));
-        receipts.push(receipt);
+        checksums.push(checksum);
     }
-    Ok(receipts)
+    Ok(checksums)
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use serde::Serialize;
 
-use crate::{cluster::Description, host::file_lengths};
+use crate::{cluster::NodeEntry, host::file_lengths};
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Usage {
@@ -14,7 +14,7 @@ pub struct Usage {
     pub peak_resident_bytes: u64,
 }
 
-pub fn by_role<'a>(nodes: impl Iterator<Item = &'a Description>) -> BTreeMap<&'static str, Usage> {
+pub fn by_role<'a>(nodes: impl Iterator<Item = &'a NodeEntry>) -> BTreeMap<&'static str, Usage> {
     let mut roles = BTreeMap::<_, Usage>::new();
     for node in nodes {
         let (usage, role) = (of_process(node.pid).unwrap_or_default(), roles.entry(node.role).or_default());
@@ -38,13 +38,13 @@ fn of_process(pid: u32) -> Option<Usage> {
 
 /// The most files, and the most bytes, seen in any one folder.
 #[derive(Default)]
-pub struct Footprint {
+pub struct FolderPeak {
     pub files: usize,
     pub bytes: u64,
 }
 
-impl Footprint {
-    pub fn cover(&mut self, dir: &Path) {
+impl FolderPeak {
+    pub fn observe(&mut self, dir: &Path) {
         let (files, bytes) = file_lengths(dir).fold((0, 0), |(count, bytes), len| (count + 1, bytes + len));
         (self.files, self.bytes) = (self.files.max(files), self.bytes.max(bytes));
     }

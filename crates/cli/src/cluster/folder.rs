@@ -24,7 +24,7 @@ pub struct RunFolder {
 }
 
 impl RunFolder {
-    /// Refuses, touching nothing, a folder that is in use or holds someone's files.
+    /// Locks the folder. Refuses, touching nothing, one that is in use or holds someone's files.
     pub fn claim(path: &Path) -> Result<Self> {
         let shown = path.display();
         let unusable = |error| {
@@ -42,7 +42,8 @@ impl RunFolder {
         Ok(Self { path: path.canonicalize().map_err(unusable)?, _lock: lock })
     }
 
-    /// The job stages in its own folder, unless `reshuffle index` has done that work in the user's cache.
+    /// Says where `corpus` is staged: in the job's own folder, unless `reshuffle index` has done that work in
+    /// the user's cache.
     pub fn with_staging(&self, corpus: &CorpusSpec) -> CorpusSpec {
         let in_cache = corpus.staged_by_default_in(default_staging_root());
         if in_cache.staging_path().exists() {
@@ -52,7 +53,8 @@ impl RunFolder {
         }
     }
 
-    /// The job keeps a manifest of its own, which a later `reshuffle index` cannot change under it.
+    /// Builds or checks the manifest. The job keeps one of its own, which a later `reshuffle index` cannot
+    /// change under it.
     pub fn index(&self, spec: &CorpusSpec) -> Result<Manifest> {
         let (corpus, options) = (&spec.location, spec.index_options());
         let (own, ahead_of_time) = (self.manifest(), spec.default_manifest_path());
@@ -86,7 +88,8 @@ impl RunFolder {
         })
     }
 
-    /// Random, so that no other folder shares it: not even an earlier one at the same path.
+    /// The job's name in etcd. It is random, so that no other folder shares it: not even an earlier one at
+    /// the same path.
     pub fn name_in_etcd(&self) -> Result<String> {
         let path = self.path.join("etcd-job");
         if let Some(name) = fs::read_to_string(&path).ok().filter(|name| !name.is_empty()) {

@@ -12,10 +12,10 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use reshuffle_shell::ledger::etcd::Etcd;
 
-use super::RunFolder;
+use super::folder::RunFolder;
 use crate::{flags::NodeFlags, host};
 
-/// A master would wait for etcd, and say so only in its log.
+/// Fails now if the masters could not be elected. A master would wait for etcd, and say so only in its log.
 pub fn check_election(nodes: &NodeFlags) -> Result<()> {
     let urls = nodes.etcd.urls()?;
     if urls.is_empty() {
@@ -46,21 +46,22 @@ pub fn addresses(nodes: &NodeFlags) -> Result<Vec<String>> {
     Ok(ports.iter().map(|port| format!("127.0.0.1:{port}")).collect())
 }
 
-/// Standbys take free ports.
+/// Where a master serves its metrics. Only the first takes `--metrics`; standbys take free ports.
 pub fn metrics_address(nodes: &NodeFlags, master: usize) -> Result<String> {
     let given = nodes.metrics.metrics.clone().filter(|_| master == 0);
     let address = given.or_else(|| free_ports().next().map(|port| format!("127.0.0.1:{port}")));
     address.ok_or_else(|| anyhow!("found no free port; give --metrics"))
 }
 
-/// From below the range that outgoing connections use, so that none takes one while its master is down.
+/// Unused ports from below the range that outgoing connections use, so that none takes one while its master
+/// is down.
 fn free_ports() -> impl Iterator<Item = u16> {
     let candidates = (0..1000).map(|_| 10_000 + (host::random() % 22_000) as u16);
     candidates.filter(|&port| claim(port) && TcpListener::bind(("127.0.0.1", port)).is_ok())
 }
 
-/// A port looks free until its master starts, and whenever that is down. So jobs on one machine also hold a
-/// name for each port, which the kernel frees when this process ends.
+/// Reserves the port among the jobs on this machine, by a name that the kernel frees when this process ends.
+/// The port itself looks free until its master starts, and whenever that is down.
 fn claim(port: u16) -> bool {
     let name = SocketAddr::from_abstract_name(format!("reshuffle-port-{port}"));
     name.and_then(|name| UnixDatagram::bind_addr(&name)).map(mem::forget).is_ok()

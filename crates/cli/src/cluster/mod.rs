@@ -31,7 +31,7 @@ use reshuffle_wire::{
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::process::Process;
-pub use self::{folder::RunFolder, process::Description};
+pub use self::{folder::RunFolder, process::NodeEntry};
 use crate::{
     corpus::CorpusSpec,
     flags::{JobFlags, NodeFlags},
@@ -39,7 +39,7 @@ use crate::{
     indexing, logging, settings,
 };
 
-/// Of `cluster.json`. It rises when a field is removed or changes its meaning.
+/// The version of `cluster.json`. It rises when a field is removed or changes its meaning.
 const DESCRIPTION_VERSION: u64 = 1;
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 const ASK_IF_BLOCKED_EVERY: Duration = Duration::from_secs(2);
@@ -51,7 +51,7 @@ pub struct Cluster {
     pub manifest: Manifest,
     masters: Vec<String>,
     security: Security,
-    /// For each role's nodes.
+    /// The security flags of each role's nodes.
     security_args: BTreeMap<&'static str, Vec<String>>,
     interrupted: Arc<AtomicBool>,
 }
@@ -90,58 +90,19 @@ impl Cluster {
         if !host::ignores_signal(SIGHUP) {
             signal_hook::flag::register(SIGHUP, cluster.interrupted.clone())?;
         }
-        let description_before = fs::read(cluster.folder.description());
-        _ = fs::remove_file(cluster.folder.description());
-
         let corpus_args =
             [corpus.to_args()?, vec!["--manifest".into(), path_text(&cluster.folder.manifest())?]].concat();
-        let first_members = ["--workers".to_owned(), nodes.workers.count().to_string()];
-        let election = masters::election_args(nodes, &cluster.folder)?;
-        let launch_master = |cluster: &mut Self, number: usize| {
-            let listen = ["--listen".to_owned(), cluster.masters[number].clone()];
-            let metrics = ["--metrics".to_owned(), masters::metrics_address(nodes, number)?];
-            let args =
-                [&corpus_args[..], &listen, &metrics, &first_members, &election, &job.to_args()].concat();
-            cluster.launch("master", &format!("m{number}"), args)
-        };
-        launch_master(&mut cluster, 0)?;
-        // The master goes first, so that a job that it refuses has touched no worker's folder.
-        let spec = job.spec(&cluster.manifest);
-        cluster.await_status(|status| status.spec == spec).inspect_err(|_| {
-            _ = description_before.and_then(|before| fs::write(cluster.folder.description(), before));
-        })?;
-        for warning in warnings(&spec, key_bytes, &nodes.workers, nodes.disk) {
+        cluster.start_masters(&corpus_args, job, nodes)?;
+        for warning in warnings(&job.spec(&cluster.manifest), key_bytes, &nodes.workers, nodes.disk) {
             eprintln!("warning: {warning}");
         }
-        (1..cluster.masters.len()).try_for_each(|number| launch_master(&mut cluster, number))?;
-
-        let master_args = ["--master".to_owned(), cluster.masters.join(",")];
-        for relay in 0..nodes.relays {
-            cluster.launch("relay", &format!("r{relay}"), master_args.to_vec())?;
-        }
-        for sender in 0..nodes.senders {
-            cluster.launch("sender", &format!("s{sender}"), [&master_args[..], &corpus_args].concat())?;
-        }
-        let disk = nodes.disk.map_or(Vec::new(), |bytes| vec!["--disk".to_owned(), bytes.to_string()]);
-        let names: Vec<_> = (0..nodes.workers.count()).map(|number| format!("w{number}")).collect();
-        for name in &names {
-            cluster.launch("worker", name, [&master_args[..], &disk].concat())?;
-        }
-        let masters = cluster.masters.clone();
-        let status = cluster.await_status(|status| {
-            let present = status.workers.iter().filter(|worker| worker.presence != Presence::Absent);
-            present.filter(|worker| nodes.workers.contains(&worker.name)).count() == names.len()
-                && status.nodes.len() >= usize::from(nodes.senders) + usize::from(nodes.relays)
-                && masters.iter().all(|master| TcpStream::connect(master).is_ok())
-        })?;
-
+        let status = cluster.start_followers(&corpus_args, nodes)?;
         // The same --workers leaves the membership as operators made it; another number asks for a new one.
-        if workers_before != Some(names.len()) && status.members != nodes.workers {
+        if workers_before != Some(nodes.workers.names().len()) && status.members != nodes.workers {
+            let add = nodes.workers.names().to_vec();
             let remove =
                 voters_and_members(&status).filter(|name| !nodes.workers.contains(name)).cloned().collect();
-            cluster
-                .ask(&ToMaster::ChangeMembers { add: names, remove })
-                .context("cannot change the membership")?;
+            cluster.ask(&ToMaster::ChangeMembers { add, remove }).context("cannot change the membership")?;
         }
         // Until the master is elected, losing one worker would stop the job.
         cluster.await_status(|status| {
@@ -149,6 +110,54 @@ impl Cluster {
         })?;
         cluster.describe()?;
         Ok(cluster)
+    }
+
+    /// Starts the first master, and the standbys once it has accepted the job.
+    fn start_masters(&mut self, corpus_args: &[String], job: &JobFlags, nodes: &NodeFlags) -> Result<()> {
+        let description_before = fs::read(self.folder.description());
+        _ = fs::remove_file(self.folder.description());
+
+        let first_members = ["--workers".to_owned(), nodes.workers.count().to_string()];
+        let election = masters::election_args(nodes, &self.folder)?;
+        let launch_master = |cluster: &mut Self, number: usize| {
+            let listen = ["--listen".to_owned(), cluster.masters[number].clone()];
+            let metrics = ["--metrics".to_owned(), masters::metrics_address(nodes, number)?];
+            let args = [corpus_args, &listen, &metrics, &first_members, &election, &job.to_args()].concat();
+            cluster.launch("master", &format!("m{number}"), args)
+        };
+        launch_master(self, 0)?;
+        // The master goes first, so that a job that it refuses has touched no worker's folder.
+        let spec = job.spec(&self.manifest);
+        self.await_status(|status| status.spec == spec).inspect_err(|_| {
+            _ = description_before.and_then(|before| fs::write(self.folder.description(), before));
+        })?;
+        for number in 1..self.masters.len() {
+            launch_master(self, number)?;
+        }
+        Ok(())
+    }
+
+    /// Starts the relays, senders and workers, and returns the first status that has them all.
+    fn start_followers(&mut self, corpus_args: &[String], nodes: &NodeFlags) -> Result<Status> {
+        let master_args = ["--master".to_owned(), self.masters.join(",")];
+        for relay in 0..nodes.relays {
+            self.launch("relay", &format!("r{relay}"), master_args.to_vec())?;
+        }
+        for sender in 0..nodes.senders {
+            self.launch("sender", &format!("s{sender}"), [&master_args[..], corpus_args].concat())?;
+        }
+        let disk = nodes.disk.map_or(Vec::new(), |bytes| vec!["--disk".to_owned(), bytes.to_string()]);
+        let names: Vec<_> = (0..nodes.workers.count()).map(|number| format!("w{number}")).collect();
+        for name in &names {
+            self.launch("worker", name, [&master_args[..], &disk].concat())?;
+        }
+        let masters = self.masters.clone();
+        self.await_status(|status| {
+            let present = status.workers.iter().filter(|worker| worker.presence != Presence::Absent);
+            present.filter(|worker| nodes.workers.contains(&worker.name)).count() == names.len()
+                && status.nodes.len() >= usize::from(nodes.senders) + usize::from(nodes.relays)
+                && masters.iter().all(|master| TcpStream::connect(master).is_ok())
+        })
     }
 
     fn launch(&mut self, role: &'static str, name: &str, args: Vec<String>) -> Result<()> {
@@ -162,7 +171,7 @@ impl Cluster {
         argv.extend(args.into_iter().chain(logging::to_args()).chain([settings::FLAGS_ONLY.into()]));
         argv.extend_from_slice(&self.security_args[role]);
         let socket = dir.as_ref().filter(|_| role == "worker").map(|dir| dir.join(FolderDisk::SOCKET));
-        let description = Description {
+        let description = NodeEntry {
             role,
             name: name.into(),
             pid: 0,
@@ -200,7 +209,7 @@ impl Cluster {
 
     /// Says when the job comes to wait for somebody to act, and when it goes on. A thread does the asking,
     /// since a master may be slow to answer.
-    pub fn tell_when_blocked(&self) {
+    pub fn announce_when_blocked(&self) {
         let (masters, security, mut told) = (self.masters.clone(), self.security.clone(), None);
         let run = self.folder.path.display().to_string();
         thread::spawn(move || {
@@ -211,13 +220,13 @@ impl Cluster {
                 if next.blocked != told {
                     told = next.blocked;
                     let line = told.as_ref().map(|why| format!("the job waits: {why}"));
-                    logging::tell(line.as_deref().unwrap_or("the job goes on"));
+                    logging::notice(line.as_deref().unwrap_or("the job goes on"));
                 }
             }
         });
     }
 
-    pub fn nodes(&self) -> impl Iterator<Item = &Description> {
+    pub fn nodes(&self) -> impl Iterator<Item = &NodeEntry> {
         self.processes.iter().map(|process| &process.description)
     }
 
@@ -230,7 +239,7 @@ impl Cluster {
         self.interrupted.load(Ordering::Relaxed)
     }
 
-    /// Written whole under another name first, so that whoever polls for it never reads half.
+    /// Writes `cluster.json`, whole under another name first, so that whoever polls for it never reads half.
     fn describe(&self) -> Result<()> {
         let description =
             serde_json::json!({ "version": DESCRIPTION_VERSION, "nodes": self.nodes().collect::<Vec<_>>() });
@@ -241,7 +250,8 @@ impl Cluster {
     }
 }
 
-/// From the folder's `cluster.json`, if it has a readable one. Fails if another version of the program wrote it.
+/// How many workers the folder's `cluster.json` lists, if it has a readable one. Fails if another version of
+/// the program wrote it.
 fn workers_of_last_run(folder: &RunFolder) -> Result<Option<usize>> {
     let path = folder.description();
     let json = fs::read(&path).unwrap_or_default();
@@ -261,9 +271,11 @@ fn voters_and_members(status: &Status) -> impl Iterator<Item = &String> {
 }
 
 impl Drop for Cluster {
-    /// All are killed before any is waited for, since a thousand exits in a row would take long.
+    /// Kills all nodes before any is waited for, since a thousand exits in a row would take long.
     fn drop(&mut self) {
-        self.processes.iter_mut().for_each(Process::kill);
+        for process in &mut self.processes {
+            process.kill();
+        }
     }
 }
 

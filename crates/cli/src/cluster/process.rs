@@ -15,7 +15,7 @@ use crate::{REFUSED, logging};
 
 /// A node's entry in `cluster.json`.
 #[derive(Clone, Debug, Serialize)]
-pub struct Description {
+pub struct NodeEntry {
     pub role: &'static str,
     pub name: String,
     pub pid: u32,
@@ -30,15 +30,16 @@ pub struct Description {
 }
 
 pub struct Process {
-    pub description: Description,
+    pub description: NodeEntry,
     child: Child,
     ended: bool,
 }
 
 impl Process {
-    /// Call it from the main thread: the kernel ties the child's life to the thread that made it.
-    pub fn start(mut description: Description) -> Result<Self> {
-        let Description { name, argv, log, .. } = &description;
+    /// Starts the node. Call it from the main thread: the kernel ties the child's life to the thread that
+    /// made it.
+    pub fn start(mut description: NodeEntry) -> Result<Self> {
+        let NodeEntry { name, argv, log, .. } = &description;
         let log = fs::create_dir_all(log.parent().unwrap_or(log))
             .and_then(|()| File::options().create(true).append(true).open(log))
             .with_context(|| format!("cannot write {}", log.display()))?;
@@ -62,7 +63,7 @@ impl Process {
     pub fn check(&mut self) -> Result<Option<String>> {
         let Some(status) = self.child.try_wait()?.filter(|_| !self.ended) else { return Ok(None) };
         self.ended = true;
-        let Description { role, name, log, .. } = &self.description;
+        let NodeEntry { role, name, log, .. } = &self.description;
         if status.code() == Some(REFUSED.into()) {
             let text = fs::read_to_string(log).unwrap_or_default();
             if let Some(line) = text.lines().rev().find_map(logging::read_fatal) {
@@ -72,7 +73,7 @@ impl Process {
         Ok(Some(format!("{role} {name} ended ({status}); see {}", log.display())))
     }
 
-    /// Nodes are built to be killed, so there is no gentler way to stop one.
+    /// Sends SIGKILL. Nodes are built for that, so there is no gentler way to stop one.
     pub fn kill(&mut self) {
         _ = self.child.kill();
     }

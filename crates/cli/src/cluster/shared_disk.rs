@@ -12,7 +12,7 @@ const BYTES_A_SAMPLE: u64 = 128;
 const BYTES_A_WORKER: u64 = 256 << 10;
 
 impl Cluster {
-    /// How much of their budgets the workers will use depends on the scheme, so this only warns.
+    /// Warns if the workers' budgets do not all fit. It is no error, since the scheme may not use them up.
     pub fn warn_of_small_disk(&self, job: &JobFlags, nodes: &NodeFlags) {
         let Some(free) = free_bytes(&self.folder.path) else { return };
         let workers = self.nodes().filter(|node| node.role == "worker");

@@ -24,8 +24,8 @@ pub struct Args {
     /// Seconds that each trainer spends on an epoch, reading its slice at an even pace
     #[arg(long, value_name = "S", default_value = "0", value_parser = units::duration, allow_hyphen_values = true)]
     train_s: Duration,
-    /// Make each trainer's epoch shorter by a random share of up to this, so that speeds are uneven
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    /// Make each trainer's epoch shorter by a random fraction of up to this, so that speeds are uneven
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     train_spread: f64,
     /// Trainers discard each sample once they have read it
     #[arg(long)]
@@ -48,7 +48,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     anyhow::ensure!(
         (0.0..=1.0).contains(&args.train_spread),
-        "--train-spread is a share; write one from 0 to 1"
+        "--train-spread is a fraction; write one from 0 to 1"
     );
     let training = Training {
         epochs: args.first_epoch..args.first_epoch.saturating_add(args.epochs),
@@ -88,7 +88,7 @@ pub fn run(args: Args) -> Result<()> {
             steady.worst_period_s,
             steady.worst_wait_s
         )?;
-        writeln!(out, "repair was {:.2}% of the link bytes", 100.0 * steady.repair_share)?;
+        writeln!(out, "repair was {:.2}% of the link bytes", 100.0 * steady.repair_fraction)?;
         if let Some(bytes_time_s) = outcome.median_bytes_time_s {
             let ratio = steady.median_period_s / bytes_time_s;
             writeln!(

@@ -20,10 +20,9 @@ use reshuffle_wire::access::Role;
 use super::node;
 use crate::{
     flags,
-    flags::{EtcdFlag, JobFlags},
-    host::await_room,
+    flags::{EtcdFlag, JobFlags, MetricsFlag},
+    host::retry_while_disk_is_full,
     indexing,
-    monitor::MetricsFlag,
     security::SecurityFlags,
 };
 
@@ -102,7 +101,7 @@ pub fn run(args: Args) -> Result<()> {
             tracing::warn!("{warning}");
         }
     });
-    await_room(|| ledger.post_address(address).with_context(unreadable))?;
+    retry_while_disk_is_full(|| ledger.post_address(address).with_context(unreadable))?;
 
     if etcd_urls.is_empty() {
         return lead_alone(network, &config, &ledger, unreadable);

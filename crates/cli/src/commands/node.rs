@@ -10,12 +10,12 @@ use reshuffle_wire::access::Role;
 
 use crate::{
     corpus::{CorpusSpec, SelectionFlags},
-    flags, host, logging,
-    monitor::MetricsFlag,
+    flags::{self, MetricsFlag},
+    host, logging,
     security::SecurityFlags,
 };
 
-/// For every node but the master.
+/// The flags of every node but the master.
 #[derive(clap::Args)]
 pub struct FollowerFlags {
     /// The master's address; with standbys, all of them, separated by commas
@@ -33,7 +33,9 @@ impl FollowerFlags {
     pub fn begin(self, role: Role, name: String) -> Result<(Identity, Network, Vec<String>)> {
         let (identity, network) = begin(role, name, &self.security)?;
         // A standby that may not be dialled is better found now than when it is needed.
-        self.masters.iter().try_for_each(|master| network.security().permit_later(master))?;
+        for master in &self.masters {
+            network.security().permit_later(master)?;
+        }
         self.metrics.serve(role.name(), &identity.name, &network)?;
         Ok((identity, network, self.masters))
     }
@@ -62,7 +64,7 @@ impl CorpusFlags {
 
 /// Sets up logging and the process's limits.
 pub fn begin(role: Role, name: String, security: &SecurityFlags) -> Result<(Identity, Network)> {
-    logging::sign(&name);
+    logging::tag_with_node(&name);
     host::allow_many_files();
     host::keep_freed_memory();
     // By default a write beyond `ulimit -f` kills. With a handler it fails, as on any full disk.
@@ -72,10 +74,8 @@ pub fn begin(role: Role, name: String, security: &SecurityFlags) -> Result<(Iden
 }
 
 pub fn listen(network: &mut Network, address: &str) -> Result<SocketAddr> {
-    let bound = host::outlast_predecessor(
-        || network.listen(address),
-        |error| error.kind() == io::ErrorKind::AddrInUse,
-    );
+    let bound =
+        host::retry_while_busy(|| network.listen(address), |error| error.kind() == io::ErrorKind::AddrInUse);
     bound.map_err(|error| match error.kind() {
         io::ErrorKind::AddrInUse => {
             anyhow!("the port of {address} is in use; stop what is using it, or choose another")
@@ -85,7 +85,7 @@ pub fn listen(network: &mut Network, address: &str) -> Result<SocketAddr> {
     })
 }
 
-/// Returns only if the node cannot go on.
+/// Runs the node. Returns only if the node cannot go on.
 pub fn serve(mut network: Network, machine: &mut dyn Machine) -> Result<()> {
     Err(network.run(machine)?.into())
 }

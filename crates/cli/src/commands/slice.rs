@@ -49,7 +49,7 @@ pub fn run(args: Args) -> Result<()> {
     Ok(out.flush()?)
 }
 
-/// Bytes that are not UTF-8 become lone surrogates, so a key reads the same here as in Python.
+/// Quotes a key. Bytes that are not UTF-8 become lone surrogates, so a key reads the same here as in Python.
 fn json_string(key: &[u8]) -> String {
     let mut text = String::from('"');
     for chunk in key.utf8_chunks() {

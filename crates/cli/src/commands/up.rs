@@ -31,21 +31,23 @@ pub fn run(args: Args) -> Result<()> {
     let mut cluster = Cluster::start(&args.dir, &args.selection.of(&args.corpus), &args.job, &args.nodes)?;
     cluster.warn_of_small_disk(&args.job, &args.nodes);
     let (sizes, dir) = (cluster.manifest.sizes(), args.dir.display());
-    logging::tell(&format!(
+    logging::notice(&format!(
         "up: {} workers, {} samples, {}",
         args.nodes.workers.count(),
         sizes.samples(),
         show_bytes(sizes.bytes())
     ));
-    logging::tell(&format!(
+    logging::notice(&format!(
         "trainers connect to {dir}/workers/NAME/worker.sock; `reshuffle status {dir}` shows progress; Ctrl-C stops"
     ));
     for address in cluster.nodes().filter_map(|node| node.metrics.as_ref()) {
-        logging::tell(&format!("/metrics and /health are on {address}"));
+        logging::notice(&format!("/metrics and /health are on {address}"));
     }
-    cluster.tell_when_blocked();
+    cluster.announce_when_blocked();
     while !cluster.is_interrupted() {
-        cluster.ended_nodes()?.iter().for_each(|ending| logging::tell(ending));
+        for ending in cluster.ended_nodes()? {
+            logging::notice(&ending);
+        }
         thread::sleep(Duration::from_millis(100));
     }
     Ok(())

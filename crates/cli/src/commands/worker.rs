@@ -21,7 +21,7 @@ use rustix::{fs::Mode, process::umask};
 use super::{node, worker_folder::Watched};
 use crate::{
     flags,
-    host::{self, await_room},
+    host::{self, retry_while_disk_is_full},
     units,
 };
 
@@ -50,18 +50,18 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (identity, mut network, masters) = args.node.begin(Role::Worker, args.name)?;
     umask(Mode::from_raw_mode(if args.allow_group { 0o027 } else { 0o077 }));
-    let disk = await_room(|| {
+    let disk = retry_while_disk_is_full(|| {
         let is_busy = |error: &OpenError| matches!(error, OpenError::InUse(_));
-        Ok(host::outlast_predecessor(|| FolderDisk::open(&args.dir), is_busy)?)
+        Ok(host::retry_while_busy(|| FolderDisk::open(&args.dir), is_busy)?)
     })?;
     let data_file = disk.data_path();
     let (socket, lease_file) =
         (data_file.with_file_name(FolderDisk::SOCKET), data_file.with_file_name(FolderDisk::LEASE));
-    await_room(|| {
+    retry_while_disk_is_full(|| {
         network.listen_locally(&socket).with_context(|| format!("cannot listen on {}", socket.display()))
     })?;
 
-    let lease = await_room(|| {
+    let lease = retry_while_disk_is_full(|| {
         File::create(&lease_file).with_context(|| format!("cannot write {}", lease_file.display()))
     })?;
     // If this fails, trainers find no lease and ask the worker at each read: slower, and still right.

@@ -28,7 +28,8 @@ impl Response {
     }
 }
 
-/// Each client has a thread, so that one that stalls cannot make the health check fail.
+/// Answers requests for ever. Each client has a thread, so that one that stalls cannot make the health check
+/// fail.
 pub fn serve(
     listener: &TcpListener,
     security: &Security,
@@ -40,7 +41,10 @@ pub fn serve(
             Ok(stream) if Arc::strong_count(&respond) <= MAX_CLIENTS => {
                 let (respond, security) = (respond.clone(), security.clone());
                 _ = thread::Builder::new().spawn(move || {
-                    exchange(security.accepted_blocking(Hurried::new(stream), READ_METRICS)?, &*respond)
+                    exchange(
+                        security.accepted_blocking(DeadlineStream::new(stream), READ_METRICS)?,
+                        &*respond,
+                    )
                 });
             }
             Ok(_) => {}
@@ -70,13 +74,13 @@ fn exchange(mut stream: impl Read + Write, respond: &dyn Fn(&str) -> Response) -
     stream.flush()
 }
 
-/// One deadline for the whole exchange, which a trickle of bytes does not put off.
-struct Hurried {
+/// A stream with one deadline for the whole exchange, which a trickle of bytes does not put off.
+struct DeadlineStream {
     stream: TcpStream,
     deadline: Instant,
 }
 
-impl Hurried {
+impl DeadlineStream {
     fn new(stream: TcpStream) -> Self {
         Self { stream, deadline: Instant::now() + CLIENT_TIMEOUT }
     }
@@ -86,14 +90,14 @@ impl Hurried {
     }
 }
 
-impl Read for Hurried {
+impl Read for DeadlineStream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.stream.set_read_timeout(Some(self.time_left()?))?;
         self.stream.read(buffer)
     }
 }
 
-impl Write for Hurried {
+impl Write for DeadlineStream {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.stream.set_write_timeout(Some(self.time_left()?))?;
         self.stream.write(bytes)

@@ -60,7 +60,8 @@ impl Page {
         self.0.register(name, help, ConstCounter::new(value));
     }
 
-    /// Values are names of nodes and roles, which hold nothing that would need escaping.
+    /// One gauge for each value of `label`. Those are names of nodes and roles, which hold nothing that would
+    /// need escaping.
     fn gauges<'a>(
         &mut self,
         name: &str,
@@ -94,7 +95,7 @@ impl Page {
         if let Some(next) = &status.next {
             self.gauge(
                 "next_epoch_sent_ratio",
-                "The share of the next epoch's stream that is sent",
+                "The fraction of the next epoch's stream that is sent",
                 next.sent,
             );
             self.gauge("blocked", "1 while the job waits for somebody to act", next.blocked.is_some().into());

@@ -21,20 +21,12 @@ use reshuffle_shell::{
 };
 
 use self::{http::Response, totals::JobTotals};
-use crate::{flags, host};
+use crate::{flags::MetricsFlag, host};
 
 const MASTER_DEFAULT: &str = "127.0.0.1:7401";
-/// The master counts a node this quiet as gone.
+/// A node whose loop does not answer for so long is unhealthy. The master counts it as gone by then.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
-#[derive(clap::Args, Clone, Debug)]
-pub struct MetricsFlag {
-    /// Serve /metrics and /health here. A master's cover the whole job [default: 127.0.0.1:7401 for a master,
-    /// a free port for the master of `up`, and none for other nodes]
-    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
-    pub metrics: Option<String>,
-}
 
 struct Monitor {
     role: &'static str,
@@ -44,7 +36,7 @@ struct Monitor {
 }
 
 impl MetricsFlag {
-    /// Starts no thread unless there is something to serve.
+    /// Serves the two pages on a thread of their own, if the node has an address for them.
     pub fn serve(&self, role: &'static str, name: &str, network: &Network) -> Result<()> {
         let listener = match &self.metrics {
             Some(address) => listen(address)?,
@@ -74,7 +66,7 @@ impl MetricsFlag {
 
 fn listen(address: &str) -> Result<TcpListener> {
     let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
-    host::outlast_predecessor(|| TcpListener::bind(address), is_busy).map_err(|error| {
+    host::retry_while_busy(|| TcpListener::bind(address), is_busy).map_err(|error| {
         anyhow!("cannot serve metrics on {address}: {error}; give --metrics another address")
     })
 }
@@ -98,7 +90,7 @@ impl Monitor {
         }
     }
 
-    /// Of this node alone: restarting a master would not cure a worker.
+    /// The health of this node alone: restarting a master would not cure a worker.
     fn health<'a>(&self, answer: &'a LoopState) -> Result<&'static str, &'a str> {
         match answer {
             LoopState::Idle if self.role == "master" => Ok("ok, not leading"),

@@ -53,7 +53,8 @@ impl JobTotals {
         self.settled.plus(last)
     }
 
-    /// With the bytes of the next epoch, some of which a master forgets when it steps down and leads again.
+    /// All link bytes, with the next epoch's. It keeps the highest so far, since a master forgets some when
+    /// it steps down and leads again.
     pub fn of_link(&mut self, released: Totals, next_bytes: u64) -> u64 {
         self.link_bytes = self.link_bytes.max(released.link_bytes.saturating_add(next_bytes));
         self.link_bytes

@@ -13,7 +13,7 @@ use crate::units::{show_bytes, show_gain, show_rate};
 
 const EPOCH_HEADINGS: &str = "epoch  link bytes   of which repair     uncoded    gain   period s   wait s";
 
-/// Over all epochs after the first, which starts from empty disks.
+/// The figures over all epochs after the first, which starts from empty disks.
 #[derive(Serialize)]
 pub struct Steady {
     pub epochs: usize,
@@ -22,14 +22,14 @@ pub struct Steady {
     pub mean_link_bytes: u64,
     pub median_link_bytes: u64,
     /// Of all link bytes.
-    pub repair_share: f64,
+    pub repair_fraction: f64,
     pub median_period_s: f64,
     pub worst_period_s: f64,
     pub worst_wait_s: f64,
 }
 
 impl Steady {
-    /// The record of a long job no longer holds its first epoch.
+    /// Sums up `epochs`. The first is told by its serial, since the record of a long job no longer holds it.
     pub fn of(epochs: &[EpochFigures]) -> Option<Self> {
         let epochs = &epochs[epochs.partition_point(|epoch| epoch.serial <= 1)..];
         let mut periods: Vec<_> = epochs.iter().map(|epoch| epoch.period_s).collect();
@@ -47,7 +47,7 @@ impl Steady {
             worst_gain: epochs.iter().map(EpochFigures::gain).fold(f64::MAX, f64::min),
             mean_link_bytes: link_bytes / epochs.len() as u64,
             median_link_bytes: each_link_bytes[epochs.len() / 2],
-            repair_share: repair_bytes as f64 / link_bytes.max(1) as f64,
+            repair_fraction: repair_bytes as f64 / link_bytes.max(1) as f64,
             worst_wait_s: epochs.iter().map(|epoch| epoch.wait_s).fold(0.0, f64::max),
         })
     }
@@ -61,7 +61,7 @@ pub fn describe_job(Status { spec, members, link, term, .. }: &Status) -> String
     )
 }
 
-/// In UTC, as the logs are.
+/// The date and time in UTC, as the logs are.
 pub fn time_of(unix_s: f64) -> String {
     let time = chrono::DateTime::from_timestamp(unix_s as i64, 0).unwrap_or_default();
     time.format("%Y-%m-%d %H:%M:%S").to_string()
@@ -69,7 +69,10 @@ pub fn time_of(unix_s: f64) -> String {
 
 pub fn write_epochs(out: &mut impl Write, epochs: &[EpochFigures]) -> io::Result<()> {
     writeln!(out, "{EPOCH_HEADINGS}")?;
-    epochs.iter().try_for_each(|figures| writeln!(out, "{}", epoch_row(figures)))
+    for figures in epochs {
+        writeln!(out, "{}", epoch_row(figures))?;
+    }
+    Ok(())
 }
 
 fn epoch_row(figures: &EpochFigures) -> String {

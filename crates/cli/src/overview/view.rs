@@ -36,7 +36,7 @@ impl<'a> View<'a> {
         }
     }
 
-    /// What comes and goes is last, so that the rest keeps its place while it is watched.
+    /// The whole view. What comes and goes is last, so that the rest keeps its place while it is watched.
     pub fn text(&self) -> String {
         let parts = [self.summary(), self.epochs(), self.events(), self.slowest_workers()];
         let parts = parts.iter().filter(|lines| !lines.is_empty()).map(|lines| lines.join("\n"));
@@ -105,7 +105,9 @@ impl<'a> View<'a> {
         let is_filling = |worker: &WorkerStatus| worker.slice_samples > 0 && !worker.ready;
         let mut slow: Vec<_> =
             workers.iter().filter(|worker| is_straggler(worker) || is_filling(worker)).collect();
-        slow.sort_by(|a, b| is_straggler(b).cmp(&is_straggler(a)).then(held(a).total_cmp(&held(b))));
+        slow.sort_by(|a, b| {
+            is_straggler(b).cmp(&is_straggler(a)).then(held_fraction(a).total_cmp(&held_fraction(b)))
+        });
 
         let mut title = "slowest workers".to_owned();
         if slow.len() > self.most_workers {
@@ -117,7 +119,7 @@ impl<'a> View<'a> {
     }
 }
 
-fn held(worker: &WorkerStatus) -> f64 {
+fn held_fraction(worker: &WorkerStatus) -> f64 {
     f64::from(worker.held_samples) / f64::from(worker.slice_samples.max(1))
 }
 
@@ -130,14 +132,14 @@ fn worker_row(worker: &WorkerStatus, name_width: usize, is_straggler: bool) -> S
         problem.clone(),
     ];
     let notes: Vec<_> = notes.into_iter().flatten().collect();
-    format!("  {name:name_width$} {} {}", bar(held(worker)), notes.join(", "))
+    format!("  {name:name_width$} {} {}", bar(held_fraction(worker)), notes.join(", "))
 }
 
 fn latest<T>(all: &[T], most: usize) -> &[T] {
     &all[all.len().saturating_sub(most)..]
 }
 
-/// Nothing if there are no rows.
+/// The rows under their title, or nothing if there are no rows.
 fn titled(title: String, rows: impl Iterator<Item = String>) -> Vec<String> {
     let lines: Vec<_> = [title].into_iter().chain(rows).collect();
     if lines.len() > 1 { lines } else { Vec::new() }
@@ -155,7 +157,7 @@ fn wrap(text: &str, columns: usize) -> Vec<String> {
     lines
 }
 
-fn bar(share: f64) -> String {
-    let filled = (share.clamp(0.0, 1.0) * BAR_WIDTH as f64).round() as usize;
+fn bar(fraction: f64) -> String {
+    let filled = (fraction.clamp(0.0, 1.0) * BAR_WIDTH as f64).round() as usize;
     format!("[{}{}]", "#".repeat(filled), ".".repeat(BAR_WIDTH - filled))
 }

@@ -15,9 +15,10 @@ use reshuffle_wire::status::{EpochFigures, Status};
 use super::View;
 use crate::run::Run;
 
-/// An answer costs the master time in proportion to its workers.
+/// The shortest interval. An answer costs the master time in proportion to its workers.
 const AT_MOST_EVERY: Duration = Duration::from_millis(100);
-/// Bytes are reported in bursts, so a shorter span would make the link's speed flicker.
+/// The span over which the link's speed is measured. Bytes are reported in bursts, so over less it would
+/// flicker.
 const SPEED_OVER: Duration = Duration::from_secs(2);
 const HOME: &str = "\x1b[H";
 const CLEAR_RIGHT: &str = "\x1b[K";
@@ -62,17 +63,17 @@ fn screen(mut view: View, rows: usize, columns: usize) -> String {
 #[derive(Default)]
 struct LinkMeter {
     /// When, the serial of the release being worked towards, and its bytes so far.
-    looks: VecDeque<(Instant, u64, u64)>,
+    readings: VecDeque<(Instant, u64, u64)>,
 }
 
 impl LinkMeter {
     /// Bits a second lately. `open_bytes` have been sent since the last of `epochs` was released.
     fn read(&mut self, now: Instant, epochs: &[EpochFigures], open_bytes: u64) -> Option<f64> {
-        while self.looks.get(1).is_some_and(|&(then, ..)| now - then >= SPEED_OVER) {
-            self.looks.pop_front();
+        while self.readings.get(1).is_some_and(|&(then, ..)| now - then >= SPEED_OVER) {
+            self.readings.pop_front();
         }
-        let oldest = self.looks.front().copied();
-        self.looks.push_back((now, epochs.last().map_or(1, |last| last.serial + 1), open_bytes));
+        let oldest = self.readings.front().copied();
+        self.readings.push_back((now, epochs.last().map_or(1, |last| last.serial + 1), open_bytes));
         let (then, serial, bytes_then) = oldest?;
         let closed = epochs.iter().filter(|figures| figures.serial >= serial);
         let bytes = closed.map(|figures| figures.link_bytes).fold(open_bytes, u64::saturating_add);
@@ -88,8 +89,8 @@ mod tests {
     fn speed_is_measured_across_releases_and_falls_when_the_link_rests() {
         let epochs = [1, 2].map(|serial| EpochFigures { serial, link_bytes: 300, ..EpochFigures::default() });
         let (mut meter, start) = (LinkMeter::default(), Instant::now());
-        let looks = [(0, 0, 100), (1, 0, 200), (2, 2, 0), (3, 2, 0), (4, 2, 0)];
-        let speeds = looks.map(|(second, released, open_bytes)| {
+        let readings = [(0, 0, 100), (1, 0, 200), (2, 2, 0), (3, 2, 0), (4, 2, 0)];
+        let speeds = readings.map(|(second, released, open_bytes)| {
             meter.read(start + Duration::from_secs(second), &epochs[..released], open_bytes)
         });
         assert_eq!(speeds, [None, Some(800.0), Some(2000.0), Some(1600.0), Some(0.0)]);

@@ -42,9 +42,9 @@ pub fn draw(axis: &Axis, scale: &Scale, series: &[Series]) -> Result<String> {
         Scale::Amount(show) => show(y),
         Scale::Count => whole(y).map_or(String::new(), |count| count.to_string()),
     };
-    let bar = |place: usize, share: f64, bottom, top, style| {
+    let bar = |place: usize, width: f64, bottom, top, style| {
         // However many epochs there are, one epoch's bar stays wide enough to see.
-        let (x, half) = (place as f64, (share / 2.0).max(count as f64 / 250.0));
+        let (x, half) = (place as f64, (width / 2.0).max(count as f64 / 250.0));
         Rectangle::new([(x - half, bottom), (x + half, top)], style)
     };
 

@@ -14,7 +14,8 @@ use clap::{Arg, ArgAction, Command, error::ContextKind, parser::ValueSource};
 
 use self::file::SettingsFile;
 
-/// `up` gives it to its nodes, so that their command lines mean the same in any environment.
+/// Turns settings off. `up` gives it to its nodes, so that their command lines mean the same in any
+/// environment.
 pub const FLAGS_ONLY: &str = "--flags-only";
 const NOT_SETTINGS: [&str; 4] = ["help", "version", "config", "flags-only"];
 
@@ -47,7 +48,7 @@ pub struct CommandLine {
 }
 
 impl CommandLine {
-    /// Mistakes in `argv` itself are left for the real parse to find.
+    /// Adds the settings to `argv` as flags. Mistakes in `argv` itself are left for the real parse to find.
     pub fn complete(program: Command, argv: Vec<OsString>, environment: Environment) -> Result<Self> {
         let mut line = Self { argv, origins: Vec::new() };
         let mut program = program.ignore_errors(true);
@@ -64,19 +65,20 @@ impl CommandLine {
         let path = path.or_else(|| variable("config", environment).map(|(_, path)| path.into()));
         let file = path.map(|path| SettingsFile::read(&path, &program)).transpose()?.unwrap_or_default();
 
-        let mut settled: Vec<_> = flags(command).filter(|flag| is_given(flag.get_id().as_str())).collect();
+        let mut decided: Vec<_> = flags(command).filter(|flag| is_given(flag.get_id().as_str())).collect();
         let sources: [Source; 3] =
             [&|flag| from_environment(flag, environment), &|flag| file.setting(Some(name), flag), &|flag| {
                 file.setting(None, flag)
             }];
         for source in sources {
-            // `--members` overrides a file's `workers`. Rivals in one source are a mistake, and get their error.
-            let is_open = |flag: &&Arg| settled.iter().all(|other| !are_rivals(command, flag, other));
+            // `--members` overrides a file's `workers`. Conflicting flags in one source are a mistake, and
+            // get their error.
+            let is_open = |flag: &&Arg| decided.iter().all(|other| !conflict(command, flag, other));
             let found: Vec<_> =
                 flags(command).filter(is_open).filter_map(|flag| Some((flag, source(flag)?))).collect();
             for (flag, setting) in found {
                 line.add(flag, setting)?;
-                settled.push(flag);
+                decided.push(flag);
             }
         }
         Ok(line)
@@ -102,7 +104,7 @@ impl CommandLine {
         Ok(())
     }
 
-    /// Clap blames a flag, which the user may never have typed.
+    /// Where the flag that `error` blames came from, if the user never typed it.
     pub fn origin_of(&self, error: &clap::Error) -> Option<&str> {
         let blamed = error.get(ContextKind::InvalidArg)?.to_string();
         let long = blamed.split([' ', '=']).next()?;
@@ -122,12 +124,13 @@ fn is_repeatable(flag: &Arg) -> bool {
     matches!(flag.get_action(), ArgAction::Append)
 }
 
-fn are_rivals(command: &Command, one: &Arg, other: &Arg) -> bool {
+fn conflict(command: &Command, one: &Arg, other: &Arg) -> bool {
     let excludes = |one, other| command.get_arg_conflicts_with(one).contains(&other);
     one == other || excludes(one, other) || excludes(other, one)
 }
 
-/// An empty variable counts as unset, as shells and unit files make them so easily.
+/// The flag's variable and its value. An empty one counts as unset, as shells and unit files make them so
+/// easily.
 fn variable(flag_name: &str, environment: Environment) -> Option<(String, OsString)> {
     let name = format!("RESHUFFLE_{}", flag_name.to_uppercase().replace('-', "_"));
     environment(&name).filter(|value| !value.is_empty()).map(|value| (name, value))

@@ -25,7 +25,7 @@ use crate::{
     indexing, units,
 };
 
-/// Without `--rate` a job has no cap, but a forecast needs some rate to turn bytes into time.
+/// The rate without `--rate`. Such a job has no cap, but a forecast needs one to turn bytes into time.
 const ASSUMED_BITS_PER_SECOND: u64 = 10_000_000_000;
 
 #[derive(clap::Args)]

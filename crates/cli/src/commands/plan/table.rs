@@ -56,7 +56,8 @@ pub fn write_schemes(out: &mut impl Write, job: &Job, rows: impl Iterator<Item =
     Ok(writeln!(out, "stores whole samples on many workers; with a few workers a scheme can pass it.")?)
 }
 
-/// A layout that the disks cannot hold costs more than a leaner one that they can.
+/// Suggests the spare that fits `--disk`, if the job's does not. A layout that the disks cannot hold costs
+/// more than a leaner one that they can.
 pub fn write_disk_advice(out: &mut impl Write, job: &Job) -> Result<()> {
     let room = job.disk.map(|disk| ((disk as f64 / job.slice_bytes() - 1.0) * 20.0).floor().max(0.0) / 20.0);
     if let Some(spare) = room.filter(|&room| room + 0.05 < job.spec.spare) {
@@ -86,7 +87,9 @@ pub fn write_target(out: &mut impl Write, job: &Job, target: Duration, spare: Op
 
 fn write_line(out: &mut impl Write, name: &str, cells: &[String]) -> std::io::Result<()> {
     write!(out, "{name:<12}")?;
-    cells.iter().try_for_each(|cell| write!(out, "{cell:>14}"))?;
+    for cell in cells {
+        write!(out, "{cell:>14}")?;
+    }
     writeln!(out)
 }
 
