@@ -66,8 +66,6 @@ Uneven trainers show the price. With sigma 1 and training times spread from 0.3 
 
 ## Leeway only when the stream is late
 
-**The pace has since [been removed](what-each-mechanism-buys.md#the-leeway-and-the-pace),** and the line is now the trainers' own progress.
-
 With [a fixed leeway](the-turn-of-an-epoch.md#the-overrun-was-not-what-i-thought) of 0.7 square roots, the worst waits of six runs
 of the scaled job were 0.01 to 1.05 s, against a limit of 1 s. To see why, I put a clock on the forecast's disks: the real planner and
 `Intake`, steps of 20 ms, orders 40 ms late, and an ideal link. That throwaway model was as late as the real job, with no disk and no CPU to blame.

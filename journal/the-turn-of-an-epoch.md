@@ -1,6 +1,6 @@
 # The link at the turn of an epoch
 
-**The outlook has since [been removed, and the pace too](what-each-mechanism-buys.md).**
+**The outlook has since [been removed](what-each-mechanism-buys.md#the-outlook).** It was last in 6ec8644.
 
 ## The problem
 

@@ -8,7 +8,7 @@ had to keep a promise, or buy 3% of bytes, period or trainers' time with 32 work
 | [keepsakes](few-workers.md) | no bytes | removed | 49cc790 |
 | [the outlook](the-turn-of-an-epoch.md) | 0.13 s at most, and nothing once trainers take time | removed | 6ec8644 |
 | [the leeway](how-far-the-link-may-run-ahead.md#leeway-only-when-the-stream-is-late) | 8% of the period, if trainers discard | removed, then brought back | |
-| the pace | 6 to 9% more, but a plainer leeway buys the same | removed | f8a147c |
+| the pace | 9% of the period, if they also take only as long as the link | removed, then brought back | |
 | [key packing](what-a-header-weighs.md) | 3.2% of the bytes of compressed rows; a jump within 1.05 passes at 2 KB | kept | |
 | [aliases](what-a-header-weighs.md) | 0.8% of those bytes; a jump within 1.05 passes at 2 KB | kept | |
 
@@ -62,13 +62,21 @@ It does not for 240. The link needs about 10 s for an epoch of this job:
 | leeway, as if training took 1.25 times the link's time | 10.95 (1.00) | 13.14 (0) | 11.73 (1.69) | 13.17 (0) |
 | leeway and pace | 10.32 (0.94) | 13.14 (0) | 10.62 (1.64) | 13.18 (0) |
 
-The last row's worst waits are from the first step, before the master has a pace. In no column do the gains differ by 0.1%.
+The last row's worst waits are from the first step, before the master has a pace.
 
-So both pass. But the pace is there only to save bytes when trainers are slow, and with slices this long the leeway costs next to none. So a worker now always
-behaves as it did at the quickest pace: it may use its leeway for as much of the stream as its trainers have discarded of their slice. The master takes no part. One run of each, with seed 1,
-on a 32-core VM that was busy with other work:
+In those short runs no gain differed by 0.1%, so I took the leeway to be free, and the pace to be needless: a worker could always behave as at the quickest
+pace. **That was wrong.** A copy that is given up costs its plain send only when it is due, four or more epochs later. Over epochs 5 to 12 of longer runs, one run each with seed 1:
 
-@@LOCAL@@
+| gain; 240 workers | 1,000 samples, sigma 1 | 1,000, sigma 0 | 240, sigma 0 |
+|---|---|---|---|
+| nothing given up (the first epochs) | 5.96 | 6.07 | 6.07 |
+| training 2.5 to 3 times the link's time; always the quickest pace | 5.56 | 5.90 | 5.62 |
+| likewise; as if training took 1.25 times the link's time | 5.88 | | 6.01 |
+| training as long as the link; as if 1.25 times | 5.95, in 11.63 s | | |
+| likewise; leeway and pace | 5.68, in 10.61 s | | |
+
+The second and third rows are from a busy 32-core VM, with `--train-s 5` and a faster link, and the last two from two of the 8-core VMs. No fixed pace serves both kinds of
+trainer: one costs slow trainers 7% more bytes, and the other costs quick ones 9% of their period. So both mechanisms are back. The leeway now has a file of its own, and keeps one counter.
 
 ## Key packing and aliases
 

@@ -242,7 +242,11 @@ fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
 
 fn pursue(id: u64, epoch: u64) -> Order {
     let members = Membership::numbered(1).unwrap();
-    Order::StartGoal { goal: Goal { id, epoch, stream: Stream::Fill }, members, serial: 4 }
+    Order::StartGoal {
+        goal: Goal { id, epoch, stream: Stream::Fill, pace: Default::default() },
+        members,
+        serial: 4,
+    }
 }
 
 #[test]

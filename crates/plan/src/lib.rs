@@ -9,6 +9,7 @@ mod lookahead;
 mod membership;
 mod memory;
 mod needs;
+mod pace;
 mod permutation;
 mod ring;
 mod scheme;
@@ -24,6 +25,7 @@ pub use job::{JobId, JobSpec, SchemeKind};
 pub use label::Label;
 pub use membership::{Membership, MembershipError};
 pub use needs::{Broadcast, Needs, StorageMap, Wanted, bits, peel};
+pub use pace::Pace;
 pub use permutation::{Permutation, RandomKey};
 pub use scheme::{
     Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme, Stream, chain,

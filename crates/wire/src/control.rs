@@ -8,7 +8,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use reshuffle_plan::{DiskLimit, Epoch, JobSpec, Membership, Needs, Stream, WorkerIx};
+use reshuffle_plan::{DiskLimit, Epoch, JobSpec, Membership, Needs, Pace, Stream, WorkerIx};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -32,6 +32,9 @@ pub struct Goal {
     pub id: GoalId,
     pub epoch: Epoch,
     pub stream: Stream,
+    /// How long trainers have lately taken, against the link.
+    #[serde(default, skip_serializing_if = "Pace::is_default")]
+    pub pace: Pace,
 }
 
 impl Goal {

@@ -9,7 +9,7 @@ use reshuffle_wire::{
     status::EpochFigures,
 };
 
-use super::{Delivery, Master, segments::SegmentScheduler};
+use super::{Delivery, Master, pace::recent_pace, segments::SegmentScheduler};
 use crate::{Outbox, Time};
 
 impl Master {
@@ -112,8 +112,9 @@ impl Master {
         if self.under_way().zip(wanted).is_some_and(|(delivery, (epoch, _))| delivery.goal.epoch != epoch) {
             self.accounts.abandon(state.serial() + 1);
         }
+        let pace = recent_pace(&self.record.epochs, self.record.link.bits_per_second);
         self.delivery = wanted.map(|(epoch, stream)| Delivery {
-            goal: Goal { id: self.goals_set, epoch, stream },
+            goal: Goal { id: self.goals_set, epoch, stream, pace },
             roster_version: state.roster.version,
             release_serial: state.serial(),
             segments: SegmentScheduler::new(

@@ -10,7 +10,7 @@
 //! | `admission`, `namesakes`, `reports` | what comes in. It is kept in the types of `peers` |
 //! | `election`, `quorum` | whether this master leads, and the vote on each release |
 //! | `roster`, `eviction` | who the members are |
-//! | `barrier` | which epoch is the goal, and when it is released |
+//! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is released |
 //! | `delivery`, `segments`, `relay_rates` | who sends which part of the stream, and how fast |
 //! | `repeat`, `outage` | when a stream is sent again |
 //! | `orders`, `status` | what goes out |
@@ -25,6 +25,7 @@ mod eviction;
 mod namesakes;
 mod orders;
 mod outage;
+mod pace;
 mod peers;
 mod quorum;
 mod record;

@@ -195,7 +195,8 @@ impl Worker {
         let mut due = Vec::from_iter(self.trainers.serve(state, cache, pool, out).then_some(now));
         if state.is_planned() {
             due.extend(self.receiver.poll(now, cache, out));
-            if let Some(needs) = self.needs.poll(now, self.receiver.has_caught_up(), cache) {
+            let pace = state.goal.map(|goal| goal.pace).unwrap_or_default();
+            if let Some(needs) = self.needs.poll(now, self.receiver.has_caught_up(), pace, cache) {
                 self.master.send(&needs, out);
             }
         }

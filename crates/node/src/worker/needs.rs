@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use reshuffle_plan::SEGMENTS;
+use reshuffle_plan::{Pace, SEGMENTS};
 use reshuffle_wire::control::{GoalId, ToMaster};
 
 use super::cache::{Mark, SampleCache};
@@ -68,8 +68,14 @@ impl NeedsReporter {
     }
 
     /// The cache must follow the plan for the goal. Returns the needs, if they are to be sent now.
-    pub fn poll(&mut self, now: Time, hears_relays: bool, cache: &mut SampleCache) -> Option<ToMaster> {
-        self.move_horizon(now, cache);
+    pub fn poll(
+        &mut self,
+        now: Time,
+        hears_relays: bool,
+        pace: Pace,
+        cache: &mut SampleCache,
+    ) -> Option<ToMaster> {
+        self.move_horizon(now, pace, cache);
         if let Phase::AwaitingRelays { goal, until } = self.phase
             && (hears_relays || now >= until)
         {
@@ -103,13 +109,13 @@ impl NeedsReporter {
         update_at.into_iter().chain(may_move.then_some(stands_until)).min()
     }
 
-    fn move_horizon(&mut self, now: Time, cache: &SampleCache) {
+    fn move_horizon(&mut self, now: Time, pace: Pace, cache: &SampleCache) {
         let (changes, stands_until) = self.room_as_of;
         if cache.is_moving() {
             // Nothing is written until the move ends, so what came meanwhile would only pile up.
             (self.room_until, self.room_as_of) = (0, (None, now));
         } else if changes != Some(cache.changes()) && (now >= stands_until || cache.plan().is_unhindered()) {
-            self.room_until = cache.plan().horizon();
+            self.room_until = cache.plan().horizon(pace);
             self.room_as_of = (Some(cache.changes()), now + cache.pause_between_passes());
         }
     }

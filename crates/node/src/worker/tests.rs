@@ -15,7 +15,9 @@ use crate::{Action, Identity, LinkId, Machine, Memory, Outbox, Time, machine::ms
 
 const TRAINER: LinkId = LinkId(1000);
 const SAMPLES: u32 = 4;
-const TO_EPOCH_8: Option<Goal> = Some(Goal { id: 1, epoch: 8, stream: Stream::Step });
+fn to_epoch_8() -> Option<Goal> {
+    Some(Goal { id: 1, epoch: 8, stream: Stream::Step, pace: Default::default() })
+}
 
 #[derive(Clone, Default)]
 struct Pool(Rc<RefCell<(Vec<Task>, VecDeque<Done>)>>);
@@ -168,7 +170,7 @@ fn heartbeats_go_on_whatever_task_hangs() {
     for is_stuck in hangs {
         let mut stage = Stage::start(&disk_with_the_corpus(), is_stuck).unwrap();
         stage.welcome();
-        stage.release_epoch_7(TO_EPOCH_8);
+        stage.release_epoch_7(to_epoch_8());
         let before = stage.reports().len();
         (0..50).for_each(|_| stage.order(Order::Alive));
         assert!(stage.reports().len() >= before + 50);
@@ -180,7 +182,7 @@ fn heartbeats_go_on_whatever_task_hangs() {
 fn a_restarted_worker_serves_its_slice_before_it_has_verified_it_but_is_not_ready() {
     let mut stage = Stage::start(&disk_with_the_corpus(), |task| matches!(task, Task::Check(..))).unwrap();
     stage.welcome();
-    stage.release_epoch_7(TO_EPOCH_8);
+    stage.release_epoch_7(to_epoch_8());
     stage.ask_for(7);
     let listed = stage.sent_on(TRAINER).map(|body| message::decode(body).unwrap()).last();
     let Some(Response::Entries(entries)) = listed else { panic!("it answers {listed:?}") };
@@ -217,7 +219,7 @@ fn trainers_let_go_of_their_slice_though_a_new_master_has_set_no_goal() {
     stage.order(Order::Direct(Box::new(Directive {
         roster,
         release: Some((1, 7, alone)),
-        goal: TO_EPOCH_8,
+        goal: to_epoch_8(),
     })));
     stage.welcome();
     assert_eq!(stage.last_report().disk_used_bytes, u64::from(SAMPLES));

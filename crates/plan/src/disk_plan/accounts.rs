@@ -42,6 +42,8 @@ pub struct DiskPlan {
     pub(super) victims: [Option<BinaryHeap<Victim>>; 2],
     /// How many samples that this stream had brought have made way for trainers.
     pub(super) pushed_out: u32,
+    /// Copies that were dropped or turned away for want of room.
+    pub(super) given_up_bytes: u64,
 }
 
 impl DiskPlan {
@@ -103,6 +105,7 @@ impl DiskPlan {
             incoming_bytes: slice().map(|entry| entry.size).sum(),
             victims: [None, None],
             pushed_out: 0,
+            given_up_bytes: 0,
             entries,
         };
         plan.choose_wants(share.arrivals);

@@ -1,16 +1,18 @@
 //! How far the broadcast may run ahead of trainers that still read the old slice.
 
 use super::{accounts::DiskPlan, entry::Place};
-use crate::{SEGMENTS, Stream};
+use crate::{Pace, SEGMENTS, Stream};
 
 impl DiskPlan {
-    /// Whether the whole stream may come now: trainers hold no room that they could free, or nothing is awaited.
+    /// Whether the whole stream may come now: trainers hold no room that they could free, or nothing is
+    /// awaited.
     pub fn is_unhindered(&self) -> bool {
         self.lingering == 0 || self.awaited == 0
     }
 
-    /// The first segment of the stream that would not fit on the disk, given what trainers still read.
-    pub fn horizon(&self) -> u32 {
+    /// The first segment of the stream that would not fit on the disk, given what trainers still read and the
+    /// leeway that their `pace` calls for.
+    pub fn horizon(&self, pace: Pace) -> u32 {
         if self.is_unhindered() {
             return SEGMENTS;
         }
@@ -26,6 +28,8 @@ impl DiskPlan {
         if self.stream != Stream::Step {
             return if room < 0 { 0 } else { SEGMENTS };
         }
+        let (due, leeway) = (self.segments_due(pace), i128::from(self.leeway_bytes()));
+        let mut horizon = SEGMENTS;
         for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
             let coming = arrival.wants.iter().filter(|&&sample| self.entries[sample].awaited);
             room -= coming.map(|&sample| most(sample)).sum::<i128>();
@@ -33,9 +37,13 @@ impl DiskPlan {
             let freed = used.filter(|e| e.held && !e.pinned && e.uses == 1 && e.place == Place::None);
             room += freed.map(|entry| i128::from(entry.size)).sum::<i128>();
             if room < 0 {
-                return arrival.segment;
+                let reach = if room + leeway < 0 { arrival.segment } else { arrival.segment.max(due) };
+                horizon = horizon.min(reach);
+            }
+            if arrival.segment >= horizon {
+                break;
             }
         }
-        SEGMENTS
+        horizon
     }
 }

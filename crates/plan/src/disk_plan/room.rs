@@ -69,7 +69,10 @@ impl DiskPlan {
             order => order.is_eq() && taken + victim.size < size,
         };
         if !entry.pinned {
-            return self.evict(short, Claim::Layout, may_take);
+            let victims = self.evict(short, Claim::Layout, may_take);
+            let lost = victims.as_deref().unwrap_or(std::slice::from_ref(&sample));
+            self.given_up_bytes += lost.iter().map(|&lost| self.entries[lost].size).sum::<u64>();
+            return victims;
         }
         let victims = self.evict(short, Claim::Trainer, may_take)?;
         self.pushed_out += victims.iter().filter(|&&victim| self.entries[victim].offered).count() as u32;

@@ -1,7 +1,7 @@
 use smallvec::smallvec;
 
 use super::{entry::Entry, victim::Claim, *};
-use crate::{Arrival, Holding, Needs, SEGMENTS, SampleId, SizeProfile, Wanted};
+use crate::{Arrival, Holding, Needs, Pace, SEGMENTS, SampleId, SizeProfile, Wanted};
 
 const SIZE: u64 = 100;
 
@@ -50,12 +50,15 @@ fn a_small_disk_asks_only_for_what_fits() {
 
 #[test]
 fn the_horizon_grows_with_the_disk_and_as_trainers_let_go() {
-    assert_eq!([4, 5, 6].map(|budget| plan(budget, &[0, 1, 2]).horizon()), [300, 700, SEGMENTS]);
+    assert_eq!(
+        [4, 5, 6].map(|budget| plan(budget, &[0, 1, 2]).horizon(Pace::default())),
+        [300, 700, SEGMENTS]
+    );
     let mut plan = plan(4, &[0, 1, 2]);
     plan.unpin(0);
-    assert_eq!(plan.horizon(), 700);
+    assert_eq!(plan.horizon(Pace::default()), 700);
     plan.unpin(1);
-    assert_eq!(plan.horizon(), SEGMENTS);
+    assert_eq!(plan.horizon(Pace::default()), SEGMENTS);
 }
 
 #[test]
