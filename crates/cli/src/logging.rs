@@ -66,6 +66,11 @@ pub fn notice(line: &str) {
     if is_json() { tracing::info!("{line}") } else { print_line(line) }
 }
 
+/// Writes a warning for whoever started the program.
+pub fn warning(line: &str) {
+    if is_json() { tracing::warn!("{line}") } else { print_line(&format!("warning: {line}")) }
+}
+
 /// Writes the program's last line.
 pub fn fatal(line: &str) {
     if is_json() { tracing::error!(fatal = true, "{line}") } else { print_line(&format!("error: {line}")) }

@@ -94,7 +94,7 @@ impl Cluster {
             [corpus.to_args()?, vec!["--manifest".into(), path_text(&cluster.folder.manifest())?]].concat();
         cluster.start_masters(&corpus_args, job, nodes)?;
         for warning in warnings(&job.spec(&cluster.manifest), key_bytes, &nodes.workers, nodes.disk) {
-            eprintln!("warning: {warning}");
+            logging::warning(&warning.to_string());
         }
         let status = cluster.start_followers(&corpus_args, nodes)?;
         // The same --workers leaves the membership as operators made it; another number asks for a new one.

@@ -4,6 +4,7 @@ use super::Cluster;
 use crate::{
     flags::{JobFlags, NodeFlags},
     host::{file_lengths, free_bytes},
+    logging,
     units::show_bytes,
 };
 
@@ -22,7 +23,7 @@ impl Cluster {
         let budget = nodes.disk.unwrap_or(by_default as u64).min(sizes.bytes());
         let mean_sample_bytes = sizes.bytes() as f64 / sizes.samples() as f64;
         if let Some(warning) = shortage(count, budget, mean_sample_bytes, free.saturating_add(taken)) {
-            eprintln!("warning: {warning}");
+            logging::warning(&warning);
         }
     }
 }
