@@ -5,7 +5,7 @@
 use reshuffle_plan::{Arrival, Budget, DiskPlan, Needs, SampleId, Share, Stream};
 use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
-use crate::{DiskTooSmall, Job};
+use crate::{figures::DiskTooSmall, job::Job};
 
 #[derive(Default)]
 pub(crate) struct Disk {
@@ -16,7 +16,7 @@ pub(crate) struct Disk {
 }
 
 /// What one epoch did to one disk.
-pub(crate) struct Turn {
+pub(crate) struct DiskEpoch {
     pub needs: Needs,
     /// What the stream did not bring, and the worker asked for on its own.
     pub fetched: Vec<SampleId>,
@@ -29,7 +29,8 @@ pub(crate) struct Turn {
 }
 
 impl Disk {
-    pub fn turn(&mut self, job: &Job, share: Share) -> Result<Turn, DiskTooSmall> {
+    /// Takes the disk through one epoch's stream, and what it then fetches.
+    pub fn advance(&mut self, job: &Job, share: Share) -> Result<DiskEpoch, DiskTooSmall> {
         let layout: Vec<_> = share.holdings.iter().map(|holding| holding.sample).collect();
         let mut slice: Vec<_> = share.slice().collect();
         slice.sort_unstable();
@@ -44,15 +45,15 @@ impl Disk {
         let budget = Budget::new(job.disk, &job.spec, job.members.count());
         let held = self.held.iter().map(|&sample| (sample, job.size(sample)));
         let plan = DiskPlan::new(share, &job.spec.sizes, budget, held, [], self.slice_bytes);
-        let mut turning = Turning { job, needs: plan.needs(), peak_bytes: plan.used_bytes(), plan };
-        let missed = turning.hear(arrivals);
-        let fetched = turning.fetch();
-        let Turning { plan, needs, peak_bytes, .. } = turning;
+        let mut receiving = Receiving { job, needs: plan.needs(), peak_bytes: plan.used_bytes(), plan };
+        let missed = receiving.receive(arrivals);
+        let fetched = receiving.fetch();
+        let Receiving { plan, needs, peak_bytes, .. } = receiving;
         let exceptions = missed + needs.lacks.len() + fetched.len();
 
         let held = layout.into_iter().filter(|&sample| plan.holds(sample)).collect();
         *self = Self { held, slice, slice_bytes };
-        Ok(Turn { needs, fetched, exceptions, peak_bytes, slice_bytes, moved_bytes })
+        Ok(DiskEpoch { needs, fetched, exceptions, peak_bytes, slice_bytes, moved_bytes })
     }
 }
 
@@ -68,16 +69,16 @@ fn in_stream_order(share: &Share) -> Vec<Arrival> {
 }
 
 /// A disk in the middle of a stream.
-struct Turning<'a> {
+struct Receiving<'a> {
     job: &'a Job<'a>,
     plan: DiskPlan,
     needs: Needs,
     peak_bytes: u64,
 }
 
-impl Turning<'_> {
-    /// Returns how many of the samples on offer the worker did not take.
-    fn hear(&mut self, arrivals: Vec<Arrival>) -> usize {
+impl Receiving<'_> {
+    /// Stores what the stream brings. Returns how many of the samples on offer the worker did not take.
+    fn receive(&mut self, arrivals: Vec<Arrival>) -> usize {
         self.plan.take_spent();
         self.plan.shed_excess();
         let mut missed = 0;
@@ -91,7 +92,9 @@ impl Turning<'_> {
             let is_striped = !wants.iter().chain(&uses).all(fits_block);
             let mut decodes = self.can_decode(&uses);
             if !is_striped {
-                wants.iter().for_each(|&sample| self.plan.stop_awaiting(sample));
+                for &sample in &wants {
+                    self.plan.stop_awaiting(sample);
+                }
             }
             let stored: Vec<bool> = wants.iter().map(|&sample| decodes && self.store(sample)).collect();
             decodes &= !is_striped || self.can_decode(&uses);
@@ -107,7 +110,8 @@ impl Turning<'_> {
         missed
     }
 
-    /// Senders make up for what the worker lacked at the start, but never hear of what it gave up since.
+    /// Whether a group that `uses` these samples decodes. Senders make up for what the worker lacked at the
+    /// start, but never hear of what it gave up since.
     fn can_decode(&self, uses: &[SampleId]) -> bool {
         uses.iter().all(|used| self.plan.holds(*used) || self.needs.lacks.binary_search(used).is_ok())
     }
@@ -118,7 +122,7 @@ impl Turning<'_> {
         samples
     }
 
-    /// Whether there was room.
+    /// Stores the sample, and returns whether there was room.
     fn store(&mut self, sample: SampleId) -> bool {
         let size = self.job.size(sample);
         let fits = self.plan.make_room(sample, size).is_some();

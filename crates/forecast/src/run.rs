@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use reshuffle_plan::{Budget, Epoch, Needs, SEGMENTS, SchemeKind, Share, StorageMap, Stream, WorkerIx};
 
-use crate::disk::{Disk, Turn};
+use crate::disk::{Disk, DiskEpoch};
 use crate::figures::{DiskTooSmall, Figures, Forecast};
 use crate::job::Job;
 use crate::planners::Planners;
@@ -79,9 +79,9 @@ impl Run<'_> {
     fn plan(mut self, last_epoch: u32) -> Result<Option<PlannedEpochs>, DiskTooSmall> {
         let mut epochs = Vec::new();
         for epoch in 0..=last_epoch.into() {
-            let turns = self.turn_disks(epoch)?;
-            let Some(traffic) = self.traffic(epoch, &turns) else { return Ok(None) };
-            epochs.push(self.figures(traffic, &turns));
+            let outcomes = self.advance_disks(epoch)?;
+            let Some(traffic) = self.traffic(epoch, &outcomes) else { return Ok(None) };
+            epochs.push(self.figures(traffic, &outcomes));
         }
         let (first, workers_followed) = (epochs.remove(0), self.disks.len() as u32);
         Ok(Some(PlannedEpochs { first, later: epochs, workers_followed }))
@@ -97,33 +97,36 @@ impl Run<'_> {
         }
     }
 
-    fn turn_disks(&mut self, epoch: Epoch) -> Result<Vec<Turn>, DiskTooSmall> {
+    fn advance_disks(&mut self, epoch: Epoch) -> Result<Vec<DiskEpoch>, DiskTooSmall> {
         let (job, planners, stream) = (self.job, self.planners, self.stream(epoch));
         let (workers, samples) = (job.members.count(), job.spec.sizes.samples());
-        let turns = self.disks.par_iter_mut().map(|(worker, disk)| {
+        let outcomes = self.disks.par_iter_mut().map(|(worker, disk)| {
             let share =
                 planners.with(*worker, workers, |scheme| Share::new(scheme, stream, epoch, *worker, samples));
-            disk.turn(job, share)
+            disk.advance(job, share)
         });
-        turns.collect()
+        outcomes.collect()
     }
 
     /// The epoch's bytes, or `None` if the followed disks cannot stand for the others.
-    fn traffic(&self, epoch: Epoch, turns: &[Turn]) -> Option<Traffic> {
+    fn traffic(&self, epoch: Epoch, outcomes: &[DiskEpoch]) -> Option<Traffic> {
         let (job, workers) = (self.job, self.job.members.count());
         let mut meter = TrafficMeter::new(job);
-        let fetched = turns.iter().flat_map(|turn| &turn.fetched).map(|&sample| meter.fetch(sample)).sum();
+        let fetched =
+            outcomes.iter().flat_map(|outcome| &outcome.fetched).map(|&sample| meter.fetch(sample)).sum();
         // A default budget shrinks with a light slice, so even a disk for the whole corpus may want some
         // again.
-        if self.stream(epoch) == Stream::Everything && turns.iter().all(|turn| turn.needs == Needs::NOTHING) {
+        if self.stream(epoch) == Stream::Everything
+            && outcomes.iter().all(|outcome| outcome.needs == Needs::NOTHING)
+        {
             return Some(fetched);
         }
         let mut map = StorageMap::new(workers, job.spec.sizes.clone());
         for worker in 0..workers {
             map.set(worker, Needs::NO_EXCEPTIONS);
         }
-        let exceptions: usize = turns.iter().map(|turn| turn.exceptions).sum();
-        let scale = f64::from(workers) / turns.len() as f64;
+        let exceptions: usize = outcomes.iter().map(|outcome| outcome.exceptions).sum();
+        let scale = f64::from(workers) / outcomes.len() as f64;
         let mut on_layout = None;
         if scale > 1.0 && exceptions > 0 {
             if exceptions as f64 * scale > MAX_SCALED_EXCEPTIONS * f64::from(job.spec.sizes.samples()) {
@@ -131,8 +134,8 @@ impl Run<'_> {
             }
             on_layout = Some(self.stream_traffic(epoch, &map));
         }
-        for ((worker, _), turn) in self.disks.iter().zip(turns) {
-            map.set(*worker, turn.needs.clone());
+        for ((worker, _), outcome) in self.disks.iter().zip(outcomes) {
+            map.set(*worker, outcome.needs.clone());
         }
         let traffic = self.stream_traffic(epoch, &map) + fetched;
         let scaled = |on_layout: Traffic| traffic.times(scale) + on_layout.times(1.0 - scale);
@@ -153,15 +156,17 @@ impl Run<'_> {
         parts.into_iter().sum()
     }
 
-    fn figures(&self, traffic: Traffic, turns: &[Turn]) -> Figures {
-        let total = |bytes: fn(&Turn) -> u64| turns.iter().map(|turn| u128::from(bytes(turn))).sum::<u128>();
-        let moved = total(|turn| turn.moved_bytes) * u128::from(self.job.spec.sizes.bytes());
-        let peak_bytes = turns.iter().map(|turn| turn.peak_bytes).max().unwrap_or(0);
+    fn figures(&self, traffic: Traffic, outcomes: &[DiskEpoch]) -> Figures {
+        let total = |bytes: fn(&DiskEpoch) -> u64| {
+            outcomes.iter().map(|outcome| u128::from(bytes(outcome))).sum::<u128>()
+        };
+        let moved = total(|outcome| outcome.moved_bytes) * u128::from(self.job.spec.sizes.bytes());
+        let peak_bytes = outcomes.iter().map(|outcome| outcome.peak_bytes).max().unwrap_or(0);
         Figures {
             link_bytes: traffic.link.round() as u64,
             payload_bytes: traffic.payload.round() as u64,
             repair_bytes: traffic.repair.round() as u64,
-            uncoded_bytes: (moved / total(|turn| turn.slice_bytes).max(1)) as u64,
+            uncoded_bytes: (moved / total(|outcome| outcome.slice_bytes).max(1)) as u64,
             period_s: self.job.seconds(traffic.link),
             peak_disk_slices: peak_bytes as f64 / self.job.slice_bytes().max(1.0),
         }
