@@ -18,7 +18,7 @@ use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
     control::{Directive, FromMaster, Goal, Order, RelayAddress, Roster},
     message::{self, LENGTH_BYTES, Message},
-    relay::{FromRelay, MAX_FETCH_SAMPLES, Wanted},
+    relay::{FetchList, FromRelay, MAX_FETCH_SAMPLES},
 };
 
 const MEMORY: Memory = Memory { bytes: 256 << 20 };
@@ -224,7 +224,7 @@ fn fetches_from_a_relay_that_takes_nothing_do_not_pile_up() {
         sender.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
         sender.hear(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 0 });
         for ticket in 0..fetches {
-            let wanted = Wanted { samples: (0..samples).collect(), span: None };
+            let wanted = FetchList { samples: (0..samples).collect(), span: None };
             sender.hear(RELAY, &FromRelay::Fetch { from: 0, ticket, wanted });
         }
         assert!(HELD_BYTES.get() > 16 << 20, "the sender took the fetches in");

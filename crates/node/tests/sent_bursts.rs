@@ -26,7 +26,7 @@ use reshuffle_wire::{
     control::{FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, ToMaster},
     frame::{BlockId, frames},
     message::{self, LENGTH_BYTES, Message},
-    relay::{FromRelay, ToRelay, Wanted},
+    relay::{FetchList, FromRelay, ToRelay},
     repair::{Assembler, RepairRequest},
 };
 
@@ -218,7 +218,7 @@ impl Rig {
 #[test]
 fn an_old_block_is_made_again_from_the_corpus_and_a_new_one_is_not() {
     let mut rig = Rig::on_a_lossy_link();
-    let wanted = Wanted { samples: (0..SAMPLES).collect(), span: None };
+    let wanted = FetchList { samples: (0..SAMPLES).collect(), span: None };
     let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     assert_eq!(bursts.len(), 2 * SAMPLES as usize);
     assert_eq!(rig.reads_to_repair(&bursts[1]), 1);
@@ -228,7 +228,7 @@ fn an_old_block_is_made_again_from_the_corpus_and_a_new_one_is_not() {
 #[test]
 fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
     let mut rig = Rig::on_a_lossy_link();
-    let wanted = Wanted { samples: (0..SAMPLES).collect(), span: None };
+    let wanted = FetchList { samples: (0..SAMPLES).collect(), span: None };
     rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     let (shed, whole, unknown) = (0, 2 * SAMPLES - 1, 1000);
     for (number, has_frames) in [(shed, true), (whole, true), (whole, false), (unknown, false)] {
@@ -279,7 +279,7 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
 
     rig.now += Duration::from_millis(300);
     assert!(matches!(rig.reports_after(Order::Alive)[..], [ToMaster::Sender(_)]));
-    let wanted = Wanted { samples: vec![0], span: None };
+    let wanted = FetchList { samples: vec![0], span: None };
     assert_eq!(rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted }).len(), 2);
 
     // The worker wants one sample under the next goal. That is sent, and nothing of the last goal's plan.
@@ -305,7 +305,7 @@ fn window_bytes_of(bursts: &[Bytes]) -> impl Iterator<Item = u64> {
 fn busy_sender(hello_takes: Duration, window_bytes: u64) -> (Rig, Vec<Bytes>) {
     let mut rig = Rig::new(hello_takes);
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes });
-    let wanted = Wanted { samples: (0..SAMPLES).cycle().take(50).collect(), span: None };
+    let wanted = FetchList { samples: (0..SAMPLES).cycle().take(50).collect(), span: None };
     let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     (rig, bursts)
 }

@@ -4,7 +4,7 @@ mod common;
 
 use common::{Stage, WORKER};
 use reshuffle_node::LinkId;
-use reshuffle_wire::control::{LinkSettings, Order, Role, ToMaster};
+use reshuffle_wire::control::{LinkSettings, Order, RoleInfo, ToMaster};
 
 const CAP: u64 = 1_000_000;
 
@@ -21,8 +21,8 @@ fn a_swamped_relay_yields_part_of_the_cap_and_a_lone_one_has_it_all() {
     };
     stage.greet(LinkId(3), "w0", WORKER);
     stage.say(LinkId(3), &ToMaster::Worker(Default::default()));
-    stage.greet(slow, "r0", Role::Relay { address: "r0".into() });
-    stage.greet(fast, "r1", Role::Relay { address: "r1".into() });
+    stage.greet(slow, "r0", RoleInfo::Relay { address: "r0".into() });
+    stage.greet(fast, "r1", RoleInfo::Relay { address: "r1".into() });
     assert_eq!([share(&stage, slow), share(&stage, fast)], [CAP / 2; 2]);
 
     (0..10).for_each(|_| stage.say(slow, &ToMaster::CannotUseRate));

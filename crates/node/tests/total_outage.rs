@@ -5,7 +5,7 @@ mod common;
 use common::{Stage, WORKER};
 use reshuffle_node::LinkId;
 use reshuffle_plan::{Needs, SEGMENTS};
-use reshuffle_wire::control::{GoalId, GoalProgress, Order, Role, SenderReport, ToMaster, WorkerReport};
+use reshuffle_wire::control::{GoalId, GoalProgress, Order, RoleInfo, SenderReport, ToMaster, WorkerReport};
 
 const WORKERS: [LinkId; 2] = [LinkId(1), LinkId(2)];
 const SENDER: LinkId = LinkId(9);
@@ -44,7 +44,7 @@ fn stream_under_way() -> Stage {
         stage.greet(link, name, WORKER);
         stage.say(link, &ToMaster::Worker(asking()));
     }
-    stage.greet(SENDER, "s0", Role::Sender { corpus: [0; 32] });
+    stage.greet(SENDER, "s0", RoleInfo::Sender { corpus: [0; 32] });
     WORKERS.into_iter().for_each(|worker| report(&mut stage, worker));
     assert_eq!(senders_work(&stage), (1, true));
     stage

@@ -100,9 +100,9 @@ pub fn check(caller: Role, listener: Role, body: &[u8]) -> Result<(), Forbidden>
 pub fn needed_at_master(message: &ToMaster) -> Permission {
     match message {
         ToMaster::Hello { role, .. } => match **role {
-            control::Role::Worker { .. } => ACT_AS_WORKER,
-            control::Role::Sender { .. } => ACT_AS_SENDER,
-            control::Role::Relay { .. } => ACT_AS_RELAY,
+            control::RoleInfo::Worker { .. } => ACT_AS_WORKER,
+            control::RoleInfo::Sender { .. } => ACT_AS_SENDER,
+            control::RoleInfo::Relay { .. } => ACT_AS_RELAY,
         },
         ToMaster::Worker(_) | ToMaster::Needs { .. } | ToMaster::Pong { .. } | ToMaster::Vote { .. } => {
             ACT_AS_WORKER

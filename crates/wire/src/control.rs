@@ -53,7 +53,7 @@ pub struct RelayAddress {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToMaster {
     /// The first message of every node.
-    Hello { term_seen: Term, name: String, incarnation: Incarnation, role: Box<Role>, voter: Box<Voter> },
+    Hello { term_seen: Term, name: String, incarnation: Incarnation, role: Box<RoleInfo>, voter: Box<Voter> },
     /// A worker's heartbeat.
     Worker(WorkerReport),
     /// How a worker's disk departs from the layout. It counts only what is durable.
@@ -84,7 +84,7 @@ pub enum ToMaster {
 /// A node's role, with what the master needs to know of a node in that role.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a hello holds it in a box")]
-pub enum Role {
+pub enum RoleInfo {
     Worker { disk: DiskLimit, remembered: Option<JobState> },
     Sender { corpus: [u8; 32] },
     Relay { address: String },

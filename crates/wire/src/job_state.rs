@@ -38,15 +38,15 @@ impl JobState {
 
     /// Applies the release in a [directive](crate::control::Directive), if it has one. The directive's roster
     /// must have been applied first.
-    pub fn hear_release(&mut self, told: Option<(u64, Epoch, Option<Membership>)>) {
+    pub fn apply_release(&mut self, told: Option<(u64, Epoch, Option<Membership>)>) {
         if let Some((serial, epoch, members)) = told {
             let members = members.unwrap_or_else(|| self.roster.members.clone());
-            self.begin(Release { serial, epoch, members });
+            self.set_release(Release { serial, epoch, members });
         }
     }
 
     /// Makes this the last release, which ends any jump.
-    pub fn begin(&mut self, release: Release) {
+    pub fn set_release(&mut self, release: Release) {
         (self.release, self.jump) = (Some(release), None);
     }
 
@@ -56,7 +56,7 @@ impl JobState {
     }
 
     /// Makes this the epoch to work towards.
-    pub fn turn_to(&mut self, epoch: Epoch) {
+    pub fn set_coming_epoch(&mut self, epoch: Epoch) {
         self.jump = (Some(epoch) != self.epoch_after_the_release()).then_some(epoch);
     }
 

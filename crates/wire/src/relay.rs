@@ -39,7 +39,7 @@ pub enum ToRelay {
     /// From a worker. Always answered by `Repaired` or `SenderGone`, whether or not frames came.
     Repair(RepairRequest),
     /// From a worker: send these plain. Always answered by `Fetched`, whether or not they came.
-    Fetch { number: u64, wanted: Wanted },
+    Fetch { number: u64, wanted: FetchList },
 
     /// From a sender: its stream bursts so far are for a goal that was abandoned, and need not cross.
     Withdraw,
@@ -115,7 +115,7 @@ pub enum Purpose {
 
 /// The samples that a fetch asks for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Wanted {
+pub struct FetchList {
     #[serde(deserialize_with = "at_most::<_, _, MAX_FETCH_SAMPLES>")]
     pub samples: Vec<SampleId>,
     /// Only the stripes that overlap these bytes, for a huge sample of which the rest has come.
@@ -137,7 +137,7 @@ pub enum FromRelay {
     /// To the sender of a block: a worker's request for its lost frames.
     Repair { from: Address, request: RepairRequest },
     /// To a sender: a worker's fetch. Answered by `Fetched` with the same ticket.
-    Fetch { from: Address, ticket: u64, wanted: Wanted },
+    Fetch { from: Address, ticket: u64, wanted: FetchList },
 
     /// To a worker, behind whatever was sent for its request.
     Repaired { block: BlockId },

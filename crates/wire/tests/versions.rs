@@ -2,7 +2,7 @@
 
 use reshuffle_plan::{JobId, Stream};
 use reshuffle_wire::{
-    control::{Directive, FromMaster, Goal, GoalProgress, Order, Role, ToMaster, WorkerReport},
+    control::{Directive, FromMaster, Goal, GoalProgress, Order, RoleInfo, ToMaster, WorkerReport},
     frame::{BlockId, Frame, Sharding, frames},
     local::{Request, Response},
     message::{self, DecodeError, LENGTH_BYTES, Malformed, Message},
@@ -39,7 +39,7 @@ fn rewritten(message: &impl Message, change: &impl Fn(&mut Vec<(Value, Value)>))
 }
 
 fn hello() -> ToMaster {
-    let role = Role::Relay { address: "head:1".into() }.into();
+    let role = RoleInfo::Relay { address: "head:1".into() }.into();
     ToMaster::Hello { term_seen: 3, name: "r0".into(), incarnation: 7, role, voter: Box::default() }
 }
 

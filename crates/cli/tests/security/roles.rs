@@ -150,7 +150,7 @@ fn an_operator_believes_only_a_master() {
 fn workers_and_senders_speak_only_to_a_relay_at_a_relays_address() {
     let job = Job::start();
     let (listener, address) = listen();
-    let mut listing = job.join(insider(Role::Relay), control::Role::Relay { address });
+    let mut listing = job.join(insider(Role::Relay), control::RoleInfo::Relay { address });
     // The master drops a relay that falls silent, so this one speaks before every call.
     let mut next_hello = |role| {
         listing.say(&ToMaster::CannotUseRate);

@@ -16,7 +16,7 @@ use reshuffle_wire::{
     control::{self, FromMaster, Order, ToMaster},
     frame::{BlockId, Frame, Sharding},
     message,
-    relay::{Envelope, FromRelay, Purpose, Receivers, ToRelay, Wanted, burst_head, frames_head},
+    relay::{Envelope, FetchList, FromRelay, Purpose, Receivers, ToRelay, burst_head, frames_head},
     status::Status,
 };
 use rustls::{
@@ -152,14 +152,14 @@ impl Job {
     }
 
     /// What each kind of node says of itself in its hello to the master.
-    pub fn introductions(&self) -> [(Role, control::Role); 3] {
+    pub fn introductions(&self) -> [(Role, control::RoleInfo); 3] {
         [
             (
                 Role::Worker,
-                control::Role::Worker { disk: reshuffle_plan::DiskLimit::JobSpare, remembered: None },
+                control::RoleInfo::Worker { disk: reshuffle_plan::DiskLimit::JobSpare, remembered: None },
             ),
-            (Role::Sender, control::Role::Sender { corpus: self.status().spec.corpus }),
-            (Role::Relay, control::Role::Relay { address: "127.0.0.1:1".into() }),
+            (Role::Sender, control::RoleInfo::Sender { corpus: self.status().spec.corpus }),
+            (Role::Relay, control::RoleInfo::Relay { address: "127.0.0.1:1".into() }),
         ]
     }
 
@@ -182,7 +182,7 @@ impl Job {
         }
     }
 
-    pub fn join(&self, caller: Caller, role: control::Role) -> Link {
+    pub fn join(&self, caller: Caller, role: control::RoleInfo) -> Link {
         let (name, role) = ("guest".into(), Box::new(role));
         let mut link = self.dial(caller, &self.master);
         link.say(&ToMaster::Hello { term_seen: 0, name, incarnation: 1, role, voter: Box::default() });
@@ -191,7 +191,7 @@ impl Job {
 
     pub fn relay(&self) -> String {
         let mut link =
-            self.join(insider(Role::Sender), control::Role::Sender { corpus: self.status().spec.corpus });
+            self.join(insider(Role::Sender), control::RoleInfo::Sender { corpus: self.status().spec.corpus });
         let relay = link.orders().find_map(|order| match order {
             Order::Relays(mut relays) => relays.pop(),
             _ => None,
@@ -246,7 +246,7 @@ pub fn burst(payload: &[u8]) -> Vec<u8> {
 }
 
 pub fn fetch_a_sample() -> ToRelay {
-    ToRelay::Fetch { number: 1, wanted: Wanted { samples: vec![0], span: None } }
+    ToRelay::Fetch { number: 1, wanted: FetchList { samples: vec![0], span: None } }
 }
 
 pub fn wait_until(mut condition: impl FnMut() -> bool) {

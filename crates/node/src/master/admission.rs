@@ -2,7 +2,7 @@
 
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{Order, Role, SenderReport, Term, ToMaster},
+    control::{Order, RoleInfo, SenderReport, Term, ToMaster},
     election::Voter,
     frame::Incarnation,
     message::DecodeError,
@@ -20,7 +20,7 @@ struct Hello {
     term_seen: Term,
     name: String,
     incarnation: Incarnation,
-    role: Role,
+    role: RoleInfo,
     voter: Voter,
 }
 
@@ -76,7 +76,7 @@ impl Master {
         }
         let spec = &self.record.state.spec;
         match role {
-            Role::Sender { corpus } if *corpus != spec.corpus => {
+            RoleInfo::Sender { corpus } if *corpus != spec.corpus => {
                 let line = format!(
                     "sender {name} reads another corpus than the job's; give it the master's --corpus, and `{}`",
                     self.record.corpus.selection
@@ -84,14 +84,14 @@ impl Master {
                 let is_mistaken = *term_seen == 0 && self.hears_quorum(now);
                 Some(if is_mistaken { Order::Refused(line) } else { Order::WrongJob(line) })
             }
-            Role::Worker { remembered: Some(state), .. } if state.spec.id() != self.job => {
+            RoleInfo::Worker { remembered: Some(state), .. } if state.spec.id() != self.job => {
                 Some(Order::WrongJob(format!(
                     "the folder of worker {name} belongs to another job ({}); \
                      start that job's master, or give the worker an empty --dir",
                     difference(&state.spec, spec)
                 )))
             }
-            Role::Worker { remembered: Some(state), .. } => self.objection_to_run(now, name, state, out),
+            RoleInfo::Worker { remembered: Some(state), .. } => self.objection_to_run(now, name, state, out),
             _ => None,
         }
     }
@@ -100,7 +100,7 @@ impl Master {
         let Hello { term_seen, name, incarnation, role, voter } = hello;
         self.observe_term(now, term_seen);
         let kind = match role {
-            Role::Worker { disk, remembered } => {
+            RoleInfo::Worker { disk, remembered } => {
                 if let Some(state) = remembered {
                     self.restore_if_later(now, &name, state, out);
                 }
@@ -110,8 +110,8 @@ impl Master {
                 let applicant = Applicant { name, incarnation, disk, votes, heard_at: now };
                 return self.admit_or_challenge(now, link, applicant, out);
             }
-            Role::Sender { .. } => NodeKind::Sender(SenderReport::default()),
-            Role::Relay { address } => {
+            RoleInfo::Sender { .. } => NodeKind::Sender(SenderReport::default()),
+            RoleInfo::Relay { address } => {
                 self.relay_rates.join(link);
                 NodeKind::Relay { address: clipped(address) }
             }

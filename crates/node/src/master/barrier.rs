@@ -76,7 +76,7 @@ impl Master {
         self.accounts.close(&mut figures);
         tracing::info!(epoch, link_bytes = figures.link_bytes, period_s = figures.period_s, "releasing");
         self.record.add_epoch(figures);
-        self.record.state.begin(Release { serial, epoch, members });
+        self.record.state.set_release(Release { serial, epoch, members });
         self.update_electorate();
         self.save(out);
     }
@@ -90,7 +90,7 @@ impl Master {
         let wanted = self.goal_epoch().map(|epoch| (epoch, self.stream_to(epoch)));
         if let Some((epoch, _)) = wanted.filter(|&(epoch, _)| Some(epoch) != self.record.state.coming_epoch())
         {
-            self.record.state.turn_to(epoch);
+            self.record.state.set_coming_epoch(epoch);
             if !self.save(out) {
                 return;
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use reshuffle_plan::{JobId, Membership};
 use reshuffle_wire::{
-    control::{FromMaster, Order, Role, Term, ToMaster},
+    control::{FromMaster, Order, RoleInfo, Term, ToMaster},
     election::{Standing, Voter},
     message::{self, DecodeError},
 };
@@ -116,7 +116,7 @@ impl MasterLink {
     }
 
     /// Keeps the link up, and returns when to be polled again.
-    pub fn poll(&mut self, now: Time, out: &mut Outbox, role: impl FnOnce() -> Role) -> Time {
+    pub fn poll(&mut self, now: Time, out: &mut Outbox, role: impl FnOnce() -> RoleInfo) -> Time {
         if self.will_dial(now) {
             self.dial(now, role(), out);
         }
@@ -125,7 +125,7 @@ impl MasterLink {
         wake.min(self.search.poll(now, &self.addresses, session.address, out))
     }
 
-    fn dial(&mut self, now: Time, role: Role, out: &mut Outbox) {
+    fn dial(&mut self, now: Time, role: RoleInfo, out: &mut Outbox) {
         if let Some(silent) = &self.session {
             self.avoided = Some((silent.address, now + AVOID_SILENT_FOR));
         }
@@ -134,7 +134,7 @@ impl MasterLink {
         let address = (self.next + usize::from(is_avoided)) % self.addresses.len();
         self.next = (address + 1) % self.addresses.len();
 
-        if let Role::Worker { remembered: Some(state), .. } = &role {
+        if let RoleInfo::Worker { remembered: Some(state), .. } = &role {
             self.job = Some(state.spec.id());
         }
         let link = out.dial_master(&self.addresses[address]);
@@ -293,7 +293,7 @@ mod tests {
         let mut link = MasterLink::new(identity, vec!["paused".into(), "standby".into()], 0);
         let dialled = [0, 4000, 4200, 5400, 5600].map(|now| {
             let mut out = Outbox::default();
-            link.poll(ms(now), &mut out, || Role::Relay { address: String::new() });
+            link.poll(ms(now), &mut out, || RoleInfo::Relay { address: String::new() });
             if now > 0 {
                 link.closed(ms(now), LinkId(1));
             }

@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use bytes::Bytes;
 use reshuffle_plan::JobId;
 use reshuffle_wire::{
-    control::{Order, RelayAssignment, Role, ToMaster},
+    control::{Order, RelayAssignment, RoleInfo, ToMaster},
     frame::BlockId,
     message::{self, DecodeError, Malformed},
     relay::{Address, Caller, FromRelay, Purpose, ToRelay},
@@ -351,7 +351,7 @@ impl Machine for Relay {
         let window_bytes = self.link.window_bytes(self.senders.len() as u64, self.job_relays);
         self.senders.send_due_acks(window_bytes, out);
 
-        let wake = self.master.poll(now, out, || Role::Relay { address: self.address.clone() });
+        let wake = self.master.poll(now, out, || RoleInfo::Relay { address: self.address.clone() });
         let is_idle = forward_at.is_none();
         let hindered_at = self.report_hindered(now, is_idle, out);
         let counts_at = self.report_counts(now, is_idle, out);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use reshuffle_plan::{SampleId, SizeProfile};
-use reshuffle_wire::relay::{Address, Receivers, Wanted};
+use reshuffle_wire::relay::{Address, FetchList, Receivers};
 use smallvec::smallvec;
 
 use super::{
@@ -29,7 +29,7 @@ pub struct FetchServer {
 pub struct Fetch {
     pub id: FetchId,
     pub from: Address,
-    pub wanted: Wanted,
+    pub wanted: FetchList,
 }
 
 enum Answer {
@@ -43,7 +43,7 @@ impl Fetch {
     }
 
     fn into_batch(self, can_send: impl Fn(SampleId) -> bool) -> Batch {
-        let Self { id, from, wanted: Wanted { samples, span } } = self;
+        let Self { id, from, wanted: FetchList { samples, span } } = self;
         let plain = |sample| Item {
             samples: smallvec![sample],
             packets: smallvec![1],

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reshuffle_plan::{JobSpec, SizeProfile};
-use reshuffle_wire::control::{Order, Role, SenderReport, ToMaster};
+use reshuffle_wire::control::{Order, RoleInfo, SenderReport, ToMaster};
 
 use self::{
     encode::BatchKind,
@@ -225,7 +225,7 @@ impl Machine for Sender {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        let wake = self.master.poll(now, out, || Role::Sender { corpus: self.corpus });
+        let wake = self.master.poll(now, out, || RoleInfo::Sender { corpus: self.corpus });
         if let Some(spec) = &self.spec {
             self.transport.poll(now, spec, out);
         }

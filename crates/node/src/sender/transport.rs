@@ -8,7 +8,7 @@ use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
     control::Order,
     frame::BlockId,
-    relay::{Address, Receivers, Wanted},
+    relay::{Address, FetchList, Receivers},
     repair::RepairRequest,
 };
 
@@ -48,7 +48,7 @@ pub enum Event {
     /// A burst of the stream may not have crossed, and is handed back.
     Returned(ChunkId, Burst),
     /// A worker wants samples plain. It waits until [`Transport::end_fetch`].
-    Fetch { id: FetchId, from: Address, wanted: Wanted },
+    Fetch { id: FetchId, from: Address, wanted: FetchList },
     /// A worker has lost frames. It waits until [`Transport::end_repair`].
     Repair { asker: Asker, request: RepairRequest },
 }

@@ -135,10 +135,10 @@ impl EpochState {
         if let Some(roster) = roster {
             self.job.roster = roster;
         }
-        self.job.hear_release(release);
+        self.job.apply_release(release);
         self.goal = goal.filter(Goal::is_reachable);
         if let Some(goal) = self.goal {
-            self.job.turn_to(goal.epoch);
+            self.job.set_coming_epoch(goal.epoch);
         }
 
         let target = Target {

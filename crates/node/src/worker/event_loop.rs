@@ -7,7 +7,7 @@ use bytes::Bytes;
 use reshuffle_plan::{DiskLimit, JobSpec};
 use reshuffle_store::{Disk, OpenError};
 use reshuffle_wire::{
-    control::{Directive, GoalId, GoalProgress, JobState, Order, Role, ToMaster, WorkerReport},
+    control::{Directive, GoalId, GoalProgress, JobState, Order, RoleInfo, ToMaster, WorkerReport},
     local::{JobSummary, Progress, Refusal, Request, Response},
     message,
     relay::ToRelay,
@@ -327,7 +327,7 @@ impl Machine for Worker {
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         let remembered = || self.state.as_ref().map(|state| state.job.clone());
-        let role = || Role::Worker { disk: self.disk, remembered: remembered() };
+        let role = || RoleInfo::Worker { disk: self.disk, remembered: remembered() };
         let master_due = self.master.poll(now, out, role);
         while let Some(done) = self.pool.finished() {
             self.finish_task(now, done, out);

@@ -5,7 +5,7 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 use reshuffle_plan::{JobSpec, Label, Membership, SchemeKind, SizeProfile, Stream};
 use reshuffle_store::{BlockingStore, Header, MemoryDisk, OpenError};
 use reshuffle_wire::{
-    control::{Directive, FromMaster, Goal, Order, Role, Roster, ToMaster, WorkerReport},
+    control::{Directive, FromMaster, Goal, Order, RoleInfo, Roster, ToMaster, WorkerReport},
     local::{LocalRank, Request, Response},
     message::{self, LENGTH_BYTES, Message},
 };
@@ -206,7 +206,7 @@ fn a_hello_tells_of_a_release_that_waits_for_the_store_to_open() {
     stage.worker.closed(stage.now, stage.master(), &mut stage.out);
     stage.wait(200);
     let ToMaster::Hello { role, .. } = &stage.told_master()[0] else { panic!("no hello") };
-    assert!(matches!(&**role, Role::Worker { remembered: Some(state), .. } if state.serial() == 1));
+    assert!(matches!(&**role, RoleInfo::Worker { remembered: Some(state), .. } if state.serial() == 1));
 }
 
 #[test]

@@ -8,11 +8,11 @@ use reshuffle_node::{
 };
 use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
 use reshuffle_wire::{
-    control::{FromMaster, LinkSettings, Order, Role, ToMaster},
+    control::{FromMaster, LinkSettings, Order, RoleInfo, ToMaster},
     message::{self, LENGTH_BYTES},
 };
 
-pub const WORKER: Role = Role::Worker { disk: reshuffle_plan::DiskLimit::JobSpare, remembered: None };
+pub const WORKER: RoleInfo = RoleInfo::Worker { disk: reshuffle_plan::DiskLimit::JobSpare, remembered: None };
 
 struct AnyLedger;
 
@@ -54,7 +54,7 @@ impl Stage {
         Self { master, out: Outbox::default(), now: Time::ZERO }
     }
 
-    pub fn greet(&mut self, link: LinkId, name: &str, role: Role) {
+    pub fn greet(&mut self, link: LinkId, name: &str, role: RoleInfo) {
         let (name, incarnation, role) = (name.into(), link.0 as u32, role.into());
         self.say(link, &ToMaster::Hello { term_seen: 0, name, incarnation, role, voter: Box::default() });
     }

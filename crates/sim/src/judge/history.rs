@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::Membership;
-use reshuffle_wire::control::{Order, Release, Role, ToMaster};
+use reshuffle_wire::control::{Order, Release, RoleInfo, ToMaster};
 
 use super::{Verdict, ensure};
 use crate::network::Host;
@@ -47,7 +47,7 @@ impl History {
         match message {
             ToMaster::ChangeMembers { remove, .. } => self.removed_by_operator.extend(remove.iter().cloned()),
             ToMaster::Hello { role, voter, .. } => {
-                let Role::Worker { remembered, .. } = &**role else { return };
+                let RoleInfo::Worker { remembered, .. } = &**role else { return };
                 let told = remembered.as_ref().map_or(0, |state| state.serial());
                 let voted =
                     voter.accepted.as_ref().filter(|it| it.release.is_some()).map_or(0, |it| it.serial);

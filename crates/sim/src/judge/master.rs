@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{Epoch, Membership, Needs};
 use reshuffle_wire::{
-    control::{Directive, Goal, GoalId, JobState, Order, Release, Role, ToMaster, WorkerReport},
+    control::{Directive, Goal, GoalId, JobState, Order, Release, RoleInfo, ToMaster, WorkerReport},
     election::Poll,
 };
 
@@ -45,7 +45,7 @@ impl MasterWatch {
         let conversation = self.conversations.entry(at).or_default();
         match message {
             ToMaster::Hello { role, .. } => {
-                if let Role::Worker { remembered: Some(state), .. } = *role {
+                if let RoleInfo::Worker { remembered: Some(state), .. } = *role {
                     conversation.remembered = state.release;
                 }
             }

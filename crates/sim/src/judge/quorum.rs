@@ -8,7 +8,7 @@ use std::{
 
 use reshuffle_node::Time;
 use reshuffle_plan::Membership;
-use reshuffle_wire::control::{JobState, Order, Release, Role, Roster, Term, ToMaster};
+use reshuffle_wire::control::{JobState, Order, Release, RoleInfo, Roster, Term, ToMaster};
 
 use super::{Verdict, ensure};
 use crate::{network::Host, scenario::Scenario};
@@ -93,7 +93,7 @@ impl QuorumWatch {
         let Some(heard) = self.workers.get_mut(&from.to_string()) else { return };
         match message {
             ToMaster::Hello { role, .. } => {
-                if let Role::Worker { disk, remembered } = &**role {
+                if let RoleInfo::Worker { disk, remembered } = &**role {
                     heard.disk_bytes = disk.fixed_bytes();
                     self.remembered.extend(remembered.iter().map(|state| state.roster.clone()));
                 }

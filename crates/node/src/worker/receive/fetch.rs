@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use reshuffle_plan::SampleId;
-use reshuffle_wire::relay::{MAX_FETCH_SAMPLES, Wanted};
+use reshuffle_wire::relay::{FetchList, MAX_FETCH_SAMPLES};
 
 use super::{
     backoff::FetchBackoff,
@@ -118,13 +118,13 @@ impl Fetcher {
         }
     }
 
-    fn next_gap(&self, cache: &SampleCache) -> Option<Wanted> {
+    fn next_gap(&self, cache: &SampleCache) -> Option<FetchList> {
         let sample = *self.to_complete.keys().find(|sample| !self.fetching.contains(sample))?;
         let gap = cache.store().first_gap(sample)?;
-        Some(Wanted { samples: vec![sample], span: Some(gap.start..gap.end.min(gap.start + GAP_BYTES)) })
+        Some(FetchList { samples: vec![sample], span: Some(gap.start..gap.end.min(gap.start + GAP_BYTES)) })
     }
 
-    fn next_batch(&mut self, cache: &SampleCache) -> Option<Wanted> {
+    fn next_batch(&mut self, cache: &SampleCache) -> Option<FetchList> {
         self.to_fetch.front()?;
         let most_samples = if self.backoff.is_long() { 1 } else { MAX_FETCH_SAMPLES };
         let batch_bytes =
@@ -144,7 +144,7 @@ impl Fetcher {
             }
             self.to_fetch.pop_front();
         }
-        (!samples.is_empty()).then_some(Wanted { samples, span: None })
+        (!samples.is_empty()).then_some(FetchList { samples, span: None })
     }
 }
 

@@ -12,7 +12,7 @@ use reshuffle_wire::{
     control::RelayAddress,
     frame::{BlockId, frames},
     message::{self, DecodeError, Malformed},
-    relay::{FromRelay, ToRelay, Wanted},
+    relay::{FetchList, FromRelay, ToRelay},
     repair::Assembler,
 };
 
@@ -98,7 +98,7 @@ impl RelayTransport {
     }
 
     /// Asks the relays in turn. There must be one: see [`Self::can_fetch`].
-    pub fn fetch(&mut self, wanted: Wanted, out: &mut Outbox) -> RequestId {
+    pub fn fetch(&mut self, wanted: FetchList, out: &mut Outbox) -> RequestId {
         self.last_request += 1;
         let (id, relays) = (self.last_request, self.links.confirmed().count());
         let link = self.links.confirmed().nth(id as usize % relays).expect("there are so many relays");

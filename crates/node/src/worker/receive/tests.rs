@@ -6,7 +6,7 @@ use reshuffle_wire::{
     frame::{BlockId, frames},
     message::{self, LENGTH_BYTES},
     pool::Pool,
-    relay::{FromRelay, Wanted, frames_head},
+    relay::{FetchList, FromRelay, frames_head},
     repair::SentBlock,
 };
 
@@ -37,7 +37,7 @@ impl Receiver {
         self.transport.receive(now, RELAY, body, &mut rig.cache, out);
     }
 
-    fn fetches(&mut self, now: Time, rig: &mut Rig) -> Vec<(u64, Wanted)> {
+    fn fetches(&mut self, now: Time, rig: &mut Rig) -> Vec<(u64, FetchList)> {
         let mut out = Outbox::default();
         self.turn(now, rig, &mut out);
         let fetch = |action: &Action| match action {
@@ -61,7 +61,7 @@ fn a_stripe_that_comes_after_the_streams_end_is_completed() {
     let mut receiver = Receiver::connected(rig);
     receiver.stream_is_over();
     rig.deliver(0, 1);
-    let gap = Wanted { samples: vec![0], span: Some(0..5 << 19) };
+    let gap = FetchList { samples: vec![0], span: Some(0..5 << 19) };
     assert!(matches!(&receiver.fetches(Time::ZERO, rig)[..], [(_, wanted)] if *wanted == gap));
     assert!(!rig.cache.is_ready());
 }

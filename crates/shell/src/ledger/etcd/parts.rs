@@ -120,7 +120,7 @@ mod tests {
     #[test]
     fn the_parts_make_the_record_again() {
         let mut jumping = record_at(3);
-        jumping.state.turn_to(90);
+        jumping.state.set_coming_epoch(90);
         for record in [record_at(0), record_at(1), record_at(550), jumping] {
             assert_eq!(join(&split(&record)), Ok(Some(record)));
         }
