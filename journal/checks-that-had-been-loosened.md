@@ -41,15 +41,23 @@ Two doctored records show each. The system needed no change.
 
 ## A wipe during a join, on a tight disk
 
-This one stands, under [known limits](../docs/promises.md#known-limits). Two workers and one that joins share a file system of 1.07 corpora. One of the two is wiped, and its trainers need its half
-of the released epoch again, while the others already hold their thirds of the next: 1.17 corpora. A worker gives back side information, but never a coming slice. The job waits, `status` says to make room, and it then goes on;
-`test_a_wipe_during_a_join_needs_room_for_the_old_slice_beside_the_new_ones` holds it to that. This is a narrowed promise and not a fix.
+Two workers and one that joins share a file system of 1.07 corpora. One of the two is wiped, and its trainers need its half of the released epoch again, while the others already
+hold their thirds of the next: 1.17 corpora. A worker gave back side information, but never a coming slice, so the job waited for an operator. For a while this was a known limit, with a test that made the room.
+The strict test is back, as `test_a_wipe_during_a_join_needs_room_for_one_epoch_only`. A second has the other old worker still reading, which takes 1.33 corpora. Before the fix both timed out after 120 s; now each takes under 10 s.
 
-| option, none of them built | verdict |
+| option | verdict |
 |---|---|
 | a worker on a full disk drops its coming slice after a while | It cannot tell a starved neighbour from a slow trainer elsewhere, and would drop and fetch its slice for ever. |
 | the master withdraws the goal while a member cannot store its released slice | One full disk on one machine would cost every other machine its next slice. |
-| the master tells all workers that somebody is starved, and those whose own file system is full drop their coming slice | It should work, and needs no names for file systems. It adds a state to the worker and a field to two messages. |
+| an order of its own tells workers that somebody is starved | A worker could obey it late, after the master had counted its slice and released the epoch. |
+| **the goal says so** | Chosen. Reports name their goal, so none from before counts, and a new master's first goal replaces it. |
+
+Only the last was built. A worker is *starved* for 3 s after it finds its disk full while trainers want a sample that it lacks. The master then sets the same goal anew with `yields_room`, and never releases such a goal.
+Under it a worker's floor, below which it gives nothing back, is what its trainers read and no longer its coming slice. The rest is [the giving back that there was](sharing-a-full-disk.md): only where less than 1 MiB is free, and a step at a time.
+So it needs no names for file systems, and a worker with room loses nothing.
+
+It costs a flag in two messages, and the stream begins again twice, reduced to what is still needed. The 3 s keep that from happening for each sample that a trainer asks for, and can delay the next release by as much.
+A worker on another machine whose own disk is full gives back a step or two in vain. The simulation's workers share no disk, so it shows only that this does no harm.
 
 ## The rest
 

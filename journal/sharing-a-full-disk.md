@@ -16,7 +16,7 @@ never got epoch 0. Every worker held its slice there: it was the **master** that
 
 The reserve is 1 MiB, which holds the longest record, plus the largest sample: a write that fails whole must leave less than that free,
 or nobody would notice. A worker looks four times a second, and gives back a sixteenth of its file, or one reserve if that is more.
-Only side information goes. A lone worker whose disk holds its budget and the reserve never gives any.
+Only side information goes, [unless a worker is starved](checks-that-had-been-loosened.md#a-wipe-during-a-join-on-a-tight-disk). A lone worker whose disk holds its budget and the reserve never gives any.
 
 ## Taking room again
 

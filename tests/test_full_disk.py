@@ -3,7 +3,6 @@
 import errno
 import itertools
 import shutil
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -57,10 +56,7 @@ def test_side_information_makes_way_for_the_slice_of_another_worker(up, disks, l
             assert_whole(cluster.epoch(epoch), large_corpus)
 
 
-def test_a_wipe_during_a_join_needs_room_for_the_old_slice_beside_the_new_ones(
-    up, disks, large_corpus, tmp_path
-):
-    """The wiped worker's half and the others' thirds are 1.17 corpora. With less, the job says what to do."""
+def test_a_wipe_during_a_join_needs_room_for_one_epoch_only(up, disks, large_corpus, tmp_path):
     corpus_bytes = sum(map(len, large_corpus.values()))
     with up(3, corpus=tmp_path / "large", environment=disks.environment) as cluster:
         cluster.command("members", "remove", "w2")
@@ -74,15 +70,25 @@ def test_a_wipe_during_a_join_needs_room_for_the_old_slice_beside_the_new_ones(
             with pytest.raises(reshuffle.Timeout):
                 cluster.connect(name).epoch(1, 0.5)
         wait_until(lambda: all(cluster.worker_status(it)["ready"] for it in ["w0", "w2"]), "two are ready")
+        assert list(cluster.connect("w1").epoch(0, PATIENCE_S)) == [large_corpus[key] for key in keys]
+        assert_whole(cluster.epoch(1), large_corpus)
 
-        with ThreadPoolExecutor() as threads:
-            read = threads.submit(lambda: list(cluster.connect("w1").epoch(0, PATIENCE_S)))
-            wait_until(
-                lambda: read.done() or "make room" in (cluster.worker_status("w1")["problem"] or ""),
-                "w1 has its slice, or says why not",
-            )
-            disks.set_capacity(cluster.run.resolve(), corpus_bytes * 122 // 100)
-            assert read.result() == [large_corpus[key] for key in keys]
+
+def test_a_joiner_makes_way_for_a_wiped_worker_while_another_still_reads(up, disks, large_corpus, tmp_path):
+    """The two halves of the released epoch leave next to nothing for the joiner's third of the next."""
+    corpus_bytes = sum(map(len, large_corpus.values()))
+    with up(3, corpus=tmp_path / "large", environment=disks.environment) as cluster:
+        cluster.command("members", "remove", "w2")
+        keys = {name: it.keys for name, it in cluster.epoch(0, ["w0", "w1"]).items()}
+        disks.set_capacity(cluster.run.resolve(), corpus_bytes * 107 // 100)
+        cluster.kill("w1")
+        shutil.rmtree(folder_of(cluster, "w1"))
+        cluster.command("members", "add", "w2")
+        wait_until(lambda: cluster.worker_status("w2")["ready"], "w2 holds its third")
+        cluster.restart("w1")
+        for name in ["w1", "w0"]:
+            read = list(cluster.connect(name).epoch(0, PATIENCE_S))
+            assert read == [large_corpus[key] for key in keys[name]]
         assert_whole(cluster.epoch(1), large_corpus)
 
 

@@ -47,7 +47,8 @@ impl Sum for Traffic {
 /// The master's orders in an epoch that is over before any heartbeat. Before the first epoch each worker is
 /// also told of the job and of every member.
 pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
-    let goal = Some(Goal { id: 1, epoch, stream: Stream::Step, pace: Default::default() });
+    let goal =
+        Some(Goal { id: 1, epoch, stream: Stream::Step, pace: Default::default(), yields_room: false });
     let mut directive = Directive { roster: None, release: Some((1, epoch, None)), goal };
     let proposal = Some((
         1,

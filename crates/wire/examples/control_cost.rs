@@ -21,7 +21,13 @@ const SAMPLES: u32 = 18_000_000;
 
 fn main() {
     let order = |order| FromMaster { term: 3, order };
-    let goal = Some(Goal { id: 400, epoch: 400, stream: Stream::Step, pace: Default::default() });
+    let goal = Some(Goal {
+        id: 400,
+        epoch: 400,
+        stream: Stream::Step,
+        pace: Default::default(),
+        yields_room: false,
+    });
     let directive =
         |roster| order(Order::Direct(Directive { roster, release: Some((400, 399, None)), goal }.into()));
     let roster = Roster::first(Membership::numbered(1000).unwrap());

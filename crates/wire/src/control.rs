@@ -35,6 +35,10 @@ pub struct Goal {
     /// How long trainers have lately taken, against the link.
     #[serde(default, skip_serializing_if = "Pace::is_default")]
     pub pace: Pace,
+    /// A member [is starved](WorkerReport::is_starved), so on a full file system the coming slice must make way
+    /// too. Such a goal is never released.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub yields_room: bool,
 }
 
 impl Goal {
@@ -112,6 +116,9 @@ pub struct WorkerReport {
     pub problem: Option<String>,
     /// The problem will not pass until somebody acts.
     pub is_blocked: bool,
+    /// Its trainers wait for samples of the released slice, and its file system is full.
+    #[serde(default)]
+    pub is_starved: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

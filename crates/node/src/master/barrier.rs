@@ -30,6 +30,10 @@ impl Master {
         else {
             return;
         };
+        // Under such a goal a worker may drop the slice that it has reported.
+        if goal.yields_room {
+            return;
+        }
         if !self
             .members()
             .all(|(_, slot)| self.requested_epoch(slot) == Some(goal.epoch) && slot.is_ready(goal.id))
@@ -81,7 +85,7 @@ impl Master {
         self.save(out);
     }
 
-    /// Sets a new goal if the roster, the release or what trainers ask for has changed.
+    /// Sets a new goal if the roster, the release, what trainers ask for or the need for room has changed.
     pub(super) fn choose_goal(&mut self, out: &mut Outbox) {
         // Another goal would make workers drop slices that may be about to be released.
         if self.pending_release().is_some() {
@@ -95,9 +99,14 @@ impl Master {
                 return;
             }
         }
-        if wanted != self.goal().map(|goal| (goal.epoch, goal.stream)) {
+        let room_has_changed = self.goal().is_some_and(|goal| goal.yields_room != self.has_starved_member());
+        if room_has_changed || wanted != self.goal().map(|goal| (goal.epoch, goal.stream)) {
             self.start_delivery(wanted, 0, out);
         }
+    }
+
+    fn has_starved_member(&self) -> bool {
+        self.members().any(|(_, slot)| slot.report.as_ref().is_some_and(|report| report.is_starved))
     }
 
     /// Begins the stream for a goal, from its first segment.
@@ -114,7 +123,7 @@ impl Master {
         }
         let pace = recent_pace(&self.record.epochs, self.record.link.bits_per_second);
         self.delivery = wanted.map(|(epoch, stream)| Delivery {
-            goal: Goal { id: self.goals_set, epoch, stream, pace },
+            goal: Goal { id: self.goals_set, epoch, stream, pace, yields_room: self.has_starved_member() },
             roster_version: state.roster.version,
             release_serial: state.serial(),
             segments: SegmentScheduler::new(

@@ -184,6 +184,7 @@ impl Worker {
 
         state.plan_if_due(pool);
         state.apply_plan(cache);
+        cache.set_yields_room(state.goal.is_some_and(|goal| goal.yields_room));
         if let Some(line) = state.shortfall().filter(|_| state.is_at_the_start()) {
             out.fail(format!("worker {worker} {line}"));
         }
@@ -241,6 +242,7 @@ impl Worker {
             damaged_samples: cache.map_or(0, SampleCache::damaged_samples),
             problem: shortfall.cloned().or_else(|| self.storage.problem(now)),
             is_blocked: shortfall.is_some(),
+            is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
         }
     }
 

@@ -16,7 +16,7 @@ use crate::{Action, Identity, LinkId, Machine, Memory, Outbox, Time, machine::ms
 const TRAINER: LinkId = LinkId(1000);
 const SAMPLES: u32 = 4;
 fn to_epoch_8() -> Option<Goal> {
-    Some(Goal { id: 1, epoch: 8, stream: Stream::Step, pace: Default::default() })
+    Some(Goal { id: 1, epoch: 8, stream: Stream::Step, pace: Default::default(), yields_room: false })
 }
 
 #[derive(Clone, Default)]

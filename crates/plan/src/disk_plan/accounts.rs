@@ -146,6 +146,11 @@ impl DiskPlan {
         self.sorted(|entry| entry.pinned)
     }
 
+    /// Whether trainers want a sample that is not held. It takes a pass over all samples.
+    pub fn lacks_pinned(&self) -> bool {
+        self.entries.values().any(|entry| entry.pinned && !entry.held)
+    }
+
     pub fn held(&self) -> Vec<SampleId> {
         self.sorted(|entry| entry.held)
     }

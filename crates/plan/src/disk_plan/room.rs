@@ -21,6 +21,11 @@ impl DiskPlan {
         self.pinned_bytes.max(self.incoming_bytes)
     }
 
+    /// The room for what trainers still read.
+    pub fn pinned_bytes(&self) -> u64 {
+        self.pinned_bytes
+    }
+
     /// The file system has granted only so much. Even slices keep to it, so each sample takes a lesser one's place.
     pub fn set_capacity(&mut self, bytes: u64) {
         self.capacity_bytes = bytes;

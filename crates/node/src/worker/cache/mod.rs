@@ -53,6 +53,8 @@ pub struct SampleCache {
     reservation: Reservation,
     /// The last failure of the disk, in words, and when it was.
     failure: Option<(String, Time)>,
+    /// A while after the disk was last found full with samples missing that trainers want.
+    starved_until: Time,
 }
 
 /// All that a new disk plan is made from, besides what the disk holds.
@@ -94,6 +96,7 @@ impl SampleCache {
             checks: Checks::new(),
             reservation: Reservation::new(),
             failure: None,
+            starved_until: Time::ZERO,
         }
     }
 
@@ -350,6 +353,16 @@ impl SampleCache {
         self.failure.as_ref().filter(|(_, at)| now < *at + COMPLAIN_FOR).map(|(line, _)| line.clone())
     }
 
+    /// Whether trainers wait for samples that the file system has no room for.
+    pub fn is_starved(&self, now: Time) -> bool {
+        now < self.starved_until
+    }
+
+    /// Whether a full file system costs the coming slice too, and not just side information.
+    pub fn set_yields_room(&mut self, yields_room: bool) {
+        self.reservation.yields_room = yields_room;
+    }
+
     /// A shrink comes first, then a look at the file system's room, then the blocks that are decoded.
     fn next_change_of_the_files(&mut self, now: Time, mode: Mode) -> Option<Task> {
         if mode == Mode::Run && self.reservation.is_shrinking() {
@@ -412,5 +425,8 @@ impl SampleCache {
             tracing::warn!("this worker {line}");
         }
         self.failure = Some((line, now));
+        if is_full(error) && self.plan().lacks_pinned() {
+            self.starved_until = now + COMPLAIN_FOR;
+        }
     }
 }

@@ -3,6 +3,9 @@
 //! The whole budget is reserved as soon as there is a plan, so writing a sample never needs room. Only a full
 //! file system makes it less. A worker takes the last room for its slices alone. And if somebody else has taken
 //! that, who may be a worker that needs it for a slice, this one gives side information back until the next plan.
+//!
+//! The coming slice is given back only while the master says that some worker's trainers wait for room. They
+//! must finish their epoch before the next can begin, so keeping it could stall the job for good.
 
 use std::{io, time::Duration};
 
@@ -32,6 +35,8 @@ pub struct Reservation {
     margin_bytes: u64,
     /// The file's length plus the file system's free room, at the last look.
     pub disk_capacity_bytes: Option<u64>,
+    /// As the master's goal says.
+    pub yields_room: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -53,6 +58,7 @@ impl Reservation {
             was_refused: false,
             margin_bytes: LAST_ROOM_BYTES,
             disk_capacity_bytes: None,
+            yields_room: false,
         }
     }
 
@@ -105,7 +111,8 @@ impl Reservation {
         }
         self.tell_plan(contents);
         if contents.plan.used_bytes() > contents.plan.limit() {
-            let shed = contents.plan.shed_side_information();
+            let plan = &mut contents.plan;
+            let shed = if self.yields_room { plan.shed_excess() } else { plan.shed_side_information() };
             contents.lose(&shed);
         }
         let is_too_long = capacity > self.length_to_shrink_to(contents);
@@ -161,8 +168,12 @@ impl Reservation {
     /// How long the file must be for the job to go on, and how long it should be.
     fn lengths(&self, contents: &Contents) -> (u64, u64) {
         let most = contents.plan.budget_bytes().min(contents.sizes.bytes());
-        let needed = contents.plan.slice_bytes().min(most);
+        let needed = self.needed_bytes(contents).min(most);
         (needed, self.ceiling_bytes.clamp(needed, most))
+    }
+
+    fn needed_bytes(&self, contents: &Contents) -> u64 {
+        if self.yields_room { contents.plan.pinned_bytes() } else { contents.plan.slice_bytes() }
     }
 
     fn length_to_shrink_to(&self, contents: &Contents) -> u64 {
@@ -171,7 +182,7 @@ impl Reservation {
 
     fn tell_plan(&self, contents: &mut Contents) {
         let capacity =
-            contents.store.capacity_bytes().min(self.ceiling_bytes.max(contents.plan.slice_bytes()));
+            contents.store.capacity_bytes().min(self.ceiling_bytes.max(self.needed_bytes(contents)));
         // The horizon goes by the most that samples may weigh, which can add up to more than the whole corpus.
         let capacity = if capacity < contents.sizes.bytes() { capacity } else { u64::MAX };
         let limit = contents.plan.limit();

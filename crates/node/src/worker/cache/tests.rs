@@ -268,6 +268,37 @@ fn on_a_disk_too_small_for_the_coming_slice_that_makes_way_for_what_trainers_rea
 }
 
 #[test]
+fn only_a_worker_whose_trainers_wait_for_room_is_starved() {
+    let mut rig = Rig::new(MemoryDisk::new(), 4, MIB);
+    rig.disk.set_capacity(Some(3 << 19));
+    rig.follow(slice_of(2), u64::MAX, &[]);
+    rig.wait(1);
+    assert!(rig.cache.problem(rig.now).is_some() && !rig.cache.is_starved(rig.now));
+    rig.cache.pin(2);
+    rig.cache.pin(3);
+    rig.wait(1);
+    assert!(rig.cache.is_starved(rig.now));
+    rig.disk.set_capacity(None);
+    rig.wait(4);
+    assert!(!rig.cache.is_starved(rig.now));
+}
+
+#[test]
+fn the_coming_slice_is_given_back_only_when_asked_and_only_on_a_full_disk() {
+    let held_after = |yields_room, capacity_bytes| {
+        let mut rig = Rig::new(disk_with(0..3, MIB), 3, MIB);
+        rig.disk.set_capacity(Some(capacity_bytes));
+        rig.follow(slice_of(2), u64::MAX, &[2]);
+        rig.cache.set_yields_room(yields_room);
+        rig.wait(2);
+        rig.held()
+    };
+    assert_eq!(held_after(false, 1 << 20), [0, 1, 2]);
+    assert_eq!(held_after(true, 8 << 20), [0, 1, 2]);
+    assert_eq!(held_after(true, 1 << 20), [2]);
+}
+
+#[test]
 fn a_leftover_of_an_abandoned_step_does_not_end_the_wait_for_a_jumps_samples() {
     let mut rig = Rig::wanting(Share { stream: Stream::Fill, ..layout([(0, 1)]) }, 2, 100);
     rig.accept(&[0, 1], 0);
