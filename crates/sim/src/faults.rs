@@ -31,6 +31,7 @@ pub enum Fault {
     OlderDisk,
     OtherWorkersDisk,
     FlipBytes,
+    /// Half the time, reads fail too.
     FailWrites,
     FailSyncs,
     FullDisk,

@@ -136,6 +136,7 @@ impl World {
         match repair {
             Repair::Disk(worker) => {
                 let disk = &self.folders[worker].disk;
+                disk.fail_reads(false);
                 disk.fail_writes(false);
                 disk.fail_syncs(false);
                 disk.set_capacity(None);
@@ -226,7 +227,10 @@ impl World {
         let disk = &self.folders[worker].disk;
         let taken = disk.file_len(File::Data) + disk.bookkeeping_bytes();
         match fault {
-            Fault::FailWrites => disk.fail_writes(true),
+            Fault::FailWrites => {
+                disk.fail_writes(true);
+                disk.fail_reads(lasts.subsec_micros().is_multiple_of(2));
+            }
             Fault::FailSyncs => disk.fail_syncs(true),
             Fault::FullDisk => disk.set_capacity(Some(taken + self.random.scale(1..10_000))),
             _ => disk.die_after(self.random.scale(1..64)),

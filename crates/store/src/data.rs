@@ -45,21 +45,22 @@ pub(crate) fn write(disk: &dyn Disk, extents: &[(u64, u64)], offset: u64, bytes:
         .try_for_each(|(at, range)| disk.write_at(File::Data, at, &bytes[range]))
 }
 
-/// Bytes that cannot be read do not have the hash. `chunk` is working memory.
+/// Bytes beyond the file's end do not have the hash. `chunk` is working memory.
 pub(crate) fn has_hash(
     disk: &dyn Disk,
     extents: &[(u64, u64)],
     hash: &[u8; 32],
     chunk: &mut Vec<u8>,
-) -> bool {
+) -> io::Result<bool> {
     let (size, mut hasher) = (total_len(extents), blake3::Hasher::new());
     while hasher.count() < size {
         let len = (size - hasher.count()).min(CHUNK_BYTES) as usize;
         chunk.resize(len.max(chunk.len()), 0);
-        if read(disk, extents, hasher.count(), &mut chunk[..len]).is_err() {
-            return false;
+        match read(disk, extents, hasher.count(), &mut chunk[..len]) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(false),
+            outcome => outcome?,
         }
         hasher.update(&chunk[..len]);
     }
-    hasher.finalize() == *hash
+    Ok(hasher.finalize() == *hash)
 }

@@ -3,6 +3,7 @@
 use std::io;
 
 use crate::{
+    data,
     disk::{Disk, File, read_padded},
     holdings::Held,
     record::{CELL_BYTES, Record, Slot, Unreadable},
@@ -16,18 +17,30 @@ pub(crate) struct Reader<'a> {
     disk: &'a dyn Disk,
     start: u64,
     window: Vec<u8>,
+    /// Of the last read that failed.
+    pub error: Option<io::Error>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(disk: &'a dyn Disk) -> Self {
-        Self { disk, start: 0, window: Vec::new() }
+        Self { disk, start: 0, window: Vec::new(), error: None }
     }
 
     /// Absent if the slot no longer holds this copy's record.
-    pub fn record_of(&mut self, held: &Held) -> Option<Record> {
-        let record = self.record_in(held.slot).ok()?;
+    pub fn record_of(&mut self, held: &Held) -> io::Result<Option<Record>> {
+        let record = self.record_in(held.slot).ok();
+        if let Some(error) = self.error.take() {
+            self.window.clear();
+            return Err(error);
+        }
         let expected = (held.sample, &held.extents, usize::from(held.key_bytes));
-        ((record.sample, &record.extents, record.key.len()) == expected).then_some(record)
+        Ok(record.filter(|record| (record.sample, &record.extents, record.key.len()) == expected))
+    }
+
+    /// As [`Self::record_of`], and absent too unless the copy's bytes have its hash. `chunk` is working memory.
+    pub fn intact_record_of(&mut self, held: &Held, chunk: &mut Vec<u8>) -> io::Result<Option<Record>> {
+        let Some(record) = self.record_of(held)? else { return Ok(None) };
+        Ok(data::has_hash(self.disk, &held.extents, &record.hash, chunk)?.then_some(record))
     }
 
     /// Shows `found` every intact record before `end`, and returns how many damaged stretches lie between
@@ -58,12 +71,13 @@ impl<'a> Reader<'a> {
         Record::decode(self.bytes(slot.offset(), slot.len()), slot)
     }
 
-    /// An unreadable page reads as damage, which costs only its own records.
+    /// An unreadable page reads as damage, and sets [`Self::error`].
     fn bytes(&mut self, offset: u64, len: u64) -> &[u8] {
         if offset < self.start || offset + len > self.start + self.window.len() as u64 {
             self.start = offset;
             self.window.resize(((offset + len).next_multiple_of(PAGE_BYTES) - offset) as usize, 0);
-            if read_padded(self.disk, File::Index, offset, &mut self.window).is_err() {
+            if let Err(error) = read_padded(self.disk, File::Index, offset, &mut self.window) {
+                self.error = Some(error);
                 self.window.fill(0xff);
             }
         }

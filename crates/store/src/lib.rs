@@ -45,6 +45,7 @@ pub use error::{DiskError, OpenError, Rejected};
 pub use header::Header;
 pub use holdings::Round;
 pub use record::Name;
+pub use recover::ReadErrors;
 pub use reshuffle_plan::Label;
 pub use space::Extents;
 pub use store::{Origin, Recovery, Store, Verdict};

@@ -7,7 +7,6 @@ use reshuffle_plan::JobId;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    data,
     disk::{Disk, File},
     error::OpenError,
     header::Header,
@@ -19,10 +18,28 @@ use crate::{
     store::{Origin, Recovery, Store},
 };
 
+/// An error may pass, and then the samples behind it are worth keeping. But a bad sector never does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadErrors {
+    Fail,
+    CountAsDamage,
+}
+
 impl Store {
     /// Blocks. All that it keeps is durable when it returns. `fresh_identity` should be random; it is used
     /// unless the disk is this worker's own.
     pub fn open(disk: &dyn Disk, job: JobId, worker: &str, fresh_identity: u64) -> Result<Self, OpenError> {
+        Self::open_with(ReadErrors::Fail, disk, job, worker, fresh_identity)
+    }
+
+    /// As [`Self::open`], with a say in what an unreadable part of the index means.
+    pub fn open_with(
+        read_errors: ReadErrors,
+        disk: &dyn Disk,
+        job: JobId,
+        worker: &str,
+        fresh_identity: u64,
+    ) -> Result<Self, OpenError> {
         let found = Header::read(disk)?;
         if found.as_ref().is_some_and(|header| header.job != job) {
             return Err(OpenError::OtherJob);
@@ -32,7 +49,7 @@ impl Store {
         let (data_bytes, index_bytes) = (disk.len(File::Data)?, disk.len(File::Index)?);
         disk.reload(File::Index, 0..index_bytes);
         let index = Index::new(index_bytes);
-        let (claims, damaged) = read_claims(disk, index.space.end(), job)?;
+        let (claims, damaged) = read_claims(disk, index.space.end(), job, read_errors)?;
 
         let origin = match &found {
             Some(header) if header.worker == worker => Origin::Own,
@@ -109,9 +126,15 @@ impl Store {
 }
 
 /// What each intact record claims, with its sequence number, oldest first; and how many are damaged.
-fn read_claims(disk: &dyn Disk, end: u64, job: JobId) -> Result<(Vec<(u64, Held)>, usize), OpenError> {
+fn read_claims(
+    disk: &dyn Disk,
+    end: u64,
+    job: JobId,
+    read_errors: ReadErrors,
+) -> Result<(Vec<(u64, Held)>, usize), OpenError> {
     let (mut claims, mut is_of_other_job) = (Vec::new(), false);
-    let scanned = Reader::new(disk).scan(end, |slot: Slot, record| {
+    let mut index = Reader::new(disk);
+    let scanned = index.scan(end, |slot: Slot, record| {
         is_of_other_job |= record.job != job_tag(job);
         let (sample, extents, key_bytes) = (record.sample, record.extents, record.key.len() as u16);
         claims.push((record.sequence, Held { sample, copy: 0, slot, extents, key_bytes, verified_in: None }));
@@ -121,6 +144,9 @@ fn read_claims(disk: &dyn Disk, end: u64, job: JobId) -> Result<(Vec<(u64, Held)
         found: version.into(),
         known: record::VERSION.into(),
     })?;
+    if let (Some(error), ReadErrors::Fail) = (index.error, read_errors) {
+        return Err(error.into());
+    }
     if is_of_other_job {
         return Err(OpenError::OtherJob);
     }
@@ -132,8 +158,7 @@ fn is_intact(disk: &dyn Disk, held: &Held) -> bool {
     for &(offset, len) in &held.extents {
         disk.reload(File::Data, offset..offset + len);
     }
-    let record = Reader::new(disk).record_of(held);
-    record.is_some_and(|record| data::has_hash(disk, &held.extents, &record.hash, &mut Vec::new()))
+    matches!(Reader::new(disk).intact_record_of(held, &mut Vec::new()), Ok(Some(_)))
 }
 
 #[cfg(test)]

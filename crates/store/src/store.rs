@@ -18,7 +18,9 @@ use crate::{
     record::{Name, Record, job_tag},
     runs::Runs,
     space::{Extents, Space},
-    tasks::{CheckTask, Checked, Chunk, ListTask, Listed, ReadTask, SyncTask, Synced, WriteTask, Written},
+    tasks::{
+        CheckTask, Checked, Chunk, Finding, ListTask, Listed, ReadTask, SyncTask, Synced, WriteTask, Written,
+    },
     verified::Verified,
     writeback::Writeback,
 };
@@ -77,6 +79,8 @@ pub enum Verdict<T = ()> {
     Intact(T),
     /// The store has dropped it.
     Damaged,
+    /// The disk returned this error. The sample is still held.
+    Unreadable(String),
     /// It was moved or removed meanwhile, so nothing is known.
     Outdated,
 }
@@ -251,8 +255,7 @@ impl Store {
     }
 
     pub fn finish_check(&mut self, checked: Checked) -> Vec<(SampleId, Verdict)> {
-        let verdicts =
-            self.judge(checked.copies.into_iter().map(|(held, intact)| (held, intact.then_some(()))));
+        let verdicts = self.judge(checked.copies);
         for (sample, _) in verdicts.iter().filter(|(_, verdict)| *verdict == Verdict::Intact(())) {
             self.held.mark_verified(*sample, checked.round);
         }
@@ -265,7 +268,7 @@ impl Store {
     }
 
     pub fn finish_list(&mut self, listed: Listed) -> Vec<(SampleId, Verdict<Name>)> {
-        self.judge(listed.copies.into_iter())
+        self.judge(listed.copies)
     }
 
     /// Sorts held samples by where they begin in the data file, which is the quickest order to read them in.
@@ -306,16 +309,17 @@ impl Store {
         self.held.get(sample).filter(|held| held.copy < self.written_before)
     }
 
-    fn judge<T>(&mut self, found: impl Iterator<Item = (Held, Option<T>)>) -> Vec<(SampleId, Verdict<T>)> {
-        let verdict = |(held, found): (Held, Option<T>)| match found {
+    fn judge<T>(&mut self, found: Vec<(Held, Finding<T>)>) -> Vec<(SampleId, Verdict<T>)> {
+        let verdict = |(held, found): (Held, Finding<T>)| match found {
             _ if !self.held.has(&held) => (held.sample, Verdict::Outdated),
-            Some(found) => (held.sample, Verdict::Intact(found)),
-            None => {
+            Ok(Some(found)) => (held.sample, Verdict::Intact(found)),
+            Err(error) => (held.sample, Verdict::Unreadable(error.to_string())),
+            Ok(None) => {
                 self.remove_all(&[held.sample]);
                 (held.sample, Verdict::Damaged)
             }
         };
-        found.map(verdict).collect()
+        found.into_iter().map(verdict).collect()
     }
 
     fn allocate(&mut self, label: &Label, cohort: Cohort) -> Result<Extents, Rejected> {

@@ -171,7 +171,7 @@ impl Worker {
         let (worker, fresh_identity) = (&self.name, self.fresh_store_identity);
         self.storage.open_if_due(
             now,
-            || Task::Open { job: spec.id(), worker: worker.clone(), fresh_identity },
+            |read_errors| Task::Open { job: spec.id(), worker: worker.clone(), fresh_identity, read_errors },
             pool,
         );
 

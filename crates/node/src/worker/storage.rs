@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use reshuffle_plan::JobSpec;
-use reshuffle_store::{OpenError, Store};
+use reshuffle_store::{OpenError, ReadErrors, Store};
 
 use super::{
-    cache::SampleCache,
+    cache::{READ_ERRORS_MAY_LAST, SampleCache},
     tasks::{DiskPool, Task},
 };
 use crate::{Memory, Time, machine::ms};
@@ -15,19 +15,25 @@ use crate::{Memory, Time, machine::ms};
 const TRY_AGAIN_AFTER: Duration = ms(1000);
 
 pub enum Storage {
-    /// A store belongs to one job, so it is opened once the job is known. `problem` is why the last try failed.
+    /// A store belongs to one job, so it is opened once the job is known.
     Closed {
         try_at: Time,
-        problem: Option<String>,
+        failure: Option<Failure>,
     },
     Opening {
-        problem: Option<String>,
+        failure: Option<Failure>,
     },
     Open(Box<SampleCache>),
 }
 
+/// Why the last try failed, and when the first did.
+pub struct Failure {
+    line: String,
+    since: Time,
+}
+
 impl Storage {
-    pub const UNTRIED: Self = Self::Closed { try_at: Time::ZERO, problem: None };
+    pub const UNTRIED: Self = Self::Closed { try_at: Time::ZERO, failure: None };
 
     pub fn cache(&self) -> Option<&SampleCache> {
         if let Self::Open(cache) = self { Some(cache) } else { None }
@@ -40,17 +46,18 @@ impl Storage {
     /// What is wrong with the disk, and the remedy.
     pub fn problem(&self, now: Time) -> Option<String> {
         match self {
-            Self::Closed { problem, .. } | Self::Opening { problem } => problem.clone(),
+            Self::Closed { failure, .. } | Self::Opening { failure } => Some(failure.as_ref()?.line.clone()),
             Self::Open(cache) => cache.problem(now),
         }
     }
 
-    pub fn open_if_due(&mut self, now: Time, task: impl FnOnce() -> Task, pool: &mut dyn DiskPool) {
-        if let Self::Closed { try_at, problem } = self
+    pub fn open_if_due(&mut self, now: Time, task: impl FnOnce(ReadErrors) -> Task, pool: &mut dyn DiskPool) {
+        if let Self::Closed { try_at, failure } = self
             && now >= *try_at
         {
-            *self = Self::Opening { problem: problem.take() };
-            pool.submit(task());
+            let has_waited = failure.as_ref().is_some_and(|it| now >= it.since + READ_ERRORS_MAY_LAST);
+            *self = Self::Opening { failure: failure.take() };
+            pool.submit(task(if has_waited { ReadErrors::CountAsDamage } else { ReadErrors::Fail }));
         }
     }
 
@@ -62,17 +69,19 @@ impl Storage {
         spec: &JobSpec,
         memory: Memory,
     ) -> Result<(), OpenError> {
-        assert!(matches!(self, Self::Opening { .. }), "the store was opened twice");
+        let Self::Opening { failure } = self else { unreachable!("nobody began to open the store") };
+        let failing_since = failure.as_ref().map(|failure| failure.since);
         match outcome {
             Ok(store) => {
                 tracing::info!(recovery = ?store.recovery(), "opened the store");
                 *self = Self::Open(Box::new(SampleCache::new(store, spec.sizes.clone(), memory)));
             }
             Err(error @ OpenError::Io(_)) => {
-                if self.problem(now).is_none() {
+                if failing_since.is_none() {
                     tracing::warn!("{error}");
                 }
-                *self = Self::Closed { try_at: now + TRY_AGAIN_AFTER, problem: Some(error.to_string()) };
+                let failure = Some(Failure { line: error.to_string(), since: failing_since.unwrap_or(now) });
+                *self = Self::Closed { try_at: now + TRY_AGAIN_AFTER, failure };
             }
             Err(error) => return Err(error),
         }

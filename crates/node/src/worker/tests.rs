@@ -239,6 +239,21 @@ fn a_master_that_has_yet_to_name_a_goal_costs_no_side_information() {
 }
 
 #[test]
+fn an_index_that_cannot_be_read_is_waited_for_but_not_for_ever() {
+    for (seconds, kept) in [(3, SAMPLES), (8, 0)] {
+        let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+        stage.disk.fail_reads(true);
+        stage.welcome();
+        (0..5 * seconds).for_each(|_| stage.order(Order::Alive));
+        assert_eq!(stage.last_report().problem.is_some(), kept > 0);
+        stage.disk.fail_reads(false);
+        (0..10).for_each(|_| stage.order(Order::Alive));
+        let report = stage.last_report();
+        assert_eq!((report.store_identity, report.disk_used_bytes), (7, kept.into()));
+    }
+}
+
+#[test]
 fn a_record_of_an_unknown_version_is_an_error_and_not_damage() {
     let disk = disk_with_the_corpus();
     let header = Header::read(&disk).unwrap().unwrap();

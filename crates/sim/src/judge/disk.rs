@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_plan::{JobId, SampleId};
-use reshuffle_store::{BlockingStore, Disk, File, MemoryDisk, Snapshot, Store};
+use reshuffle_store::{BlockingStore, File, MemoryDisk, Snapshot, Store};
 use reshuffle_wire::control::{GoalId, WorkerReport};
 
 use super::{
@@ -223,11 +223,7 @@ impl DiskWatch {
     }
 
     fn visible(&self) -> Snapshot {
-        let [data, index] = File::ALL.map(|file| {
-            let mut bytes = vec![0; self.disk.file_len(file) as usize];
-            self.disk.read_at(file, 0, &mut bytes).expect("a file can be read to its end");
-            bytes
-        });
+        let [data, index] = File::ALL.map(|file| self.disk.visible(file));
         Snapshot { data, index, header: Vec::new() }
     }
 

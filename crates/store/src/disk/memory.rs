@@ -28,6 +28,7 @@ struct State {
     files: [Contents; 2],
     header: Vec<u8>,
     capacity_bytes: Option<u64>,
+    reads_fail: bool,
     writes_fail: bool,
     syncs_fail: bool,
     /// Writes and syncs left before all of them fail.
@@ -175,6 +176,16 @@ impl MemoryDisk {
         }
     }
 
+    /// While set, the store's reads of its data and index fail.
+    pub fn fail_reads(&self, fail: bool) {
+        self.state().reads_fail = fail;
+    }
+
+    /// The whole file as a reader sees it, whatever faults the disk has.
+    pub fn visible(&self, file: File) -> Vec<u8> {
+        self.state().files[file as usize].visible.clone()
+    }
+
     /// While set, each write fails after doing part of its work.
     pub fn fail_writes(&self, fail: bool) {
         self.state().writes_fail = fail;
@@ -226,6 +237,9 @@ impl Disk for MemoryDisk {
 
     fn read_at(&self, file: File, offset: u64, into: &mut [u8]) -> io::Result<()> {
         let state = self.state();
+        if state.reads_fail {
+            return Err(io::Error::other("simulated read failure"));
+        }
         let rest = state.files[file as usize].visible.get(offset as usize..).unwrap_or_default();
         into.copy_from_slice(rest.get(..into.len()).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -4,9 +4,9 @@ mod read;
 mod resize;
 mod write;
 
+pub(crate) use self::{read::Finding, resize::Move, write::Chunk};
 pub use self::{
     read::{CheckTask, Checked, ListTask, Listed, ReadTask},
     resize::{GrowTask, Grown, ShrinkTask, Shrunk},
     write::{SyncTask, Synced, WriteTask, Written},
 };
-pub(crate) use self::{resize::Move, write::Chunk};

@@ -1,5 +1,6 @@
-//! Reading held samples: to decode with them, to hash them, or to name them. None of this locks anything. A
-//! sample may be removed meanwhile and its room reused, and the store then ignores what was read.
+//! Reading held samples: to decode with them, to hash them, or to name them. None of this locks anything, so a
+//! sample may be removed meanwhile and its room reused. The store then ignores a check or a listing of it, and
+//! what was decoded with it fails its own hash.
 
 use std::{io, ops::Range};
 
@@ -14,6 +15,9 @@ use crate::{
 
 /// Samples that lie closer than this are reloaded together with what is between them.
 const NEAR_BYTES: u64 = 16 << 10;
+
+/// `Ok(None)` says that the sample is damaged, and an error only that the disk would not tell.
+pub(crate) type Finding<T> = io::Result<Option<T>>;
 
 /// Reads parts of one sample, unchecked.
 #[derive(Debug)]
@@ -38,8 +42,7 @@ pub struct CheckTask {
 
 #[derive(Debug)]
 pub struct Checked {
-    /// Each with whether it is intact.
-    pub(crate) copies: Vec<(Held, bool)>,
+    pub(crate) copies: Vec<(Held, Finding<()>)>,
     pub(crate) round: Round,
 }
 
@@ -50,9 +53,8 @@ impl CheckTask {
         }
         let (mut index, mut chunk) = (Reader::new(disk), Vec::new());
         let check = |held: Held| {
-            let record = index.record_of(&held);
-            let is_intact = record.is_some_and(|it| data::has_hash(disk, &it.extents, &it.hash, &mut chunk));
-            (held, is_intact)
+            let finding = index.intact_record_of(&held, &mut chunk).map(|record| record.map(drop));
+            (held, finding)
         };
         Checked { copies: self.copies.into_iter().map(check).collect(), round: self.round }
     }
@@ -78,8 +80,7 @@ pub struct ListTask {
 
 #[derive(Debug)]
 pub struct Listed {
-    /// Each with its name, unless its record is damaged.
-    pub(crate) copies: Vec<(Held, Option<Name>)>,
+    pub(crate) copies: Vec<(Held, Finding<Name>)>,
 }
 
 impl ListTask {
@@ -87,7 +88,8 @@ impl ListTask {
         self.copies.sort_unstable_by_key(|held| held.slot);
         let mut index = Reader::new(disk);
         let name = |held: Held| {
-            let name = index.record_of(&held).map(|record| Name { key: record.key, hash: record.hash });
+            let name =
+                index.record_of(&held).map(|record| record.map(|it| Name { key: it.key, hash: it.hash }));
             (held, name)
         };
         Listed { copies: self.copies.into_iter().map(name).collect() }

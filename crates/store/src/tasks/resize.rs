@@ -96,7 +96,8 @@ impl ShrinkTask {
     fn shrink(&mut self, disk: &dyn Disk) -> io::Result<()> {
         let (mut index, mut records) = (Reader::new(disk), Vec::new());
         for Move { old, new, sequence, copies, is_damaged } in &mut self.moves {
-            let mut record = index.record_of(old);
+            // A sample that cannot be read must not keep the file from shrinking.
+            let mut record = index.record_of(old).unwrap_or(None);
             for (from, to) in copies {
                 if !copy(disk, *from, to)? {
                     record = None;

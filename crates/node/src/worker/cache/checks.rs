@@ -4,7 +4,10 @@
 //! been hashed in the present round, on arrival or by a check, before the worker is ready. And a restarted
 //! worker has hashed nothing, so it checks all that it holds, beginning with what the stream needs first.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use reshuffle_plan::SampleId;
 use reshuffle_store::{
@@ -13,8 +16,12 @@ use reshuffle_store::{
 };
 
 use super::contents::Contents;
-use crate::worker::tasks::Priority;
+use crate::{Time, machine::ms, worker::tasks::Priority};
 
+/// Until then an error is taken for an outage of the disk, and afterwards for a bad sector.
+pub const READ_ERRORS_MAY_LAST: Duration = ms(5000);
+/// It also limits how fast a longer outage empties the disk.
+const PAUSE_AFTER_READ_ERROR: Duration = ms(500);
 const BATCH_BYTES: u64 = 16 << 20;
 const BATCH_SAMPLES: usize = 4096;
 
@@ -27,6 +34,14 @@ pub struct Checks {
     /// All else that is unverified.
     afterwards: VecDeque<SampleId>,
     background: Background,
+    /// Present while the last check met a read error.
+    outage: Option<Outage>,
+}
+
+#[derive(Clone, Copy)]
+struct Outage {
+    since: Time,
+    try_at: Time,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,6 +61,7 @@ impl Checks {
             before_ready,
             afterwards,
             background: Background::Idle,
+            outage: None,
         }
     }
 
@@ -84,6 +100,11 @@ impl Checks {
         !is_reading_back && self.urgent.is_empty() && self.urgent_running.is_empty()
     }
 
+    /// Whether checks wait for the disk to come back.
+    pub fn are_paused(&self, now: Time) -> bool {
+        self.outage.is_some_and(|outage| now < outage.try_at)
+    }
+
     pub fn begin_urgent(&mut self, contents: &Contents) -> Option<CheckTask> {
         if !self.urgent_running.is_empty() {
             return None;
@@ -113,20 +134,36 @@ impl Checks {
         None
     }
 
-    /// Drops what is damaged. If the slice needs it, it is then fetched like any other missing sample.
-    pub fn finish(&mut self, priority: Priority, checked: Checked, contents: &mut Contents) {
+    /// Drops what is damaged. If the slice needs it, it is then fetched like any other missing sample. Returns
+    /// the disk's error, if it had one.
+    pub fn finish(
+        &mut self,
+        now: Time,
+        priority: Priority,
+        checked: Checked,
+        contents: &mut Contents,
+    ) -> Option<String> {
+        let (since, mut read_error) = (self.outage.map_or(now, |outage| outage.since), None);
         for (sample, verdict) in contents.store.finish_check(checked) {
+            if let Verdict::Unreadable(error) = &verdict {
+                read_error = Some(error.clone());
+            }
             match (verdict, priority) {
                 (Verdict::Intact(()), _) => {}
                 (Verdict::Damaged, _) => contents.lose_damaged(sample),
-                (Verdict::Outdated, Priority::Urgent) => self.check_urgently(sample),
-                (Verdict::Outdated, Priority::Background) => self.before_ready.push_front(sample),
+                (Verdict::Unreadable(_), _) if now >= since + READ_ERRORS_MAY_LAST => {
+                    contents.lose_damaged(sample)
+                }
+                (_, Priority::Urgent) => self.check_urgently(sample),
+                (_, Priority::Background) => self.before_ready.push_front(sample),
             }
         }
+        self.outage = read_error.is_some().then_some(Outage { since, try_at: now + PAUSE_AFTER_READ_ERROR });
         match priority {
             Priority::Urgent => self.urgent_running.clear(),
             Priority::Background => self.background = Background::Idle,
         }
+        read_error
     }
 }
 

@@ -24,12 +24,13 @@ mod syncs;
 #[cfg(test)]
 pub(super) mod tests;
 
-use std::{io, time::Duration};
+use std::time::Duration;
 
 use reshuffle_plan::{Budget, DiskPlan, Needs, SEGMENTS, SampleId, Share, SizeProfile};
 use reshuffle_store::{Name, Store, Verdict, tasks::Listed};
 use reshuffle_wire::message::Malformed;
 
+pub use self::checks::READ_ERRORS_MAY_LAST;
 use self::{
     backlog::Backlog,
     checks::Checks,
@@ -247,11 +248,13 @@ impl SampleCache {
         {
             pool.submit(Task::Decode(task));
         }
-        if let Some(task) = self.checks.begin_urgent(&self.contents) {
-            pool.submit(Task::Check(Priority::Urgent, task));
-        }
-        if let Some(task) = self.checks.begin_background(&self.contents) {
-            pool.submit(Task::Check(Priority::Background, task));
+        if !self.checks.are_paused(now) {
+            if let Some(task) = self.checks.begin_urgent(&self.contents) {
+                pool.submit(Task::Check(Priority::Urgent, task));
+            }
+            if let Some(task) = self.checks.begin_background(&self.contents) {
+                pool.submit(Task::Check(Priority::Background, task));
+            }
         }
         self.reservation.look_at().filter(|&at| at > now)
     }
@@ -282,12 +285,15 @@ impl SampleCache {
                 self.reservation.finish_shrink_step(now, shrunk, contents).map_err(|error| error.source)
             }
             CacheDone::Check(priority, checked) => {
-                self.checks.finish(priority, checked, contents);
+                if let Some(error) = self.checks.finish(now, priority, checked, contents) {
+                    self.complain(now, format!("cannot read its disk: {error}; check the disk"));
+                }
                 Ok(())
             }
         };
         if let Err(error) = outcome {
-            self.complain(now, &error);
+            let remedy = if is_full(&error) { "make room on it" } else { "check the disk" };
+            self.complain(now, format!("cannot write to its disk: {error}; {remedy}"));
         }
     }
 
@@ -298,6 +304,7 @@ impl SampleCache {
             match verdict {
                 Verdict::Intact(name) => names.push((sample, name)),
                 Verdict::Damaged => self.contents.lose_damaged(sample),
+                Verdict::Unreadable(_) => self.checks.check_urgently(sample),
                 Verdict::Outdated => {}
             }
         }
@@ -418,9 +425,7 @@ impl SampleCache {
         }
     }
 
-    fn complain(&mut self, now: Time, error: &io::Error) {
-        let remedy = if is_full(error) { "make room on it" } else { "check the disk" };
-        let line = format!("cannot write to its disk: {error}; {remedy}");
+    fn complain(&mut self, now: Time, line: String) {
         if self.problem(now).is_none() {
             tracing::warn!("this worker {line}");
         }

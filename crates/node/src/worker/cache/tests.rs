@@ -212,6 +212,20 @@ fn after_a_restart_side_information_is_lacking_until_it_is_verified() {
 }
 
 #[test]
+fn a_read_error_is_named_and_costs_a_sample_only_if_it_lasts() {
+    for (seconds, held) in [(3, vec![0]), (6, vec![])] {
+        let mut rig = Rig::new(disk_with([0], 100), 1, 100);
+        rig.disk.fail_reads(true);
+        rig.follow(slice_of(1), u64::MAX, &[]);
+        rig.wait(seconds);
+        assert!(!rig.cache.is_ready() && rig.cache.problem(rig.now).unwrap().contains("cannot read"));
+        rig.disk.fail_reads(false);
+        rig.wait(1);
+        assert_eq!((rig.cache.is_ready(), rig.held()), (!held.is_empty(), held));
+    }
+}
+
+#[test]
 fn side_information_that_spoils_a_decode_is_checked() {
     let mut rig = Rig::new(disk_with([0], 100), 2, 100);
     rig.follow(step_with_side_information(1), u64::MAX, &[0]);

@@ -16,7 +16,7 @@ use std::{collections::VecDeque, io};
 
 use reshuffle_plan::JobId;
 use reshuffle_store::{
-    Disk, Header, OpenError, Store,
+    Disk, Header, OpenError, ReadErrors, Store,
     tasks::{
         CheckTask, Checked, GrowTask, Grown, ListTask, Listed, ShrinkTask, Shrunk, SyncTask, Synced,
         WriteTask, Written,
@@ -40,7 +40,7 @@ pub trait DiskPool {
 }
 
 pub enum Task {
-    Open { job: JobId, worker: String, fresh_identity: u64 },
+    Open { job: JobId, worker: String, fresh_identity: u64, read_errors: ReadErrors },
     Plan(Box<PlanTask>),
     Decode(DecodeTask),
     Write(WriteTask),
@@ -86,8 +86,8 @@ impl Task {
     /// Blocks.
     pub fn run(self, disk: &dyn Disk) -> Done {
         match self {
-            Self::Open { job, worker, fresh_identity } => {
-                Done::Open(Box::new(Store::open(disk, job, &worker, fresh_identity)))
+            Self::Open { job, worker, fresh_identity, read_errors } => {
+                Done::Open(Box::new(Store::open_with(read_errors, disk, job, &worker, fresh_identity)))
             }
             Self::Plan(task) => Done::Plan(Box::new(task.run())),
             Self::Decode(task) => Done::Cache(CacheDone::Decode(task.run(disk))),

@@ -114,7 +114,7 @@ impl Lookup<'_> {
             if !self.cache.store().is_durable(sample) {
                 self.cache.sync_soon();
             }
-            if !self.listing.has(sample) {
+            if !self.listing.has(sample) && !self.cache.is_in_doubt(sample) {
                 self.listing.read_missing(self.slice, self.cache, self.pool);
             }
         }
