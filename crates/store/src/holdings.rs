@@ -27,6 +27,8 @@ pub(crate) struct Held {
     pub extents: Extents,
     /// So that a move can size its new record without reading the old one.
     pub key_bytes: u16,
+    /// It was on the disk when the store was opened, or was moved from such a copy.
+    pub is_recovered: bool,
     /// When its bytes were last hashed. Absent if this process never has.
     pub verified_in: Option<Round>,
 }
@@ -46,6 +48,7 @@ pub(crate) struct Packed {
     pub offset: u64,
     pub size: u64,
     key_bytes: u16,
+    is_recovered: bool,
     pub verified_in: Option<Round>,
 }
 
@@ -88,10 +91,11 @@ impl Holdings {
     }
 
     pub fn insert(&mut self, held: Held) {
-        let Held { sample, copy, slot, extents, key_bytes, verified_in } = held;
+        let Held { sample, copy, slot, extents, key_bytes, is_recovered, verified_in } = held;
         let (offset, size) = (extents.first().map_or(0, |&(offset, _)| offset), total_len(&extents));
-        let replaced =
-            self.packed.insert(sample, Packed { copy, slot, offset, size, key_bytes, verified_in });
+        let replaced = self
+            .packed
+            .insert(sample, Packed { copy, slot, offset, size, key_bytes, is_recovered, verified_in });
         assert!(replaced.is_none(), "sample {sample} is held twice");
         if extents.len() > 1 {
             self.split.insert(sample, extents[..].into());
@@ -106,12 +110,12 @@ impl Holdings {
     }
 
     fn unpack(&self, sample: SampleId, packed: &Packed) -> Held {
-        let &Packed { copy, slot, offset, size, key_bytes, verified_in } = packed;
+        let &Packed { copy, slot, offset, size, key_bytes, is_recovered, verified_in } = packed;
         let extents = match self.split.get(&sample) {
             Some(extents) => extents[..].into(),
             None if size == 0 => Extents::new(),
             None => [(offset, size)].into(),
         };
-        Held { sample, copy, slot, extents, key_bytes, verified_in }
+        Held { sample, copy, slot, extents, key_bytes, is_recovered, verified_in }
     }
 }

@@ -78,7 +78,6 @@ impl Store {
             next_copy: 1,
             written_before: 1,
             durable_before: 1,
-            recovered_before: 1,
             first_sequence: claims.last().map_or(0, |(sequence, _)| *sequence),
             is_writing: false,
             is_syncing: false,
@@ -137,7 +136,10 @@ fn read_claims(
     let scanned = index.scan(end, |slot: Slot, record| {
         is_of_other_job |= record.job != job_tag(job);
         let (sample, extents, key_bytes) = (record.sample, record.extents, record.key.len() as u16);
-        claims.push((record.sequence, Held { sample, copy: 0, slot, extents, key_bytes, verified_in: None }));
+        claims.push((
+            record.sequence,
+            Held { sample, copy: 0, slot, extents, key_bytes, is_recovered: true, verified_in: None },
+        ));
     });
     let damaged = scanned.map_err(|version| OpenError::UnknownVersion {
         what: "index",

@@ -42,8 +42,6 @@ pub struct Store {
     pub(crate) next_copy: CopyId,
     pub(crate) written_before: CopyId,
     pub(crate) durable_before: CopyId,
-    /// The copies before this one were on the disk when the store was opened.
-    pub(crate) recovered_before: CopyId,
     /// A record's sequence number is this plus its copy's number.
     pub(crate) first_sequence: u64,
     /// A write, a grow or a shrink has been handed out.
@@ -249,7 +247,7 @@ impl Store {
     pub fn begin_check(&self, samples: &[SampleId], round: Round) -> CheckTask {
         let copies: Vec<_> = samples.iter().filter_map(|&sample| self.written(sample)).collect();
         // The first check of a draft that was just completed is of its decoding, and not of the device.
-        let is_fresh = |held: &Held| held.verified_in.is_none() && held.copy >= self.recovered_before;
+        let is_fresh = |held: &Held| held.verified_in.is_none() && !held.is_recovered;
         let to_reload = copies.iter().filter(|held| !is_fresh(held)).flat_map(|held| held.extents.clone());
         CheckTask { to_reload: to_reload.collect(), copies, round }
     }
@@ -347,7 +345,15 @@ impl Store {
             return Err(Rejected::RecordTooLong);
         };
         let (copy, extents, key_bytes) = (self.new_copy(), record.extents.clone(), record.key.len() as u16);
-        self.held.insert(Held { sample, copy, slot, extents, key_bytes, verified_in: round });
+        self.held.insert(Held {
+            sample,
+            copy,
+            slot,
+            extents,
+            key_bytes,
+            is_recovered: false,
+            verified_in: round,
+        });
         self.batch.records.push((slot, record));
         Ok(())
     }

@@ -55,8 +55,8 @@ fn a_shrink_neither_hides_damage_nor_stops_at_it() {
     disk.flip_byte(File::Index, key_at(7).unwrap() as u64);
     disk.flip_byte(File::Data, 6 * SIZE as u64);
     (0..5).for_each(|id| store.remove(id));
-    assert_eq!(store.shrink_to(3 * SIZE as u64).unwrap(), [7]);
-    assert_eq!((ids(&store), [5, 6].map(|id| store.verify(id))), (vec![5, 6], [true, false]));
+    assert_eq!(store.shrink_to(3 * SIZE as u64).unwrap(), [7, 6]);
+    assert_eq!((ids(&store), store.verify(5)), (vec![5], true));
 }
 
 #[test]

@@ -3,16 +3,11 @@
 //! A worker is not blamed for a flipped byte that it has yet to find. It is blamed for all else, even about
 //! the same sample: the judge puts the flipped bytes right, and then asks what it would ask of any disk.
 
-use std::collections::BTreeSet;
-
-use reshuffle_plan::SampleId;
 use reshuffle_store::{File, Snapshot};
 
 #[derive(Default)]
 pub struct Damage {
     flips: Vec<Flip>,
-    /// Samples whose damage cannot be put right in place, until they are next seen intact.
-    untraceable: BTreeSet<SampleId>,
 }
 
 struct Flip {
@@ -20,27 +15,6 @@ struct Flip {
     at: usize,
     was: u8,
     is: u8,
-    place: Place,
-    /// The sample, and the byte of it, in which it was handed over after a move.
-    seen_in: Option<(SampleId, usize)>,
-}
-
-/// A byte of a sample that is not what it should be.
-pub struct WrongByte {
-    /// The sample, and which of its bytes.
-    pub of: (SampleId, usize),
-    /// In the data file.
-    pub at: u64,
-    pub right: u8,
-    pub found: u8,
-}
-
-/// A shrink moves bytes unchecked, so a flipped one may turn up elsewhere.
-#[derive(Clone, Copy, PartialEq)]
-enum Place {
-    Unchanged,
-    MayHaveMoved,
-    FoundElsewhere,
 }
 
 impl Damage {
@@ -49,36 +23,8 @@ impl Damage {
             [(File::Data, &before.data, &after.data), (File::Index, &before.index, &after.index)]
         {
             let changed = before.iter().zip(after).enumerate().filter(|(_, (was, is))| was != is);
-            self.flips.extend(changed.map(|(at, (&was, &is))| Flip {
-                file,
-                at,
-                was,
-                is,
-                place: Place::Unchanged,
-                seen_in: None,
-            }));
+            self.flips.extend(changed.map(|(at, (&was, &is))| Flip { file, at, was, is }));
         }
-    }
-
-    /// A sample may move away from a damaged record, which cannot be rewritten to follow it.
-    pub fn note_lost_records(&mut self, samples: BTreeSet<SampleId>) {
-        self.untraceable.extend(samples);
-    }
-
-    pub fn note_shrink_to(&mut self, bytes: u64) {
-        for flip in self.flips.iter_mut().filter(|flip| flip.file == File::Data && flip.at as u64 >= bytes) {
-            if flip.place == Place::Unchanged {
-                flip.place = Place::MayHaveMoved;
-            }
-        }
-    }
-
-    pub fn note_intact(&mut self, is_intact: impl Fn(&SampleId) -> bool) {
-        self.untraceable.retain(|sample| !is_intact(sample));
-    }
-
-    pub fn has_untraceable(&self) -> bool {
-        !self.untraceable.is_empty()
     }
 
     /// The disk as it would be without the flips. A later write can leave the very value that a flip did,
@@ -97,34 +43,8 @@ impl Damage {
         })
     }
 
-    /// Whether a flip is why. One that was moved keeps its values, and answers for one byte of one sample.
-    pub fn explains(&mut self, wrong: WrongByte) -> bool {
-        let in_data = || self.flips.iter().filter(|flip| flip.file == File::Data);
-        if in_data().any(|flip| (flip.at as u64, flip.is) == (wrong.at, wrong.found)) {
-            return true;
-        }
-        let moved_here = |flip: &Flip| {
-            (flip.file, flip.is) == (File::Data, wrong.found)
-                && flip.place != Place::Unchanged
-                && flip.seen_in.is_none_or(|seen_in| seen_in == wrong.of)
-                // The same byte may have been flipped more than once.
-                && in_data().any(|first| (first.at, first.was) == (flip.at, wrong.right))
-        };
-        let Some(number) = self.flips.iter().position(moved_here) else { return false };
-        self.flips[number].seen_in = Some(wrong.of);
-        true
-    }
-
-    /// The last resort, for a sample that no flip accounts for where it lies. Each flip that may have been
-    /// moved answers for one sample, once.
-    pub fn may_have_moved_into(&mut self, sample: SampleId) -> bool {
-        if !self.untraceable.contains(&sample) {
-            let Some(flip) = self.flips.iter_mut().find(|flip| flip.place == Place::MayHaveMoved) else {
-                return false;
-            };
-            flip.place = Place::FoundElsewhere;
-            self.untraceable.insert(sample);
-        }
-        true
+    /// Whether a flip is why this byte of the data file has this value.
+    pub fn explains(&self, at: u64, found: u8) -> bool {
+        self.flips.iter().any(|flip| (flip.file, flip.at as u64, flip.is) == (File::Data, at, found))
     }
 }

@@ -6,11 +6,7 @@ use reshuffle_plan::{JobId, SampleId};
 use reshuffle_store::{BlockingStore, File, MemoryDisk, Snapshot, Store};
 use reshuffle_wire::control::{GoalId, WorkerReport};
 
-use super::{
-    Verdict,
-    damage::{Damage, WrongByte},
-    ensure,
-};
+use super::{Verdict, damage::Damage, ensure};
 
 /// How long a running worker on a healthy disk may take to open its store, or to cut it back to the budget.
 const RECOVERS_WITHIN: Duration = Duration::from_secs(2);
@@ -117,7 +113,6 @@ impl DiskWatch {
     }
 
     pub fn check_budget(&mut self) -> Verdict {
-        self.note_shrinking();
         let (peak, bytes) = (self.disk.take_peak_len(File::Data), self.disk.file_len(File::Data));
         let (name, allowed) = (&self.name, self.allowed_bytes);
         ensure!(peak <= allowed, "disk budget: {name} grew to {peak} bytes, of {allowed} allowed");
@@ -130,19 +125,10 @@ impl DiskWatch {
 
     pub fn damage(&mut self, harm: impl FnOnce()) {
         let before = self.visible();
-        // A sample whose bytes were flipped earlier has a record to lose too.
-        let unflipped = self.damage.undone(&before).next().expect("one undoes every flip");
         harm();
         let after = self.visible();
         self.damage.note(&before, &after);
         self.recent_damage.note(&before, &after);
-        for data in [unflipped.data, before.data.clone()] {
-            let intact = Snapshot { data, ..before.clone() };
-            let with_damaged_index = Snapshot { index: after.index.clone(), ..intact.clone() };
-            let lost = &self.recover(&intact) - &self.recover(&with_damaged_index);
-            self.damage.note_lost_records(lost.clone());
-            self.recent_damage.note_lost_records(lost);
-        }
     }
 
     /// What would come through a power cut that loses every unsynced write.
@@ -151,30 +137,29 @@ impl DiskWatch {
     }
 
     /// For a slice that is acknowledged: only flips since the last release are an excuse.
-    pub fn check_read_back(&mut self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
-        self.note_shrinking();
-        std::mem::swap(&mut self.damage, &mut self.recent_damage);
-        let verdict = self.check_durable(samples, claim);
-        std::mem::swap(&mut self.damage, &mut self.recent_damage);
-        verdict
+    pub fn check_read_back(&self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
+        self.check_durable_but_for(&self.recent_damage, samples, claim)
     }
 
-    pub fn check_durable(&mut self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
+    pub fn check_durable(&self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
+        self.check_durable_but_for(&self.damage, samples, claim)
+    }
+
+    fn check_durable_but_for(
+        &self,
+        damage: &Damage,
+        samples: impl Iterator<Item = SampleId>,
+        claim: &str,
+    ) -> Verdict {
         let snapshot = self.disk.snapshot();
         let durable = self.recover(&snapshot);
-        if self.damage.has_untraceable() {
-            let visible = self.recover(&self.visible());
-            self.damage.note_intact(|sample| durable.contains(sample) && visible.contains(sample));
-        }
         let mut missing: BTreeSet<_> = samples.filter(|it| !durable.contains(it)).collect();
-        let mut undone = self.damage.undone(&snapshot);
+        let mut undone = damage.undone(&snapshot);
         while !missing.is_empty()
             && let Some(undamaged) = undone.next()
         {
             missing = &missing - &self.recover(&undamaged);
         }
-        drop(undone);
-        missing.retain(|&sample| !self.may_hold_a_moved_flip(sample));
         ensure!(
             missing.is_empty(),
             "promise 3: {} {claim} samples {missing:?}, not durable and intact",
@@ -188,18 +173,11 @@ impl DiskWatch {
         self.inherited_damage.contains(&sample)
     }
 
-    pub fn check_bytes(&mut self, sample: SampleId, extents: &[(u64, u64)], content: &[u8]) -> Verdict {
-        self.note_shrinking();
+    pub fn check_bytes(&self, sample: SampleId, extents: &[(u64, u64)], content: &[u8]) -> Verdict {
         let offsets = extents.iter().flat_map(|&(offset, len)| offset..offset + len);
         let is_right_but_for_flips = |bytes: Vec<u8>| {
-            let wrong = offsets.enumerate().filter(|&(nth, _)| bytes[nth] != content[nth]);
-            let mut wrong = wrong.map(|(nth, at)| WrongByte {
-                of: (sample, nth),
-                at,
-                right: content[nth],
-                found: bytes[nth],
-            });
-            bytes == content || wrong.all(|wrong| self.damage.explains(wrong))
+            let mut wrong = offsets.enumerate().filter(|&(nth, _)| bytes[nth] != content[nth]);
+            bytes == content || wrong.all(|(nth, at)| self.damage.explains(at, bytes[nth]))
         };
         let bytes = self.disk.read_extents(extents).filter(|bytes| bytes.len() == content.len());
         ensure!(
@@ -208,18 +186,6 @@ impl DiskWatch {
             self.name
         );
         Ok(())
-    }
-
-    fn may_hold_a_moved_flip(&mut self, sample: SampleId) -> bool {
-        self.note_shrinking();
-        self.damage.may_have_moved_into(sample)
-    }
-
-    fn note_shrinking(&mut self) {
-        let len = self.disk.file_len(File::Data);
-        let len = self.budget_bytes.map_or(len, |budget| budget.min(len));
-        self.damage.note_shrink_to(len);
-        self.recent_damage.note_shrink_to(len);
     }
 
     fn visible(&self) -> Snapshot {
@@ -275,7 +241,7 @@ mod tests {
 
     #[test]
     fn a_flipped_byte_excuses_no_missing_sync() {
-        let (mut watch, mut store, _) = flipped_while_writing();
+        let (watch, mut store, _) = flipped_while_writing();
         assert!(watch.check_durable(0..1, "has").is_err());
         assert!(watch.check_durable(1..2, "has").is_err());
         store.sync().unwrap();
@@ -284,26 +250,8 @@ mod tests {
     }
 
     #[test]
-    fn a_flip_that_may_have_moved_excuses_one_byte_of_one_sample() {
-        let (mut watch, mut store, _) = flipped_while_writing();
-        let copies = [2, 3, 4].map(|sample| {
-            store.put(&Label::of(sample, "key", &content(0)), &content(0)).unwrap();
-            store.locate(sample).unwrap().extents.to_vec()
-        });
-        copies.iter().for_each(|extents| watch.disk.flip_byte(File::Data, extents[0].0));
-        watch.set_budget(0);
-        assert!(watch.check_bytes(2, &copies[0], &[&[77], &content(0)[1..]].concat()).is_err());
-        for _twice in 0..2 {
-            assert_eq!(watch.check_bytes(3, &copies[1], &content(0)), Ok(()));
-        }
-        assert!(watch.check_bytes(4, &copies[2], &content(0)).is_err());
-        watch.disk.flip_byte(File::Data, copies[1][0].0 + 1);
-        assert!(watch.check_bytes(3, &copies[1], &content(0)).is_err());
-    }
-
-    #[test]
     fn a_flipped_byte_excuses_no_other_byte() {
-        let (mut watch, _, extents) = flipped_while_writing();
+        let (watch, _, extents) = flipped_while_writing();
         assert_eq!(watch.check_bytes(0, &extents[0], &content(0)), Ok(()));
         for sample in [0, 1] {
             let extents = &extents[sample as usize];

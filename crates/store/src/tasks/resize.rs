@@ -77,7 +77,7 @@ pub(crate) struct Move {
     pub sequence: u64,
     /// For each stretch that is copied, where it begins, and the holes that it goes into.
     pub copies: Vec<(u64, Extents)>,
-    /// Set by the task if the old copy cannot be read.
+    /// Set by the task if the sample proves damaged.
     pub is_damaged: bool,
 }
 
@@ -94,15 +94,20 @@ impl ShrinkTask {
     }
 
     fn shrink(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        let (mut index, mut records) = (Reader::new(disk), Vec::new());
+        let (mut index, mut records, mut chunk) = (Reader::new(disk), Vec::new(), Vec::new());
         for Move { old, new, sequence, copies, is_damaged } in &mut self.moves {
             // A sample that cannot be read must not keep the file from shrinking.
             let mut record = index.record_of(old).unwrap_or(None);
-            for (from, to) in copies {
+            for (from, to) in copies.iter() {
                 if !copy(disk, *from, to)? {
                     record = None;
                 }
             }
+            // The new copy inherits the time when the old one was last verified, so it must be as good.
+            let record = record.filter(|it| {
+                copies.is_empty()
+                    || matches!(data::has_hash(disk, &new.extents, &it.hash, &mut chunk), Ok(true))
+            });
             *is_damaged = record.is_none();
             let moved =
                 |record| (new.slot, Record { sequence: *sequence, extents: new.extents.clone(), ..record });
