@@ -21,7 +21,7 @@ use super::{
     receive::Receiver,
     record::{JobRecord, RecordSaver},
     storage::Storage,
-    tasks::{DiskPool, Done, Task},
+    tasks::{DiskPool, Done, Task, Watchdog},
     trainers::TrainerSessions,
 };
 use crate::{Follower, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
@@ -33,7 +33,7 @@ pub struct Worker {
     disk: DiskLimit,
     memory: Memory,
     fresh_store_identity: u64,
-    pool: Box<dyn DiskPool>,
+    pool: Watchdog,
     master: MasterLink,
     /// Known from the worker's record, or else from a master's welcome.
     spec: Option<JobSpec>,
@@ -58,7 +58,7 @@ impl Worker {
             disk: limit,
             memory,
             fresh_store_identity,
-            pool,
+            pool: Watchdog::new(pool),
             master: MasterLink::new(identity, masters, record.as_ref().map_or(0, |record| record.term)),
             spec: record.as_ref().map(|record| record.state.spec.clone()),
             state: record.map(|record| EpochState::new(name.clone(), limit, memory, record.state)),
@@ -167,7 +167,7 @@ impl Worker {
 
     /// Gives each part its turn, as far as what it needs exists yet. Returns when they are next due.
     fn advance(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
-        let (spec, pool) = (self.spec.as_ref()?, &mut *self.pool);
+        let (spec, pool) = (self.spec.as_ref()?, &mut self.pool);
         let (worker, fresh_identity) = (&self.name, self.fresh_store_identity);
         self.storage.open_if_due(
             now,
@@ -240,7 +240,7 @@ impl Worker {
             disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
             disk_capacity_bytes: cache.and_then(SampleCache::disk_capacity_bytes),
             damaged_samples: cache.map_or(0, SampleCache::damaged_samples),
-            problem: shortfall.cloned().or_else(|| self.storage.problem(now)),
+            problem: shortfall.cloned().or_else(|| self.storage.problem(now)).or_else(|| self.pool.problem()),
             is_blocked: shortfall.is_some(),
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
         }
@@ -331,6 +331,7 @@ impl Machine for Worker {
         let remembered = || self.state.as_ref().map(|state| state.job.clone());
         let role = || RoleInfo::Worker { disk: self.disk, remembered: remembered() };
         let master_due = self.master.poll(now, out, role);
+        self.pool.set_time(now);
         while let Some(done) = self.pool.finished() {
             self.finish_task(now, done, out);
         }

@@ -179,6 +179,20 @@ fn heartbeats_go_on_whatever_task_hangs() {
 }
 
 #[test]
+fn a_disk_that_hangs_is_named_until_it_answers() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |task| matches!(task, Task::Check(..))).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    for is_named in [false, true] {
+        (0..100).for_each(|_| stage.order(Order::Alive));
+        assert_eq!(stage.last_report().problem.is_some_and(|line| line.contains("its disk")), is_named);
+    }
+    stage.is_stuck = |_| false;
+    (0..2).for_each(|_| stage.order(Order::Alive));
+    assert_eq!(stage.last_report().problem, None);
+}
+
+#[test]
 fn a_restarted_worker_serves_its_slice_before_it_has_verified_it_but_is_not_ready() {
     let mut stage = Stage::start(&disk_with_the_corpus(), |task| matches!(task, Task::Check(..))).unwrap();
     stage.welcome();
