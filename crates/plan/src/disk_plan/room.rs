@@ -84,9 +84,11 @@ impl DiskPlan {
         Some(victims)
     }
 
-    /// The samples to remove to come back under a limit that has fallen.
+    /// The samples to remove to come as near to a limit that has fallen as can be done without touching what
+    /// trainers may read.
     pub fn shed_excess(&mut self) -> Vec<SampleId> {
-        let excess = self.used_bytes.saturating_sub(self.limit());
+        let unpinned = self.entries.values().filter(|entry| entry.held && !entry.pinned);
+        let excess = self.used_bytes.saturating_sub(self.limit()).min(unpinned.map(|entry| entry.size).sum());
         self.evict(excess, Claim::Layout, |victim, _| !victim.pinned).unwrap_or_default()
     }
 

@@ -100,3 +100,8 @@ fn side_information_that_cannot_be_used_yet_counts_as_lacking() {
     assert_eq!(Vec::from_iter(plan.side_information()), [(300, 1), (700, 2)]);
     assert_eq!(plan.needs_given(|sample| sample != 2), Needs { lacks: vec![2], ..Needs::NO_EXCEPTIONS });
 }
+
+#[test]
+fn a_budget_below_what_trainers_read_still_sheds_all_else() {
+    assert_eq!(plan(1, &[0, 1, 2]).shed_excess(), [2]);
+}

@@ -279,7 +279,10 @@ impl SampleCache {
                 self.reservation.note_failure(&error.source);
                 error.source
             }),
-            CacheDone::Sync(synced) => self.syncs.finish(synced, contents).map_err(|error| error.source),
+            CacheDone::Sync(synced) => self.syncs.finish(synced, contents).map_err(|error| {
+                self.reservation.note_failure(&error.source);
+                error.source
+            }),
             CacheDone::Grow(grown) => self.reservation.finish_look(now, grown, contents),
             CacheDone::Shrink(shrunk) => {
                 self.reservation.finish_shrink_step(now, shrunk, contents).map_err(|error| error.source)

@@ -29,7 +29,7 @@ pub struct Reservation {
     ceiling_bytes: u64,
     /// What the last look asked for, as (needed, wanted). Asking for no more before the next would be futile.
     asked_for: (u64, u64),
-    /// A write has found the disk full since the last look. A quota shows in no other way.
+    /// A write or a sync has found the disk full since the last look. A quota shows in no other way.
     was_refused: bool,
     /// What growing leaves free. It doubles after the first giving back, so that nothing is given back twice.
     margin_bytes: u64,
