@@ -1,8 +1,6 @@
 //! The keys and hashes of the released slice. They are read from the index as trainers begin the epoch. Each of
 //! a machine's loader processes is then given the list from memory, also for samples that have been discarded since.
 
-use std::mem;
-
 use reshuffle_plan::SampleId;
 use reshuffle_store::{Name, tasks::Listed};
 use reshuffle_wire::local::Entry;
@@ -16,7 +14,16 @@ use crate::worker::{
 #[derive(Default)]
 pub struct Listing {
     names: FxHashMap<SampleId, Name>,
+    requested: Option<Scope>,
     is_reading: bool,
+}
+
+/// Which names to read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Scope {
+    Missing,
+    /// This also finds any record that has gone bad since it was read.
+    All,
 }
 
 impl Listing {
@@ -28,23 +35,21 @@ impl Listing {
         self.names.contains_key(&sample)
     }
 
-    /// Reads the names that are missing, as far as their samples are on the disk, unless a read is under way.
-    pub fn read_missing(&mut self, slice: &[SampleId], cache: &SampleCache, pool: &mut dyn DiskPool) {
-        if !mem::replace(&mut self.is_reading, true) {
-            let missing = slice.iter().copied().filter(|&sample| !self.has(sample));
-            pool.submit(Task::List(cache.store().begin_list(missing)));
-        }
+    /// Asks for a read, which [`Self::begin_read_if_due`] begins once any other has ended.
+    pub fn request(&mut self, scope: Scope) {
+        self.requested = self.requested.max(Some(scope));
     }
 
-    /// As [`Self::read_missing`] for all names, which finds any record that has gone bad since it was read.
-    pub fn read_all(&mut self, slice: &[SampleId], cache: &SampleCache, pool: &mut dyn DiskPool) {
-        if !mem::replace(&mut self.is_reading, true) {
-            pool.submit(Task::List(cache.store().begin_list(slice.iter().copied())));
-        }
+    pub fn is_busy(&self) -> bool {
+        self.is_reading || self.requested.is_some()
     }
 
-    pub fn is_reading(&self) -> bool {
-        self.is_reading
+    /// Leaves out the samples that are not on the disk.
+    pub fn begin_read_if_due(&mut self, slice: &[SampleId], cache: &SampleCache, pool: &mut dyn DiskPool) {
+        let Some(scope) = self.requested.take_if(|_| !self.is_reading) else { return };
+        let samples = slice.iter().copied().filter(|&sample| scope == Scope::All || !self.has(sample));
+        pool.submit(Task::List(cache.store().begin_list(samples)));
+        self.is_reading = true;
     }
 
     pub fn finish_read(&mut self, listed: Listed, cache: &mut SampleCache) {

@@ -5,8 +5,8 @@
 use reshuffle_plan::SampleId;
 use reshuffle_wire::local::Entry;
 
-use super::listing::{Listing, is_servable};
-use crate::worker::{cache::SampleCache, tasks::DiskPool};
+use super::listing::{Listing, Scope, is_servable};
+use crate::worker::cache::SampleCache;
 
 /// How far ahead of a reader a lost or damaged slice is fetched. What it never gets to is fetched in vain.
 const AHEAD_SAMPLES: usize = 4096;
@@ -19,7 +19,6 @@ pub struct Lookup<'a> {
     pub slice: &'a [SampleId],
     pub listing: &'a mut Listing,
     pub cache: &'a mut SampleCache,
-    pub pool: &'a mut dyn DiskPool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,7 +56,7 @@ impl Lookup<'_> {
                 }
             }
             if wanted == Completeness::AllSamples {
-                self.listing.read_all(slice, self.cache, self.pool);
+                self.listing.request(Scope::All);
             }
             *progress = Progress::Fetching(0);
         }
@@ -77,7 +76,7 @@ impl Lookup<'_> {
             self.listing.has(sample) && (!needs_bytes(self, sample) || is_servable(sample, self.cache))
         };
         *position += slice[*position..].iter().take_while(|&&sample| is_fit(sample)).count();
-        if *position == slice.len() && !self.cache.is_moving() && !self.listing.is_reading() {
+        if *position == slice.len() && !self.cache.is_moving() && !self.listing.is_busy() {
             // A sample may have been lost since it was counted.
             *position = slice.iter().take_while(|&&sample| is_fit(sample)).count();
             if *position == slice.len() {
@@ -89,6 +88,7 @@ impl Lookup<'_> {
     }
 
     /// A good copy of the sample that the trainer could not read. Absent if the trainer has to wait on.
+    /// Unlike a listing, it does not wait for a move: if the place is out of date, the trainer just asks again.
     pub fn one_sample(&mut self, position: usize, progress: &mut Progress) -> Option<Entry> {
         let sample = self.slice[position];
         if *progress == Progress::New {
@@ -115,7 +115,7 @@ impl Lookup<'_> {
                 self.cache.sync_soon();
             }
             if !self.listing.has(sample) && !self.cache.is_in_doubt(sample) {
-                self.listing.read_missing(self.slice, self.cache, self.pool);
+                self.listing.request(Scope::Missing);
             }
         }
     }

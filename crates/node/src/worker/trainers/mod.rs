@@ -26,7 +26,7 @@ use reshuffle_wire::{
 use self::{
     barrier::{Ask, Barrier},
     lease::LeaseFile,
-    listing::Listing,
+    listing::{Listing, Scope},
     lookup::{Completeness, Lookup, Progress},
 };
 use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
@@ -141,14 +141,14 @@ impl TrainerSessions {
     ) -> bool {
         self.follow(state, pool);
         if state.is_planned() {
-            self.update_slice_use(state, cache, pool);
+            self.update_slice_use(state, cache);
         }
         let (mut waiters, mut entries) = (mem::take(&mut self.waiters), 0);
         waiters.retain(|&link, waiter| {
             if entries >= ENTRIES_A_TURN {
                 return true;
             }
-            let Some(answer) = self.answer(waiter, state, cache, pool) else { return true };
+            let Some(answer) = self.answer(waiter, state, cache) else { return true };
             for response in &answer {
                 entries += if let Response::Entries(page) = response { page.len() } else { 0 };
                 out.send(link, response);
@@ -156,6 +156,9 @@ impl TrainerSessions {
             false
         });
         self.waiters = waiters;
+        if let Some(slice) = state.released_samples() {
+            self.listing.begin_read_if_due(slice, cache, pool);
+        }
         entries >= ENTRIES_A_TURN
     }
 
@@ -225,10 +228,10 @@ impl TrainerSessions {
         state.leased().filter(|_| !self.barrier.all_have_asked())
     }
 
-    fn update_slice_use(&mut self, state: &EpochState, cache: &mut SampleCache, pool: &mut dyn DiskPool) {
-        if let (SliceUse::NotBegun, Some(slice)) = (self.slice_use, state.released_samples()) {
+    fn update_slice_use(&mut self, state: &EpochState, cache: &mut SampleCache) {
+        if self.slice_use == SliceUse::NotBegun {
             // Now, before a discard can take a sample's name with it.
-            self.listing.read_missing(slice, cache, pool);
+            self.listing.request(Scope::Missing);
         }
         // Until the link turns to the epoch asked for, room made here would be filled with the wrong one.
         let asked = self.asking(state);
@@ -251,7 +254,6 @@ impl TrainerSessions {
         waiter: &mut Waiter,
         state: &EpochState,
         cache: &mut SampleCache,
-        pool: &mut dyn DiskPool,
     ) -> Option<Vec<Response>> {
         let refuse = |refusal| Some(vec![Response::Refused(refusal)]);
         let open = self.open_lease(state);
@@ -273,7 +275,7 @@ impl TrainerSessions {
             Request::Discard { .. } | Request::Identify => return Some(Vec::new()),
         };
         let slice = state.released_samples().filter(|_| self.lease_file.says(lease))?;
-        let mut lookup = Lookup { slice, listing: &mut self.listing, cache, pool };
+        let mut lookup = Lookup { slice, listing: &mut self.listing, cache };
         let entries = match waiter.request {
             Request::Locate { position, .. } if position as usize >= slice.len() => {
                 return refuse(Refusal::Invalid(format!("the slice has no position {position}")));
