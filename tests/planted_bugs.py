@@ -29,7 +29,7 @@ NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term =
 MASTERS_IGNORE_THE_TERM = (ELECTION, "if term <= self.election.highest_term ||", "if true ||")
 BUGS = {
     "acknowledge before sync": [
-        ("node/src/worker/cache/syncs.rs", "if contents.plan.is_settled() {", "if false {"),
+        ("node/src/worker/cache/syncs.rs", "if contents.plan.is_complete() {", "if false {"),
         (CACHE, "is_complete && self.store().is_all_durable() && ", "is_complete && "),
     ],
     "take a write that a sync overtook for durable": [

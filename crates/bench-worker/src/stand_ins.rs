@@ -102,7 +102,7 @@ impl MasterWithStandIns {
         if let Some(progress) = &mut report.progress {
             progress.missed_much = false;
             if is_held {
-                progress.horizon = 0;
+                progress.segment_limit = 0;
             }
         }
         let body = body_of(&ToMaster::Worker(report));

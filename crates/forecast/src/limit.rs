@@ -3,7 +3,7 @@
 //! By the acyclic-set bound of index coding, bringing a sample that has `h` holders to `r` more costs at
 //! least `r / (r + h)` of its size. The cheapest life for a sample is then a cycle: every `L` epochs it is
 //! sent to its next `L` owners, while its last `h` owners still hold it. The test below searches all
-//! lives over a finite horizon and finds none cheaper, which is numerical evidence and not a proof.
+//! lives over a finite segment limit and finds none cheaper, which is numerical evidence and not a proof.
 
 /// The least link traffic, in passes an epoch, with `disk_slices` of disk on each worker. With few workers a
 /// scheme can do better, because a sample's next owner often holds it already.

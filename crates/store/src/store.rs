@@ -222,7 +222,7 @@ impl Store {
         })
     }
 
-    /// With tiny samples each sync rewrites most of a slice's pages, so few big batches are far cheaper.
+    /// Covers what has been written so far. With tiny samples each sync rewrites most of a slice's pages, so few big batches are far cheaper.
     pub fn begin_sync(&mut self) -> SyncTask {
         assert!(!mem::replace(&mut self.is_syncing, true), "two syncs at once");
         self.writeback.synced();

@@ -41,7 +41,8 @@ fn main() {
         corpus: [200; 32],
         classes: String::new(),
     };
-    let progress = GoalProgress { goal: 400, horizon: 1024, slice_samples: 18_000, ..Default::default() };
+    let progress =
+        GoalProgress { goal: 400, segment_limit: 1024, slice_samples: 18_000, ..Default::default() };
     let report = WorkerReport { progress: Some(progress), store_identity: u64::MAX, ..Default::default() };
     let wiped = Needs { lacks: (0..SAMPLES).step_by(500).collect(), ..Needs::NO_EXCEPTIONS };
 

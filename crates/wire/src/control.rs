@@ -104,7 +104,7 @@ pub struct WorkerReport {
     /// How long ago the last of them did.
     pub asked_ago: Duration,
     /// A trainer is waiting, and would like to be told for whom.
-    pub curious: bool,
+    pub has_waiting_trainer: bool,
     pub progress: Option<GoalProgress>,
     /// Changes when the store is wiped. Zero until the store is open.
     pub store_identity: u64,
@@ -125,7 +125,7 @@ pub struct WorkerReport {
 pub struct GoalProgress {
     pub goal: GoalId,
     /// It has room for the segments before this one.
-    pub horizon: u32,
+    pub segment_limit: u32,
     pub held_samples: u32,
     pub slice_samples: u32,
     /// Present once the slice is verified and durable: the bytes of it that had another owner before.

@@ -26,7 +26,7 @@ impl Master {
             // Handing out no more is not enough to rest the link, as senders have seconds of work in hand.
             return self.take_work_back(|_| true);
         }
-        let horizon = self.horizon(now, goal.id);
+        let segment_limit = self.segment_limit(now, goal.id);
         let nothing_is_wanted = self.members().all(|(_, slot)| slot.needs == Some(Needs::NOTHING));
         let Some(delivery) = self.delivery.as_mut().filter(|delivery| delivery.over_at.is_none()) else {
             return;
@@ -49,7 +49,7 @@ impl Master {
         // Only where another can do better is a struggling sender's work taken away.
         self.take_work_back(|link| !able.is_empty() && !able.contains(link));
         let Some(delivery) = &mut self.delivery else { return };
-        for (link, segments) in delivery.segments.hand_out(&able, horizon) {
+        for (link, segments) in delivery.segments.hand_out(&able, segment_limit) {
             self.order(link, Order::SendSegments { segments }, out);
         }
     }
@@ -77,13 +77,13 @@ impl Master {
     }
 
     /// The first segment that somebody worth waiting for has no room for.
-    fn horizon(&mut self, now: Time, goal: GoalId) -> u32 {
+    fn segment_limit(&mut self, now: Time, goal: GoalId) -> u32 {
         let workers = self.record.state.roster.members.count() as usize;
         let holding_back = self
             .members()
             .filter(|(_, slot)| !slot.cannot_open_its_store())
-            .map(|(_, slot)| (slot, slot.horizon(goal)))
-            .filter(|(_, horizon)| *horizon < SEGMENTS);
+            .map(|(_, slot)| (slot, slot.segment_limit(goal)))
+            .filter(|(_, segment_limit)| *segment_limit < SEGMENTS);
         let (live, quiet): (Vec<_>, Vec<_>) = holding_back.partition(|(slot, _)| slot.is_live(now));
 
         // The longer a stream takes, the less a wait weighs beside a slice sent plain.
@@ -96,12 +96,12 @@ impl Master {
             _ if quiet.len() <= (workers / 20).max(2) => wait_for_a_few,
             _ => WAIT_FOR_MANY,
         };
-        let quiet_horizon = quiet
+        let quiet_segment_limit = quiet
             .iter()
             .filter(|(slot, _)| now < slot.heard_at.max(self.outage.ended_at) + longest_wait(slot))
-            .map(|(_, horizon)| *horizon)
+            .map(|(_, segment_limit)| *segment_limit)
             .min();
-        let live_horizon = live.iter().map(|(_, horizon)| *horizon).min();
+        let live_segment_limit = live.iter().map(|(_, segment_limit)| *segment_limit).min();
 
         // A plain slice each for one worker in 32 adds a fifth to the bytes at most, and saves the others
         // a whole period. With few workers a single slice costs more than that, so all are waited for.
@@ -109,7 +109,11 @@ impl Master {
         let Some(delivery) = &mut self.delivery else { return 0 };
         delivery.lagging_since = few_lag.then(|| delivery.lagging_since.unwrap_or(now));
         let waited_enough = delivery.lagging_since.is_some_and(|since| now >= since + wait_for_a_few);
-        quiet_horizon.into_iter().chain(live_horizon.filter(|_| !waited_enough)).min().unwrap_or(SEGMENTS)
+        quiet_segment_limit
+            .into_iter()
+            .chain(live_segment_limit.filter(|_| !waited_enough))
+            .min()
+            .unwrap_or(SEGMENTS)
     }
 }
 
@@ -119,8 +123,8 @@ impl WorkerSlot {
         self.report.as_ref().is_some_and(|report| report.store_identity == 0 && report.problem.is_some())
     }
 
-    pub(super) fn horizon(&self, goal: GoalId) -> u32 {
-        let horizon = self.progress(goal).map_or(0, |progress| progress.horizon);
-        if self.needs.is_some() { horizon } else { 0 }
+    pub(super) fn segment_limit(&self, goal: GoalId) -> u32 {
+        let segment_limit = self.progress(goal).map_or(0, |progress| progress.segment_limit);
+        if self.needs.is_some() { segment_limit } else { 0 }
     }
 }

@@ -30,13 +30,13 @@ impl SegmentScheduler {
         Self { chunk_segments, next, returned, out, sent, finished }
     }
 
-    pub fn hand_out(&mut self, senders: &[LinkId], horizon: u32) -> Vec<(LinkId, Range<u32>)> {
+    pub fn hand_out(&mut self, senders: &[LinkId], segment_limit: u32) -> Vec<(LinkId, Range<u32>)> {
         let mut handed = Vec::new();
         loop {
             let load = |sender: &&LinkId| self.out.get(sender).map_or(0, Vec::len);
             let with_room = senders.iter().filter(|sender| load(sender) < self.quota(**sender, senders));
             let Some(&sender) = with_room.min_by_key(load) else { break };
-            let Some(chunk) = self.returned.pop().or_else(|| self.fresh_chunk(horizon)) else { break };
+            let Some(chunk) = self.returned.pop().or_else(|| self.fresh_chunk(segment_limit)) else { break };
             self.out.entry(sender).or_default().push(chunk.clone());
             handed.push((sender, chunk));
         }
@@ -53,8 +53,8 @@ impl SegmentScheduler {
         (unsent * speed(&sender)).div_ceil(senders.iter().map(speed).sum()).min(CHUNKS_A_SENDER)
     }
 
-    fn fresh_chunk(&mut self, horizon: u32) -> Option<Range<u32>> {
-        let chunk = self.next..(self.next + self.chunk_segments).min(horizon).min(SEGMENTS);
+    fn fresh_chunk(&mut self, segment_limit: u32) -> Option<Range<u32>> {
+        let chunk = self.next..(self.next + self.chunk_segments).min(segment_limit).min(SEGMENTS);
         self.next = self.next.max(chunk.end);
         (!chunk.is_empty()).then_some(chunk)
     }
@@ -118,7 +118,7 @@ mod tests {
     }
 
     #[test]
-    fn a_dead_senders_segments_go_to_the_others_and_none_passes_the_horizon() {
+    fn a_dead_senders_segments_go_to_the_others_and_none_passes_the_segment_limit() {
         let (a, b, mut scheduler) = (LinkId(1), LinkId(2), SegmentScheduler::new(0));
         assert_eq!(scheduler.hand_out(&[a, b], 100), [(a, 0..64), (b, 64..100)]);
         scheduler.take_back(a);

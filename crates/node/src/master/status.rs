@@ -75,7 +75,7 @@ impl Master {
         let is_behind = self.delivery.as_ref().is_some_and(|delivery| {
             let since = delivery
                 .over_at
-                .or(delivery.lagging_since.filter(|_| slot.horizon(delivery.goal.id) < SEGMENTS));
+                .or(delivery.lagging_since.filter(|_| slot.segment_limit(delivery.goal.id) < SEGMENTS));
             since.is_some_and(|since| now >= since + STRAGGLING_AFTER) && !slot.is_ready(delivery.goal.id)
         });
         is_behind || !slot.is_live(now) || slot.report.as_ref().is_some_and(|report| report.problem.is_some())
@@ -151,10 +151,11 @@ impl Master {
         let is_superseded = self.is_superseded();
         for slot in self.workers.values_mut() {
             let (Some(link), told) = (slot.link, &mut slot.told) else { continue };
-            let is_curious =
-                told.welcome && !is_superseded && slot.report.as_ref().is_some_and(|report| report.curious);
+            let is_has_waiting_trainer = told.welcome
+                && !is_superseded
+                && slot.report.as_ref().is_some_and(|report| report.has_waiting_trainer);
             told.is_heartbeat_due = !told.is_heartbeat_due;
-            if is_curious
+            if is_has_waiting_trainer
                 && told.waiting_for != waiting_for
                 && (told.is_heartbeat_due || told.waiting_for.is_empty())
             {
@@ -163,7 +164,7 @@ impl Master {
             } else if told.is_heartbeat_due {
                 orders.push((link, Order::Alive));
             }
-            if !is_curious {
+            if !is_has_waiting_trainer {
                 told.waiting_for.clear();
             }
         }

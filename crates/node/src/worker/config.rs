@@ -26,5 +26,6 @@ pub struct TrainerFiles {
     pub write_lease: WriteLease,
 }
 
-/// Writes the lease file. It may block.
+/// Writes the lease file. It may block. It reports no failure, since nothing could be done about one: trainers
+/// that go on under a revoked lease still hash what they read, and are refused when a sample has gone.
 pub type WriteLease = Arc<dyn Fn(Lease) + Send + Sync>;

@@ -13,8 +13,8 @@ use reshuffle_wire::{
 use twox_hash::XxHash3_64;
 
 use super::{
-    cache::{NewPlan, Readable, SampleCache},
-    tasks::{DiskPool, EpochPlan, PlanTask, Planned, Planner, Target, Task},
+    cache::{DiskPlanInput, Readable, SampleCache},
+    tasks::{DiskPool, EpochPlan, PlanOutcome, PlanTask, Planner, Target, Task},
 };
 use crate::Memory;
 
@@ -45,7 +45,7 @@ enum Phase {
     /// The plan waits for the cache to finish what it began under the last one.
     Draining(Box<EpochPlan>),
     /// The cache follows the plan.
-    Following,
+    InEffect,
 }
 
 /// This worker's slice of the last release.
@@ -69,7 +69,7 @@ impl EpochState {
             job,
             goal: None,
             target: None,
-            phase: Phase::Following,
+            phase: Phase::InEffect,
             planner: Planner::default(),
             slice: Slice::None,
             shortfall: None,
@@ -81,9 +81,9 @@ impl EpochState {
         self.target.is_some()
     }
 
-    /// Whether the cache's plan is for the master's last word.
-    pub fn is_planned(&self) -> bool {
-        self.is_directed() && matches!(self.phase, Phase::Following)
+    /// Whether the cache has caught up with the master's last directive, which may have called for no plan at all.
+    pub fn is_in_effect(&self) -> bool {
+        self.is_directed() && matches!(self.phase, Phase::InEffect)
     }
 
     /// Whether a plan is ready, and waits only for the cache.
@@ -130,7 +130,7 @@ impl EpochState {
     }
 
     /// `must_plan_anew` asks for a new plan even if the target is the same.
-    pub fn follow(&mut self, directive: Directive, must_plan_anew: bool) {
+    pub fn take_directive(&mut self, directive: Directive, must_plan_anew: bool) {
         let Directive { roster, release, goal } = directive;
         if let Some(roster) = roster {
             self.job.roster = roster;
@@ -178,7 +178,7 @@ impl EpochState {
         self.phase = Phase::Planning { is_outdated: false };
     }
 
-    pub fn finish_planning(&mut self, planned: Planned) {
+    pub fn finish_planning(&mut self, planned: PlanOutcome) {
         let Phase::Planning { is_outdated } = self.phase else { unreachable!("no plan was begun") };
         self.planner = planned.planner;
         self.phase = if is_outdated { Phase::Due } else { Phase::Draining(Box::new(planned.plan)) };
@@ -187,14 +187,14 @@ impl EpochState {
     /// Turns the cache to the new plan, once there is one and the cache has drained.
     pub fn apply_plan(&mut self, cache: &mut SampleCache) {
         // Sizes are known only roughly until samples arrive, so a slice may prove too big late.
-        if self.is_planned()
+        if self.is_in_effect()
             && let Some(line) = cache.plan().oversized_slice().and_then(|bytes| self.disk_shortfall(bytes))
         {
             let released = self.released_samples().cloned();
             self.phase =
                 Phase::Draining(Box::new(EpochPlan { released, share: Err(line), newcomers: Vec::new() }));
         }
-        match mem::replace(&mut self.phase, Phase::Following) {
+        match mem::replace(&mut self.phase, Phase::InEffect) {
             Phase::Draining(plan) if cache.is_drained() => self.turn_cache(*plan, cache),
             unchanged => self.phase = unchanged,
         }
@@ -231,7 +231,7 @@ impl EpochState {
             }
             Err(_) => Share::keeping(cache.plan().held()),
         };
-        cache.follow(NewPlan { share, budget, readable, outgoing_bytes });
+        cache.switch_plan(DiskPlanInput { share, budget, readable, outgoing_bytes });
     }
 
     fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {
@@ -242,7 +242,7 @@ impl EpochState {
         ))
     }
 
-    /// The same in every life of this worker.
+    /// A hash of the release, so that a trainer's lease stays good when the worker restarts.
     fn lease_on(&self, release: &Release) -> Option<Lease> {
         let named = (self.job.spec.id(), release, &self.name);
         let named = postcard::to_stdvec(&named).expect("writing to a Vec cannot fail");

@@ -17,9 +17,9 @@ use super::{
     cache::{Mode, SampleCache},
     config::WorkerConfig,
     epoch::EpochState,
+    job_record::{JobRecord, RecordSaver},
     needs::NeedsReporter,
     receive::Receiver,
-    record::{JobRecord, RecordSaver},
     storage::Storage,
     tasks::{DiskPool, Done, Task, Watchdog},
     trainers::TrainerSessions,
@@ -28,6 +28,8 @@ use crate::{Follower, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms
 
 const TICK: Duration = ms(100);
 
+/// It comes to life in steps: it learns the job (`spec`), opens its disk (`storage`), and is given a directive
+/// (`state`). The last two come in either order, and [`Self::advance`] does what they allow so far.
 pub struct Worker {
     name: String,
     disk: DiskLimit,
@@ -76,9 +78,9 @@ impl Worker {
     fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
         match order {
             Order::Welcome { spec, .. } => self.welcome(now, *spec, out),
-            Order::Relays(relays) => self.receiver.transport.list(now, relays, out),
-            Order::Direct(directive) => self.follow(now, *directive),
-            Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.stream_is_over(),
+            Order::Relays(relays) => self.receiver.transport.set_relays(now, relays, out),
+            Order::Direct(directive) => self.take_directive(now, *directive),
+            Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.end_is_announced(),
             Order::FetchTheRest { goal } if self.goal_id() == Some(goal) => self.receiver.fetch_the_rest(),
             Order::WaitingFor(line) => self.waiting_for = line,
             _ => {}
@@ -86,7 +88,7 @@ impl Worker {
     }
 
     fn welcome(&mut self, now: Time, spec: JobSpec, out: &mut Outbox) {
-        // Goal ids are this master's own, and what the last one was told it has not been.
+        // Each master numbers its own goals, and this one has yet to hear our needs.
         if let Some(state) = &mut self.state {
             state.goal = None;
         }
@@ -100,7 +102,7 @@ impl Worker {
         }
     }
 
-    fn follow(&mut self, now: Time, directive: Directive) {
+    fn take_directive(&mut self, now: Time, directive: Directive) {
         if let (None, Some(spec), Some(roster)) = (&self.state, &self.spec, &directive.roster) {
             let job = JobState::new(spec.clone(), roster.clone(), None);
             self.state = Some(EpochState::new(self.name.clone(), self.disk, self.memory, job));
@@ -110,8 +112,10 @@ impl Worker {
         if directive.roster.is_some() || directive.release.is_some() || turns {
             self.record.note_change();
         }
-        // What trainers pushed out by going back is awaited again only under a new plan.
-        state.follow(directive, self.storage.cache().is_some_and(|cache| cache.plan().was_set_back()));
+        // Trainers that went back to their old slice may have evicted what the stream had brought. If so, plan
+        // anew even for the same goal, so that those samples are wanted again.
+        state
+            .take_directive(directive, self.storage.cache().is_some_and(|cache| cache.plan().was_set_back()));
         self.receiver.expect_stream();
         self.needs.restart(now, state.goal.filter(|_| state.is_member()).map(|goal| goal.id));
         self.waiting_for.clear();
@@ -191,10 +195,10 @@ impl Worker {
         self.receiver.poll_transport(now, || ToRelay::hello_worker(spec.id(), worker.clone()), cache, out);
 
         // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
-        let mode = if state.is_planned() { Mode::Run } else { Mode::Drain };
+        let mode = if state.is_in_effect() { Mode::Run } else { Mode::Drain };
         cache.poll(now, mode, pool);
         let mut due = Vec::from_iter(self.trainers.serve(state, cache, pool, out).then_some(now));
-        if state.is_planned() {
+        if state.is_in_effect() {
             due.extend(self.receiver.poll(now, cache, out));
             let pace = state.goal.map(|goal| goal.pace).unwrap_or_default();
             if let Some(needs) = self.needs.poll(now, self.receiver.has_caught_up(), pace, cache) {
@@ -202,7 +206,7 @@ impl Worker {
             }
         }
         due.extend(cache.poll(now, mode, pool));
-        if state.is_planned() {
+        if state.is_in_effect() {
             due.extend(self.needs.wake_at(cache));
         } else if state.awaits_drain() && cache.is_drained() {
             due.push(now);
@@ -214,7 +218,7 @@ impl Worker {
     fn report(&mut self, now: Time, out: &mut Outbox) {
         let decisive = |report: &WorkerReport| {
             let progress =
-                report.progress.map(|it| (it.goal, it.horizon, it.ready, it.missed_much, it.set_back));
+                report.progress.map(|it| (it.goal, it.segment_limit, it.ready, it.missed_much, it.set_back));
             (report.release_serial, report.roster_version, report.asking, progress)
         };
         let report = self.status(now);
@@ -234,7 +238,7 @@ impl Worker {
                 .filter(|state| state.is_directed() && cache.is_some())
                 .and_then(|state| self.trainers.asking(state)),
             asked_ago: self.trainers.asked_ago(now),
-            curious: self.trainers.has_waiters(),
+            has_waiting_trainer: self.trainers.has_waiters(),
             progress: state.zip(cache).and_then(|(state, cache)| self.progress(state, cache)),
             store_identity: cache.map_or(0, |cache| cache.store().header().identity),
             disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
@@ -250,13 +254,13 @@ impl Worker {
     fn progress(&self, state: &EpochState, cache: &SampleCache) -> Option<GoalProgress> {
         let goal = self.needs.sent_for().filter(|_| self.master.is_welcomed())?;
         let (held_samples, slice_samples) = cache.plan().slice_progress();
-        let is_ready = state.is_planned() && state.shortfall().is_none() && cache.is_ready();
+        let is_ready = state.is_in_effect() && state.shortfall().is_none() && cache.is_ready();
         // Adding these up takes a pass over the slice, so it is done once.
         let last = self.last_report.progress.filter(|last| last.goal == goal);
         let moved_bytes = || last.and_then(|last| last.ready).unwrap_or_else(|| state.moved_bytes(cache));
         Some(GoalProgress {
             goal,
-            horizon: self.needs.horizon(),
+            segment_limit: self.needs.segment_limit(),
             held_samples,
             slice_samples,
             ready: is_ready.then(moved_bytes),
@@ -305,7 +309,8 @@ impl Machine for Worker {
             if self.master.term() != term {
                 self.record.note_change();
             }
-        } else if let Some(cache) = self.storage.cache_mut().filter(|_| self.receiver.transport.has(link)) {
+        } else if self.receiver.transport.has(link) {
+            let cache = self.storage.cache_mut().expect("relays are dialled only once the cache is open");
             self.receiver.transport.receive(now, link, &body, cache, out);
         } else {
             self.hear_trainer(now, link, &body, out);
@@ -324,7 +329,7 @@ impl Machine for Worker {
 
     /// A disk that is slower than the stream holds the relays back, and nobody else.
     fn reads_from(&self, link: LinkId) -> bool {
-        !(self.storage.cache().is_some_and(SampleCache::is_full) && self.receiver.transport.has(link))
+        !(self.storage.cache().is_some_and(SampleCache::backlog_is_full) && self.receiver.transport.has(link))
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {

@@ -1,5 +1,5 @@
 //! A worker works out its own slice, takes from the broadcast what it needs, checks that it has it all, and
-//! hands it to the trainers on its machine. It trusts nothing that it has not hashed.
+//! hands it to the trainers on its machine. It tells the master of nothing that it has not hashed and synced.
 //!
 //! The [`Worker`] is an event loop that only keeps accounts and exchanges messages. All that can take long, on
 //! the disk or in planning, it hands to a [`DiskPool`] as a [`Task`]. Tasks end in any order, and may fail.
@@ -14,12 +14,13 @@
 //!
 //! | module | knows |
 //! |---|---|
+//! | `throttle` | how often the loop may pass over all samples |
 //! | `config` | what the operator and the process decide |
 //! | `tasks` | the work that runs beside the loop |
 //! | `cache` | the samples: from a block to a durable, verified copy, within the disk budget |
 //! | `storage` | whether the cache is open yet |
 //! | `epoch` | what the master's orders mean: which slice trainers may read, and which comes next |
-//! | `record` | this worker's copy of the job record |
+//! | `job_record` | this worker's copy of the job record |
 //! | `receive` | the transport, the end of a stream, and fetching what the stream did not bring |
 //! | `needs` | when the master is told what this worker lacks, and how far the stream may go |
 //! | `trainers` | the local trainers: the barrier, and the answers to their requests |
@@ -28,19 +29,20 @@
 //! One epoch goes like this. The master names a *goal*, the epoch to work towards. The worker plans it, frees
 //! what it no longer needs, and sends its needs. Blocks arrive, and are decoded, hashed, written and synced,
 //! while older samples of the coming slice are read back. What is missing at the end is fetched plain. Then the
-//! worker reports that it is *ready*. Once all are, and all trainers have asked, the master *releases* the epoch.
+//! worker reports that it is *ready*. Once all members are, and all trainers have asked, the master *releases* the epoch.
 
 mod cache;
 mod config;
 mod epoch;
 mod event_loop;
+mod job_record;
 mod needs;
 mod receive;
-mod record;
 mod storage;
 mod tasks;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod trainers;
 
 pub use self::{

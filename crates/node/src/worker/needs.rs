@@ -1,12 +1,15 @@
 //! Telling the master what this worker can take from the stream: its *needs*, which are its exceptions to the
-//! layout, and its *horizon*, the first segment that should not be sent yet.
+//! layout, and its *segment limit*, the first segment that should not be sent yet.
 
 use std::time::Duration;
 
 use reshuffle_plan::{Pace, SEGMENTS};
 use reshuffle_wire::control::{GoalId, ToMaster};
 
-use super::cache::{Mark, SampleCache};
+use super::{
+    cache::{Mark, SampleCache},
+    throttle::Throttle,
+};
 use crate::{Time, machine::ms};
 
 /// Frames sent before a relay knows us would be missed, and those that it still holds would be sent twice. So
@@ -18,9 +21,7 @@ pub struct NeedsReporter {
     phase: Phase,
     /// The first segment that the disk has no room for.
     room_until: u32,
-    /// Working that out takes a pass over all samples. So it is done only if the cache has changed since this
-    /// count, and not again before this time.
-    room_as_of: (Option<u64>, Time),
+    room_throttle: Throttle,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -60,7 +61,7 @@ impl NeedsReporter {
     }
 
     /// It stops short of unverified side information, or senders would make up for that with plain packets.
-    pub fn horizon(&self) -> u32 {
+    pub fn segment_limit(&self) -> u32 {
         match self.phase {
             Phase::Sent { verified_until, .. } => self.room_until.min(verified_until),
             _ => 0,
@@ -75,14 +76,18 @@ impl NeedsReporter {
         pace: Pace,
         cache: &mut SampleCache,
     ) -> Option<ToMaster> {
-        self.move_horizon(now, pace, cache);
+        self.move_segment_limit(now, pace, cache);
         if let Phase::AwaitingRelays { goal, until } = self.phase
             && (hears_relays || now >= until)
         {
             self.phase = Phase::AwaitingDisk { goal, mark: cache.mark() };
         }
         let (goal, reported_until) = match self.phase {
-            Phase::AwaitingDisk { goal, mark } if cache.make_durable(mark) => (goal, None),
+            Phase::AwaitingDisk { goal, mark } if cache.has_synced(mark) => (goal, None),
+            Phase::AwaitingDisk { mark, .. } if cache.has_written(mark) => {
+                cache.sync_soon();
+                return None;
+            }
             Phase::Sent { goal, verified_until: until @ ..SEGMENTS, update_at } if now >= update_at => {
                 (goal, Some(until))
             }
@@ -100,23 +105,23 @@ impl NeedsReporter {
 
     /// When something may be due though nothing has happened.
     pub fn wake_at(&self, cache: &SampleCache) -> Option<Time> {
-        let (changes, stands_until) = self.room_as_of;
         let update_at = match self.phase {
             Phase::Sent { verified_until: ..SEGMENTS, update_at, .. } => Some(update_at),
             _ => None,
         };
-        let may_move = changes != Some(cache.changes()) && !cache.is_moving();
-        update_at.into_iter().chain(may_move.then_some(stands_until)).min()
+        let move_at = self.room_throttle.due_at(cache.changes()).filter(|_| !cache.is_moving());
+        update_at.into_iter().chain(move_at).min()
     }
 
-    fn move_horizon(&mut self, now: Time, pace: Pace, cache: &SampleCache) {
-        let (changes, stands_until) = self.room_as_of;
+    fn move_segment_limit(&mut self, now: Time, pace: Pace, cache: &SampleCache) {
         if cache.is_moving() {
             // Nothing is written until the move ends, so what came meanwhile would only pile up.
-            (self.room_until, self.room_as_of) = (0, (None, now));
-        } else if changes != Some(cache.changes()) && (now >= stands_until || cache.plan().is_unhindered()) {
-            self.room_until = cache.plan().horizon(pace);
-            self.room_as_of = (Some(cache.changes()), now + cache.pause_between_passes());
+            (self.room_until, self.room_throttle) = (0, Throttle::default());
+        } else if let Some(due_at) = self.room_throttle.due_at(cache.changes())
+            && (now >= due_at || cache.plan().is_unhindered())
+        {
+            self.room_until = cache.plan().segment_limit(pace);
+            self.room_throttle.note_pass(now, cache.changes(), cache.pause_between_passes());
         }
     }
 }

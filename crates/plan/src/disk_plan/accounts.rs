@@ -26,7 +26,7 @@ pub struct DiskPlan {
     /// No longer of use, but to be freed only once what they yielded is durable.
     pub(super) spent: Vec<SampleId>,
     /// Samples of the readable slice that the coming layout has no place for.
-    pub(super) lingering: u32,
+    pub(super) outgoing_samples: u32,
 
     pub(super) budget: Budget,
     /// See [`Self::set_capacity`].
@@ -96,7 +96,7 @@ impl DiskPlan {
             slice_missing: slice().filter(|entry| !entry.held).count() as u32,
             slice_samples: slice().count() as u32,
             spent: Vec::new(),
-            lingering: entries.values().filter(|entry| entry.lingers()).count() as u32,
+            outgoing_samples: entries.values().filter(|entry| entry.is_outgoing()).count() as u32,
             budget,
             capacity_bytes: u64::MAX,
             used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
@@ -202,7 +202,7 @@ impl DiskPlan {
     }
 
     /// The slice is whole and no side information is still on its way.
-    pub fn is_settled(&self) -> bool {
+    pub fn is_complete(&self) -> bool {
         self.slice_missing == 0 && self.awaited == 0
     }
 
@@ -220,7 +220,7 @@ impl DiskPlan {
         self.awaited > 0
     }
 
-    /// How many samples [`Self::horizon`] and [`Self::to_fetch`] have to go through.
+    /// How many samples [`Self::segment_limit`] and [`Self::to_fetch`] have to go through.
     pub fn tracked_samples(&self) -> usize {
         self.entries.len()
     }
@@ -250,7 +250,8 @@ impl DiskPlan {
         let pinned = |entry: Entry| if entry.pinned { entry.size } else { 0 };
         self.pinned_bytes = self.pinned_bytes - pinned(before) + pinned(after);
         self.slice_missing = self.slice_missing - missing(before) + missing(after);
-        self.lingering = self.lingering - u32::from(before.lingers()) + u32::from(after.lingers());
+        self.outgoing_samples =
+            self.outgoing_samples - u32::from(before.is_outgoing()) + u32::from(after.is_outgoing());
         if after.held && (!before.held || (before.worth(), before.pinned) != (after.worth(), after.pinned)) {
             if after.worth() == Place::None {
                 self.spent.push(sample);

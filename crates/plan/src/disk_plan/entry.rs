@@ -55,7 +55,8 @@ impl Entry {
         !self.held && !self.awaited && (self.place == Place::Slice || self.restore)
     }
 
-    pub fn lingers(&self) -> bool {
+    /// Only trainers keep it on the disk.
+    pub fn is_outgoing(&self) -> bool {
         self.held && self.pinned && self.place == Place::None
     }
 }

@@ -61,32 +61,32 @@ mod tests {
     #[test]
     fn it_is_used_only_as_far_as_the_stream_must_have_got() {
         assert_eq!(
-            [0, 180, 225].map(|discarded| full_disk(16, discarded).horizon(Pace::default())),
+            [0, 180, 225].map(|discarded| full_disk(16, discarded).segment_limit(Pace::default())),
             [0, 0, 64]
         );
     }
 
     #[test]
     fn slower_trainers_call_for_less_of_it() {
-        let horizons =
-            [5.0, 10.0, 20.0].map(|training_s| full_disk(16, 45).horizon(Pace::new(training_s, 10.0)));
-        assert_eq!(horizons, [52, 52, 0]);
+        let segment_limits =
+            [5.0, 10.0, 20.0].map(|training_s| full_disk(16, 45).segment_limit(Pace::new(training_s, 10.0)));
+        assert_eq!(segment_limits, [52, 52, 0]);
     }
 
     #[test]
     fn few_workers_have_none() {
-        assert_eq!(full_disk(15, 450).horizon(Pace::default()), 0);
+        assert_eq!(full_disk(15, 450).segment_limit(Pace::default()), 0);
     }
 
     #[test]
     fn it_is_bounded_and_offered_only_once() {
         let mut plan = full_disk(16, 450);
-        assert_eq!(plan.horizon(Pace::default()), 90);
+        assert_eq!(plan.segment_limit(Pace::default()), 90);
         for sample in 900..990 {
             plan.make_room(sample, SIZE).unwrap();
             plan.stored(sample, SIZE);
             plan.stop_awaiting(sample);
         }
-        assert_eq!(plan.horizon(Pace::default()), 90);
+        assert_eq!(plan.segment_limit(Pace::default()), 90);
     }
 }

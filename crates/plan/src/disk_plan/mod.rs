@@ -6,7 +6,7 @@
 //! | `accounts` | nothing: it holds [`DiskPlan`] itself, to which the next four add their methods |
 //! | `wants` | what to await from the stream, and what to fetch plain |
 //! | `room` | what to give up when room is short |
-//! | `horizon` | how far the stream may run ahead of the trainers |
+//! | `segment_limit` | how far the stream may run ahead of the trainers |
 //! | `leeway` | how much further, at the cost of copies, to keep up with trainers that discard |
 //! | `budget` | how much the disk may hold |
 //! | `cohorts` | which samples should lie side by side |
@@ -15,10 +15,10 @@ mod accounts;
 mod budget;
 mod cohorts;
 mod entry;
-mod horizon;
 mod leeway;
 mod room;
 mod sample_map;
+mod segment_limit;
 mod share;
 #[cfg(test)]
 mod tests;

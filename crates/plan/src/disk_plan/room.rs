@@ -58,7 +58,8 @@ impl DiskPlan {
 
     /// Whether trainers wait for it, so that no room will come from them.
     fn is_urgent(&self, sample: SampleId) -> bool {
-        let is_urgent = |entry: &Entry| entry.pinned || (self.lingering == 0 && entry.place == Place::Slice);
+        let is_urgent =
+            |entry: &Entry| entry.pinned || (self.outgoing_samples == 0 && entry.place == Place::Slice);
         self.entries.get(sample).is_some_and(is_urgent)
     }
 

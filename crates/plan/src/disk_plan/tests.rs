@@ -49,16 +49,16 @@ fn a_small_disk_asks_only_for_what_fits() {
 }
 
 #[test]
-fn the_horizon_grows_with_the_disk_and_as_trainers_let_go() {
+fn the_segment_limit_grows_with_the_disk_and_as_trainers_let_go() {
     assert_eq!(
-        [4, 5, 6].map(|budget| plan(budget, &[0, 1, 2]).horizon(Pace::default())),
+        [4, 5, 6].map(|budget| plan(budget, &[0, 1, 2]).segment_limit(Pace::default())),
         [300, 700, SEGMENTS]
     );
     let mut plan = plan(4, &[0, 1, 2]);
     plan.unpin(0);
-    assert_eq!(plan.horizon(Pace::default()), 700);
+    assert_eq!(plan.segment_limit(Pace::default()), 700);
     plan.unpin(1);
-    assert_eq!(plan.horizon(Pace::default()), SEGMENTS);
+    assert_eq!(plan.segment_limit(Pace::default()), SEGMENTS);
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn side_information_is_freed_after_its_last_use_and_never_under_a_trainer() {
         receive(&mut plan, sample);
     }
     assert_eq!(plan.take_spent(), [2]);
-    assert!(plan.is_settled());
+    assert!(plan.is_complete());
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn the_slice_pushes_out_what_is_due_latest() {
     assert_eq!(receive(&mut plan, 10), Some(vec![13]));
     assert_eq!(receive(&mut plan, 11), Some(vec![1]));
     assert_eq!(receive(&mut plan, 12), Some(vec![2]));
-    assert!(plan.is_settled());
+    assert!(plan.is_complete());
 }
 
 #[test]

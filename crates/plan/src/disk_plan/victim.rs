@@ -25,7 +25,7 @@ pub(super) struct Victim {
     worth: Place,
     /// So the search for a victim ends at the first that trainers may read, and need not pass over them all.
     is_unpinned: bool,
-    /// Among equals the smallest, so that no more is given up than must be.
+    /// Among equals the lowest id, which as a rule is the smallest sample, so that no more is given up than must be.
     pub sample: Reverse<SampleId>,
 }
 

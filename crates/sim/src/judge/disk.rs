@@ -98,7 +98,7 @@ impl DiskWatch {
         self.healthy_since = (self.faults == 0).then(|| self.healthy_since.unwrap_or(running_for));
         let has_recovered = self.healthy_since.is_some_and(|since| running_for >= since + RECOVERS_WITHIN);
         let has_had_time = running_for >= *self.budget_since.get_or_insert(running_for) + RECOVERS_WITHIN;
-        let invites_stream = report.progress.is_some_and(|it| Some(it.goal) == goal && it.horizon > 0);
+        let invites_stream = report.progress.is_some_and(|it| Some(it.goal) == goal && it.segment_limit > 0);
         self.must_shrink |=
             (has_recovered && has_had_time) || (invites_stream && (has_recovered || !self.has_failed));
         if report.store_identity == 0 && self.budget_bytes.is_some() && has_had_time {

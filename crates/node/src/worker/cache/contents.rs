@@ -10,7 +10,7 @@ pub struct Contents {
     pub store: Store,
     pub plan: DiskPlan,
     pub sizes: SizeProfile,
-    /// Rises whenever the horizon may have moved.
+    /// Rises whenever the segment limit may have moved.
     pub changes: u64,
     /// Rises whenever something may have to be fetched that did not before.
     pub shortages: u64,

@@ -35,7 +35,7 @@ use self::{
     backlog::Backlog,
     checks::Checks,
     contents::Contents,
-    reservation::{Reservation, is_full},
+    reservation::{Reservation, is_out_of_room},
     syncs::Syncs,
 };
 use super::tasks::{CacheDone, DiskPool, Piece, Priority, Task};
@@ -59,7 +59,7 @@ pub struct SampleCache {
 }
 
 /// All that a new disk plan is made from, besides what the disk holds.
-pub struct NewPlan<'a> {
+pub struct DiskPlanInput<'a> {
     pub share: Share,
     pub budget: Budget,
     /// What trainers may read.
@@ -88,7 +88,7 @@ pub enum Mode {
 pub struct Mark(u64);
 
 impl SampleCache {
-    /// Keeps all that the store holds until [`Self::follow`] says what is needed.
+    /// Keeps all that the store holds until [`Self::switch_plan`] says what is needed.
     pub fn new(store: Store, sizes: SizeProfile, memory: Memory) -> Self {
         Self {
             contents: Contents::new(store, sizes),
@@ -121,24 +121,24 @@ impl SampleCache {
     }
 
     /// Turns to a new plan: frees what it has no use for, and schedules the reading back.
-    pub fn follow(&mut self, new: NewPlan) {
+    pub fn switch_plan(&mut self, new: DiskPlanInput) {
         assert!(self.is_drained(), "a plan is changed only between writes");
         let contents = &mut self.contents;
         contents.lose(&contents.store.drafts().collect::<Vec<_>>());
-        let (held_only, demanded) = match new.readable {
+        let (new_slice, still_pinned) = match new.readable {
             Readable::NewSlice(slice) => {
                 self.checks.begin_round();
                 (slice, Vec::new())
             }
             Readable::AsBefore => (&[][..], contents.plan.pinned()),
         };
-        let (held, pinned) = (contents.store.samples(), held_only.iter().chain(&demanded).copied());
+        let (held, pinned) = (contents.store.samples(), new_slice.iter().chain(&still_pinned).copied());
         contents.plan =
             DiskPlan::new(new.share, &contents.sizes, new.budget, held, pinned, new.outgoing_bytes);
         let to_remove = [contents.plan.take_spent(), contents.plan.shed_excess()].concat();
         contents.store.remove_all(&to_remove);
         // What trainers wait for stays pinned even where it is not held.
-        for sample in demanded {
+        for sample in still_pinned {
             contents.plan.pin(sample);
         }
         assert_eq!(
@@ -156,12 +156,12 @@ impl SampleCache {
         self.checks.schedule(contents);
     }
 
-    /// Takes a whole block from a transport, which should bring no more while [`Self::is_full`].
+    /// Takes a whole block from a transport, which should bring no more while [`Self::backlog_is_full`].
     pub fn accept(&mut self, block: Vec<u8>) -> Result<(), Malformed> {
         self.backlog.accept(block, &self.contents)
     }
 
-    pub fn is_full(&self) -> bool {
+    pub fn backlog_is_full(&self) -> bool {
         self.backlog.is_full()
     }
 
@@ -180,13 +180,9 @@ impl SampleCache {
         self.syncs.written_blocks() >= mark.0
     }
 
-    /// As [`Self::has_written`], and durable too. Hurries the sync if only that is missing.
-    pub fn make_durable(&mut self, mark: Mark) -> bool {
-        let is_durable = self.syncs.durable_blocks >= mark.0;
-        if !is_durable && self.has_written(mark) {
-            self.syncs.sync_soon();
-        }
-        is_durable
+    /// As [`Self::has_written`], and durable too.
+    pub fn has_synced(&self, mark: Mark) -> bool {
+        self.syncs.durable_blocks >= mark.0
     }
 
     pub fn sync_soon(&mut self) {
@@ -256,7 +252,7 @@ impl SampleCache {
                 pool.submit(Task::Check(Priority::Background, task));
             }
         }
-        self.reservation.look_at().filter(|&at| at > now)
+        self.reservation.room_check_at().filter(|&at| at > now)
     }
 
     pub fn finish(&mut self, now: Time, done: CacheDone) {
@@ -283,7 +279,7 @@ impl SampleCache {
                 self.reservation.note_failure(&error.source);
                 error.source
             }),
-            CacheDone::Grow(grown) => self.reservation.finish_look(now, grown, contents),
+            CacheDone::Grow(grown) => self.reservation.finish_room_check(now, grown, contents),
             CacheDone::Shrink(shrunk) => {
                 self.reservation.finish_shrink_step(now, shrunk, contents).map_err(|error| error.source)
             }
@@ -295,7 +291,10 @@ impl SampleCache {
             }
         };
         if let Err(error) = outcome {
-            let remedy = if is_full(&error) { "make room on it" } else { "check the disk" };
+            if is_out_of_room(&error) && self.plan().lacks_pinned() {
+                self.starved_until = now + COMPLAIN_FOR;
+            }
+            let remedy = if is_out_of_room(&error) { "make room on it" } else { "check the disk" };
             self.complain(now, format!("cannot write to its disk: {error}; {remedy}"));
         }
     }
@@ -316,7 +315,7 @@ impl SampleCache {
 
     /// The coming slice is durable and was hashed since the last release, and nothing else is on its way.
     pub fn is_ready(&self) -> bool {
-        let is_complete = self.plan().is_settled() && self.store().drafts().next().is_none();
+        let is_complete = self.plan().is_complete() && self.store().drafts().next().is_none();
         is_complete && self.store().is_all_durable() && self.checks.allow_release()
     }
 
@@ -334,7 +333,7 @@ impl SampleCache {
         first.map_or(SEGMENTS, |(segment, _)| segment)
     }
 
-    /// Rises whenever [`DiskPlan::horizon`] may have moved.
+    /// Rises whenever [`DiskPlan::segment_limit`] may have moved.
     pub fn changes(&self) -> u64 {
         self.contents.changes
     }
@@ -373,7 +372,7 @@ impl SampleCache {
         self.reservation.yields_room = yields_room;
     }
 
-    /// A shrink comes first, then a look at the file system's room, then the blocks that are decoded.
+    /// A shrink comes first, then a room check, then the blocks that are decoded.
     fn next_change_of_the_files(&mut self, now: Time, mode: Mode) -> Option<Task> {
         if mode == Mode::Run && self.reservation.is_shrinking() {
             if self.store().is_syncing() || self.backlog.is_decoding() {
@@ -383,17 +382,17 @@ impl SampleCache {
                 return Some(Task::Shrink(task));
             }
         }
-        let look_is_due = |this: &Self| this.reservation.look_at().is_some_and(|at| now >= at);
-        if !look_is_due(self) {
+        let room_check_is_due = |this: &Self| this.reservation.room_check_at().is_some_and(|at| now >= at);
+        if !room_check_is_due(self) {
             self.place_decoded_blocks();
             if let Some(task) = self.contents.store.begin_write() {
                 return Some(Task::Write(task));
             }
         }
-        look_is_due(self).then(|| Task::Grow(self.reservation.begin_look(&mut self.contents)))
+        room_check_is_due(self).then(|| Task::Grow(self.reservation.begin_room_check(&mut self.contents)))
     }
 
-    /// Fills the next write. Stops early at a block for which a look or a sync is about to bring room.
+    /// Fills the next write. Stops early at a block for which a room check or a sync is about to bring room.
     fn place_decoded_blocks(&mut self) {
         let mut bytes = 0;
         while bytes < WRITE_BYTES
@@ -433,8 +432,5 @@ impl SampleCache {
             tracing::warn!("this worker {line}");
         }
         self.failure = Some((line, now));
-        if is_full(error) && self.plan().lacks_pinned() {
-            self.starved_until = now + COMPLAIN_FOR;
-        }
     }
 }

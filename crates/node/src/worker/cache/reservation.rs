@@ -1,8 +1,11 @@
 //! The length of the data file, which is the one limit on what a worker holds.
 //!
-//! The whole budget is reserved as soon as there is a plan, so writing a sample never needs room. Only a full
-//! file system makes it less. A worker takes the last room for its slices alone. And if somebody else has taken
-//! that, who may be a worker that needs it for a slice, this one gives side information back until the next plan.
+//! The whole budget is reserved as soon as there is a plan, so writing a sample never needs room. On a file system
+//! that is nearly full, two more rules let workers share it:
+//!
+//! - Its last megabyte may be taken for a slice, but not for side information.
+//! - A worker that finds that megabyte gone shrinks its file by a step, as far down as its slice needs, since
+//!   a neighbour may be short of room for its own. It grows again only with the next plan.
 //!
 //! The coming slice is given back only while the master says that some worker's trainers wait for room. They
 //! must finish their epoch before the next can begin, so keeping it could stall the job for good.
@@ -17,23 +20,23 @@ use reshuffle_store::{
 use super::contents::Contents;
 use crate::{Time, machine::ms};
 
-const LOOK_EVERY: Duration = ms(250);
+const CHECK_ROOM_EVERY: Duration = ms(250);
 /// With less free, the file system counts as full. It holds a master's longest record.
 const LAST_ROOM_BYTES: u64 = 1 << 20;
-/// What is given back at one look, as a share of the data file.
+/// What is given back at one room check, as a share of the data file.
 const STEP_DIVISOR: u64 = 16;
 
 pub struct Reservation {
     phase: Phase,
-    /// How long side information may make the data file. Lowered by giving back, and lifted by the next plan.
-    ceiling_bytes: u64,
-    /// What the last look asked for, as (needed, wanted). Asking for no more before the next would be futile.
+    /// How long side information may make the data file. Set by giving back, and lifted by the next plan.
+    ceiling_bytes: Option<u64>,
+    /// What the last room check asked for, as (needed, wanted). Asking for no more before the next would be futile.
     asked_for: (u64, u64),
-    /// A write or a sync has found the disk full since the last look. A quota shows in no other way.
+    /// A write or a sync has found the disk full since the last room check. A quota shows in no other way.
     was_refused: bool,
     /// What growing leaves free. It doubles after the first giving back, so that nothing is given back twice.
     margin_bytes: u64,
-    /// The file's length plus the file system's free room, at the last look.
+    /// The file's length plus the file system's free room, at the last room check.
     pub disk_capacity_bytes: Option<u64>,
     /// As the master's goal says.
     pub yields_room: bool,
@@ -45,15 +48,15 @@ enum Phase {
     Unplanned,
     /// Until the file is as short as it should be. Nothing else is written meanwhile.
     Shrinking,
-    /// A *look* finds out how much room the file system has, and grows the file if it should be longer.
-    Resting { look_at: Time },
+    /// A *room check* finds out how much room the file system has, and grows the file if it should be longer.
+    Resting { room_check_at: Time },
 }
 
 impl Reservation {
     pub fn new() -> Self {
         Self {
             phase: Phase::Unplanned,
-            ceiling_bytes: u64::MAX,
+            ceiling_bytes: None,
             asked_for: (0, 0),
             was_refused: false,
             margin_bytes: LAST_ROOM_BYTES,
@@ -63,7 +66,7 @@ impl Reservation {
     }
 
     pub fn begin_plan(&mut self, contents: &mut Contents) {
-        (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, u64::MAX, (0, 0));
+        (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, None, (0, 0));
         self.tell_plan(contents);
     }
 
@@ -71,43 +74,44 @@ impl Reservation {
         self.phase == Phase::Shrinking
     }
 
-    pub fn look_at(&self) -> Option<Time> {
-        if let Phase::Resting { look_at } = self.phase { Some(look_at) } else { None }
+    pub fn room_check_at(&self) -> Option<Time> {
+        if let Phase::Resting { room_check_at } = self.phase { Some(room_check_at) } else { None }
     }
 
-    /// Brings the next look forward if the file should be longer than was last asked for. Returns whether it did.
+    /// Brings the next room check forward if the file should be longer than was last asked for. Returns whether it did.
     pub fn grow_soon(&mut self, contents: &Contents) -> bool {
         let (needed, wanted) = self.lengths(contents);
         let is_news = needed > self.asked_for.0 || wanted > self.asked_for.1;
-        let would_help = is_news && wanted > contents.plan.limit() && self.look_at().is_some();
+        let would_help = is_news && wanted > contents.plan.limit() && self.room_check_at().is_some();
         if would_help {
-            self.phase = Phase::Resting { look_at: Time::ZERO };
+            self.phase = Phase::Resting { room_check_at: Time::ZERO };
         }
         would_help
     }
 
     pub fn note_failure(&mut self, error: &io::Error) {
-        self.was_refused |= is_full(error);
+        self.was_refused |= is_out_of_room(error);
     }
 
-    pub fn begin_look(&mut self, contents: &mut Contents) -> GrowTask {
+    pub fn begin_room_check(&mut self, contents: &mut Contents) -> GrowTask {
         self.asked_for = self.lengths(contents);
         contents.store.begin_grow(self.asked_for.0, self.asked_for.1, self.margin_bytes)
     }
 
     /// Fails if the file cannot hold the slices, or the disk is broken.
-    pub fn finish_look(&mut self, now: Time, grown: Grown, contents: &mut Contents) -> io::Result<()> {
+    pub fn finish_room_check(&mut self, now: Time, grown: Grown, contents: &mut Contents) -> io::Result<()> {
         contents.store.finish_grow(&grown);
         let (capacity, (needed, _)) = (contents.store.capacity_bytes(), self.lengths(contents));
         self.disk_capacity_bytes = grown.free_bytes.map(|free| free.saturating_add(capacity));
         let is_short = grown.free_bytes.is_some_and(|free| free < LAST_ROOM_BYTES);
         if (std::mem::take(&mut self.was_refused) || is_short) && capacity > needed {
-            if self.ceiling_bytes == u64::MAX {
+            if self.ceiling_bytes.is_none() {
                 tracing::warn!("the file system is nearly full; giving back side information");
             }
             self.margin_bytes = 2 * LAST_ROOM_BYTES;
             let step = LAST_ROOM_BYTES.max(capacity / STEP_DIVISOR);
-            self.ceiling_bytes = self.ceiling_bytes.min(capacity).saturating_sub(step);
+            self.ceiling_bytes =
+                Some(self.ceiling_bytes.unwrap_or(capacity).min(capacity).saturating_sub(step));
         }
         self.tell_plan(contents);
         if contents.plan.used_bytes() > contents.plan.limit() {
@@ -116,9 +120,12 @@ impl Reservation {
             contents.lose(&shed);
         }
         let is_too_long = capacity > self.length_to_shrink_to(contents);
-        self.phase =
-            if is_too_long { Phase::Shrinking } else { Phase::Resting { look_at: now + LOOK_EVERY } };
-        grown.refusal.filter(|error| capacity < needed || !is_full(error)).map_or(Ok(()), Err)
+        self.phase = if is_too_long {
+            Phase::Shrinking
+        } else {
+            Phase::Resting { room_check_at: now + CHECK_ROOM_EVERY }
+        };
+        grown.refusal.filter(|error| capacity < needed || !is_out_of_room(error)).map_or(Ok(()), Err)
     }
 
     /// Absent once the file is short enough, which ends the phase.
@@ -131,7 +138,7 @@ impl Reservation {
         }
         let step = contents.store.begin_shrink(length);
         if step.is_none() {
-            self.phase = Phase::Resting { look_at: Time::ZERO };
+            self.phase = Phase::Resting { room_check_at: Time::ZERO };
             if contents.store.capacity_bytes() > length {
                 // These would be split over so many holes that no record could name them all.
                 let in_the_way = contents.store.samples_beyond(length);
@@ -150,8 +157,8 @@ impl Reservation {
     ) -> Result<(), DiskError> {
         let outcome = contents.store.finish_shrink(shrunk).inspect_err(|error| {
             contents.lose(&error.lost);
-            self.phase = Phase::Resting { look_at: now + LOOK_EVERY };
-            if is_full(&error.source) {
+            self.phase = Phase::Resting { room_check_at: now + CHECK_ROOM_EVERY };
+            if is_out_of_room(&error.source) {
                 // There is no room even for a move's second record. Fetched again, these samples fill the holes.
                 let mut in_the_way = contents.store.samples_beyond(self.length_to_shrink_to(contents));
                 in_the_way.retain(|&sample| !contents.plan.is_pinned(sample));
@@ -165,11 +172,11 @@ impl Reservation {
         Ok(())
     }
 
-    /// How long the file must be for the job to go on, and how long it should be.
+    /// Two lengths of the file: what the slices need, and what it should be, which is the budget or the ceiling.
     fn lengths(&self, contents: &Contents) -> (u64, u64) {
         let most = contents.plan.budget_bytes().min(contents.sizes.bytes());
         let needed = self.needed_bytes(contents).min(most);
-        (needed, self.ceiling_bytes.clamp(needed, most))
+        (needed, self.ceiling_bytes.unwrap_or(most).clamp(needed, most))
     }
 
     fn needed_bytes(&self, contents: &Contents) -> u64 {
@@ -181,9 +188,11 @@ impl Reservation {
     }
 
     fn tell_plan(&self, contents: &mut Contents) {
-        let capacity =
-            contents.store.capacity_bytes().min(self.ceiling_bytes.max(self.needed_bytes(contents)));
-        // The horizon goes by the most that samples may weigh, which can add up to more than the whole corpus.
+        let capacity = contents
+            .store
+            .capacity_bytes()
+            .min(self.ceiling_bytes.unwrap_or(u64::MAX).max(self.needed_bytes(contents)));
+        // The segment limit goes by the most that samples may weigh, which can add up to more than the whole corpus.
         let capacity = if capacity < contents.sizes.bytes() { capacity } else { u64::MAX };
         let limit = contents.plan.limit();
         contents.plan.set_capacity(capacity);
@@ -191,7 +200,7 @@ impl Reservation {
     }
 }
 
-pub fn is_full(error: &io::Error) -> bool {
+pub fn is_out_of_room(error: &io::Error) -> bool {
     use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
 }

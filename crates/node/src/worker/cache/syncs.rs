@@ -1,5 +1,6 @@
-//! When to sync, and what waits for a sync: side information is freed only once what it yielded is durable,
-//! so that after a crash the same blocks could be decoded again.
+//! When to sync, and what waits for a sync. Side information is *spent* after its last use. It is kept until what
+//! it yielded is durable, so that after a crash the same blocks could be decoded again; unless its room is needed
+//! sooner, in which case a crash costs the plain sends of what it yielded.
 
 use std::{mem, time::Duration};
 
@@ -18,15 +19,15 @@ const SYNC_WITHIN: Duration = ms(8000);
 #[derive(Default)]
 pub struct Syncs {
     due_at: Option<Time>,
-    /// What the next sync will settle, and what the running one does.
-    written: Settled,
-    syncing: Settled,
+    /// What the next sync will cover, and what the running one does.
+    written: Covered,
+    syncing: Covered,
     /// So many blocks have had all the effect that they will have, and it is durable.
     pub durable_blocks: u64,
 }
 
 #[derive(Default)]
-struct Settled {
+struct Covered {
     blocks: u64,
     spent: Vec<SampleId>,
 }
@@ -59,7 +60,7 @@ impl Syncs {
         if !contents.store.has_unsynced() {
             (self.due_at, self.durable_blocks) = (None, blocks);
             contents.free(mem::take(&mut self.written.spent));
-        } else if contents.plan.is_settled() {
+        } else if contents.plan.is_complete() {
             self.sync_soon();
         } else {
             self.due_at.get_or_insert(now + SYNC_WITHIN);
@@ -71,7 +72,7 @@ impl Syncs {
             return None;
         }
         self.due_at.take_if(|at| now >= *at)?;
-        self.syncing = Settled { blocks: self.written.blocks, spent: mem::take(&mut self.written.spent) };
+        self.syncing = Covered { blocks: self.written.blocks, spent: mem::take(&mut self.written.spent) };
         tracing::debug!(to_free = self.syncing.spent.len(), "syncing");
         Some(contents.store.begin_sync())
     }

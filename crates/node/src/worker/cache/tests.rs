@@ -72,7 +72,12 @@ impl Rig {
     /// As after a release.
     fn follow(&mut self, share: Share, budget_bytes: u64, readable: &[SampleId]) {
         let (budget, outgoing_bytes) = (Budget::Fixed(budget_bytes), (readable.len() * self.size) as u64);
-        self.cache.follow(NewPlan { share, budget, readable: Readable::NewSlice(readable), outgoing_bytes });
+        self.cache.switch_plan(DiskPlanInput {
+            share,
+            budget,
+            readable: Readable::NewSlice(readable),
+            outgoing_bytes,
+        });
     }
 
     pub fn settle(&mut self) {
@@ -240,7 +245,7 @@ fn side_information_that_spoils_a_decode_is_checked() {
 fn a_disk_that_stalls_fills_the_backlog_and_then_loses_nothing() {
     let mut rig = Rig::wanting(slice_of(100), 100, MIB);
     let mut accepted = 0;
-    while !rig.cache.is_full() {
+    while !rig.cache.backlog_is_full() {
         rig.accept(&[accepted], 0);
         accepted += 1;
         rig.run_only(|task| !matches!(task, Task::Write(_)));
@@ -248,7 +253,7 @@ fn a_disk_that_stalls_fills_the_backlog_and_then_loses_nothing() {
     assert!(accepted < 36, "{accepted} MiB wait in memory");
     assert!(!rig.cache.has_written(rig.cache.mark()));
     rig.settle();
-    assert!(rig.cache.has_written(rig.cache.mark()) && !rig.cache.is_full());
+    assert!(rig.cache.has_written(rig.cache.mark()) && !rig.cache.backlog_is_full());
     assert_eq!(rig.held(), Vec::from_iter(0..accepted));
 }
 

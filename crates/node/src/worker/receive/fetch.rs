@@ -12,7 +12,10 @@ use super::{
 use crate::{
     Outbox, Time,
     window_estimator::WindowEstimator,
-    worker::cache::{Mark, SampleCache},
+    worker::{
+        cache::{Mark, SampleCache},
+        throttle::Throttle,
+    },
 };
 
 /// Fetches grow beyond the least only where the senders, or their corpus, are far away.
@@ -25,9 +28,7 @@ const FETCHES_AT_ONCE: usize = 4;
 #[derive(Default)]
 pub struct Fetcher {
     to_fetch: VecDeque<SampleId>,
-    /// Listing that takes a pass over all samples. So it is done only if the cache's count of shortages is no
-    /// longer this, and not again before this time.
-    listed_as_of: (Option<u64>, Time),
+    to_fetch_throttle: Throttle,
     /// Drafts whose other stripes will not come unasked, with where their gap began when we last asked.
     /// Starting a huge sample over at each lost stripe might never end.
     to_complete: BTreeMap<SampleId, Option<u64>>,
@@ -70,10 +71,9 @@ impl Fetcher {
         for (_, fetch) in self.fetches.extract_if(.., is_over).collect::<Vec<_>>() {
             self.judge(now, &fetch, cache);
         }
-        let is_outdated = |this: &Self| this.listed_as_of.0 != Some(cache.shortages());
-        if is_outdated(self) && now >= self.listed_as_of.1 {
+        if self.to_fetch_throttle.due_at(cache.shortages()).is_some_and(|at| now >= at) {
             self.to_fetch = cache.plan().to_fetch().into();
-            self.listed_as_of = (Some(cache.shortages()), now + cache.pause_between_passes());
+            self.to_fetch_throttle.note_pass(now, cache.shortages(), cache.pause_between_passes());
         }
         self.to_complete.retain(|&sample, _| cache.store().first_gap(sample).is_some());
 
@@ -88,7 +88,7 @@ impl Fetcher {
             let fetch = Fetch { samples: wanted.samples.clone(), asked_at: now, ended_at: None };
             self.fetches.insert(transport.fetch(wanted, out), fetch);
         }
-        let list_at = is_outdated(self).then_some(self.listed_as_of.1);
+        let list_at = self.to_fetch_throttle.due_at(cache.shortages());
         list_at.into_iter().chain(Some(self.fetch_at).filter(|&at| at > now)).min()
     }
 
@@ -105,7 +105,7 @@ impl Fetcher {
             // A fetch that was turned away says nothing of how far the senders are.
             self.window.record_round_trip(now - fetch.asked_at);
         } else {
-            self.listed_as_of.0 = None;
+            self.to_fetch_throttle.invalidate();
         }
         self.window.record_confirmed(
             now,

@@ -2,7 +2,7 @@
 //!
 //! | module | knows |
 //! |---|---|
-//! | `relays` | how blocks travel. It is the transport, and the only module that another transport would replace |
+//! | `relays` | how blocks travel. Another transport would take its place as [`Receiver::transport`], to which the event loop also passes its links |
 //! | `fetch` | which samples to ask for plain, and how many at once |
 //! | this one | when the stream has truly ended |
 
@@ -32,13 +32,13 @@ enum StreamPhase {
     /// Waiting for what the transport still holds.
     Probing,
     /// Waiting for the cache to get through what has come.
-    Draining(Mark),
+    Writing(Mark),
     /// Much of it never came. Others may have missed as much, and then the master sends it again.
     MissedMuch,
     /// What is missing now will not come.
-    Final,
+    Ending,
     /// The cache has been told so.
-    Over,
+    Ended,
 }
 
 impl Receiver {
@@ -51,7 +51,7 @@ impl Receiver {
         self.stream = StreamPhase::Flowing;
     }
 
-    pub fn stream_is_over(&mut self) {
+    pub fn end_is_announced(&mut self) {
         self.stream = StreamPhase::Announced;
     }
 
@@ -62,7 +62,7 @@ impl Receiver {
     /// The master will not send the stream again.
     pub fn fetch_the_rest(&mut self) {
         if self.missed_much() {
-            self.stream = StreamPhase::Final;
+            self.stream = StreamPhase::Ending;
         }
     }
 
@@ -79,7 +79,7 @@ impl Receiver {
         cache: &SampleCache,
         out: &mut Outbox,
     ) {
-        if cache.is_full() {
+        if cache.backlog_is_full() {
             self.transport.hold_back(now, out);
         }
         for fetch in self.transport.poll(now, hello, out) {
@@ -94,7 +94,7 @@ impl Receiver {
             self.stream = next;
         }
         // At every poll: a worker that awaited nothing did not probe, so a late stripe may still begin a draft.
-        if self.stream == StreamPhase::Over {
+        if self.stream == StreamPhase::Ended {
             self.fetcher.complete_drafts(cache);
         }
         self.fetcher.poll(now, cache, &mut self.transport, out)
@@ -108,13 +108,13 @@ impl Receiver {
                 }
                 Some(StreamPhase::Probing)
             }
-            StreamPhase::Probing if !self.transport.is_probing() => Some(StreamPhase::Draining(cache.mark())),
-            StreamPhase::Draining(mark) if cache.has_written(mark) => {
-                Some(if cache.plan().awaits_much() { StreamPhase::MissedMuch } else { StreamPhase::Final })
+            StreamPhase::Probing if !self.transport.is_probing() => Some(StreamPhase::Writing(cache.mark())),
+            StreamPhase::Writing(mark) if cache.has_written(mark) => {
+                Some(if cache.plan().awaits_much() { StreamPhase::MissedMuch } else { StreamPhase::Ending })
             }
-            StreamPhase::Final => {
+            StreamPhase::Ending => {
                 cache.end_stream();
-                Some(StreamPhase::Over)
+                Some(StreamPhase::Ended)
             }
             _ => None,
         }

@@ -58,7 +58,7 @@ impl RelayTransport {
         Self { links: RelayLinks::new(), last_request: 0, say_busy_at: Time::ZERO }
     }
 
-    pub fn list(&mut self, now: Time, relays: Vec<RelayAddress>, out: &mut Outbox) {
+    pub fn set_relays(&mut self, now: Time, relays: Vec<RelayAddress>, out: &mut Outbox) {
         self.links.list_and_overhear(now, relays, out);
     }
 
@@ -107,6 +107,7 @@ impl RelayTransport {
         id
     }
 
+    /// `Consumed` only paces the relay. It says nothing of what is on the disk.
     pub fn receive(
         &mut self,
         now: Time,

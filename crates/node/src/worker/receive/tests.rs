@@ -26,7 +26,11 @@ impl Receiver {
     /// With one relay, which has answered.
     fn connected(rig: &mut Rig) -> Self {
         let (mut receiver, out) = (Self::new(), &mut Outbox::default());
-        receiver.transport.list(Time::ZERO, vec![RelayAddress { address: "r0".into(), incarnation: 3 }], out);
+        receiver.transport.set_relays(
+            Time::ZERO,
+            vec![RelayAddress { address: "r0".into(), incarnation: 3 }],
+            out,
+        );
         receiver.turn(Time::ZERO, rig, out);
         receiver.hear(Time::ZERO, &FromRelay::Probed { number: 0 }, rig);
         receiver
@@ -59,7 +63,7 @@ fn awaiting_sample_0(size: usize) -> Rig {
 fn a_stripe_that_comes_after_the_streams_end_is_completed() {
     let rig = &mut Rig::wanting(slice_of(1), 1, 5 << 20);
     let mut receiver = Receiver::connected(rig);
-    receiver.stream_is_over();
+    receiver.end_is_announced();
     rig.deliver(0, 1);
     let gap = FetchList { samples: vec![0], span: Some(0..5 << 19) };
     assert!(matches!(&receiver.fetches(Time::ZERO, rig)[..], [(_, wanted)] if *wanted == gap));
@@ -71,12 +75,12 @@ fn what_waits_for_the_disk_at_the_streams_end_is_not_missed() {
     let rig = &mut awaiting_sample_0(100);
     let mut receiver = Receiver::connected(rig);
     rig.accept(&[0], 0);
-    receiver.stream_is_over();
+    receiver.end_is_announced();
     receiver.fetches(Time::ZERO, rig);
     receiver.hear(Time::ZERO, &FromRelay::Probed { number: 1 }, rig);
     assert!(receiver.fetches(ms(60_000), rig).is_empty() && !receiver.missed_much());
     rig.settle();
-    assert!(receiver.fetches(ms(60_000), rig).is_empty() && receiver.stream == StreamPhase::Over);
+    assert!(receiver.fetches(ms(60_000), rig).is_empty() && receiver.stream == StreamPhase::Ended);
 }
 
 #[test]
@@ -184,7 +188,7 @@ impl Listener {
 
     fn is_told_of(&mut self, now: Time, relays: &[&str]) {
         let listed = relays.iter().map(|&address| RelayAddress { address: address.into(), incarnation: 3 });
-        self.receiver.transport.list(now, listed.collect(), &mut self.out);
+        self.receiver.transport.set_relays(now, listed.collect(), &mut self.out);
         self.poll(now);
     }
 
@@ -227,7 +231,7 @@ fn a_relay_that_is_slow_to_find_a_new_master_is_heard_throughout() {
 fn a_relay_that_stays_unlisted_is_not_waited_for_and_in_the_end_is_hung_up_on() {
     let mut listener = Listener::new();
     listener.is_told_of(ms(0), &["r1"]);
-    listener.receiver.stream_is_over();
+    listener.receiver.end_is_announced();
     listener.poll(ms(0));
     assert!(matches!(listener.out.actions[..], [Action::Send { link: OTHER_RELAY, .. }]));
 
@@ -257,7 +261,7 @@ fn a_stream_is_not_over_before_a_relay_that_was_just_dialled_has_had_time_to_ans
         let mut listener = Listener::new();
         listener.is_told_of(ms(0), &["r0", "r1", "r2"]);
         listener.out.actions.clear();
-        listener.receiver.stream_is_over();
+        listener.receiver.end_is_announced();
         listener.poll(ms(400));
         assert!(listener.out.actions.is_empty());
         assert!(!answers || listener.hears(NEW_RELAY));

@@ -16,7 +16,7 @@ mod watchdog;
 
 pub use self::{
     decode::{ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, Piece},
-    plan::{EpochPlan, PlanTask, Planned, Planner, Target},
+    plan::{EpochPlan, PlanOutcome, PlanTask, Planner, Target},
     task::{CacheDone, DiskPool, Done, InlinePool, MOST_DECODES, Priority, Task},
     watchdog::Watchdog,
 };

@@ -29,7 +29,7 @@ pub struct PlanTask {
     pub released: Option<Arc<[SampleId]>>,
 }
 
-pub struct Planned {
+pub struct PlanOutcome {
     pub planner: Planner,
     pub plan: EpochPlan,
 }
@@ -44,14 +44,14 @@ pub struct EpochPlan {
 }
 
 impl PlanTask {
-    pub fn run(mut self) -> Planned {
+    pub fn run(mut self) -> PlanOutcome {
         let released = self.released.take().or_else(|| self.released_slice());
         let share = self.share();
         let mut ours = released.as_deref().unwrap_or_default().to_vec();
         ours.sort_unstable();
         let coming = share.iter().flat_map(Share::slice);
         let newcomers = coming.filter(|sample| ours.binary_search(sample).is_err()).collect();
-        Planned { planner: self.planner, plan: EpochPlan { released, share, newcomers } }
+        PlanOutcome { planner: self.planner, plan: EpochPlan { released, share, newcomers } }
     }
 
     fn released_slice(&mut self) -> Option<Arc<[SampleId]>> {

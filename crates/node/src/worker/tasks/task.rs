@@ -14,7 +14,7 @@ use reshuffle_wire::local::Lease;
 
 use super::{
     decode::{DecodeTask, Decoded},
-    plan::{PlanTask, Planned},
+    plan::{PlanOutcome, PlanTask},
 };
 use crate::worker::config::WriteLease;
 
@@ -44,7 +44,7 @@ pub enum Task {
 /// How a [`Task`] ended.
 pub enum Done {
     Open(Box<Result<Store, OpenError>>),
-    Plan(Box<Planned>),
+    Plan(Box<PlanOutcome>),
     Cache(CacheDone),
     List(Listed),
     SaveRecord(io::Result<()>),

@@ -9,28 +9,34 @@ use crate::worker::{
 
 pub struct LeaseFile {
     write: WriteLease,
-    /// What the file says. Absent while it is being written.
-    says: Option<Lease>,
+    content: Content,
+}
+
+#[derive(PartialEq)]
+enum Content {
+    Says(Lease),
+    BeingWritten,
 }
 
 impl LeaseFile {
     /// The file must say [`NO_LEASE`].
     pub fn new(write: WriteLease) -> Self {
-        Self { write, says: Some(NO_LEASE) }
+        Self { write, content: Content::Says(NO_LEASE) }
     }
 
     pub fn says(&self, lease: Lease) -> bool {
-        self.says == Some(lease)
+        self.content == Content::Says(lease)
     }
 
     /// Call it at every poll: nothing happens while an earlier write is under way.
     pub fn set(&mut self, lease: Lease, pool: &mut dyn DiskPool) {
-        if self.says.take_if(|says| *says != lease).is_some() {
+        if matches!(self.content, Content::Says(other) if other != lease) {
+            self.content = Content::BeingWritten;
             pool.submit(Task::WriteLease(self.write.clone(), lease));
         }
     }
 
     pub fn finish_write(&mut self, lease: Lease) {
-        self.says = Some(lease);
+        self.content = Content::Says(lease);
     }
 }

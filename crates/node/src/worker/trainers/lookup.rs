@@ -1,6 +1,6 @@
 //! Finding the samples of the released slice for a trainer, and sending for those that the disk lacks.
 //!
-//! A request may take many turns of the loop. Each has a [`Progress`], so that a turn does not start over.
+//! A request may take many turns of the loop. Each has a [`LookupPhase`], so that a turn does not start over.
 
 use reshuffle_plan::SampleId;
 use reshuffle_wire::local::Entry;
@@ -22,7 +22,7 @@ pub struct Lookup<'a> {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Progress {
+pub enum LookupPhase {
     New,
     /// For one sample: the copy that the trainer could not read is being hashed.
     Checking {
@@ -45,11 +45,11 @@ pub enum Completeness {
 
 impl Lookup<'_> {
     /// Absent if the trainer has to wait on.
-    pub fn whole_slice(&mut self, wanted: Completeness, progress: &mut Progress) -> Option<Vec<Entry>> {
+    pub fn whole_slice(&mut self, wanted: Completeness, phase: &mut LookupPhase) -> Option<Vec<Entry>> {
         let slice = self.slice;
         let needs_bytes =
             |this: &Self, sample| wanted == Completeness::AllSamples || !this.listing.has(sample);
-        if *progress == Progress::New {
+        if *phase == LookupPhase::New {
             for &sample in slice {
                 if needs_bytes(self, sample) {
                     self.cache.pin(sample);
@@ -58,9 +58,9 @@ impl Lookup<'_> {
             if wanted == Completeness::AllSamples {
                 self.listing.request(Scope::All);
             }
-            *progress = Progress::Fetching(0);
+            *phase = LookupPhase::Fetching(0);
         }
-        if let Progress::Fetching(position) = progress {
+        if let LookupPhase::Fetching(position) = phase {
             *position += slice[*position..]
                 .iter()
                 .take_while(|&&it| self.is_held(it) || !needs_bytes(self, it))
@@ -69,9 +69,9 @@ impl Lookup<'_> {
                 self.cache.pin(missing);
                 return None;
             }
-            *progress = Progress::Finishing(0);
+            *phase = LookupPhase::Finishing(0);
         }
-        let Progress::Finishing(position) = progress else { unreachable!("only single samples are checked") };
+        let LookupPhase::Finishing(position) = phase else { unreachable!("only single samples are checked") };
         let is_fit = |sample| {
             self.listing.has(sample) && (!needs_bytes(self, sample) || is_servable(sample, self.cache))
         };
@@ -89,19 +89,19 @@ impl Lookup<'_> {
 
     /// A good copy of the sample that the trainer could not read. Absent if the trainer has to wait on.
     /// Unlike a listing, it does not wait for a move: if the place is out of date, the trainer just asks again.
-    pub fn one_sample(&mut self, position: usize, progress: &mut Progress) -> Option<Entry> {
+    pub fn one_sample(&mut self, position: usize, phase: &mut LookupPhase) -> Option<Entry> {
         let sample = self.slice[position];
-        if *progress == Progress::New {
-            *progress = Progress::Checking { was_held: self.is_held(sample) };
+        if *phase == LookupPhase::New {
+            *phase = LookupPhase::Checking { was_held: self.is_held(sample) };
             self.check_if_held(sample);
         }
-        if let Progress::Checking { was_held } = *progress
+        if let LookupPhase::Checking { was_held } = *phase
             && !self.cache.is_in_doubt(sample)
         {
             if !self.is_held(sample) {
                 self.look_ahead(position, was_held);
             }
-            *progress = Progress::Fetching(position);
+            *phase = LookupPhase::Fetching(position);
         }
         self.make_fit(sample);
         self.listing.entry(sample, self.cache).filter(|entry| entry.extents.is_some())
@@ -120,8 +120,8 @@ impl Lookup<'_> {
         }
     }
 
-    /// Trainers read in order, and on a wiped disk each sample would wait for a round of fetching of its own.
-    /// So would each of the hundreds of tiny samples that one bad stretch holds, unless they are looked for.
+    /// Fetches the next samples too if they are missing, and after damage checks those that are there. Trainers
+    /// read in order, and would otherwise wait for a round trip for each sample of a wiped disk or a bad stretch.
     fn look_ahead(&mut self, position: usize, suspects_damage: bool) {
         let was_discarded =
             |this: &Self, sample| this.listing.has(sample) && !this.cache.plan().is_pinned(sample);

@@ -27,7 +27,7 @@ use self::{
     barrier::{Ask, Barrier},
     lease::LeaseFile,
     listing::{Listing, Scope},
-    lookup::{Completeness, Lookup, Progress},
+    lookup::{Completeness, Lookup, LookupPhase},
 };
 use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
 use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
@@ -62,7 +62,7 @@ enum SliceUse {
 
 struct Waiter {
     request: Request,
-    progress: Progress,
+    phase: LookupPhase,
     reassure_at: Time,
 }
 
@@ -94,7 +94,7 @@ impl TrainerSessions {
             self.barrier.ask(*rank, Ask { epoch: *epoch, members: members.clone() }, link, made_at);
         }
         self.waiters
-            .insert(link, Waiter { request, progress: Progress::New, reassure_at: now + REASSURE_EVERY });
+            .insert(link, Waiter { request, phase: LookupPhase::New, reassure_at: now + REASSURE_EVERY });
     }
 
     /// No local trainer will read these positions again, so their room may go to the next epoch.
@@ -139,8 +139,8 @@ impl TrainerSessions {
         pool: &mut dyn DiskPool,
         out: &mut Outbox,
     ) -> bool {
-        self.follow(state, pool);
-        if state.is_planned() {
+        self.update_barrier(state, pool);
+        if state.is_in_effect() {
             self.update_slice_use(state, cache);
         }
         let (mut waiters, mut entries) = (mem::take(&mut self.waiters), 0);
@@ -201,13 +201,13 @@ impl TrainerSessions {
 
     /// Brings the barrier and the lease up to date with the master's last word. This needs no plan, so after a
     /// restart a trainer that still has its list reads on while that is worked out.
-    fn follow(&mut self, state: &EpochState, pool: &mut dyn DiskPool) {
+    fn update_barrier(&mut self, state: &EpochState, pool: &mut dyn DiskPool) {
         let leased = state.leased();
         if mem::replace(&mut self.known_lease, leased.map(|(_, lease)| lease)) != self.known_lease {
             self.slice_use = SliceUse::NotBegun;
             self.listing.clear();
             for (&link, waiter) in &mut self.waiters {
-                waiter.progress = Progress::New;
+                waiter.phase = LookupPhase::New;
                 // It may have been waiting for the slice before this one, which now takes a release of its own.
                 if let Request::Epoch { epoch, members, rank, .. } = &waiter.request {
                     self.barrier.renew(*rank, Ask { epoch: *epoch, members: members.clone() }, link);
@@ -233,7 +233,7 @@ impl TrainerSessions {
             // Now, before a discard can take a sample's name with it.
             self.listing.request(Scope::Missing);
         }
-        // Until the link turns to the epoch asked for, room made here would be filled with the wrong one.
+        // Until the master makes the epoch asked for its goal, room made here would be filled with the wrong one.
         let asked = self.asking(state);
         let slice_use = if asked.is_some() && asked == state.coming_epoch() {
             SliceUse::GivenUp
@@ -261,7 +261,7 @@ impl TrainerSessions {
             Request::Epoch { epoch, members, .. } => {
                 let ask = Ask { epoch: *epoch, members: members.clone() };
                 let Some(open) = open.filter(|(release, _)| ask.is_met_by(release)) else {
-                    waiter.progress = Progress::New;
+                    waiter.phase = LookupPhase::New;
                     return refuse(Refusal::Removed(self.name.clone())).filter(|_| self.is_removed(state));
                 };
                 open
@@ -282,11 +282,11 @@ impl TrainerSessions {
             }
             Request::Locate { position, .. } => {
                 return Some(vec![Response::Located(
-                    lookup.one_sample(position as usize, &mut waiter.progress)?,
+                    lookup.one_sample(position as usize, &mut waiter.phase)?,
                 )]);
             }
-            Request::Reopen { .. } => lookup.whole_slice(Completeness::AllNames, &mut waiter.progress)?,
-            _ => lookup.whole_slice(Completeness::AllSamples, &mut waiter.progress)?,
+            Request::Reopen { .. } => lookup.whole_slice(Completeness::AllNames, &mut waiter.phase)?,
+            _ => lookup.whole_slice(Completeness::AllSamples, &mut waiter.phase)?,
         };
         Some(self.hand_over(release, lease, entries, state))
     }

@@ -7,12 +7,12 @@ impl DiskPlan {
     /// Whether the whole stream may come now: trainers hold no room that they could free, or nothing is
     /// awaited.
     pub fn is_unhindered(&self) -> bool {
-        self.lingering == 0 || self.awaited == 0
+        self.outgoing_samples == 0 || self.awaited == 0
     }
 
     /// The first segment of the stream that would not fit on the disk, given what trainers still read and the
     /// leeway that their `pace` calls for.
-    pub fn horizon(&self, pace: Pace) -> u32 {
+    pub fn segment_limit(&self, pace: Pace) -> u32 {
         if self.is_unhindered() {
             return SEGMENTS;
         }
@@ -29,7 +29,7 @@ impl DiskPlan {
             return if room < 0 { 0 } else { SEGMENTS };
         }
         let (due, leeway) = (self.segments_due(pace), i128::from(self.leeway_bytes()));
-        let mut horizon = SEGMENTS;
+        let mut segment_limit = SEGMENTS;
         for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
             let coming = arrival.wants.iter().filter(|&&sample| self.entries[sample].awaited);
             room -= coming.map(|&sample| most(sample)).sum::<i128>();
@@ -38,12 +38,12 @@ impl DiskPlan {
             room += freed.map(|entry| i128::from(entry.size)).sum::<i128>();
             if room < 0 {
                 let reach = if room + leeway < 0 { arrival.segment } else { arrival.segment.max(due) };
-                horizon = horizon.min(reach);
+                segment_limit = segment_limit.min(reach);
             }
-            if arrival.segment >= horizon {
+            if arrival.segment >= segment_limit {
                 break;
             }
         }
-        horizon
+        segment_limit
     }
 }
