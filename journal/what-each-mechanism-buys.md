@@ -12,7 +12,7 @@ had to keep a promise, or buy 3% of bytes, period or trainers' time with 32 work
 | [key packing](what-a-header-weighs.md) | 3.2% of the bytes of compressed rows; a jump within 1.05 passes at 2 KB | kept | |
 | [aliases](what-a-header-weighs.md) | 0.8% of those bytes; a jump within 1.05 passes at 2 KB | kept | |
 
-Times are from six 8-core AMD EPYC VMs, with stores in memory, and the builds that are compared ran on the same machine. Each figure is the median of three runs, with seeds 1 to 3.
+Unless it says otherwise, a time is from 8-core AMD EPYC VMs, with stores in memory, and the builds that are compared ran on the same machine. Each figure is the median of three runs, with seeds 1 to 3.
 Samples of 1 MB were not timed, since 32 workers would need 96 GB. Neither mechanism that was timed depends on their size.
 
 ## Keepsakes
@@ -77,6 +77,7 @@ pace. **That was wrong.** A copy that is given up costs its plain send only when
 
 The second and third rows are from a busy 32-core VM, with `--train-s 5` and a faster link, and the last two from two of the 8-core VMs. No fixed pace serves both kinds of
 trainer: one costs slow trainers 7% more bytes, and the other costs quick ones 9% of their period. So both mechanisms are back. The leeway now has a file of its own, and keeps one counter.
+In the rebuilt worker, the job of the command above took 13.19 s an epoch and waited 0.02 s at worst, in one run on the busy VM.
 
 ## Key packing and aliases
 
