@@ -10,6 +10,7 @@ const MAX_DURATION: Duration = Duration::from_secs(10_000_000_000);
 
 /// Parses a size. A number without a unit is in bytes, and may have an exponent.
 pub fn bytes(text: &str) -> Result<u64, &'static str> {
+    let text = text.replace('_', "");
     let bytes = match text.parse::<f64>() {
         Ok(number) => (number >= 0.0).then_some(number.round() as u64),
         Err(_) => text.parse::<ByteSize>().ok().map(|size| size.as_u64()),
@@ -37,6 +38,9 @@ pub fn duration(text: &str) -> Result<Duration, &'static str> {
 
 /// Shows a size to three figures.
 pub fn show_bytes(bytes: u64) -> String {
+    // Rounded first, or 999,600 would show as 1000 kB.
+    let step = 10_u64.pow(bytes.max(1).ilog10().saturating_sub(2));
+    let bytes = bytes.saturating_add(step / 2) / step * step;
     let decimals = 2 - bytes.max(1).ilog10() as usize % 3;
     format!("{:.decimals$}", ByteSize(bytes).display().si())
 }
@@ -62,7 +66,7 @@ mod tests {
     #[test]
     fn quantities_are_read_as_written() {
         assert_eq!(
-            ["125000", "16KB", "1.5 GiB", "1e6"].map(bytes),
+            ["125_000", "16KB", "1.5 GiB", "1e6"].map(bytes),
             [125_000, 16_000, 3 << 29, 1_000_000].map(Ok)
         );
         assert_eq!(["800Mbit", "0.8Gbit/s", "100MB/s", "8e8"].map(bits_per_second), [Ok(800_000_000); 4]);
@@ -87,7 +91,10 @@ mod tests {
 
     #[test]
     fn sizes_are_shown_to_three_figures() {
-        assert_eq!([0, 999, 16_040, 7_200_000_000].map(show_bytes), ["0 B", "999 B", "16.0 kB", "7.20 GB"]);
+        assert_eq!(
+            [0, 999, 16_040, 999_600, 7_200_000_000].map(show_bytes),
+            ["0 B", "999 B", "16.0 kB", "1.00 MB", "7.20 GB"]
+        );
         assert_eq!([Some(800_000_000), None].map(show_rate), ["800 Mbit/s", "no cap"]);
     }
 }
