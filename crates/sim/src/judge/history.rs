@@ -6,7 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::Membership;
-use reshuffle_wire::control::{Order, Release, RoleInfo, ToMaster};
+use reshuffle_wire::{
+    control::{Order, Release, RoleInfo, ToMaster},
+    election::{Poll, ProposedRelease},
+};
 
 use super::{Verdict, ensure};
 use crate::network::Host;
@@ -20,11 +23,14 @@ pub struct History {
     is_lost: bool,
 }
 
-/// The serials of the last release that a worker has been told of, and has voted for.
+/// What one worker remembers.
 #[derive(Default)]
 struct Knowledge {
+    /// The serial of the last release that it has been told of.
     told: u64,
-    voted: u64,
+    /// The last release that it has voted for, which may have lost to another with the same serial.
+    voted: Option<Release>,
+    roster: Option<Membership>,
 }
 
 impl History {
@@ -50,8 +56,8 @@ impl History {
                 let RoleInfo::Worker { remembered, .. } = &**role else { return };
                 let told = remembered.as_ref().map_or(0, |state| state.serial());
                 let voted =
-                    voter.accepted.as_ref().filter(|it| it.release.is_some()).map_or(0, |it| it.serial);
-                self.knowledge.insert(from.to_string(), Knowledge { told, voted });
+                    voter.accepted.as_ref().and_then(|it| as_release(it.serial, it.release.as_ref()?, None));
+                self.knowledge.insert(from.to_string(), Knowledge { told, voted, roster: None });
             }
             _ => return,
         }
@@ -61,11 +67,12 @@ impl History {
     pub fn obeys(&mut self, worker: Host, order: &Order) {
         let known = self.knowledge.entry(worker.to_string()).or_default();
         match order {
-            Order::Direct(directive) => known.told = directive.release.as_ref().map_or(known.told, |it| it.0),
-            Order::Poll(poll) => {
-                if let Some((serial, Some(_))) = poll.proposal {
-                    known.voted = serial;
-                }
+            Order::Direct(directive) => {
+                known.told = directive.release.as_ref().map_or(known.told, |it| it.0);
+                known.roster = directive.roster.as_ref().map(|it| it.members.clone()).or(known.roster.take());
+            }
+            Order::Poll(Poll { proposal: Some((serial, Some(release))), .. }) => {
+                known.voted = as_release(*serial, release, known.roster.as_ref());
             }
             _ => {}
         }
@@ -83,12 +90,19 @@ impl History {
     }
 
     fn look_for_loss(&mut self) {
-        let is_lost = self.electorates().zip(1..).any(|(voters, serial)| {
-            let mut kept = voters.names().iter().filter(|name| !self.removed_by_operator.contains(*name));
-            let knows = |name| self.knowledge.get(name).is_some_and(|it| it.told.max(it.voted) >= serial);
+        let is_lost = self.electorates().zip(1_u64..).any(|(voters, serial)| {
+            let kept = voters.names().iter().filter(|name| !self.removed_by_operator.contains(*name));
+            let is_forgotten = |release: &Release| {
+                let knows = |it: &Knowledge| it.told >= serial || it.voted.as_ref() == Some(release);
+                !kept.clone().filter_map(|name| self.knowledge.get(name)).any(knows)
+            };
             kept.clone().count() * 2 < voters.names().len()
-                || serial <= self.releases.len() as u64 && !kept.any(knows)
+                || self.releases.get(serial as usize - 1).is_some_and(is_forgotten)
         });
         self.is_lost |= is_lost;
     }
+}
+
+fn as_release(serial: u64, proposed: &ProposedRelease, roster: Option<&Membership>) -> Option<Release> {
+    Some(Release { serial, epoch: proposed.epoch, members: proposed.members.as_ref().or(roster)?.clone() })
 }
