@@ -19,7 +19,7 @@ endef
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
 
-.PHONY: bench-rows test tools build lint test-rust test-python faults sweep planted-bugs fuzz bench-worker fabric compare test-schedulers develop format wheel
+.PHONY: bench-rows test tools build lint test-rust test-python faults sweep planted-bugs fuzz bench-worker fabric fabric-job compare test-schedulers develop format wheel
 
 # On a new machine the download and the build take minutes each, so they run side by side.
 test:
@@ -90,6 +90,11 @@ bench-rows: develop tools
 	cargo build --release -p reshuffle -p reshuffle-python
 	install $(TARGET)/release/libreshuffle_native.so python/reshuffle/_native.abi3.so
 	PATH="$(TARGET)/release:$$PATH" $(VENV)/bin/python benchmarks/rows.py $(ARGS)
+
+# A whole job there, over multicast: make fabric-job ARGS='--workers 240 --samples 57600'
+fabric-job: develop
+	cargo build --release -p reshuffle
+	PATH="$(TARGET)/release:$$PATH" $(VENV)/bin/python benchmarks/fabric_job.py $(ARGS)
 
 # Against other loaders, as in docs/comparison.md: make compare ARGS='--workers 32 --runs 1'
 # Streaming wants an older numpy, so it gets an environment apart. Naming torch's version keeps pip from

@@ -27,18 +27,10 @@ QUERY_RESPONSE_S = 1
 
 
 def main():
-    options, sender_flags = parse_arguments()
+    options, sender_flags = argument_parser(__doc__).parse_known_args()
     if os.getpid() != 1:
         rerun_in_namespaces()
-    fabric = Fabric(options.workers, options.mtu, options.switch_groups, has_querier=not options.no_querier)
-    fabric.cap_link(options.link)
-    for worker, mtu in options.port_mtu:
-        fabric.set_port_mtu(worker, mtu)
-    for worker, rate in options.port_rate:
-        fabric.cap_port(worker, rate)
-    for worker, addresses in options.block:
-        fabric.block(worker, addresses)
-
+    fabric = build(options)
     sender_flags += ["--rate", options.rate or options.link, *(["--json"] if options.json else [])]
     sender, worker_exits = check_network(fabric, sender_flags)
     if options.json and sender.stdout:
@@ -49,21 +41,48 @@ def main():
     sys.exit(sender.returncode)
 
 
-def parse_arguments():
+def build(options):
+    fabric = Fabric(options.workers, options.mtu, options.switch_groups, has_querier=not options.no_querier)
+    fabric.cap_link(options.link)
+    if options.switch_rate:
+        fabric.cap_switch(options.switch_rate)
+    faults = [
+        (options.port_mtu, fabric.set_port_mtu),
+        (options.host_mtu, fabric.set_host_mtu),
+        (options.port_rate, fabric.cap_port),
+        (options.block, fabric.block),
+    ]
+    for settings, apply in faults:
+        for name, value in settings:
+            for worker in fabric.workers if name == "all" else [name]:
+                apply(worker, value)
+    return fabric
+
+
+def argument_parser(description):
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
     )
     parser.add_argument("--workers", type=int, default=16, help="1,022 at most, which fills a bridge")
     parser.add_argument("--mtu", type=int, default=9000)
     parser.add_argument("--link", default="800Mbit", metavar="RATE", help="what the shared link carries")
     parser.add_argument("--rate", help="what the sender tries [default: --link]")
     parser.add_argument("--json", action="store_true")
-    faults = parser.add_argument_group("faults")
+    faults = parser.add_argument_group("faults", "Each is for one worker, or for `all`.")
     faults.add_argument("--no-querier", action="store_true")
+    faults.add_argument(
+        "--switch-rate", metavar="RATE", help="a narrower link further on, with 1 MB of queue"
+    )
     faults.add_argument("--switch-groups", type=int, default=8192, metavar="N", help="the bridge's table")
-    for flag, example in [("--port-mtu", "1500"), ("--port-rate", "100Mbit"), ("--block", "224.0.0.0/4")]:
+    examples = {
+        "--port-mtu": "1500",
+        "--host-mtu": "1500",
+        "--port-rate": "100Mbit",
+        "--block": "224.0.0.0/4",
+    }
+    for flag, example in examples.items():
         faults.add_argument(flag, type=worker_and_value, action="append", default=[], metavar=f"w3={example}")
-    return parser.parse_known_args()
+    return parser
 
 
 def worker_and_value(text):
@@ -133,11 +152,29 @@ class Fabric:
     def cap_link(self, rate):
         run(f"tc -n {SENDER} qdisc add dev eth0 root tbf rate {rate} burst 256k limit 8m")
 
+    def cap_switch(self, rate):
+        """Drops what the sender's port brings beyond `rate`. Only loss can tell the sender of that."""
+        batch("ip", "link add narrow up type ifb")
+        batch(
+            "tc",
+            f"qdisc add dev narrow root tbf rate {rate} burst 128k limit 1m",
+            f"qdisc add dev {SENDER} clsact",
+            f"filter add dev {SENDER} ingress protocol ip u32 match u32 0 0"
+            " action mirred egress redirect dev narrow",
+        )
+
     def cap_port(self, worker, rate):
         run(f"tc qdisc add dev {worker} root tbf rate {rate} burst 128k limit 1m")
 
     def set_port_mtu(self, worker, mtu):
         run(f"ip link set {worker} mtu {mtu}")
+
+    def set_host_mtu(self, worker, mtu):
+        """Unlike a port's alone, TCP learns of this one."""
+        self.set_port_mtu(worker, mtu)
+        run(f"ip -n {worker} link set eth0 mtu {mtu}")
+        # A virtual port lets a burst pass in one piece, whatever the size of its datagrams.
+        run(f"ip link set {worker} gso_max_segs 1")
 
     def block(self, worker, addresses):
         """Sends what its port has for those addresses to a device that is down."""

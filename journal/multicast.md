@@ -1,10 +1,10 @@
-# Multicast: the groups, the datagram, and a test of the network
+# Multicast: the groups, the datagram, and the transport
 
 Relays only imitate a broadcast: together they send the whole corpus every epoch. On a fabric that everything crosses, the switch
-has to do the copying. This entry has the parts of that which need no node, built for `reshuffle check-network`, and the design
-for the transport. **The transport is not built.**
+has to do the copying. This entry has first the parts of that which need no node, built for `reshuffle check-network`, and then
+[the transport](#the-transport).
 
-All figures are single runs of `make fabric` on a 32-core AMD EPYC VM that was busy with other work (load 50 to 220). Shares and
+Figures up to there are single runs of `make fabric` on a 32-core AMD EPYC VM that was busy with other work (load 50 to 220). Shares and
 bytes do not depend on that; rates and CPU times do. Nothing ran on a real switch.
 
 ## Which group
@@ -74,49 +74,54 @@ The prototype lost 53% to GRO, which merged bursts for different receivers, so t
 therefore take turns among 32 source ports. We tried to see that loss again, with one port, bursts of three and GRO switched on in
 the workers' veths, and could not: nothing was lost either way. So no test here shows that the ports cure it. Try that first on a real card.
 
-## The design for the transport
+## The transport
 
-It fits behind the sender's `Transport`. Bytes in this section are computed, not measured.
+**A sender is its own relay.** The master lists the senders where it listed relays, and divides `--rate` among them in the same way. Each worker dials
+them all over TLS and speaks the relay's messages: probes, fetches, requests for repair, its room. So the worker's rules for the end of a stream, the
+relay's rules for slow workers, and the master's accounts all serve unchanged. Ten senders and 240 workers make 2,400 links.
 
-**Connections.** Each sender listens on a free port, the master lists the senders as it lists relays now, and each worker dials
-them all over TLS. That link carries the key, requests for repair, fetches and their answers, the worker's room, and the whole
-stream of a worker that multicast does not reach. Ten senders and 240 workers make 2,400 links. A receiver's id is 16 bits of
-its address. Two workers that share one overhear each other, which among 1,000 happens to about eight pairs.
+### Announcing each block
 
-**Frames.** The tag replaces the frame's checksum, which leaves 14 bytes of header. The shard's size must follow from the MTU, and so
-belongs to the job; today's largest frame, 8,978 bytes, fits no datagram.
+Two things cannot come by multicast. Any worker can seal a datagram, so a hash in one proves nothing. And order no longer shows loss: a worker may miss all of a block.
 
-| MTU | shard | on the wire, with six receivers | gain, from the relays' 6.29 |
+| option | computed cost, scaled job | with 1,000 workers and 32 KB samples | also needs |
 |---|---|---|---|
-| 9000 | 8,896 | 8,994 | 6.23 |
-| 1500 | 1,408 | 1,506 | 5.89 |
+| each receiver's labels over TLS | 0.3%, before TCP's headers | 1.1% | something else for loss |
+| a signature on each header, and a signed, numbered index multicast to all | 0.04% | 0.1% | repair for the index itself, a rule for its lost tail, a signature check a block |
+| **an announcement over TLS to each receiver, after the block: number, length, digest of the header** | 0.4% | about 1.7% | nothing |
 
-**Hashes.** Any worker can seal a datagram, so a hash under the group's key proves nothing.
+We first designed the second, and built the third. It costs ten times the bytes, and one message does everything: it vouches for the hashes, shows a lost
+block or tail, makes a replay worthless, counts towards the worker's queue, and keeps the answer to a probe behind all that it covers.
+Announcements of small blocks wait up to 25 ms to share a packet. Only the header is digested, since each sample has its own hash.
 
-| option | cost on the scaled job | with 1,000 workers and 32 KB samples |
-|---|---|---|
-| each receiver's labels over its TLS link: twelve of about 60 bytes a block, before TCP's headers | 0.3% | 1.1% |
-| **an Ed25519 signature on the block's header**, and on the job's id; the public key comes over TLS | 0.03% | 0.1% |
+One timer is left. A connection can overtake datagrams, so a worker asks 20 ms after the announcement. To keep that rare, the event loop itself
+reads the socket, after the connections and before it looks for loss. A thread for the socket, as first designed, would have made every late wake-up look like loss.
 
-A signature also keeps a block whole in itself, so nothing waits for a second channel. A forged frame spoils one block, which fails
-its hash and is fetched over TLS. So a hostile worker can cost bytes, and never a right answer.
+### No state for workers that it does not reach
 
-**Loss.** Order no longer shows it, and a worker may miss all of a block. Telling each worker over TLS what was addressed to it, every
-50 ms, would take 0.5% of the scaled job's link and 4% at 1,000 workers. Instead the sender multicasts to everybody a signed,
-numbered index of the blocks that it has finished, with their receivers: about 16 bytes a block. A worker that sees a gap in those
-numbers, or a listed block that it lacks 20 ms later, asks over TLS. A probe is answered with the last index's number, which covers a lost
-tail. Parity goes to the group of those who asked.
+The design had probes, a list of such workers, and a way back. None was needed. A worker that heard nothing of an announced block asks for its frames, and those
+come over TLS. That is the same bytes as serving it by unicast from the start, 20 ms later, and it ends by itself. The worker keeps a record of its last 64 blocks only to tell
+`status` the likely cause. If multicast reaches nobody, the datagrams are a sixth of the bytes, wasted.
 
-**Pace.** The master divides `--rate` among the senders, in bytes on the wire. Bursts of 64 KB from several blocks take turns, which is
-why ports of 60% lost nothing above; whole 2 MB blocks lost 18.5% in the prototype. A sender lowers its rate to what the *median*
-worker reports as delivered, as the test reckons it, and creeps back, so that one bad port slows nobody else.
+### Frames and keys
 
-**Workers that it does not reach.** Senders repeat the test's probes of groups and sizes at a low rate, for as long as the job runs. A
-worker that misses them, or loses much more than the median, reports that with the test's causes, is left off the datagrams' lists,
-and gets its blocks over TLS.
+A frame names its own shard limit, in the top byte of its length, which was always zero. So the assembler and the parity serve both transports, and each block's shards are as long as its
+list of receivers allows. We kept the frame's checksum and sender, which cost 8 bytes, for the sake of one format. The cipher's key is derived from the secret and the
+counter's high bits, and so changes every 16 million datagrams with no message. A new key for each goal, as designed, could have been overtaken by its datagrams.
 
-**Buffers.** A worker of the reference job takes 2.6 Gbit/s, so a stall of 0.1 s needs 33 MB. Linux grants 0.2 to 4 MB unless `rmem_max`
-is raised. A thread that only moves datagrams into a bounded queue makes up the difference without root.
+### Backing off
 
-**Keys.** Ten Gbit/s for a month is 3 PB, far more than one AES-GCM key should seal. A sender draws a new one for each goal, which is what
-the key's id is for. `Opener` knows one key, so a worker will need a small map of them.
+Each sender goes by the median worker's loss over 200 ms. Above 4% it drops to what was delivered, and then rises by 4% an interval. If the cut leaves the loss as it was, it is not
+congestion: the rate goes back, and that loss is put up with for 10 s. Where the narrow link is the sender's own, its sockets fill, and it waits.
+
+### What went wrong
+
+1. **Two senders took 10 s for a stream of 0.3 s.** A block counted towards its receivers' queues when it began, and eight take turns. The pause for long queues then
+   stopped them half sent, so nobody could take them in until a timeout. A block now counts once it is announced.
+2. **Six simulated jobs of 400 never ended.** Their links carried a few kbit/s, and we charged every ping's answer to the pacer, which fell behind for ever.
+   Short messages now delay the stream by at most its own time.
+3. **The first rule for backing off gave up on a network that had just become five times slower.** It took any loss that a cut had not *lowered* for incurable. But the first interval
+   understates the loss, so it rises after the cut. Now only loss that is *unchanged* counts, and not for ever.
+4. **Congestion was blamed on the MTU,** since a full queue passes a block's short last burst. That cause now needs nearly every block to fail.
+5. **The scaled job's first period was 19 s for 11.6 s of bytes.** All 240 stand-in trainers shared one Python interpreter, and the stream waits for them to ask.
+6. **A host with MTU 1500 heard 9,000-byte datagrams.** A virtual port passes a burst in one piece. The fabric now splits them on such a port.

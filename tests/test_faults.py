@@ -21,6 +21,18 @@ def test_the_promises_hold_under_every_fault(tmp_path, seed, scheme):
     assert len({members for _, members in checker.releases}) > 1
 
 
+@pytest.mark.parametrize(("seed", "scheme"), list(enumerate(run.SCHEMES, start=1)))
+def test_the_promises_hold_under_every_fault_over_multicast(tmp_path, seed, scheme):
+    flags = ["--transport", "multicast", "--mtu", "9000" if seed % 2 else "1500"]
+    checker = run.random_faults(run.parse(["--scheme", scheme, "--seed", str(seed), *flags]), tmp_path)
+    assert checker.breaches() == []
+    cannot_strike = [
+        roles for _, roles in FAULTS if {"etcd", "relay"} & set(roles) or roles.count("master") > 1
+    ]
+    assert len(checker.lines["fault"]) == len(FAULTS) - len(cannot_strike)
+    assert len({members for _, members in checker.releases}) > 1
+
+
 @pytest.mark.parametrize("drill", DRILLS)
 def test_the_promises_hold_in_every_drill(tmp_path, drill):
     assert DRILLS[drill](run.parse([]), tmp_path).breaches() == []

@@ -80,6 +80,7 @@ def random_faults(args, folder):
     write_corpus(corpus, args.samples, args.sample_size)
     flags = ["--seed", args.seed, "--rate", args.rate, "--loss", args.loss, "--loss-burst", 1 + args.seed % 3]
     flags += ["--senders", 2, "--relays", 2, "--evict-after", EVICT_AFTER_S]
+    flags += ["--transport", args.transport, "--mtu", args.mtu]
     settings = {"scheme": args.scheme, "spare": args.spare, "disk": args.disk}
     with recorded_job(folder, corpus, args.workers + 1, flags, args.standby, **settings) as job:
         job.change_members("remove", job.cluster.workers[-1])
@@ -115,6 +116,8 @@ def parse(argv=None):
     group.add_argument("--sample-size", type=int, default=10_000, help="the mean, in bytes")
     group.add_argument("--spare", type=float, default=2)
     group.add_argument("--disk", type=int, help="in bytes")
+    group.add_argument("--transport", choices=["relay", "multicast"], default="relay")
+    group.add_argument("--mtu", type=int, default=9000, help="under multicast")
     group.add_argument("--rate", default="120Mbit")
     group.add_argument("--loss", type=float, default=0.02)
     group.add_argument("--train-s", type=float, default=0.05)

@@ -4,11 +4,15 @@ use std::{ffi::OsString, time::Duration};
 
 use anyhow::{Result, anyhow};
 use clap::builder::{OsStringValueParser, TypedValueParser};
+use ipnet::Ipv4Net;
 use reshuffle_corpus::{Location, Manifest, Synthetic};
+use reshuffle_forecast::Multicast;
+use reshuffle_multicast::groups::Groups;
 use reshuffle_plan::{JobSpec, Membership, SchemeKind};
 use reshuffle_shell::ledger::etcd;
 use reshuffle_wire::{
     control::{LinkSettings, Loss},
+    multicast::{MIN_MTU, MulticastSettings},
     repair::RepairMode,
 };
 
@@ -30,10 +34,13 @@ pub struct JobFlags {
     /// Disk beyond its slice that each worker gives to the layout, in slices
     #[arg(long, default_value_t = 2.0, value_parser = spare, allow_negative_numbers = true)]
     pub spare: f64,
+    /// How the stream reaches the workers
+    #[arg(long, value_enum, default_value_t = Transport::Relay)]
+    pub transport: Transport,
     /// Cap on the shared link, such as 800Mbit [default: none]
     #[arg(long, value_parser = units::bits_per_second, allow_hyphen_values = true)]
     pub rate: Option<u64>,
-    /// Fraction of frames that the relay drops, for each receiver apart
+    /// Fraction of frames to drop on purpose, for each receiver apart
     #[arg(long, default_value_t = 0.0, value_parser = loss, allow_negative_numbers = true)]
     pub loss: f64,
     /// Mean length of a run of dropped frames; 1 drops them independently
@@ -48,6 +55,37 @@ pub struct JobFlags {
     /// Remove a worker from the membership once it has been silent this long
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = units::duration, allow_hyphen_values = true)]
     pub evict_after: Duration,
+    #[command(flatten)]
+    pub multicast: MulticastFlags,
+}
+
+#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transport {
+    /// Relays copy each packet to its receivers, over any network
+    Relay,
+    /// The switches do, by IP multicast, and no relay runs
+    Multicast,
+}
+
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "With --transport multicast")]
+pub struct MulticastFlags {
+    /// The addresses that the groups may have
+    #[arg(long, value_name = "ADDRESS/BITS", default_value = "239.192.0.0/16", value_parser = multicast_range)]
+    multicast_range: Ipv4Net,
+    /// The most groups that the switches can hold. With 127, 1093 or 5461, a worker's port carries about 54%,
+    /// 41% or 34% of the stream
+    #[arg(long, value_name = "N", default_value_t = 2048, value_parser = clap::value_parser!(u32).range(1..))]
+    max_groups: u32,
+    /// The UDP port at the workers [default: one from 20000 to 29999, which follows from the job]
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    multicast_port: Option<u16>,
+    /// The largest packet to send, if a sender's interface allows it
+    #[arg(long, value_name = "BYTES", default_value_t = 9000, value_parser = clap::value_parser!(u16).range(i64::from(MIN_MTU)..))]
+    mtu: u16,
+    /// One more than the routers that multicast may cross
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    ttl: u8,
 }
 
 impl JobFlags {
@@ -63,10 +101,35 @@ impl JobFlags {
         }
     }
 
-    pub fn link(&self) -> LinkSettings {
+    /// As a forecast takes it, which assumes that the senders' interfaces allow `--mtu`.
+    pub fn multicast_to_forecast(&self) -> Result<Option<Multicast>> {
+        let MulticastFlags { multicast_range, max_groups, mtu, .. } = self.multicast;
+        let groups = Groups::within(multicast_range, max_groups)?;
+        Ok((self.transport == Transport::Multicast).then_some(Multicast { groups, mtu }))
+    }
+
+    fn multicast(&self, spec: &JobSpec) -> Option<MulticastSettings> {
+        let MulticastFlags { multicast_range: range, max_groups, multicast_port, mtu, ttl } = self.multicast;
+        // Below the ports that the kernel hands out, and the same under every master of the job.
+        let port = multicast_port.unwrap_or(20_000 + (u128::from_be_bytes(spec.id().0) % 10_000) as u16);
+        (self.transport == Transport::Multicast).then_some(MulticastSettings {
+            range,
+            max_groups,
+            port,
+            ttl,
+            mtu,
+        })
+    }
+
+    pub fn link(&self, spec: &JobSpec) -> LinkSettings {
         let loss =
             Loss { rate: self.loss, burst_frames: self.loss_burst.into(), by_worker: self.loss_for.clone() };
-        LinkSettings { bits_per_second: self.rate, loss, repair: self.repair }
+        LinkSettings {
+            bits_per_second: self.rate,
+            loss,
+            repair: self.repair,
+            multicast: self.multicast(spec),
+        }
     }
 
     /// The same flags again, for a master's command line.
@@ -80,6 +143,17 @@ impl JobFlags {
             ("--repair", format!("{:?}", self.repair).to_lowercase()),
             ("--evict-after", self.evict_after.as_secs_f64().to_string()),
         ];
+        if self.transport == Transport::Multicast {
+            let MulticastFlags { multicast_range, max_groups, multicast_port, mtu, ttl } = self.multicast;
+            flags.extend([
+                ("--transport", "multicast".into()),
+                ("--multicast-range", multicast_range.to_string()),
+                ("--max-groups", max_groups.to_string()),
+                ("--mtu", mtu.to_string()),
+                ("--ttl", ttl.to_string()),
+            ]);
+            flags.extend(multicast_port.map(|port| ("--multicast-port", port.to_string())));
+        }
         flags.extend(self.rate.map(|rate| ("--rate", rate.to_string())));
         flags.extend(self.loss_for.iter().map(|(name, loss)| ("--loss-for", format!("{name}={loss}"))));
         flags.into_iter().flat_map(|(flag, value)| [flag.to_owned(), value]).collect()
@@ -131,7 +205,7 @@ pub struct NodeFlags {
     /// How many senders divide the reading and coding
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub senders: u8,
-    /// How many relays divide the link
+    /// How many relays divide the link, unless the transport needs none
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub relays: u8,
     /// One leads and the others stand by; more than one needs --etcd
@@ -192,6 +266,11 @@ pub fn address(text: &str) -> Result<String, &'static str> {
     let has_port =
         text.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
     has_port.then(|| text.to_owned()).ok_or("write an address as HOST:PORT")
+}
+
+fn multicast_range(text: &str) -> Result<Ipv4Net, String> {
+    let range = text.parse().map_err(|_| "write a range such as 239.192.0.0/16")?;
+    Groups::within(range, 1).map(|_| range).map_err(|error| error.to_string())
 }
 
 pub fn spare(text: &str) -> Result<f64, String> {

@@ -161,6 +161,7 @@ impl Model {
             disk: self.disk_slices.map(|slices| (slices * slice_bytes) as u64),
             bits_per_second: 1,
             loss: 0.0,
+            multicast: None,
         };
         let affordable = MAX_COPIES_PLANNED / self.copies() / self.sizes.len() as f64;
         let epochs = (affordable as u32).clamp(MIN_EPOCHS, MAX_EPOCHS);

@@ -25,6 +25,8 @@ pub struct Figures {
     pub payload_bytes: u64,
     /// Lost frames made good, and samples that single workers ask for plain.
     pub repair_bytes: u64,
+    /// What the port of an average worker carries.
+    pub port_bytes: u64,
     /// The samples that change owner.
     pub uncoded_bytes: u64,
     /// The time that `link_bytes` take on the link.

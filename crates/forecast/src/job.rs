@@ -3,6 +3,8 @@
 use reshuffle_plan::{JobSpec, Membership, SampleId, SchemeKind};
 use reshuffle_wire::key;
 
+use crate::Multicast;
+
 /// A job without faults, whose trainers take no time.
 #[derive(Clone)]
 pub struct Job<'a> {
@@ -17,6 +19,8 @@ pub struct Job<'a> {
     pub bits_per_second: u64,
     /// The fraction of frames that each receiver loses, from 0 to under 1.
     pub loss: f64,
+    /// Absent if relays carry the stream.
+    pub multicast: Option<Multicast>,
 }
 
 impl Job<'_> {

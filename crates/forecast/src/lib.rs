@@ -6,6 +6,7 @@ mod disk;
 mod figures;
 mod job;
 mod limit;
+mod multicast;
 mod planners;
 mod run;
 mod target;
@@ -17,6 +18,7 @@ pub use self::{
     figures::{DiskTooSmall, Figures, Forecast},
     job::{Job, KeyBytes},
     limit::least_passes,
+    multicast::Multicast,
     run::{forecast, usual_epochs},
     target::{MAX_SPARE_SEARCHED, least_spare},
     warning::{Warning, warnings},

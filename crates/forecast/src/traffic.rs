@@ -13,7 +13,10 @@ use reshuffle_wire::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::job::{Job, KeyBytes};
+use crate::{
+    job::{Job, KeyBytes},
+    multicast::MulticastMeter,
+};
 
 /// Bytes, as expected values.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,11 +24,18 @@ pub(crate) struct Traffic {
     pub link: f64,
     pub payload: f64,
     pub repair: f64,
+    /// On the port of an average worker.
+    pub port: f64,
 }
 
 impl Traffic {
     pub fn times(self, factor: f64) -> Self {
-        Self { link: self.link * factor, payload: self.payload * factor, repair: self.repair * factor }
+        Self {
+            link: self.link * factor,
+            payload: self.payload * factor,
+            repair: self.repair * factor,
+            port: self.port * factor,
+        }
     }
 }
 
@@ -34,7 +44,7 @@ impl Add for Traffic {
 
     fn add(self, other: Self) -> Self {
         let (link, payload) = (self.link + other.link, self.payload + other.payload);
-        Self { link, payload, repair: self.repair + other.repair }
+        Self { link, payload, repair: self.repair + other.repair, port: self.port + other.port }
     }
 }
 
@@ -63,7 +73,7 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
     orders.push(Order::Direct(directive.into()));
     let each: usize =
         orders.into_iter().map(|order| message::encode(&FromMaster { term: 1, order }).len()).sum();
-    Traffic { link: each as f64 * f64::from(job.members.count()), ..Traffic::default() }
+    Traffic { link: each as f64 * f64::from(job.members.count()), port: each as f64, ..Traffic::default() }
 }
 
 /// Counts the bytes of blocks without making them.
@@ -74,6 +84,7 @@ pub(crate) struct TrafficMeter<'a> {
     written: Vec<u8>,
     addresses: AddressBook,
     message_head_bytes: usize,
+    multicast: Option<MulticastMeter>,
     /// By a block's frames and receivers.
     repair_frames: FxHashMap<(u16, usize), f64>,
 }
@@ -87,23 +98,39 @@ impl<'a> TrafficMeter<'a> {
             written: Vec::new(),
             addresses: AddressBook::new(&job.members),
             message_head_bytes: frames_head(0).len(),
+            multicast: job.multicast.map(|multicast| MulticastMeter::new(job, multicast)),
             repair_frames: FxHashMap::default(),
         }
     }
 
     pub fn broadcast(&mut self, Broadcast { samples, packets, receivers }: &Broadcast) -> Traffic {
-        self.group_traffic(samples, packets, receivers.len(), self.addresses.receivers(receivers))
+        let traffic = self.group_traffic(
+            samples,
+            packets,
+            receivers.len(),
+            self.addresses.receivers(receivers),
+            Purpose::Stream,
+        );
+        let addressed = receivers.len() as f64 / f64::from(self.job.members.count());
+        let port_share = self.multicast.as_ref().map_or(addressed, |meter| meter.port_share(receivers));
+        Traffic { port: traffic.link * port_share, ..traffic }
     }
 
     /// One sample that a worker asks for by itself. It goes to the asker's whole address.
     pub fn fetch(&mut self, sample: SampleId) -> Traffic {
-        let traffic = self.group_traffic(&[sample], &[1], 1, Receivers::These([Address::MAX][..].into()));
-        Traffic { repair: traffic.link, ..traffic }
+        let traffic = self.group_traffic(
+            &[sample],
+            &[1],
+            1,
+            Receivers::These([Address::MAX][..].into()),
+            Purpose::Fetch,
+        );
+        Traffic { repair: traffic.link, port: traffic.link / f64::from(self.job.members.count()), ..traffic }
     }
 
     /// One sample, plain, with an empty list of receivers.
     pub fn unaddressed(&mut self, sample: SampleId) -> Traffic {
-        self.group_traffic(&[sample], &[1], 1, Receivers::These(Default::default()))
+        self.group_traffic(&[sample], &[1], 1, Receivers::These(Default::default()), Purpose::Stream)
     }
 
     /// What such a list takes on average, if it has so many `receivers`.
@@ -122,12 +149,13 @@ impl<'a> TrafficMeter<'a> {
         packets: &[Mask],
         receivers: usize,
         to: Receivers,
+        purpose: Purpose,
     ) -> Traffic {
         let label = |&sample| Label { sample, size: self.job.size(sample), hash: [0; 32], key: Vec::new() };
         self.header.labels.clear();
         self.header.labels.extend(samples.iter().map(label));
         self.header.packets = packets.into();
-        let mut envelope = Envelope { to, purpose: Purpose::Stream, payload_bytes: 0 };
+        let mut envelope = Envelope { to, purpose, payload_bytes: 0 };
         (0..self.header.stripes()).map(|stripe| self.stripe_traffic(stripe, receivers, &mut envelope)).sum()
     }
 
@@ -139,8 +167,26 @@ impl<'a> TrafficMeter<'a> {
         let key_bytes = first + later * (self.header.labels.len() - 1) as f64;
         let payload = self.header.payload_bytes();
         envelope.payload_bytes = payload as u32;
+        let block_bytes = self.written.len() + key_bytes as usize + payload;
+        if let Some(multicast) = &self.multicast {
+            let (sent, repair) = if envelope.purpose == Purpose::Fetch {
+                let message_bytes = self.message_head_bytes + Sharding::of(block_bytes).framed_bytes();
+                (multicast.connection_bytes(message_bytes), 0.0)
+            } else {
+                let sharding = multicast.sharding(block_bytes, &envelope.to);
+                let frames = self.repair_frames.entry((sharding.originals, receivers));
+                let parity = *frames.or_insert_with(|| repair_frames(sharding, receivers, self.job.loss));
+                multicast.block_bytes(sharding, receivers, self.job.loss, parity)
+            };
+            return Traffic {
+                link: sent + key_bytes.fract() + repair,
+                payload: payload as f64,
+                repair,
+                port: 0.0,
+            };
+        }
         let envelope_bytes = envelope.link_bytes() + self.message_head_bytes;
-        let sharding = Sharding::of(self.written.len() + key_bytes as usize + payload);
+        let sharding = Sharding::of(block_bytes);
         let sent = (envelope_bytes + sharding.framed_bytes()) as f64 + key_bytes.fract();
         let loss = self.job.loss;
         let mut repair = 0.0;
@@ -152,14 +198,14 @@ impl<'a> TrafficMeter<'a> {
             repair = frames * (envelope_bytes + sharding.header_bytes() + sharding.shard_bytes) as f64
                 + receivers as f64 * unheard / (1.0 - unheard) * sent;
         }
-        Traffic { link: sent + repair, payload: payload as f64, repair }
+        Traffic { link: sent + repair, payload: payload as f64, repair, port: 0.0 }
     }
 }
 
 /// The frames that a block can expect to need beyond its own. Any parity frame stands in for any lost
 /// one, so parity pays for the unluckiest receiver alone. Once it runs out, each is served by itself.
 fn repair_frames(sharding: Sharding, receivers: usize, loss: f64) -> f64 {
-    if sharding.originals == 1 {
+    if sharding.is_anonymous() {
         return 0.0;
     }
     // The frames that one receiver loses before it has enough follow a negative binomial law.

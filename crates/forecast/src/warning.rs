@@ -57,6 +57,7 @@ fn jump_passes(spec: &JobSpec, key_bytes: KeyBytes, members: &Membership, disk: 
         disk,
         bits_per_second: 1,
         loss: 0.0,
+        multicast: None,
     };
     let copies = match spec.scheme {
         _ if Budget::holds_whole_corpus(disk, spec, workers) => workers.into(),

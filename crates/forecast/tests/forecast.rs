@@ -58,6 +58,7 @@ impl Case {
             disk: self.disk_slices.map(|slices| (slices * slice_bytes) as u64),
             bits_per_second: 800_000_000,
             loss: self.loss,
+            multicast: None,
         };
         forecast(&job, epochs)
     }

@@ -24,6 +24,9 @@ pub const MAX_RECEIVERS: usize = 32;
 const KEY_ID_BYTES: usize = 4;
 const COUNTER_BYTES: usize = 8;
 const TAG_BYTES: usize = 16;
+/// A month's stream is far more than one AES-GCM key should seal. So the cipher's key is derived from the secret
+/// and the counter, and changes after so many datagrams: 150 GB at MTU 9000.
+const DATAGRAMS_A_CIPHER: u64 = 1 << 24;
 
 /// The number by which a datagram lists a worker.
 pub type ReceiverId = u16;
@@ -51,24 +54,51 @@ impl fmt::Debug for Key {
 }
 
 impl Key {
-    fn cipher(&self) -> LessSafeKey {
-        LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &self.secret).expect("the secret has 128 bits"))
+    pub fn from_bytes(bytes: [u8; 20]) -> Self {
+        let (id, secret) = bytes.split_first_chunk().expect("there are enough bytes");
+        Self { id: *id, secret: secret.try_into().expect("the rest is the secret") }
+    }
+
+    pub fn to_bytes(&self) -> [u8; 20] {
+        [&self.id[..], &self.secret].concat().try_into().expect("the two make 20 bytes")
+    }
+
+    fn cipher_for(&self, counter: u64) -> Cipher {
+        let generation = counter / DATAGRAMS_A_CIPHER;
+        let material = [&self.secret[..], &generation.to_be_bytes()].concat();
+        let derived = blake3::derive_key("reshuffle multicast datagrams 1", &material);
+        let key = UnboundKey::new(&AES_128_GCM, &derived[..16]).expect("that is 128 bits");
+        Cipher { generation, key: LessSafeKey::new(key) }
+    }
+}
+
+/// The cipher that was used last.
+struct Cipher {
+    generation: u64,
+    key: LessSafeKey,
+}
+
+impl Cipher {
+    fn at(&mut self, counter: u64, key: &Key) -> &LessSafeKey {
+        if self.generation != counter / DATAGRAMS_A_CIPHER {
+            *self = key.cipher_for(counter);
+        }
+        &self.key
     }
 }
 
 /// Seals under a key of its own. It cannot be cloned or made from a [`Key`], so no nonce is used twice.
 pub struct Sealer {
     key: Key,
-    cipher: LessSafeKey,
+    cipher: Cipher,
     next_counter: u64,
 }
 
 impl Sealer {
     /// `random` must be secret and never used again.
     pub fn new(random: [u8; 20]) -> Self {
-        let (id, secret) = random.split_first_chunk().expect("there are enough bytes");
-        let key = Key { id: *id, secret: secret.try_into().expect("the rest is the secret") };
-        Self { cipher: key.cipher(), key, next_counter: 0 }
+        let key = Key::from_bytes(random);
+        Self { cipher: key.cipher_for(0), key, next_counter: 0 }
     }
 
     pub fn key(&self) -> &Key {
@@ -86,15 +116,19 @@ impl Sealer {
         out.extend(counter.to_be_bytes());
         out.extend_from_slice(plaintext);
         let (header, body) = out[start..].split_at_mut(header_bytes(receivers.len()));
-        let tag = self.cipher.seal_in_place_separate_tag(nonce(counter), Aad::from(header), body);
+        let tag = self.cipher.at(counter, &self.key).seal_in_place_separate_tag(
+            nonce(counter),
+            Aad::from(header),
+            body,
+        );
         out.extend_from_slice(tag.expect("a datagram is far below the cipher's limit").as_ref());
     }
 }
 
 /// Opens the datagrams of one sender for one worker.
 pub struct Opener {
-    key_id: [u8; KEY_ID_BYTES],
-    cipher: LessSafeKey,
+    key: Key,
+    cipher: Cipher,
     receiver: ReceiverId,
 }
 
@@ -124,11 +158,11 @@ pub enum Rejected {
 
 impl Opener {
     pub fn new(key: &Key, receiver: ReceiverId) -> Self {
-        Self { key_id: key.id, cipher: key.cipher(), receiver }
+        Self { key: key.clone(), cipher: key.cipher_for(0), receiver }
     }
 
-    /// Decrypts in place. After an error, `datagram` may hold anything.
-    pub fn open<'a>(&self, datagram: &'a mut [u8]) -> Result<Opened<'a>, Rejected> {
+    /// Decrypts in place. After [`Rejected::Forged`], `datagram` may hold anything.
+    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<Opened<'a>, Rejected> {
         let &[version, count] = datagram.first_chunk().ok_or(Rejected::Truncated)?;
         if version != VERSION {
             return Err(Rejected::UnknownVersion(version));
@@ -143,11 +177,12 @@ impl Opener {
         if !receivers.is_empty() && !receivers.contains(&self.receiver.to_be_bytes()) {
             return Err(Rejected::ForOthers);
         }
-        if *key_id != self.key_id {
+        if *key_id != self.key.id {
             return Err(Rejected::OtherKey);
         }
         let counter = u64::from_be_bytes(*counter);
-        let opened = self.cipher.open_in_place(nonce(counter), Aad::from(&*header), body);
+        let opened =
+            self.cipher.at(counter, &self.key).open_in_place(nonce(counter), Aad::from(&*header), body);
         Ok(Opened { counter, plaintext: opened.map_err(|_| Rejected::Forged)? })
     }
 }
@@ -173,7 +208,7 @@ mod tests {
     #[test]
     fn only_a_listed_worker_with_the_key_opens_a_datagram() {
         let mut sealer = Sealer::new([1; 20]);
-        let opener = Opener::new(sealer.key(), 0x0203);
+        let mut opener = Opener::new(sealer.key(), 0x0203);
         for (counter, receivers) in (0..).zip([&[9, 0x0203][..], &[]]) {
             let mut datagram = sealed(&mut sealer, receivers);
             assert_eq!(datagram.len(), PLAINTEXT.len() + overhead_bytes(receivers.len()));
@@ -190,7 +225,7 @@ mod tests {
     #[test]
     fn any_flipped_bit_or_lost_tail_is_rejected() {
         let mut sealer = Sealer::new([1; 20]);
-        let (opener, datagram) = (Opener::new(sealer.key(), 7), sealed(&mut sealer, &[7, 8]));
+        let (mut opener, datagram) = (Opener::new(sealer.key(), 7), sealed(&mut sealer, &[7, 8]));
         for bit in 0..datagram.len() * 8 {
             let mut damaged = datagram.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
@@ -202,8 +237,20 @@ mod tests {
     }
 
     #[test]
+    fn the_cipher_changes_as_the_counter_runs_and_late_datagrams_still_open() {
+        let mut sealer = Sealer::new([1; 20]);
+        sealer.next_counter = DATAGRAMS_A_CIPHER - 1;
+        let [mut before, mut after] = [(); 2].map(|()| sealed(&mut sealer, &[]));
+        let (old, start) = (sealer.key().cipher_for(0).key, header_bytes(0));
+        let aad = Aad::from(&after[..start]);
+        assert!(old.open_in_place(nonce(DATAGRAMS_A_CIPHER), aad, &mut after[start..].to_vec()).is_err());
+        let mut opener = Opener::new(sealer.key(), 7);
+        assert!(opener.open(&mut after).is_ok() && opener.open(&mut before).is_ok());
+    }
+
+    #[test]
     fn a_later_version_is_not_taken_for_damage() {
-        let opener = Opener::new(Sealer::new([1; 20]).key(), 7);
+        let mut opener = Opener::new(Sealer::new([1; 20]).key(), 7);
         assert_eq!(opener.open(&mut [VERSION + 1, 0]), Err(Rejected::UnknownVersion(VERSION + 1)));
     }
 

@@ -96,6 +96,10 @@ impl GroupTable {
         table
     }
 
+    pub fn members_of(&self, group: GroupIx) -> u32 {
+        self.members[usize::from(group)]
+    }
+
     /// Of the groups that all of `receivers` have joined, the one with the fewest members.
     pub fn smallest_with(&self, receivers: &[u16]) -> GroupIx {
         let mut best = usize::from(EVERYBODY);

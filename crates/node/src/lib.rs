@@ -13,7 +13,7 @@ mod vitals;
 mod window_estimator;
 pub mod worker;
 
-pub use machine::{Action, Exit, Identity, LinkId, Machine, Outbox, Time};
+pub use machine::{Action, Exit, Identity, LinkId, Machine, MulticastSocket, Outbox, Time};
 pub use master_link::HEARTBEAT;
 pub use memory::Memory;
 pub use vitals::{Follower, Vitals};

@@ -1,8 +1,9 @@
 //! What a node is to whatever runs it.
 
-use std::time::Duration;
+use std::{net::Ipv4Addr, time::Duration};
 
 use bytes::Bytes;
+use reshuffle_multicast::datagram::ReceiverId;
 use reshuffle_wire::{
     access::Role,
     frame::Incarnation,
@@ -65,6 +66,34 @@ pub enum Action {
     /// Nothing more is received from the link. What was sent before still goes out if it can.
     Close(LinkId),
     Exit(Exit),
+    /// Opens the node's multicast sockets, in place of any before. The link's first message is a
+    /// [`SocketReport`](reshuffle_wire::multicast::SocketReport), and each later one is a datagram.
+    OpenMulticast {
+        link: LinkId,
+        socket: MulticastSocket,
+    },
+    /// Datagrams end to end, all of `datagram_bytes` but for a shorter last one. Any may be lost, repeated or late.
+    Multicast {
+        link: LinkId,
+        group: Ipv4Addr,
+        datagrams: Bytes,
+        datagram_bytes: usize,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum MulticastSocket {
+    /// Also listens for workers. The MTU is that of the way to `group`.
+    Send {
+        port: u16,
+        ttl: u8,
+        group: Ipv4Addr,
+    },
+    Receive {
+        port: u16,
+        groups: Vec<Ipv4Addr>,
+        receiver: ReceiverId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -97,7 +126,13 @@ impl Outbox {
         self.dial(Role::Relay, address)
     }
 
-    fn dial(&mut self, peer: Role, address: &str) -> LinkId {
+    pub(crate) fn open_multicast(&mut self, socket: MulticastSocket) -> LinkId {
+        let link = self.new_link();
+        self.actions.push(Action::OpenMulticast { link, socket });
+        link
+    }
+
+    pub(crate) fn dial(&mut self, peer: Role, address: &str) -> LinkId {
         let link = self.new_link();
         self.actions.push(Action::Dial { link, address: address.to_owned(), peer });
         link

@@ -1,9 +1,9 @@
 //! A sender's or a worker's links to every relay that the master lists: dials them, greets them, pings the quiet
-//! ones and gives up the dead.
+//! ones and gives up the dead. Under multicast, a worker's "relays" are the senders.
 
 use std::{mem, time::Duration};
 
-use reshuffle_wire::{control::RelayAddress, relay::ToRelay};
+use reshuffle_wire::{access::Role, control::RelayAddress, relay::ToRelay};
 
 use crate::{LinkId, Outbox, Time, machine::ms};
 
@@ -25,6 +25,8 @@ pub(crate) struct RelayLinks<S> {
     /// Relays that are no longer listed, with when to hang up. They are heard, but never waited for or dialled.
     overheard: Vec<(Time, Relay<S>)>,
     lost: Vec<S>,
+    /// The role that those listed must prove.
+    peer: Role,
 }
 
 struct Relay<S> {
@@ -94,7 +96,14 @@ impl<S> Relay<S> {
 
 impl<S: Default> RelayLinks<S> {
     pub fn new() -> Self {
-        Self { relays: Vec::new(), overheard: Vec::new(), lost: Vec::new() }
+        Self { relays: Vec::new(), overheard: Vec::new(), lost: Vec::new(), peer: Role::Relay }
+    }
+
+    /// Hangs up on all, and expects this role of those that are listed from now on.
+    pub fn start_over(&mut self, peer: Role, out: &mut Outbox) {
+        self.relays.extend(self.overheard.drain(..).map(|(_, relay)| relay));
+        self.list(Vec::new(), out);
+        self.peer = peer;
     }
 
     /// Takes the master's list of relays, and hangs up on those that it leaves out.
@@ -140,7 +149,7 @@ impl<S: Default> RelayLinks<S> {
         for relay in &mut self.relays {
             match &mut relay.connection {
                 Connection::Down { dial_at } if now >= *dial_at => {
-                    let id = out.dial_relay(&relay.listed.address);
+                    let id = out.dial(self.peer, &relay.listed.address);
                     out.send(id, &hello());
                     let phase = Phase::Greeting { dialled_at: now };
                     relay.connection = Connection::Up(RelayLink { id, state: S::default(), phase });
@@ -220,6 +229,12 @@ impl<S: Default> RelayLinks<S> {
 
     pub fn state_of(&self, id: LinkId) -> Option<&S> {
         Some(&self.links().find(|link| link.id == id)?.state)
+    }
+
+    /// The states of all links, listed or overheard.
+    pub fn states(&mut self) -> impl Iterator<Item = &mut S> {
+        let relays = self.relays.iter_mut().chain(self.overheard.iter_mut().map(|(_, relay)| relay));
+        relays.filter_map(|relay| Some(&mut relay.link_mut()?.state))
     }
 
     pub fn overheard(&mut self) -> impl Iterator<Item = &mut S> {

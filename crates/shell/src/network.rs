@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     path::Path,
     sync::Arc,
     thread,
@@ -11,12 +11,13 @@ use std::{
 
 use bytes::Bytes;
 use mio::{Events, Interest, Poll, Token, Waker};
-use reshuffle_node::{Action, Exit, LinkId, Machine, Memory, Outbox, Time};
-use reshuffle_wire::message::LENGTH_BYTES;
+use reshuffle_node::{Action, Exit, LinkId, Machine, Memory, MulticastSocket, Outbox, Time};
+use reshuffle_wire::{access::Role, message::LENGTH_BYTES};
 
 use crate::{
     inspector::{Inspector, Snapshot, Traffic},
     links::Links,
+    multicast::{Interface, MulticastLink, address_towards},
     resolver::{Dial, Resolver},
     security::{Security, SecurityError, refusal},
     socket::{self, Listener},
@@ -41,12 +42,26 @@ pub struct Network {
     security: Security,
     resolver: Resolver,
     links: Links,
+    multicast: Option<MulticastLink>,
+    multicast_options: MulticastOptions,
+    /// Of the master that was dialled last. By default, multicast goes the same way.
+    master_host: Option<IpAddr>,
+    /// Where workers dial a sender that multicasts.
+    address_for_workers: Option<SocketAddr>,
     out: Outbox,
     /// The same moment by the monotonic clock and as Unix time.
     started: (Instant, Time),
     next_warning_at: Time,
     inspector: Inspector,
     traffic: Traffic,
+}
+
+/// What the operator may choose for one node, in case its job uses multicast.
+#[derive(Clone, Debug, Default)]
+pub struct MulticastOptions {
+    pub interface: Option<String>,
+    /// The TCP port on which a sender listens for workers. Zero takes a free one.
+    pub port_for_workers: u16,
 }
 
 impl Network {
@@ -60,6 +75,10 @@ impl Network {
             security,
             resolver: Resolver::new(waker.clone()),
             links: Links::default(),
+            multicast: None,
+            multicast_options: MulticastOptions::default(),
+            master_host: None,
+            address_for_workers: None,
             out: Outbox::default(),
             started: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
             next_warning_at: Time::ZERO,
@@ -73,6 +92,10 @@ impl Network {
     pub fn within(mut self, memory: Memory) -> Self {
         self.links.limit_memory(memory);
         self
+    }
+
+    pub fn set_multicast_options(&mut self, options: MulticastOptions) {
+        self.multicast_options = options;
     }
 
     /// Listens on TCP, and returns the address that was bound.
@@ -117,7 +140,9 @@ impl Network {
         self.inspector.set_running(true);
         loop {
             let wake_at = poll_machine_at.min(self.links.next_deadline()).min(self.resolver.next_deadline());
-            let has_work = self.links.has_work(|link| machine.reads_from(link)) || self.has_callers;
+            let has_work = self.links.has_work(|link| machine.reads_from(link))
+                || self.has_callers
+                || self.multicast.as_ref().is_some_and(MulticastLink::has_work);
             self.wait(
                 &mut events,
                 if has_work { Duration::ZERO } else { wake_at.saturating_sub(self.now()) },
@@ -166,7 +191,10 @@ impl Network {
             match event.token() {
                 WAKER => {}
                 LISTENER => self.has_callers = true,
-                Token(link) => self.links.note_event(LinkId(link as u64), event),
+                Token(link) => match self.multicast.as_mut().filter(|it| it.id.0 == link as u64) {
+                    Some(multicast) => multicast.note_readable(),
+                    None => self.links.note_event(LinkId(link as u64), event),
+                },
             }
         }
         if self.has_callers {
@@ -228,6 +256,7 @@ impl Network {
             self.links.bound_unfinished();
         }
         self.links.drop_overdue_handshakes(now);
+        self.deliver_datagrams(machine, now)?;
 
         while let Some((link, error)) = self.links.pop_broken() {
             self.report_failure(now, link, &error)?;
@@ -261,6 +290,46 @@ impl Network {
         self.carry_out(now)
     }
 
+    fn deliver_datagrams(&mut self, machine: &mut dyn Machine, now: Time) -> Result<(), Exit> {
+        let Some(multicast) = &mut self.multicast else { return Ok(()) };
+        let (link, mut messages) = (multicast.id, Vec::new());
+        multicast.read(self.poll.registry(), &mut messages);
+        for body in messages {
+            self.traffic.received_bytes += body.len() as u64;
+            machine.receive(now, link, body, &mut self.out);
+        }
+        self.carry_out(now)
+    }
+
+    fn open_multicast(&mut self, link: LinkId, socket: MulticastSocket) -> io::Result<MulticastLink> {
+        let interface = match &self.multicast_options.interface {
+            Some(name) => Interface::named(name)?,
+            None => Interface::with_address(address_towards(
+                self.master_host.ok_or(io::ErrorKind::NotConnected)?,
+            )?)?,
+        };
+        let own_address = SocketAddr::from((interface.address, self.multicast_options.port_for_workers));
+        self.security.permit(own_address)?;
+        match socket {
+            MulticastSocket::Send { port, ttl, group } => {
+                let address =
+                    self.address_for_workers.map_or_else(|| self.listen(&own_address.to_string()), Ok)?;
+                self.address_for_workers = Some(address);
+                MulticastLink::sending(link, &interface, (group, port, ttl), address.to_string())
+            }
+            MulticastSocket::Receive { port, groups, receiver } => {
+                MulticastLink::joining(link, interface, (groups, port, receiver), self.waker())
+            }
+        }
+    }
+
+    fn warn_now_and_then(&mut self, now: Time, line: impl std::fmt::Display) {
+        if now >= self.next_warning_at {
+            self.next_warning_at = now + WARN_EVERY;
+            tracing::warn!("{line}");
+        }
+    }
+
     /// Logs why a link broke, and ends the run if this node's own flags are the likely cause.
     ///
     /// Once the node has reached a peer it never ends for that, or whoever took over a dead node's port could
@@ -271,10 +340,7 @@ impl Network {
         if error.may_be_our_mistake() && !self.links.has_reached_a_peer() {
             return Err(Exit::Fatal(error.to_string()));
         }
-        if now >= self.next_warning_at {
-            self.next_warning_at = now + WARN_EVERY;
-            tracing::warn!("{error}");
-        }
+        self.warn_now_and_then(now, error);
         Ok(())
     }
 
@@ -288,7 +354,23 @@ impl Network {
                     self.traffic.sent_bytes +=
                         self.links.send(now, link, std::iter::once(head).chain(tail)) as u64;
                 }
-                Action::Close(link) => self.links.close(now, link),
+                Action::Close(link) => {
+                    self.multicast.take_if(|multicast| multicast.id == link);
+                    self.links.close(now, link);
+                }
+                Action::OpenMulticast { link, socket } => {
+                    let opened = self.open_multicast(link, socket);
+                    self.multicast = Some(opened.unwrap_or_else(|error| MulticastLink::failed(link, error)));
+                }
+                Action::Multicast { link, group, datagrams, datagram_bytes } => {
+                    self.traffic.sent_bytes += datagrams.len() as u64;
+                    // Workers ask for what could not be sent, as for any other loss.
+                    if let Some(multicast) = self.multicast.as_mut().filter(|it| it.id == link)
+                        && let Err(error) = multicast.send(group, &datagrams, datagram_bytes)
+                    {
+                        self.warn_now_and_then(now, format_args!("cannot send multicast: {error}"));
+                    }
+                }
                 Action::Exit(exit) => outcome = outcome.and(Err(exit)),
             }
         }
@@ -310,6 +392,9 @@ impl Network {
     }
 
     fn connect(&mut self, dial: &Dial, address: io::Result<SocketAddr>) {
+        if let (Role::Master, Ok(address)) = (dial.peer, &address) {
+            self.master_host = Some(address.ip());
+        }
         let stream = address
             .and_then(|address| socket::connect(dial, address, &self.security))
             .and_then(|stream| self.register(dial.link, stream));

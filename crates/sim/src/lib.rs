@@ -7,9 +7,12 @@
 //! cargo run --profile sim -p reshuffle-sim -- sweep --seeds 100000
 //! cargo run --profile sim -p reshuffle-sim -- replay 1234
 //! ```
+//!
+//! Seeds from 1000000000 on run over multicast, and the others through relays.
 
 mod clients;
 mod corpus;
+mod fabric;
 mod faults;
 pub mod fuzz;
 mod inject;
@@ -31,4 +34,5 @@ mod world;
 pub use self::{
     faults::Fault,
     run::{Outcome, Sweep, replay, run, sweep},
+    scenario::FIRST_MULTICAST_SEED,
 };

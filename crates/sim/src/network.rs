@@ -130,6 +130,10 @@ impl Network {
         self.cut_until.insert((from, to), until);
     }
 
+    pub fn is_cut(&self, now: Time, from: Host, to: Host) -> bool {
+        self.cut_until.get(&(from, to)).is_some_and(|&until| now < until)
+    }
+
     fn lane(&mut self, to: End) -> &mut Lane {
         &mut self.lanes[to.connection][usize::from(to.dialled)]
     }

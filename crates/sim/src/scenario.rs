@@ -6,10 +6,14 @@ use reshuffle_plan::{Epoch, JobSpec, Membership, SchemeKind};
 use reshuffle_wire::{
     block::MAX_PAYLOAD_BYTES,
     control::{LinkSettings, Loss},
+    multicast::MulticastSettings,
     repair::RepairMode,
 };
 
-use crate::{corpus::MemoryCorpus, faults::Fault, network::Host, random::Random};
+use crate::{corpus::MemoryCorpus, fabric::FabricFaults, faults::Fault, network::Host, random::Random};
+
+/// Jobs from this seed on use multicast.
+pub const FIRST_MULTICAST_SEED: u64 = 1_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultMix {
@@ -26,6 +30,7 @@ pub struct Scenario {
     pub corpus: Arc<MemoryCorpus>,
     pub spec: JobSpec,
     pub link: LinkSettings,
+    pub fabric: FabricFaults,
     pub masters: usize,
     /// As with etcd. Otherwise each master has a record of its own.
     pub shares_a_ledger: bool,
@@ -59,13 +64,30 @@ pub struct WorkerSetup {
 impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
-        match random.below(40) {
+        let scenario = match random.below(40) {
             0 => Self::faultless(random),
             1 => Self::master_crashes(random),
             2 => Self::slow_disks(random),
             32.. => Self::rival_masters(random),
             _ => Self::random_faults(random),
+        };
+        if seed < FIRST_MULTICAST_SEED { scenario } else { scenario.over_multicast(random) }
+    }
+
+    fn over_multicast(mut self, random: &mut Random) -> Self {
+        let is_faulty = self.fault_mix == FaultMix::Random;
+        self.relays = 0;
+        self.link.multicast = Some(MulticastSettings {
+            range: "239.192.0.0/16".parse().expect("that is a range"),
+            max_groups: random.pick(&[1, 127, 127, 1093]),
+            port: 1,
+            ttl: 1,
+            mtu: random.pick(if is_faulty { &[576, 1500, 9000] } else { &[1500, 9000] }),
+        });
+        if is_faulty {
+            self.fabric = FabricFaults::draw(self.workers.len(), random);
         }
+        self
     }
 
     pub fn plain(corpus: MemoryCorpus, members: usize, random: &mut Random) -> Self {
@@ -89,6 +111,7 @@ impl Scenario {
                 classes: String::new(),
             },
             link: LinkSettings::default(),
+            fabric: FabricFaults::default(),
             masters: 1,
             shares_a_ledger: true,
             senders: random.pick(&[1, 1, 2, 3]),
@@ -279,6 +302,6 @@ impl fmt::Display for Scenario {
             f,
             "{masters} masters with {ledgers}, {senders} senders, {relays} relays, evicting after {evict_after:?}"
         )?;
-        write!(f, "{members} members of {:?}\n{:?}", self.workers, self.link)
+        write!(f, "{members} members of {:?}\n{:?}\n{:?}", self.workers, self.link, self.fabric)
     }
 }

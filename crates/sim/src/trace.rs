@@ -69,8 +69,10 @@ impl Trace {
         let text = match (at.peer, at.host) {
             (_, Host::Master(_)) => shown::<ToMaster>(body),
             (Host::Master(_), _) => shown::<FromMaster>(body),
-            (_, Host::Relay(_)) => shown::<ToRelay>(body),
-            (Host::Relay(_), _) => shown::<FromRelay>(body),
+            (_, Host::Relay(_) | Host::Sender(_)) if !matches!(at.peer, Host::Relay(_)) => {
+                shown::<ToRelay>(body)
+            }
+            (Host::Relay(_) | Host::Sender(_), _) => shown::<FromRelay>(body),
             (Host::Trainer(..), _) => shown::<Request>(body),
             _ => shown::<Response>(body),
         };

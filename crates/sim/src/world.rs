@@ -17,6 +17,7 @@ use reshuffle_wire::{
 
 use crate::{
     clients::Folder,
+    fabric::{Fabric, Socket},
     faults::{Injection, Repair},
     judge::{Judge, Verdict},
     launcher::Launcher,
@@ -34,6 +35,7 @@ const TURN: Duration = Duration::from_micros(20);
 
 pub enum Event {
     Arrive(End),
+    Datagram(Host, Bytes),
     Turn(Host),
     Start(Host),
     /// A worker's task acts, or ends. The delay is from the one to the other.
@@ -51,6 +53,7 @@ pub struct World {
     pub events_made: u64,
     pub scenario: Scenario,
     pub network: Network,
+    pub fabric: Fabric,
     pub processes: BTreeMap<Host, Process>,
     pub folders: Vec<Folder>,
     pub pools: Vec<PoolHandle>,
@@ -72,6 +75,7 @@ pub struct Process {
     pub ends: BTreeMap<LinkId, End>,
     pub paused_until: Time,
     pub inbox: VecDeque<(End, Packet)>,
+    pub socket: Option<Socket>,
     out: Outbox,
     turn_at: Time,
 }
@@ -79,7 +83,7 @@ pub struct Process {
 impl Process {
     pub fn new(machine: Option<Box<dyn Machine>>) -> Self {
         let (ends, paused_until, inbox, out) = Default::default();
-        Self { machine, ends, paused_until, inbox, out, turn_at: Time::MAX }
+        Self { machine, ends, paused_until, inbox, socket: None, out, turn_at: Time::MAX }
     }
 }
 
@@ -94,6 +98,7 @@ impl World {
             events: BTreeMap::new(),
             events_made: 0,
             network: Network::new(scenario.longest_delay, random.fork()),
+            fabric: Fabric::new(seed),
             processes: BTreeMap::new(),
             ledger_stores: (0..ledgers)
                 .map(|_| LedgerStore::new(scenario.shares_a_ledger, random.fork()))
@@ -135,6 +140,7 @@ impl World {
         self.now = now;
         match event {
             Event::Arrive(end) => self.arrive(end),
+            Event::Datagram(host, datagram) => self.datagram_arrives(host, datagram),
             Event::Turn(host) => self.take_turn(host)?,
             Event::Start(host) => self.start(host)?,
             Event::Task(worker, pool, stage, delay) => self.advance_task(worker, pool, *stage, delay)?,
@@ -216,6 +222,7 @@ impl World {
                 self.call(host, |machine, out| machine.closed(now, link, out))?;
             }
         }
+        self.read_datagrams(host)?;
         let mut wake = now;
         self.trace.record(now, host, Step::Poll, &[]);
         self.call(host, |machine, out| wake = machine.poll(now, out))?;
@@ -260,7 +267,7 @@ impl World {
         Ok(())
     }
 
-    fn call(&mut self, host: Host, call: impl FnOnce(&mut dyn Machine, &mut Outbox)) -> Verdict {
+    pub fn call(&mut self, host: Host, call: impl FnOnce(&mut dyn Machine, &mut Outbox)) -> Verdict {
         let Some(Process { machine: Some(machine), out, .. }) = self.processes.get_mut(&host) else {
             return Ok(());
         };
@@ -272,7 +279,12 @@ impl World {
             match action {
                 Action::Dial { link, address, .. } => self.dial(host, link, &address),
                 Action::Send { link, head, tail } => self.send(host, link, head, &tail)?,
+                Action::OpenMulticast { link, socket } => self.open_multicast(host, link, socket),
+                Action::Multicast { group, datagrams, datagram_bytes, .. } => {
+                    self.multicast(host, group, &datagrams, datagram_bytes)?;
+                }
                 Action::Close(link) => {
+                    self.processes.entry(host).and_modify(|it| _ = it.socket.take_if(|it| it.link == link));
                     if let Some(&end) = self.processes[&host].ends.get(&link) {
                         self.forget(end);
                         self.transmit(end.other(), Packet::Close);

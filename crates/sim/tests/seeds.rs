@@ -1,8 +1,17 @@
-use reshuffle_sim::{Fault, run, sweep};
+use reshuffle_sim::{FIRST_MULTICAST_SEED, Fault, run, sweep};
 
 #[test]
 fn the_promises_hold_under_every_kind_of_fault() {
-    let sweep = sweep(0..750);
+    assert_all_pass(0..750);
+}
+
+#[test]
+fn the_promises_hold_over_multicast() {
+    assert_all_pass(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + 750);
+}
+
+fn assert_all_pass(seeds: std::ops::Range<u64>) {
+    let sweep = sweep(seeds);
     assert!(
         sweep.failures.is_empty(),
         "see `cargo run -p reshuffle-sim -- replay SEED`: {:#?}",
@@ -13,7 +22,7 @@ fn the_promises_hold_under_every_kind_of_fault() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..20 {
+    for seed in (0..20).chain(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + 10) {
         let first = run(seed);
         assert_eq!(first, std::thread::spawn(move || run(seed)).join().unwrap());
         assert_ne!(first, run(seed + 1));

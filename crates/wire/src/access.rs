@@ -68,7 +68,8 @@ const READ_STATUS: Permission = Permission { act: "read the status", roles: Role
 pub const READ_METRICS: Permission = Permission { act: "read the metrics", roles: Role::READERS };
 pub const CHECK_NETWORK: Permission =
     Permission { act: "join a test of the network", roles: &[Role::Worker] };
-const CALL_OTHERS: Permission = Permission { act: "call a node that is no master or relay", roles: &[] };
+const CALL_OTHERS: Permission =
+    Permission { act: "call a node that is no master, relay or sender", roles: &[] };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the {caller}'s credentials may not {act}")]
@@ -90,7 +91,8 @@ pub fn check(caller: Role, listener: Role, body: &[u8]) -> Result<(), Forbidden>
     let needed = match listener {
         Role::Master => decode_head(body).map(|(message, _)| needed_at_master(&message)),
         Role::Relay => decode_head(body).map(|(message, _)| needed_at_relay(&message)),
-        Role::Sender | Role::Worker | Role::Operator | Role::Monitor => Ok(CALL_OTHERS),
+        Role::Sender => Ok(ACT_AS_WORKER),
+        Role::Worker | Role::Operator | Role::Monitor => Ok(CALL_OTHERS),
     };
     needed.map_or(Ok(()), |permission| permission.check(caller))
 }
@@ -108,7 +110,7 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
             ACT_AS_WORKER
         }
         ToMaster::AskStanding | ToMaster::Leaving { .. } => CHOOSE_MASTER,
-        ToMaster::Sender(_) | ToMaster::Sent { .. } => ACT_AS_SENDER,
+        ToMaster::Sender(_) | ToMaster::Sent { .. } | ToMaster::SenderTallies(_) => ACT_AS_SENDER,
         ToMaster::Tallies(_) | ToMaster::CannotUseRate => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,
         ToMaster::ChangeMembers { .. } => CHANGE_MEMBERS,

@@ -32,6 +32,11 @@ pub enum Receivers {
 }
 
 impl Receivers {
+    /// How many are named.
+    pub fn listed(&self) -> usize {
+        if let Self::These(addresses) = self { addresses.len() } else { 0 }
+    }
+
     pub fn link_bytes(&self) -> usize {
         let Self::These(addresses) = self else { return 0 };
         addresses.iter().map(|address| (address | 1).ilog2() as usize / 7 + 1).sum()

@@ -83,6 +83,8 @@ pub enum ToMaster {
     AskStanding,
     /// A node's last word to a master that it leaves for one of this term.
     Leaving { term: Term },
+    /// As `Tallies`, from a sender that multicasts.
+    SenderTallies([(u64, Tally); 2]),
 }
 
 /// A node's role, with what the master needs to know of a node in that role.
@@ -113,6 +115,8 @@ pub struct WorkerReport {
     pub disk_capacity_bytes: Option<u64>,
     /// Samples that failed their hash since the worker started.
     pub damaged_samples: u64,
+    /// Why multicast does not reach it, so that it is served by unicast.
+    pub unicast_cause: Option<String>,
     pub problem: Option<String>,
     /// The problem will not pass until somebody acts.
     pub is_blocked: bool,
@@ -138,13 +142,16 @@ pub struct GoalProgress {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SenderReport {
+    /// Or, under multicast, is ready to send.
     pub reaches_a_relay: bool,
+    /// Under multicast, where workers dial it.
+    pub address: Option<String>,
     pub problem: Option<String>,
     /// The problem will not pass until somebody acts.
     pub is_blocked: bool,
 }
 
-/// What the master tells a relay.
+/// What the master tells a relay, or a sender that multicasts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayAssignment {
     /// This relay's part of the cap.
@@ -172,7 +179,7 @@ pub enum Order {
     Refused(String),
     /// The first order to every node.
     Welcome { spec: Box<JobSpec>, link: LinkSettings },
-    /// To workers and senders: the relays to connect to.
+    /// To workers and senders: the relays to connect to. Under multicast it lists the senders, to workers.
     Relays(Vec<RelayAddress>),
 
     /// To a worker.

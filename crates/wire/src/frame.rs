@@ -6,6 +6,9 @@
 //! ```
 //!
 //! The second form is for a block of one frame. Nobody assembles or asks about that, so it needs no id.
+//!
+//! A block that travels in datagrams has shorter shards, to fit the MTU. It always takes the first form, and the top
+//! byte of its `block bytes` is the *shard limit*, in units of 64 bytes.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -20,15 +23,18 @@ use crate::{
 };
 
 pub const MAX_FRAME_BYTES: usize = 9000;
-const HEADER_BYTES: usize = 19;
+pub const HEADER_BYTES: usize = 19;
 const SINGLE_HEADER_BYTES: usize = 7;
 /// Marks the second form.
 const SINGLE_FRAME: u16 = 0x8000;
 /// Where the checksum lies. It covers all that follows it.
 const CHECKSUM: Range<usize> = 1..5;
 /// Parity is worked out in pieces of this size.
-pub(crate) const SHARD_UNIT_BYTES: usize = 64;
+pub const SHARD_UNIT_BYTES: usize = 64;
 const MAX_SHARD_BYTES: usize = (MAX_FRAME_BYTES - HEADER_BYTES) / SHARD_UNIT_BYTES * SHARD_UNIT_BYTES;
+/// Keeps the numbers of the longest block's shards below [`SINGLE_FRAME`].
+const MIN_SHARD_LIMIT: u8 = 6;
+const SHARD_LIMIT_SHIFT: u32 = 24;
 
 /// Names one process of a node. Drawn at random when it starts, so that a restarted node never passes
 /// for its old self.
@@ -55,13 +61,34 @@ pub struct Sharding {
     pub block_bytes: usize,
     pub originals: u16,
     pub shard_bytes: usize,
+    /// Zero unless the block travels in datagrams.
+    pub shard_limit: u8,
 }
 
 impl Sharding {
     pub fn of(block_bytes: usize) -> Self {
-        let originals = block_bytes.div_ceil(MAX_SHARD_BYTES).max(1);
+        Self::within(block_bytes, MAX_SHARD_BYTES, 0)
+    }
+
+    /// Nothing if no block could be so.
+    pub fn for_datagrams(block_bytes: usize, shard_limit: u8) -> Option<Self> {
+        ((1..=MAX_BLOCK_BYTES).contains(&block_bytes) && shard_limit >= MIN_SHARD_LIMIT)
+            .then(|| Self::within(block_bytes, usize::from(shard_limit) * SHARD_UNIT_BYTES, shard_limit))
+    }
+
+    fn within(block_bytes: usize, max_shard_bytes: usize, shard_limit: u8) -> Self {
+        let originals = block_bytes.div_ceil(max_shard_bytes).max(1);
         let shard_bytes = block_bytes.div_ceil(originals).next_multiple_of(SHARD_UNIT_BYTES);
-        Self { block_bytes, originals: originals as u16, shard_bytes }
+        Self { block_bytes, originals: originals as u16, shard_bytes, shard_limit }
+    }
+
+    pub fn is_for_datagrams(&self) -> bool {
+        self.shard_limit > 0
+    }
+
+    /// Whether its one frame takes the form that has no id.
+    pub fn is_anonymous(&self) -> bool {
+        self.originals == 1 && !self.is_for_datagrams()
     }
 
     /// How many parity shards the block can have: enough for a tenth of the frames lost at every receiver.
@@ -81,7 +108,7 @@ impl Sharding {
     }
 
     pub fn header_bytes(&self) -> usize {
-        if self.originals == 1 { SINGLE_HEADER_BYTES } else { HEADER_BYTES }
+        if self.is_anonymous() { SINGLE_HEADER_BYTES } else { HEADER_BYTES }
     }
 }
 
@@ -105,15 +132,12 @@ impl<'a> Frame<'a> {
         let start = out.len();
         out.push(version::FRAMES.version);
         out.resize(start + CHECKSUM.end, 0);
-        if sharding.originals == 1 {
+        if sharding.is_anonymous() {
             out.extend((SINGLE_FRAME + sharding.block_bytes as u16).to_le_bytes());
         } else {
+            let length = sharding.block_bytes as u32 | u32::from(sharding.shard_limit) << SHARD_LIMIT_SHIFT;
             out.extend(shard.to_le_bytes());
-            out.extend(
-                [block.sender, block.number, sharding.block_bytes as u32]
-                    .map(u32::to_le_bytes)
-                    .as_flattened(),
-            );
+            out.extend([block.sender, block.number, length].map(u32::to_le_bytes).as_flattened());
         }
         out.extend_from_slice(content);
         let frame = &mut out[start..];
@@ -130,12 +154,16 @@ impl<'a> Frame<'a> {
         let mut fields = bytes.get(CHECKSUM.end..)?;
         let lead = fields.try_get_u16_le().ok()?;
         let mut word = || fields.try_get_u32_le().ok();
-        let (block, block_bytes, shard) = match lead.checked_sub(SINGLE_FRAME) {
+        let (block, length, shard) = match lead.checked_sub(SINGLE_FRAME) {
             Some(block_bytes) => (BlockId::default(), block_bytes.into(), 0),
             None => (BlockId { sender: word()?, number: word()? }, word()? as usize, lead),
         };
-        let sharding = (1..=MAX_BLOCK_BYTES).contains(&block_bytes).then(|| Sharding::of(block_bytes))?;
-        if (sharding.originals == 1) != (lead >= SINGLE_FRAME)
+        let block_bytes = length % (1 << SHARD_LIMIT_SHIFT);
+        let sharding = match (length >> SHARD_LIMIT_SHIFT) as u8 {
+            0 => (1..=MAX_BLOCK_BYTES).contains(&block_bytes).then(|| Sharding::of(block_bytes))?,
+            shard_limit => Sharding::for_datagrams(block_bytes, shard_limit)?,
+        };
+        if sharding.is_anonymous() != (lead >= SINGLE_FRAME)
             || shard >= sharding.originals + sharding.parities()
         {
             return None;

@@ -5,7 +5,7 @@
 //! [`frame`]s, and frames that were lost are made good by [`repair`].
 //!
 //! Each kind of link has a module of messages: [`control`] to and from the master, with [`election`] and
-//! [`status`]; [`relay`]; and [`local`], between trainer and worker. [`message`] encodes them, [`version`]
+//! [`status`]; [`relay`], with [`multicast`]; and [`local`], between trainer and worker. [`message`] encodes them, [`version`]
 //! names their versions, and [`access`] says which role may send which.
 
 pub mod access;
@@ -18,6 +18,7 @@ mod job_state;
 pub mod key;
 pub mod local;
 pub mod message;
+pub mod multicast;
 pub mod pool;
 pub mod relay;
 pub mod repair;

@@ -1,4 +1,5 @@
 //! The messages to and from a relay: with senders on one side, and with workers on the other.
+//! Under multicast there is no relay, and workers exchange the same messages with each sender.
 
 use bytes::Bytes;
 use reshuffle_plan::{JobId, SampleId};
@@ -10,11 +11,15 @@ use crate::{
     message::{
         DecodeError, LENGTH_BYTES, Malformed, Message, at_most, encode_head, read_compact, write_compact,
     },
+    multicast::Announcement,
     repair::RepairRequest,
     version::{self, HEADER_MARK},
 };
 
 pub const MAX_FETCH_SAMPLES: usize = 1024;
+pub const MAX_ANNOUNCEMENTS: usize = 256;
+/// A worker says `Consumed` after so many bytes.
+pub const ACK_BYTES: u64 = 256 << 10;
 
 /// A sender with more than this still to cross, repairs aside, may begin no further burst.
 pub const MAX_UNCONFIRMED_BYTES: u64 = 64 << 20;
@@ -143,6 +148,11 @@ pub enum FromRelay {
     Repaired { block: BlockId },
     /// To all workers: the requests that this sender had will not be answered.
     SenderGone { sender: Incarnation },
+
+    /// From a multicast sender, in answer to a worker's hello: what opens its datagrams, and how long they may be.
+    Key { sender: Incarnation, key: [u8; 20], mtu: u16 },
+    /// From a multicast sender: blocks that it has sent to this worker. Their bytes count towards `Consumed`.
+    Announced(#[serde(deserialize_with = "at_most::<_, _, MAX_ANNOUNCEMENTS>")] Vec<Announcement>),
 }
 
 impl Message for FromRelay {

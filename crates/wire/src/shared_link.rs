@@ -2,18 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::repair::RepairMode;
+use crate::{multicast::MulticastSettings, repair::RepairMode};
 
 /// How the shared link behaves. Unlike the spec, this may differ from one run of a job to the next.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LinkSettings {
-    /// The cap on its rate, over all relays together.
+    /// The cap on its rate, over all relays or senders together.
     pub bits_per_second: Option<u64>,
     pub loss: Loss,
     pub repair: RepairMode,
+    /// Absent if relays carry the stream.
+    pub multicast: Option<MulticastSettings>,
 }
 
-/// Frame loss that the relays inflict, on each receiver apart.
+/// Frame loss that is inflicted on each receiver apart: by the relays, or under multicast by the worker itself.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Loss {
     pub rate: f64,

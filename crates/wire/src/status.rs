@@ -124,6 +124,8 @@ pub struct WorkerStatus {
     pub disk_used_bytes: u64,
     pub damaged_samples: u64,
     pub problem: Option<String>,
+    /// Why multicast does not reach it, so that it is served by unicast.
+    pub unicast_cause: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -34,7 +34,7 @@ use self::process::Process;
 pub use self::{folder::RunFolder, process::NodeEntry};
 use crate::{
     corpus::CorpusSpec,
-    flags::{JobFlags, NodeFlags},
+    flags::{JobFlags, NodeFlags, Transport},
     host::{self, path_text},
     indexing, logging, settings,
 };
@@ -96,7 +96,7 @@ impl Cluster {
         for warning in warnings(&job.spec(&cluster.manifest), key_bytes, &nodes.workers, nodes.disk) {
             logging::warning(&warning.to_string());
         }
-        let status = cluster.start_followers(&corpus_args, nodes)?;
+        let status = cluster.start_followers(&corpus_args, job, nodes)?;
         // The same --workers leaves the membership as operators made it; another number asks for a new one.
         if workers_before != Some(nodes.workers.names().len()) && status.members != nodes.workers {
             let add = nodes.workers.names().to_vec();
@@ -138,9 +138,15 @@ impl Cluster {
     }
 
     /// Starts the relays, senders and workers, and returns the first status that has them all.
-    fn start_followers(&mut self, corpus_args: &[String], nodes: &NodeFlags) -> Result<Status> {
+    fn start_followers(
+        &mut self,
+        corpus_args: &[String],
+        job: &JobFlags,
+        nodes: &NodeFlags,
+    ) -> Result<Status> {
         let master_args = ["--master".to_owned(), self.masters.join(",")];
-        for relay in 0..nodes.relays {
+        let relays = if job.transport == Transport::Relay { nodes.relays } else { 0 };
+        for relay in 0..relays {
             self.launch("relay", &format!("r{relay}"), master_args.to_vec())?;
         }
         for sender in 0..nodes.senders {
@@ -155,7 +161,7 @@ impl Cluster {
         self.await_status(|status| {
             let present = status.workers.iter().filter(|worker| worker.presence != Presence::Absent);
             present.filter(|worker| nodes.workers.contains(&worker.name)).count() == names.len()
-                && status.nodes.len() >= usize::from(nodes.senders) + usize::from(nodes.relays)
+                && status.nodes.len() >= usize::from(nodes.senders) + usize::from(relays)
                 && masters.iter().all(|master| TcpStream::connect(master).is_ok())
         })
     }

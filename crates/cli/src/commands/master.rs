@@ -83,11 +83,12 @@ pub fn run(args: Args) -> Result<()> {
     let manifest =
         if etcd_urls.is_empty() { open_manifest() } else { network.reject_callers_during(open_manifest)? }?;
     let members = args.workers.or(args.members).context("give --workers or --members")?;
+    let spec = args.job.spec(&manifest);
     let config = MasterConfig {
         incarnation: identity.incarnation,
-        spec: args.job.spec(&manifest),
         members,
-        link: args.job.link(),
+        link: args.job.link(&spec),
+        spec,
         corpus: corpus.to_record(&manifest_path),
         evict_after: args.job.evict_after,
     };

@@ -55,8 +55,9 @@ impl Steady {
 
 pub fn describe_job(Status { spec, members, link, term, .. }: &Status) -> String {
     let (workers, rate) = (members.count(), show_rate(link.bits_per_second));
+    let transport = if link.multicast.is_some() { " by multicast" } else { "" };
     format!(
-        "{}, spare {}, seed {}, {workers} workers, {rate}, term {term}",
+        "{}, spare {}, seed {}, {workers} workers, {rate}{transport}, term {term}",
         spec.scheme, spec.spare, spec.seed
     )
 }

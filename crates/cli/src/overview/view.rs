@@ -38,7 +38,8 @@ impl<'a> View<'a> {
 
     /// The whole view. What comes and goes is last, so that the rest keeps its place while it is watched.
     pub fn text(&self) -> String {
-        let parts = [self.summary(), self.epochs(), self.events(), self.slowest_workers()];
+        let parts =
+            [self.summary(), self.epochs(), self.events(), self.unicast_workers(), self.slowest_workers()];
         let parts = parts.iter().filter(|lines| !lines.is_empty()).map(|lines| lines.join("\n"));
         // Problems and paths are in other processes' words, which must not steer the terminal.
         parts.collect::<Vec<_>>().join("\n\n").replace(|c: char| c.is_control() && c != '\n', " ")
@@ -96,6 +97,13 @@ impl<'a> View<'a> {
         let shown = latest(&self.status.events, self.most_events).iter();
         let rows = shown.map(|event| format!("  {}  {}", time_of(event.unix_s), event.text));
         titled("latest events (UTC)".into(), rows)
+    }
+
+    fn unicast_workers(&self) -> Vec<String> {
+        let row =
+            |worker: &WorkerStatus| Some(format!("  {}  {}", worker.name, worker.unicast_cause.as_ref()?));
+        let rows: Vec<_> = self.status.workers.iter().filter_map(row).collect();
+        titled(format!("served by unicast ({})", rows.len()), rows.into_iter().take(self.most_workers))
     }
 
     /// Stragglers, and then those that hold the least of their next slice.

@@ -111,11 +111,11 @@ impl Master {
                 return self.admit_or_challenge(now, link, applicant, out);
             }
             RoleInfo::Sender { .. } => NodeKind::Sender(SenderReport::default()),
-            RoleInfo::Relay { address } => {
-                self.relay_rates.join(link);
-                NodeKind::Relay { address: clipped(address) }
-            }
+            RoleInfo::Relay { address } => NodeKind::Relay { address: clipped(address) },
         };
+        if self.record.link.multicast.is_some() == matches!(kind, NodeKind::Sender(_)) {
+            self.relay_rates.join(link);
+        }
         let old_links =
             self.nodes.iter().filter(|(_, node)| node.incarnation == incarnation && node.name == name);
         for old in old_links.map(|(&old, _)| old).collect::<Vec<_>>() {

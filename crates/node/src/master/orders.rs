@@ -57,12 +57,12 @@ impl Master {
     }
 
     /// Sends relays their rates, and senders the goal, the relays and the workers' needs.
+    /// Under multicast the senders stand in for the relays.
     pub(super) fn update_senders_and_relays(&mut self, out: &mut Outbox) {
-        let listed = self.nodes.values().filter_map(|node| match &node.kind {
-            NodeKind::Relay { address } => {
-                Some(RelayAddress { address: address.clone(), incarnation: node.incarnation })
-            }
-            NodeKind::Sender(_) => None,
+        let is_multicast = self.record.link.multicast.is_some();
+        let listed = self.nodes.values().filter_map(|node| {
+            let address = node.kind.address_for_workers(is_multicast)?.clone();
+            Some(RelayAddress { address, incarnation: node.incarnation })
         });
         self.relays = listed.collect();
         let (goal, state, mut orders) = (self.goal(), &self.record.state, Vec::new());
@@ -70,12 +70,12 @@ impl Master {
         let (workers, relays) = (state.roster.members.count(), self.relays.len() as u32);
         for (&link, node) in self.nodes.iter_mut().filter(|(_, node)| node.told.welcome) {
             let (told, is_sender) = (&mut node.told, matches!(node.kind, NodeKind::Sender(_)));
-            if is_sender {
+            if is_sender && !is_multicast {
                 orders.extend(news_of_relays(told, &self.relays).map(|order| (link, order)));
             }
             let bits_per_second = self.record.link.bits_per_second.map(|cap| self.relay_rates.of(link, cap));
             let assignment = RelayAssignment { bits_per_second, serial, epoch, workers, relays };
-            if !is_sender && told.assignment.replace(assignment) != Some(assignment) {
+            if is_sender == is_multicast && told.assignment.replace(assignment) != Some(assignment) {
                 orders.push((link, Order::RelayAssignment(assignment)));
             }
             if let Some(goal) = goal.filter(|goal| is_sender && !told.has_goal(goal.id)) {

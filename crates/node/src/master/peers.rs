@@ -118,6 +118,14 @@ pub enum NodeKind {
 }
 
 impl NodeKind {
+    /// Where workers dial it for the stream, if that is its part under this transport.
+    pub fn address_for_workers(&self, is_multicast: bool) -> Option<&String> {
+        match self {
+            Self::Sender(report) => report.address.as_ref().filter(|_| is_multicast),
+            Self::Relay { address } => Some(address).filter(|_| !is_multicast),
+        }
+    }
+
     pub fn role(&self) -> &'static str {
         match self {
             Self::Sender(_) => "sender",

@@ -38,6 +38,10 @@ impl Master {
                 if let Some(problem) = report.problem.as_ref().filter(|_| last.problem.is_none()) {
                     self.record.note(now, format!("worker {name}: {problem}"));
                 }
+                report.unicast_cause = report.unicast_cause.map(clipped);
+                if let Some(cause) = report.unicast_cause.as_ref().filter(|_| last.unicast_cause.is_none()) {
+                    self.record.note(now, format!("worker {name} is served by unicast: {cause}"));
+                }
                 let identity = report.store_identity;
                 if identity != 0 && slot.store_identity.replace(identity).is_some_and(|old| old != identity) {
                     self.record.note(now, format!("worker {name} came back with another disk"));
@@ -74,14 +78,19 @@ impl Master {
                     let line = format!("sender {} can read the corpus again", node.name);
                     self.record.note_as(EventKind::Recovery, now, line);
                 }
-                *last = SenderReport { problem, ..report };
+                if problem.is_some() {
+                    // It is given no segments, so under multicast others should have its part of the cap.
+                    self.relay_rates.hindered(link);
+                }
+                *last = SenderReport { problem, address: report.address.map(clipped), ..report };
             }
             (ToMaster::Sent { goal, segments }, NodeKind::Sender(_)) => {
                 if let Some(delivery) = self.delivery.as_mut().filter(|delivery| delivery.goal.id == goal) {
                     delivery.segments.sent(link, segments);
                 }
             }
-            (ToMaster::Tallies(tallies), NodeKind::Relay { .. }) => {
+            (ToMaster::Tallies(tallies), NodeKind::Relay { .. })
+            | (ToMaster::SenderTallies(tallies), NodeKind::Sender(_)) => {
                 // A new master may release before relays report, and be replaced before it saves again.
                 let was_missing = self.accounts.take_tallies(node.incarnation, tallies, &mut self.record);
                 if was_missing {

@@ -60,6 +60,7 @@ impl Master {
                 disk_used_bytes: report.disk_used_bytes,
                 damaged_samples: report.damaged_samples,
                 problem: report.problem,
+                unicast_cause: report.unicast_cause,
             });
         }
         status.nodes.extend(self.nodes.values().map(|node| NodeStatus {
@@ -114,7 +115,8 @@ impl Master {
         let mut reasons = Vec::new();
         reasons.extend(self.senders().next().is_none().then(|| "a sender to start".to_owned()));
         let has_relay = self.nodes.values().any(|node| matches!(node.kind, NodeKind::Relay { .. }));
-        reasons.extend((!has_relay).then(|| "a relay to start".to_owned()));
+        let lacks_relay = !has_relay && self.record.link.multicast.is_none();
+        reasons.extend(lacks_relay.then(|| "a relay to start".to_owned()));
         reasons.extend(
             self.senders()
                 .filter_map(|(name, report)| Some(format!("sender {name} ({})", report.problem.as_ref()?)))

@@ -50,10 +50,14 @@ impl Counters {
     }
 
     pub fn count_burst(&mut self, envelope: &Envelope, link_bytes: u64) {
+        self.count(envelope.purpose, envelope.payload_bytes, link_bytes);
+    }
+
+    pub fn count(&mut self, purpose: Purpose, payload_bytes: u32, link_bytes: u64) {
         let tally = self.tally();
         tally.link_bytes += link_bytes;
-        tally.payload_bytes += u64::from(envelope.payload_bytes).min(link_bytes);
-        match envelope.purpose {
+        tally.payload_bytes += u64::from(payload_bytes).min(link_bytes);
+        match purpose {
             Purpose::Stream => {}
             Purpose::Fetch => tally.fetch_bytes += link_bytes,
             Purpose::Repair => tally.repair_bytes += link_bytes,
@@ -67,6 +71,11 @@ impl Counters {
 
     pub fn has_unreported(&self) -> bool {
         self.counts != self.reported
+    }
+
+    /// A new master has heard none of them.
+    pub fn forget_reports(&mut self) {
+        self.reported = Default::default();
     }
 
     pub fn report(&mut self) -> [Count; 2] {

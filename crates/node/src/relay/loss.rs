@@ -62,7 +62,7 @@ impl LossyPath {
         (!runs.is_empty()).then(|| (frames_head(runs.iter().map(Bytes::len).sum()).into(), runs))
     }
 
-    fn loses_next(&mut self) -> bool {
+    pub fn loses_next(&mut self) -> bool {
         self.draws += 1;
         let draw = (XxHash3_64::oneshot_with_seed(self.seed, &self.draws.to_le_bytes()) >> 11) as f64
             / (1u64 << 53) as f64;

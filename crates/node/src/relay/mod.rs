@@ -27,11 +27,11 @@ use reshuffle_wire::{
     version::OtherVersion,
 };
 
+// A sender that multicasts does a relay's work itself, with the same parts.
+pub(crate) use self::{counters::Counters, loss::LossyPath, workers::Workers};
 use self::{
-    counters::Counters,
     senders::Senders,
     shared_link::{Cap, Content, SharedLink, Waiting},
-    workers::Workers,
 };
 use crate::{Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
 

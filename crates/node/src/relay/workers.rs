@@ -194,6 +194,34 @@ impl Workers {
         overflows
     }
 
+    fn links_of(&self, to: &Receivers) -> Vec<LinkId> {
+        match to {
+            Receivers::Everybody => self.links(),
+            Receivers::These(addresses) => {
+                addresses.iter().flat_map(|&address| self.links_at(address)).collect()
+            }
+        }
+    }
+
+    /// The receivers whose queues have room, and how many others there are.
+    pub fn with_room(&self, to: &Receivers) -> (Vec<LinkId>, u64) {
+        let (full_bytes, mut links) = (FULL_PER_LONG * self.long_queue_bytes(), self.links_of(to));
+        let overflows = links.extract_if(.., |link| self.queues[link].queued_bytes() >= full_bytes).count();
+        (links, overflows as u64)
+    }
+
+    /// Adds bytes that went another way to a worker's queue. Returns false if the worker has gone.
+    pub fn count_sent(&mut self, now: Time, link: LinkId, bytes: u64) -> bool {
+        let Some(worker) = self.queues.get_mut(&link) else { return false };
+        if worker.queued_bytes() == 0 {
+            worker.moved_at = now;
+        }
+        worker.sent_at = now;
+        worker.sent_bytes += bytes;
+        self.unchecked_bytes += bytes;
+        true
+    }
+
     /// Whether the workers at large, and not just a few, are falling behind.
     pub fn is_congested(&mut self, now: Time, relays: u64) -> bool {
         if now >= self.check_at || self.unchecked_bytes >= CHECK_EVERY_BYTES {

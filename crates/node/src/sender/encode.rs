@@ -11,10 +11,12 @@ use std::{
 };
 
 use reshuffle_corpus::{Corpus, CorpusError, Reads};
+use reshuffle_multicast::framing::{header_digest, shard_limit};
 use reshuffle_plan::{Mask, SampleId, SizeProfile};
 use reshuffle_wire::{
     block::{self, Header, MAX_PAYLOAD_BYTES},
-    frame::{BlockId, Incarnation},
+    frame::{BlockId, Incarnation, Sharding},
+    multicast::Announcement,
     pool::Pool,
     relay::Receivers,
     repair::SentBlock,
@@ -58,6 +60,8 @@ pub(super) struct Item {
 /// Items that go to and fro between the event loop and the encoders, a few megabytes a turn, until all are done.
 pub struct Batch {
     pub(super) kind: BatchKind,
+    /// What each frame must fit, if it travels as a datagram.
+    pub(super) mtu: Option<u16>,
     /// Those that are not yet done.
     pub(super) items: VecDeque<Item>,
     /// What the last turn has made, and the error that ended it.
@@ -73,10 +77,12 @@ pub struct Batch {
 
 pub(super) struct EncodedBlock {
     pub block: SentBlock,
-    /// With `stripe`, all that it takes to make the block again.
+    /// With `stripe` and `mtu`, all that it takes to make the block again.
     pub item: Item,
     pub stripe: u32,
+    pub mtu: Option<u16>,
     pub payload_bytes: u32,
+    announcement: Option<Announcement>,
 }
 
 impl EncodedBlock {
@@ -85,6 +91,7 @@ impl EncodedBlock {
             to: self.item.to.clone(),
             frames: self.block.message().clone(),
             payload_bytes: self.payload_bytes,
+            announcement: self.announcement,
         }
     }
 }
@@ -116,6 +123,7 @@ impl Batch {
     pub(super) fn new(kind: BatchKind, items: VecDeque<Item>) -> Self {
         Self {
             kind,
+            mtu: None,
             items,
             encoded: Vec::new(),
             error: None,
@@ -253,9 +261,21 @@ impl Encoder {
             _ => (self.blocks_made.fetch_add(1, Ordering::Relaxed), false),
         };
         let id = BlockId { sender: self.sender, number };
-        let (block, payload_bytes) =
-            (SentBlock::new(id, block, &self.buffers), header.payload_bytes() as u32);
-        let encoded = EncodedBlock { block, item: item.clone(), stripe: header.stripe, payload_bytes };
+        let announcement = batch.mtu.map(|mtu| Announcement {
+            number,
+            block_bytes: block.len() as u32,
+            shard_limit: shard_limit(mtu, item.to.listed()),
+            header_digest: header_digest(&block[..block.len() - header.payload_bytes()]),
+        });
+        let sharding = announcement.map_or(Some(Sharding::of(block.len())), |it| it.sharding());
+        let encoded = EncodedBlock {
+            block: SentBlock::sharded(id, block, sharding.expect("a block fits any MTU"), &self.buffers),
+            item: item.clone(),
+            stripe: header.stripe,
+            mtu: batch.mtu,
+            payload_bytes: header.payload_bytes() as u32,
+            announcement,
+        };
         header.stripe += 1;
         let is_past_span = item.span.as_ref().is_some_and(|span| header.span(0).start >= span.end);
         if header.stripe == header.stripes() || is_past_span || is_reencoded {

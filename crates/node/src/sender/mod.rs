@@ -13,6 +13,7 @@
 mod assignment;
 mod encode;
 mod fetches;
+mod multicast;
 mod planner;
 mod pool;
 mod queue;
@@ -26,11 +27,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reshuffle_plan::{JobSpec, SizeProfile};
-use reshuffle_wire::control::{Order, RoleInfo, SenderReport, ToMaster};
+use reshuffle_wire::{
+    control::{LinkSettings, Order, RoleInfo, SenderReport, ToMaster},
+    frame::Incarnation,
+    multicast::MulticastSettings,
+};
 
 use self::{
     encode::BatchKind,
     fetches::{Fetch, FetchServer},
+    multicast::MulticastTransport,
     read_errors::ReadErrors,
     relay_transport::RelayTransport,
     repair::RepairCache,
@@ -60,6 +66,7 @@ pub struct SenderConfig {
 }
 
 pub struct Sender {
+    incarnation: Incarnation,
     corpus: [u8; 32],
     sizes: SizeProfile,
     memory: Memory,
@@ -67,6 +74,8 @@ pub struct Sender {
     /// Absent until a master has welcomed this sender.
     spec: Option<JobSpec>,
     transport: Box<dyn Transport>,
+    /// What the transport was made for.
+    multicast: Option<MulticastSettings>,
     pool: Box<dyn TaskPool>,
     stream: StreamSender,
     fetches: FetchServer,
@@ -80,6 +89,8 @@ pub struct Sender {
 impl Sender {
     pub fn new(config: SenderConfig, pool: Box<dyn TaskPool>) -> Self {
         Self {
+            incarnation: config.identity.incarnation,
+            multicast: None,
             corpus: config.corpus,
             sizes: config.sizes,
             memory: config.memory,
@@ -96,7 +107,28 @@ impl Sender {
         }
     }
 
-    fn obey(&mut self, order: Order, out: &mut Outbox) {
+    /// Changes to the transport that the master names. The stream's bursts in the old one are dropped.
+    fn choose_transport(
+        &mut self,
+        spec: &JobSpec,
+        link: &LinkSettings,
+        out: &mut Outbox,
+    ) -> Result<(), String> {
+        if self.multicast == link.multicast {
+            return Ok(());
+        }
+        self.transport.shut_down(out);
+        self.transport = match link.multicast {
+            Some(settings) => {
+                Box::new(MulticastTransport::new(spec.id(), self.incarnation, settings, self.memory, out)?)
+            }
+            None => Box::new(RelayTransport::new(self.incarnation)),
+        };
+        self.multicast = link.multicast;
+        Ok(())
+    }
+
+    fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
         match order {
             Order::Welcome { spec, link } => {
                 let is_our_corpus = spec.corpus == self.corpus && spec.sizes == self.sizes;
@@ -104,6 +136,11 @@ impl Sender {
                     return out
                         .fail("the master describes another job than this sender's manifest; restart both");
                 }
+                if let Err(line) = self.choose_transport(&spec, &link, out) {
+                    return out.fail(line);
+                }
+                self.transport.welcomed(now, &link);
+                self.last_report.address = None;
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
                 self.stream.abandon();
@@ -138,7 +175,7 @@ impl Sender {
     fn collect_tasks(&mut self, now: Time, out: &mut Outbox) {
         while let Some(task) = self.pool.finished() {
             match task {
-                Task::Plan(task) => self.stream.planned(*task),
+                Task::Plan(task) => self.stream.planned(*task, self.transport.mtu()),
                 Task::Encode(batch) => self.collect_batch(now, batch, out),
             }
         }
@@ -191,11 +228,12 @@ impl Sender {
     }
 
     fn report(&mut self, now: Time, out: &mut Outbox) {
-        for sent in self.stream.take_reports() {
+        for sent in self.transport.take_report(now).into_iter().chain(self.stream.take_reports()) {
             self.master.send(&sent, out);
         }
         let report = SenderReport {
             reaches_a_relay: self.transport.is_connected(),
+            address: self.transport.address(),
             problem: self.read_errors.problem(),
             is_blocked: self.read_errors.is_blocked(),
         };
@@ -211,7 +249,7 @@ impl Machine for Sender {
         if !self.master.is(link) {
             self.transport.receive(now, link, &body, out);
         } else if let Some(order) = self.master.receive(now, link, &body, out) {
-            self.obey(order, out);
+            self.obey(now, order, out);
         }
         self.handle_transport_events(out);
     }
@@ -234,7 +272,7 @@ impl Machine for Sender {
         self.send(now, out);
         self.submit_tasks(now);
         self.report(now, out);
-        wake.min(now + POLL_EVERY)
+        wake.min(now + POLL_EVERY).min(self.transport.due_at(now).unwrap_or(Time::MAX))
     }
 
     fn vitals(&self, _: Time) -> Option<Vitals> {

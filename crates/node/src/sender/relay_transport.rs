@@ -132,6 +132,10 @@ impl Transport for RelayTransport {
         self.return_lost_bursts();
     }
 
+    fn shut_down(&mut self, out: &mut Outbox) {
+        self.relays.list(Vec::new(), out);
+    }
+
     fn next_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }

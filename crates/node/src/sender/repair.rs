@@ -46,7 +46,8 @@ pub struct RepairCache {
 
 impl RepairCache {
     pub fn configure(&mut self, link: &LinkSettings) {
-        self.link_loses |= link.loss.rate > 0.0 || !link.loss.by_worker.is_empty();
+        self.link_loses |=
+            link.multicast.is_some() || link.loss.rate > 0.0 || !link.loss.by_worker.is_empty();
         self.mode = link.repair;
     }
 
@@ -101,7 +102,7 @@ impl RepairCache {
                 RepairRecipients::Asker => Receivers::These([asker.address][..].into()),
                 RepairRecipients::AllReceivers => item.to.clone(),
             };
-            transport.send_repair(asker, Burst { to, frames, payload_bytes: 0 }, out);
+            transport.send_repair(asker, Burst { to, frames, payload_bytes: 0, announcement: None }, out);
         }
         transport.end_repair(asker, request.block, out);
     }
@@ -110,9 +111,11 @@ impl RepairCache {
         let number = request.block.number;
         if self.waiting.iter().all(|(_, other)| other.block.number != number) {
             tracing::debug!(block = number, "will encode a block again for a repair");
-            let EncodedBlock { item, stripe, .. } = &self.blocks[&number];
+            let EncodedBlock { item, stripe, mtu, .. } = &self.blocks[&number];
             let kind = BatchKind::Reencode { number, stripe: *stripe };
-            self.to_reencode.push_back(Batch::new(kind, [Item { span: None, ..item.clone() }].into()));
+            let mut batch = Batch::new(kind, [Item { span: None, ..item.clone() }].into());
+            batch.mtu = *mtu;
+            self.to_reencode.push_back(batch);
         }
         self.waiting.push((asker, request));
     }

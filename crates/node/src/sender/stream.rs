@@ -81,8 +81,12 @@ impl StreamSender {
         }
     }
 
-    pub fn planned(&mut self, task: PlanTask) {
-        for PlannedSegment { chunk, segment, batches } in self.planner.finish(task) {
+    /// The batches' frames will fit `mtu`, if there is one.
+    pub fn planned(&mut self, task: PlanTask, mtu: Option<u16>) {
+        for PlannedSegment { chunk, segment, mut batches } in self.planner.finish(task) {
+            for batch in &mut batches {
+                batch.mtu = mtu;
+            }
             if let Some(assignment) = self.assignment_with(chunk) {
                 assignment.record_planned(chunk, segment, batches.len());
                 self.queue.add(batches);

@@ -6,8 +6,9 @@
 use bytes::Bytes;
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
-    control::Order,
+    control::{LinkSettings, Order, ToMaster},
     frame::BlockId,
+    multicast::Announcement,
     relay::{Address, FetchList, Receivers},
     repair::RepairRequest,
 };
@@ -21,6 +22,8 @@ pub struct Burst {
     pub frames: Bytes,
     /// How much of that is packets, as against headers.
     pub payload_bytes: u32,
+    /// Present if these are all the frames of a block that was cut for datagrams.
+    pub announcement: Option<Announcement>,
 }
 
 /// Names a run of segments that the master has assigned. Ids are never reused, so work for an abandoned chunk
@@ -63,6 +66,9 @@ pub enum Room {
 }
 
 pub trait Transport {
+    /// A master has welcomed this sender.
+    fn welcomed(&mut self, _now: Time, _link: &LinkSettings) {}
+
     /// Takes an order of the master's that is not for the sender itself.
     fn obey(&mut self, order: Order, out: &mut Outbox);
 
@@ -74,7 +80,30 @@ pub trait Transport {
     /// Opens links, and gives up dead ones.
     fn poll(&mut self, now: Time, job: &JobSpec, out: &mut Outbox);
 
-    /// What the four calls above have brought, oldest first.
+    /// When it must be polled again, if that is urgent.
+    fn due_at(&mut self, _now: Time) -> Option<Time> {
+        None
+    }
+
+    /// What it has to tell the master.
+    fn take_report(&mut self, _now: Time) -> Option<ToMaster> {
+        None
+    }
+
+    /// Closes all its links, since another transport takes its place.
+    fn shut_down(&mut self, out: &mut Outbox);
+
+    /// Where workers dial this sender, if they do.
+    fn address(&self) -> Option<String> {
+        None
+    }
+
+    /// What each frame of the stream must fit, if it travels as a datagram.
+    fn mtu(&self) -> Option<u16> {
+        None
+    }
+
+    /// What has happened, oldest first.
     fn next_event(&mut self) -> Option<Event>;
 
     /// Whether there is any way to the workers. The master gives no segments to a sender without one.

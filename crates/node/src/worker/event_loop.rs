@@ -77,7 +77,10 @@ impl Worker {
 
     fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
         match order {
-            Order::Welcome { spec, .. } => self.welcome(now, *spec, out),
+            Order::Welcome { spec, link } => {
+                self.receiver.transport.configure(&link, &self.name, out);
+                self.welcome(now, *spec, out);
+            }
             Order::Relays(relays) => self.receiver.transport.set_relays(now, relays, out),
             Order::Direct(directive) => self.take_directive(now, *directive),
             Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.end_is_announced(),
@@ -246,6 +249,7 @@ impl Worker {
             damaged_samples: cache.map_or(0, SampleCache::damaged_samples),
             problem: shortfall.cloned().or_else(|| self.storage.problem(now)).or_else(|| self.pool.problem()),
             is_blocked: shortfall.is_some(),
+            unicast_cause: self.receiver.transport.unicast_cause(),
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
         }
     }
@@ -312,6 +316,10 @@ impl Machine for Worker {
         } else if self.receiver.transport.has(link) {
             let cache = self.storage.cache_mut().expect("relays are dialled only once the cache is open");
             self.receiver.transport.receive(now, link, &body, cache, out);
+        } else if let Some(cache) =
+            self.storage.cache_mut().filter(|_| self.receiver.transport.is_multicast(link))
+        {
+            self.receiver.transport.receive_multicast(now, body, cache, out);
         } else {
             self.hear_trainer(now, link, &body, out);
         }

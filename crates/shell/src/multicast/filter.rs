@@ -60,7 +60,7 @@ mod tests {
         SockRef::from(&socket).attach_filter(&only_for(US)).unwrap();
         // The key's id follows the list, and looks like us.
         let mut sealer = Sealer::new(*[US.to_be_bytes(); 10].as_flattened().first_chunk().unwrap());
-        let (opener, mut buffer) = (Opener::new(sealer.key(), US), [0; 200]);
+        let (mut opener, mut buffer) = (Opener::new(sealer.key(), US), [0; 200]);
 
         for others in 0..=MAX_RECEIVERS {
             let without_us = vec![US.swap_bytes(); others.max(1)];

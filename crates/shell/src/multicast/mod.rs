@@ -2,23 +2,21 @@
 
 mod filter;
 mod interface;
+mod link;
 mod receiver;
 mod sender;
 
 use std::{io, os::fd::AsFd, time::Duration};
 
+pub use reshuffle_wire::multicast::{ETHERNET_HEADER_BYTES, IP_UDP_HEADER_BYTES};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+pub(crate) use self::link::{MulticastLink, address_towards};
 pub use self::{
     interface::Interface,
     receiver::{MulticastReceiver, receive_buffer_overflows},
     sender::MulticastSender,
 };
-
-/// The IPv4 and UDP headers, which count towards the MTU.
-pub const IP_UDP_HEADER_BYTES: usize = 28;
-/// Counts on the wire, as `tc` has it, but not towards the MTU.
-pub const ETHERNET_HEADER_BYTES: usize = 14;
 
 /// Returns false if the socket is still not ready after `timeout`.
 fn await_ready(socket: impl AsFd, ready: PollFlags, timeout: Duration) -> io::Result<bool> {

@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{self, IoSliceMut},
     net::{Ipv4Addr, SocketAddrV4},
+    os::fd::{AsRawFd, RawFd},
     thread,
     time::Duration,
 };
@@ -68,10 +69,19 @@ impl MulticastReceiver {
     }
 
     /// Hands a batch of datagrams to `each`, or none if none comes within `timeout`.
-    pub fn receive(&mut self, timeout: Duration, mut each: impl FnMut(&mut [u8])) -> io::Result<()> {
-        if !await_ready(&self.socket, PollFlags::IN, timeout)? {
-            return Ok(());
+    pub fn receive(&mut self, timeout: Duration, each: impl FnMut(&mut [u8])) -> io::Result<()> {
+        if await_ready(&self.socket, PollFlags::IN, timeout)? {
+            self.receive_now(each)?;
         }
+        Ok(())
+    }
+
+    pub(super) fn descriptor(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
+
+    /// As [`Self::receive`], without waiting. Returns whether there were any.
+    pub(super) fn receive_now(&mut self, mut each: impl FnMut(&mut [u8])) -> io::Result<bool> {
         let mut bursts: Vec<_> = self.bursts.chunks_mut(MAX_BURST_BYTES).map(IoSliceMut::new).collect();
         let mut lengths = [RecvMeta::default(); BURSTS_A_CALL];
         let count = match self.offload.recv((&self.socket).into(), &mut bursts, &mut lengths) {
@@ -83,7 +93,7 @@ impl MulticastReceiver {
                 each(datagram);
             }
         }
-        Ok(())
+        Ok(count > 0)
     }
 }
 

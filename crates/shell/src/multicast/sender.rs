@@ -52,12 +52,24 @@ impl MulticastSender {
 
     /// Sends datagrams that lie end to end, all of `datagram_bytes` but for a shorter last one. They must all
     /// list the same receivers. Waits while the interface's queue is full.
-    pub fn send(&mut self, group: Ipv4Addr, mut burst: &[u8], datagram_bytes: usize) -> io::Result<()> {
+    pub fn send(&mut self, group: Ipv4Addr, burst: &[u8], datagram_bytes: usize) -> io::Result<()> {
+        self.send_within(group, burst, datagram_bytes, STALLED_AFTER)
+    }
+
+    pub(super) fn send_within(
+        &mut self,
+        group: Ipv4Addr,
+        mut burst: &[u8],
+        datagram_bytes: usize,
+        longest_wait: Duration,
+    ) -> io::Result<()> {
         self.next_socket = (self.next_socket + 1) % self.sockets.len();
         let socket = &self.sockets[self.next_socket];
         while !burst.is_empty() {
             let segments = self.offload.max_gso_segments();
-            let (contents, rest) = burst.split_at(burst.len().min(segments * datagram_bytes));
+            let (contents, rest) = burst.split_at(
+                burst.len().min(segments.min(Self::burst_datagrams(datagram_bytes)) * datagram_bytes),
+            );
             let transmit = Transmit {
                 destination: SocketAddrV4::new(group, self.port).into(),
                 ecn: None,
@@ -68,7 +80,7 @@ impl MulticastSender {
             match self.offload.try_send(socket.into(), &transmit) {
                 Ok(()) => burst = rest,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    if !await_ready(socket, PollFlags::OUT, STALLED_AFTER)? {
+                    if !await_ready(socket, PollFlags::OUT, longest_wait)? {
                         return Err(io::Error::other("the interface has stopped sending"));
                     }
                 }

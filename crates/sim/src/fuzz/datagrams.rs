@@ -27,7 +27,7 @@ pub fn examples() -> Vec<Pieces> {
 
 pub fn feed(pieces: &Pieces) {
     let (genuine, mut sealer) = (genuine(), Sealer::new(RANDOM));
-    let opener = Opener::new(sealer.key(), US);
+    let mut opener = Opener::new(sealer.key(), US);
     for piece in pieces {
         if let Ok(opened) = opener.open(&mut piece.clone()) {
             assert!(

@@ -70,9 +70,9 @@ pub fn feed(host: Host, pieces: &Pieces) {
         }
         for action in out.actions.drain(..) {
             match action {
-                Action::Dial { link, .. } => open.push(link),
+                Action::Dial { link, .. } | Action::OpenMulticast { link, .. } => open.push(link),
                 Action::Close(closed) => open.retain(|&link| link != closed),
-                Action::Send { .. } => {}
+                Action::Send { .. } | Action::Multicast { .. } => {}
                 Action::Exit(why) => {
                     // A master's word can end a node; nobody's may end a master.
                     assert!(!matches!(host, Host::Master(_)), "the master gave up: {why}");

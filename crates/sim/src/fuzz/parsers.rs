@@ -9,9 +9,9 @@ use reshuffle_store::{BlockingStore, MemoryDisk, Snapshot};
 use reshuffle_wire::{
     block::Block,
     control::{FromMaster, ToMaster},
-    frame::{BlockId, frames},
+    frame::{BlockId, Sharding, frames},
     local::{Request, Response},
-    message::{Message, decode, decode_head},
+    message::{LENGTH_BYTES, Message, decode, decode_head},
     pool::Pool,
     relay::{FromRelay, ToRelay},
     repair::{Assembler, RepairMode, SentBlock},
@@ -57,6 +57,11 @@ pub fn frame_examples() -> Vec<Pieces> {
     let mut messages = messages_to(Host::Worker(0));
     messages.retain(|body| matches!(decode_head(body), Ok((FromRelay::Frames, _))));
     let blocks = assemble(&messages);
+    for (number, block) in (0..).zip(blocks.iter().take(4)) {
+        let sharding = Sharding::for_datagrams(block.len(), 6).expect("the shortest shards will do");
+        let sent = SentBlock::sharded(BlockId { sender: 1, number }, block, sharding, &Pool::default());
+        messages.push(sent.message()[LENGTH_BYTES..].to_vec());
+    }
     messages.chunks(4).chain(blocks.chunks(1)).map(<[_]>::to_vec).collect()
 }
 

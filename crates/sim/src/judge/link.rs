@@ -17,7 +17,7 @@ pub struct LinkWatch {
     last: Option<Release>,
     /// Since the last release.
     link_bytes: u64,
-    /// In all, up to each release.
+    /// In all, up to each release. Datagrams are sealed, so under multicast it includes their headers.
     pub payload_by_release: Vec<u64>,
     payload_bytes: u64,
 }
@@ -36,6 +36,12 @@ impl LinkWatch {
             (Host::Relay(_), Host::Worker(_)) => {
                 !matches!(message::decode_head(body), Ok((FromRelay::Frames, _)))
             }
+            (Host::Sender(_), Host::Worker(_)) => {
+                if let Ok((FromRelay::Frames, frames)) = message::decode_head(body) {
+                    self.payload_bytes += frames.len() as u64;
+                }
+                true
+            }
             (Host::Sender(_), Host::Relay(_)) => match message::decode_head(body) {
                 Ok((ToRelay::Burst(envelope), _)) => {
                     self.payload_bytes += u64::from(envelope.payload_bytes);
@@ -46,6 +52,11 @@ impl LinkWatch {
             _ => false,
         };
         self.link_bytes += if counts { (LENGTH_BYTES + body.len()) as u64 } else { 0 };
+    }
+
+    pub fn multicast(&mut self, datagram_bytes: usize) {
+        self.link_bytes += datagram_bytes as u64;
+        self.payload_bytes += datagram_bytes as u64;
     }
 
     pub fn released(&mut self, release: Release, slices: &mut Slices) -> Verdict {

@@ -2,6 +2,9 @@
 //!
 //! A request is repeated only once it has been answered, never because time has passed. A receiver that was
 //! held up cannot tell a lost repair from one that waits in its queue, and each repeat costs fresh parity.
+//!
+//! Datagrams come in any order, so a block of those is not asked about until [`Assembler::answered`] says that
+//! all of it was sent.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -17,6 +20,10 @@ const MAX_PARTIAL_BYTES: usize = 64 << 20;
 const MAX_PARTIAL_BLOCKS: usize = 1024;
 /// A block is also given up after this many requests in a row have brought nothing new.
 const MAX_FRUITLESS_REQUESTS: u32 = 6;
+/// Parity comes as datagrams too. After this many requests in vain, frames are asked for over the connection.
+const MAX_FRUITLESS_PARITY_REQUESTS: u32 = 2;
+/// As `parity_from`, it asks for the lost frames themselves.
+const NO_PARITY: u16 = u16::MAX;
 const REMEMBERED_BLOCKS: usize = 1024;
 
 #[derive(Default)]
@@ -56,7 +63,7 @@ impl Assembler {
         if !frame.is_intact() {
             return None;
         }
-        if sharding.originals == 1 {
+        if sharding.is_anonymous() {
             let mut block = std::mem::take(&mut self.recycled);
             block.clear();
             block.extend_from_slice(frame.content());
@@ -71,6 +78,18 @@ impl Assembler {
         let partial = self.partial.get_mut(&frame.block).filter(|partial| partial.sharding == sharding)?;
         partial.add(frame);
         if partial.shards_needed > 0 { None } else { self.close(frame.block).map(Partial::into_block) }
+    }
+
+    /// Takes the sender's word on a block, which overrules whatever frames have said of it.
+    pub fn expect(&mut self, now: Duration, block: BlockId, sharding: Sharding) {
+        if self.partial.get(&block).is_none_or(|partial| partial.sharding != sharding) {
+            self.close(block);
+            self.open(now, block, sharding);
+        }
+    }
+
+    pub fn is_open(&self, block: BlockId) -> bool {
+        self.partial.contains_key(&block)
     }
 
     /// Hands a block's memory back, which spares the next one an allocation.
@@ -133,7 +152,7 @@ impl Assembler {
             shards_needed: sharding.originals,
             parity_from: 0,
             opened_at: now,
-            awaits_answer: false,
+            awaits_answer: sharding.is_for_datagrams(),
             fruitless_requests: 0,
             parity_asked_to: 0,
         };
@@ -175,7 +194,11 @@ impl Partial {
     fn ask(&mut self, block: BlockId) -> RepairRequest {
         // Shrink it while it waits: it may have a far longer block's memory, which the limits do not count.
         self.bytes.shrink_to(2 * self.bytes.len());
-        let parity_from = self.parity_from.max(self.parity_asked_to);
+        let hears_no_datagrams = self.sharding.is_for_datagrams()
+            && (self.shards_needed == self.sharding.originals
+                || self.fruitless_requests >= MAX_FRUITLESS_PARITY_REQUESTS);
+        let parity_from =
+            if hears_no_datagrams { NO_PARITY } else { self.parity_from.max(self.parity_asked_to) };
         self.parity_asked_to = parity_from.saturating_add(self.shards_needed);
         self.awaits_answer = true;
         self.fruitless_requests += 1;

@@ -35,7 +35,11 @@ pub struct SentBlock {
 
 impl SentBlock {
     pub fn new(id: BlockId, block: &[u8], pool: &Pool) -> Self {
-        let sharding = Sharding::of(block.len());
+        Self::sharded(id, block, Sharding::of(block.len()), pool)
+    }
+
+    pub fn sharded(id: BlockId, block: &[u8], sharding: Sharding, pool: &Pool) -> Self {
+        assert_eq!(block.len(), sharding.block_bytes);
         let head = frames_head(sharding.framed_bytes());
         let mut message = pool.take(head.len() + sharding.framed_bytes());
         message.clear();
@@ -50,10 +54,9 @@ impl SentBlock {
         &self.message
     }
 
-    /// Whether it has several frames. A block of one is either received or never heard of, so nobody will ask
-    /// about it.
+    /// Whether its frames name it. Otherwise it is either received or never heard of, so nobody will ask.
     pub fn is_repairable(&self) -> bool {
-        self.sharding.originals > 1
+        !self.sharding.is_anonymous()
     }
 
     /// Lets go of the frames, but remembers which parity has been sent.

@@ -63,6 +63,9 @@ struct Report {
     chosen: Row,
     bits_per_second: u64,
     pass_s: f64,
+    /// How many multicast groups the switches must hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    groups: Option<u16>,
     /// No scheme has a shorter period on this much disk, if workers are many.
     limit_period_s: f64,
     /// Why the job may send more than half the bytes of uncoded delivery.
@@ -104,6 +107,7 @@ pub fn run(args: Args) -> Result<()> {
         disk: args.disk,
         bits_per_second: flags.rate.unwrap_or(ASSUMED_BITS_PER_SECOND),
         loss: flags.loss,
+        multicast: flags.multicast_to_forecast()?,
     };
     let caveat = caveat(&job.spec, job.key_bytes, job.members.count(), job.disk);
     for warning in warnings(&job.spec, job.key_bytes, &job.members, job.disk) {
@@ -128,6 +132,7 @@ pub fn run(args: Args) -> Result<()> {
         let report = Report {
             bits_per_second: job.bits_per_second,
             pass_s: job.pass_s(),
+            groups: job.multicast.map(|multicast| multicast.groups.count()),
             limit_period_s: limit_period_s(&job),
             caveat: caveat.map(|caveat| caveat.to_string()),
             spare_for_target: args.target_period.map(|target| args.spare_for(&job, target)).transpose()?,
@@ -138,6 +143,7 @@ pub fn run(args: Args) -> Result<()> {
     } else {
         table::write_job(out, &job, flags.rate.is_none())?;
         table::write_schemes(out, &job, rows)?;
+        table::write_fabric(out, &job, &chosen.forecast.steady)?;
         table::write_disk_advice(out, &job)?;
         if let Some(target) = args.target_period {
             table::write_target(out, &job, target, args.spare_for(&job, target)?)?;

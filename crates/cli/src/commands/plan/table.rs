@@ -3,7 +3,7 @@
 use std::{io::Write, time::Duration};
 
 use anyhow::Result;
-use reshuffle_forecast::{Job, MAX_SPARE_SEARCHED};
+use reshuffle_forecast::{Figures, Job, MAX_SPARE_SEARCHED, Multicast};
 
 use super::{Row, limit_period_s};
 use crate::units::{show_bytes, show_gain, show_rate};
@@ -54,6 +54,19 @@ pub fn write_schemes(out: &mut impl Write, job: &Job, rows: impl Iterator<Item =
         "\n* is this job's. Times are what the bytes need on the link. The limit is for any scheme that"
     )?;
     Ok(writeln!(out, "stores whole samples on many workers; with a few workers a scheme can pass it.")?)
+}
+
+/// What multicast asks of the switches.
+pub fn write_fabric(out: &mut impl Write, job: &Job, steady: &Figures) -> Result<()> {
+    let Some(Multicast { groups, mtu }) = job.multicast else { return Ok(()) };
+    let share = steady.port_bytes as f64 / steady.link_bytes.max(1) as f64;
+    let rate = show_rate(Some((share * job.bits_per_second as f64) as u64));
+    writeln!(
+        out,
+        "\nBytes are on the wire, at MTU {mtu}. The switches must hold {} groups.",
+        groups.count()
+    )?;
+    Ok(writeln!(out, "A worker's port carries {:.0}% of the stream on average, or {rate}.", 100.0 * share)?)
 }
 
 /// Suggests the spare that fits `--disk`, if the job's does not. A layout that the disks cannot hold costs

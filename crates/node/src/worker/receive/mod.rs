@@ -2,12 +2,16 @@
 //!
 //! | module | knows |
 //! |---|---|
-//! | `relays` | how blocks travel. Another transport would take its place as [`Receiver::transport`], to which the event loop also passes its links |
+//! | `reach` | why multicast does not arrive, for the operator |
+//! | `multicast` | the groups, and the blocks that come as datagrams |
+//! | `relays` | the connections that blocks travel by or are announced on. It is the transport |
 //! | `fetch` | which samples to ask for plain, and how many at once |
 //! | this one | when the stream has truly ended |
 
 mod backoff;
 mod fetch;
+mod multicast;
+mod reach;
 mod relays;
 #[cfg(test)]
 mod tests;
@@ -97,7 +101,8 @@ impl Receiver {
         if self.stream == StreamPhase::Ended {
             self.fetcher.complete_drafts(cache);
         }
-        self.fetcher.poll(now, cache, &mut self.transport, out)
+        let fetch_at = self.fetcher.poll(now, cache, &mut self.transport, out);
+        fetch_at.into_iter().chain(self.transport.due_at()).min()
     }
 
     fn next_phase(&mut self, now: Time, cache: &mut SampleCache, out: &mut Outbox) -> Option<StreamPhase> {

@@ -5,20 +5,25 @@
 //!
 //! Nothing here guesses by a timer that data is lost. A relay answers probes, fetches and requests for repair
 //! behind whatever it has queued for us, so once the answer is in, what is missing will not come.
+//!
+//! Under multicast the links go to the senders, which answer as relays do. They only announce the stream's blocks,
+//! whose frames come by way of `multicast`.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use reshuffle_wire::{
-    control::RelayAddress,
+    access::Role,
+    control::{LinkSettings, RelayAddress},
     frame::{BlockId, frames},
     message::{self, DecodeError, Malformed},
-    relay::{FetchList, FromRelay, ToRelay},
+    relay::{ACK_BYTES, FetchList, FromRelay, ToRelay},
     repair::Assembler,
 };
 
+use super::multicast::{DatagramStream, GroupMember};
 use crate::{LinkId, Outbox, Time, machine::ms, relay_links::RelayLinks, worker::cache::SampleCache};
 
-const ACK_BYTES: u64 = 256 << 10;
 const SAY_BUSY_EVERY: Duration = ms(200);
 
 /// Probes and fetches share one series of numbers.
@@ -27,6 +32,8 @@ pub type RequestId = u64;
 pub struct RelayTransport {
     links: RelayLinks<Connection>,
     last_request: RequestId,
+    /// Present under multicast.
+    member: Option<GroupMember>,
     say_busy_at: Time,
 }
 
@@ -34,6 +41,8 @@ pub struct RelayTransport {
 #[derive(Default)]
 struct Connection {
     assembler: Assembler,
+    /// Present once a sender has given its key.
+    datagrams: Option<DatagramStream>,
     consumed_bytes: u64,
     acked_bytes: u64,
     probe: Option<Request>,
@@ -48,14 +57,60 @@ struct Request {
 
 impl Request {
     /// Blocks that were begun before the answer may still be completed by repair.
-    fn has_ended(self, assembler: &Assembler) -> bool {
-        self.answered_at.is_some_and(|at| !assembler.is_repairing_since(at))
+    fn has_ended(self, assembler: &Assembler, datagrams: Option<&DatagramStream>) -> bool {
+        self.answered_at.is_some_and(|at| {
+            !assembler.is_repairing_since(at) && datagrams.is_none_or(|it| !it.is_repairing_since(at))
+        })
     }
 }
 
 impl RelayTransport {
     pub fn new() -> Self {
-        Self { links: RelayLinks::new(), last_request: 0, say_busy_at: Time::ZERO }
+        Self { links: RelayLinks::new(), last_request: 0, member: None, say_busy_at: Time::ZERO }
+    }
+
+    /// Takes a master's word on how the stream travels.
+    pub fn configure(&mut self, link: &LinkSettings, worker: &str, out: &mut Outbox) {
+        if self.member.as_ref().map(|member| member.settings) != link.multicast {
+            if let Some(socket) = self.member.as_ref().and_then(GroupMember::link) {
+                out.close(socket);
+            }
+            self.member = link.multicast.map(|settings| GroupMember::new(settings, worker));
+            self.links.start_over(if self.member.is_some() { Role::Sender } else { Role::Relay }, out);
+        }
+        if let Some(member) = &mut self.member {
+            member.set_loss(&link.loss);
+        }
+    }
+
+    /// Datagrams cannot be held back, so this link is read even while the cache is full.
+    pub fn is_multicast(&self, link: LinkId) -> bool {
+        self.member.as_ref().is_some_and(|member| member.link() == Some(link))
+    }
+
+    pub fn receive_multicast(&mut self, now: Time, body: Bytes, cache: &mut SampleCache, out: &mut Outbox) {
+        let Some(member) = self.member.as_mut() else { return };
+        if !member.receive(&body, out) {
+            return;
+        }
+        let mut datagram = Vec::from(body);
+        for stream in self.links.states().filter_map(|connection| connection.datagrams.as_mut()) {
+            if let Ok(frame) = stream.open(&mut datagram) {
+                if let Some(frame) = frame.filter(|_| !member.loses_next()) {
+                    stream.accept(now, frame, cache);
+                }
+                return;
+            }
+        }
+    }
+
+    pub fn unicast_cause(&self) -> Option<String> {
+        self.member.as_ref()?.reach.problem()
+    }
+
+    /// When a request for lost datagrams may be due.
+    pub fn due_at(&mut self) -> Option<Time> {
+        self.links.confirmed().filter_map(|link| link.state.datagrams.as_ref()?.due_at()).min()
     }
 
     pub fn set_relays(&mut self, now: Time, relays: Vec<RelayAddress>, out: &mut Outbox) {
@@ -72,7 +127,7 @@ impl RelayTransport {
 
     /// Whether every relay knows us, so that nothing addressed to us is missed.
     pub fn is_listening(&self) -> bool {
-        self.links.all_confirmed()
+        self.links.all_confirmed() && !self.member.as_ref().is_some_and(GroupMember::is_joining)
     }
 
     /// Whether a relay is likely to answer our hello soon. The stream may be queued right behind that.
@@ -117,7 +172,7 @@ impl RelayTransport {
         out: &mut Outbox,
     ) {
         let Some(connection) = self.links.heard(now, link) else { return };
-        if let Err(error) = connection.receive(now, body, cache) {
+        if let Err(error) = connection.receive(now, body, self.member.as_ref(), cache) {
             tracing::warn!(%error, "hung up on a relay");
             out.close(link);
             self.links.closed(now, link);
@@ -142,34 +197,67 @@ impl RelayTransport {
 
     /// Keeps the links up and asks for lost frames. Returns the fetches that have ended.
     pub fn poll(&mut self, now: Time, hello: impl Fn() -> ToRelay, out: &mut Outbox) -> Vec<RequestId> {
+        if let Some(member) = &mut self.member {
+            member.join_if_due(out);
+        }
         self.links.poll(now, out, hello, |it| it.probe.is_some() || !it.fetches.is_empty());
         let mut ended: Vec<_> = self.links.take_lost().into_iter().flat_map(|it| it.fetches).collect();
         ended.extend(self.links.overheard().flat_map(|it| it.fetches.drain(..)));
         for link in self.links.confirmed() {
-            let Connection { assembler, fetches, probe, .. } = &mut link.state;
-            for request in assembler.requests() {
+            let Connection { assembler, datagrams, fetches, probe, .. } = &mut link.state;
+            let mut requests = assembler.requests();
+            if let (Some(stream), Some(member)) = (datagrams.as_mut(), &mut self.member) {
+                requests.extend(stream.poll(now, &mut member.reach));
+            }
+            for request in requests {
                 out.send(link.id, &ToRelay::Repair(request));
             }
-            ended.extend(fetches.extract_if(.., |fetch| fetch.has_ended(assembler)));
-            probe.take_if(|probe| probe.has_ended(assembler));
+            ended.extend(fetches.extract_if(.., |fetch| fetch.has_ended(assembler, None)));
+            probe.take_if(|probe| probe.has_ended(assembler, datagrams.as_ref()));
         }
         ended.into_iter().map(|fetch| fetch.id).collect()
     }
 }
 
 impl Connection {
-    fn receive(&mut self, now: Time, body: &[u8], cache: &mut SampleCache) -> Result<(), DecodeError> {
+    fn receive(
+        &mut self,
+        now: Time,
+        body: &[u8],
+        member: Option<&GroupMember>,
+        cache: &mut SampleCache,
+    ) -> Result<(), DecodeError> {
         match message::decode_head(body)? {
             (FromRelay::Frames, tail) => {
                 self.consumed_bytes += body.len() as u64;
                 for frame in frames(tail) {
-                    if let Some(block) = self.assembler.accept(now, frame?) {
+                    let frame = frame?;
+                    if let Some(stream) =
+                        self.datagrams.as_mut().filter(|_| frame.sharding.is_for_datagrams())
+                    {
+                        stream.accept(now, frame, cache);
+                    } else if let Some(block) = self.assembler.accept(now, frame) {
                         self.assembler.recycle(cache.buffer(block.len()));
                         cache.accept(block)?;
                     }
                 }
             }
-            (FromRelay::Repaired { block }, _) => self.assembler.answered(block..=block),
+            (FromRelay::Key { sender, key, mtu }, _) => {
+                self.datagrams = Some(member.ok_or(Malformed("key"))?.stream_from(sender, key, mtu));
+            }
+            (FromRelay::Announced(blocks), _) => {
+                let stream = self.datagrams.as_mut().ok_or(Malformed("announcement"))?;
+                for announcement in blocks {
+                    self.consumed_bytes += u64::from(announcement.block_bytes);
+                    stream.announced(now, announcement, cache)?;
+                }
+            }
+            (FromRelay::Repaired { block }, _) => {
+                self.assembler.answered(block..=block);
+                if let Some(stream) = &mut self.datagrams {
+                    stream.answered(now, block.number);
+                }
+            }
             (FromRelay::SenderGone { sender }, _) => self.assembler.answered(BlockId::all_from(sender)),
             (FromRelay::Probed { number }, _) => mark_answered(now, number, self.probe.as_mut_slice()),
             (FromRelay::Fetched { number }, _) => mark_answered(now, number, &mut self.fetches),

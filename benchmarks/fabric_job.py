@@ -1,0 +1,221 @@
+"""Runs a job over multicast on the fabric of fabric.py, with credentials, and counts its bytes by `tc`.
+
+The master and the senders are behind the shared link, and no relay runs. Stores are in memory. Trainers
+read and hash every sample, and take no other time. Flags that are not listed here go to the master, such as
+--scheme, --loss and --max-groups. The scaled job is:
+
+    make fabric-job ARGS='--workers 240 --samples 57600 --sample-size 125000 --link 800Mbit'
+"""
+
+import json
+import multiprocessing
+import os
+import resource
+import shutil
+import statistics
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import fabric as fabrics
+from fabric import CREDENTIALS, SENDER, SENDER_ENDPOINT
+
+import reshuffle
+
+RUN = Path("/run/job")
+# It only bounds a hang.
+PATIENCE_S = 600
+# The first epoch fills the layout, and is left out of the figures.
+FIRST_STEADY_EPOCH = 1
+TRAINER_PROCESSES = 24
+
+
+def main():
+    options, master_flags = argument_parser().parse_known_args()
+    if os.getpid() != 1:
+        fabrics.rerun_in_namespaces()
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    fabric = fabrics.build(options)
+    rate = [] if options.rate == "none" else ["--rate", options.rate or options.link]
+    job = Job(fabric, options, [*rate, *master_flags])
+    readings = train(job, options)
+    report = summarise(job.status(), readings)
+    print(json.dumps(report) if options.json else describe(report))
+
+
+def argument_parser():
+    parser = fabrics.argument_parser(__doc__)
+    group = parser.add_argument_group("job", "--rate none sets no cap.")
+    group.add_argument("--samples", type=int, default=3840)
+    group.add_argument("--sample-size", type=int, default=125_000, metavar="BYTES")
+    group.add_argument("--senders", type=int, default=1)
+    group.add_argument("--epochs", type=int, default=5, help="the first included")
+    group.add_argument(
+        "--kill", metavar="NODE", help="such as m0 or s0: killed once in mid-stream, and restarted"
+    )
+    group.add_argument("--wipe", metavar="WORKER", help="likewise, and its disk is emptied")
+    return parser
+
+
+class Job:
+    def __init__(self, fabric, options, master_flags):
+        self.fabric, self._commands, self._processes = fabric, {}, {}
+        fabrics.run(f"reshuffle credentials {CREDENTIALS}")
+        RUN.mkdir()
+        corpus = f"synthetic:samples={options.samples},size={options.sample_size}"
+        corpus_flags = ["--corpus", corpus, "--manifest", RUN / "manifest"]
+        master_flags = ["--transport", "multicast", "--workers", options.workers, *master_flags]
+        self._add(
+            "m0",
+            SENDER,
+            "master",
+            "--listen",
+            SENDER_ENDPOINT,
+            "--dir",
+            RUN / "m0",
+            *corpus_flags,
+            *master_flags,
+        )
+        self.await_status(lambda status: True)
+        for number in range(options.senders):
+            self._add(f"s{number}", SENDER, "sender", "--master", SENDER_ENDPOINT, *corpus_flags)
+        for worker in fabric.workers:
+            self._add(worker, worker, "worker", "--master", SENDER_ENDPOINT, "--dir", RUN / worker)
+        self.await_status(lambda status: all(it["presence"] == "live" for it in status["workers"]))
+
+    def _add(self, name, host, role, *flags):
+        command = [
+            "reshuffle",
+            role,
+            "--name",
+            name,
+            "--credentials",
+            f"{CREDENTIALS}/{role}",
+            *map(str, flags),
+        ]
+        self._commands[name] = self.fabric.command_on(host, *command)
+        self._processes[name] = subprocess.Popen(self._commands[name], stdout=subprocess.DEVNULL)
+
+    def restart(self, name, wipes):
+        self._processes[name].kill()
+        self._processes[name].wait()
+        if wipes:
+            shutil.rmtree(RUN / name)
+        self._processes[name] = subprocess.Popen(self._commands[name], stdout=subprocess.DEVNULL)
+
+    def status(self):
+        """None while no master answers. It asks from behind the link, so that its own bytes do not count."""
+        command = ["reshuffle", "status", SENDER_ENDPOINT, "--json", "--credentials", CREDENTIALS]
+        done = subprocess.run(self.fabric.command_on(SENDER, *command), capture_output=True, text=True)
+        return json.loads(done.stdout) if done.returncode == 0 else None
+
+    def await_status(self, condition):
+        deadline = time.monotonic() + PATIENCE_S
+        while not ((status := self.status()) and condition(status)):
+            ended = [name for name, process in self._processes.items() if process.poll() is not None]
+            assert not ended, f"these have ended by themselves: {ended}"
+            assert time.monotonic() < deadline, "the job is stuck"
+            time.sleep(0.05)
+
+    def read_counters(self):
+        """The kernel's. A port's counts the headers of a burst of datagrams once."""
+        link_bytes = self.fabric.link_bytes()
+        rows = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+        ports = [row for row in rows if row[0] in self.fabric.workers]
+        from_workers, to_workers = (sum(int(row[column]) for row in ports) for column in (1, 9))
+        return {"link": link_bytes, "to_workers": to_workers, "from_workers": from_workers}
+
+
+def train(job, options):
+    """Returns the counters as they stood at each release."""
+    # One interpreter could not read for hundreds of workers in time.
+    count = min(len(job.fabric.workers), TRAINER_PROCESSES)
+    context = multiprocessing.get_context("fork")
+    news = context.Queue()
+    for first in range(count):
+        arguments = (job.fabric.workers[first::count], options, news)
+        context.Process(target=train_on_all, args=arguments, daemon=True).start()
+
+    readings, keys = {}, [[] for _ in range(options.epochs)]
+    with ThreadPoolExecutor(1) as thread:
+        fault = thread.submit(inject_fault, job, options)
+        for _ in range(2 * options.workers * options.epochs):
+            epoch, keys_read = news.get(timeout=PATIENCE_S)
+            assert not isinstance(keys_read, str), f"a trainer failed: {keys_read}"
+            if epoch not in readings:
+                readings[epoch] = job.read_counters()
+            keys[epoch] += keys_read
+        fault.result()
+    for read in keys:
+        assert len(read) == len(set(read)) == options.samples, "the slices are not the corpus"
+    return [readings[epoch] for epoch in range(options.epochs)]
+
+
+def train_on_all(workers, options, news):
+    """Tells `news` when a worker has an epoch, and again, with the keys, when it has been read."""
+
+    def train_on(name):
+        try:
+            with reshuffle.connect(RUN / name / "worker.sock") as worker:
+                for epoch in range(options.epochs):
+                    part = worker.epoch(epoch, PATIENCE_S)
+                    news.put((epoch, []))
+                    assert all(len(sample) == options.sample_size for sample in part)
+                    news.put((epoch, list(part.keys)))
+        except (reshuffle.Error, AssertionError) as error:
+            news.put((None, f"{name}: {error!r}"))
+
+    with ThreadPoolExecutor(len(workers)) as threads:
+        list(threads.map(train_on, workers))
+
+
+def inject_fault(job, options):
+    def is_in_mid_stream(status):
+        return status["epoch"] is not None and status["next"]["sent"] >= 0.4
+
+    if victim := options.kill or options.wipe:
+        job.await_status(is_in_mid_stream)
+        job.restart(victim, wipes=bool(options.wipe))
+
+
+def summarise(status, readings):
+    epochs = [it for it in status["epochs"] if it["epoch"] >= FIRST_STEADY_EPOCH]
+    for figures in epochs:
+        figures["tc_bytes"] = readings[figures["epoch"]]["link"] - readings[figures["epoch"] - 1]["link"]
+    counted = {name: readings[-1][name] - readings[FIRST_STEADY_EPOCH - 1][name] for name in readings[0]}
+    total = {name: sum(it[name] for it in epochs) for name in ("link_bytes", "uncoded_bytes", "repair_bytes")}
+    return {
+        "epochs": epochs,
+        "tc_bytes_an_epoch": counted["link"] // len(epochs),
+        "gain_by_tc": total["uncoded_bytes"] / counted["link"],
+        "own_count_over_tc": total["link_bytes"] / counted["link"],
+        "repair_share": total["repair_bytes"] / total["link_bytes"],
+        "median_period_s": statistics.median(it["period_s"] for it in epochs),
+        "port_share": counted["to_workers"] / len(status["workers"]) / counted["link"],
+        "sent_over_delivered": counted["from_workers"] / total["uncoded_bytes"],
+        "unicast": {it["name"]: it["unicast_cause"] for it in status["workers"] if it["unicast_cause"]},
+        "roles": sorted({node["role"] for node in status["nodes"]}),
+    }
+
+
+def describe(report):
+    lines = [
+        f"epoch {it['epoch']}: {it['tc_bytes']:,} bytes by tc and {it['link_bytes']:,} by our count, "
+        f"of which {it['repair_bytes']:,} repair, in {it['period_s']:.2f} s"
+        for it in report["epochs"]
+    ]
+    lines += [
+        f"gain by tc {report['gain_by_tc']:.3f}, with {report['tc_bytes_an_epoch']:,} bytes an epoch; "
+        f"our count is {report['own_count_over_tc']:.4f} of that",
+        f"median period {report['median_period_s']:.2f} s",
+        f"a port carries {report['port_share']:.1%} of the stream on average, "
+        f"and workers send {report['sent_over_delivered']:.2%} of the bytes that change owner",
+    ]
+    return "\n".join(
+        [*lines, *(f"{name} is served by unicast: {why}" for name, why in report["unicast"].items())]
+    )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,105 @@
+//! Seals frames into datagrams, and sends them to the smallest group that holds their receivers.
+
+use std::{collections::BTreeMap, net::Ipv4Addr, rc::Rc};
+
+use reshuffle_multicast::{
+    datagram::{MAX_RECEIVERS, ReceiverId, Sealer, overhead_bytes},
+    framing::receiver_id,
+    groups::{GroupTable, Groups},
+};
+use reshuffle_wire::{
+    frame::frames,
+    multicast::{IP_UDP_HEADER_BYTES, datagram_wire_bytes},
+    pool::Pool,
+};
+use rustc_hash::FxHashMap;
+
+use crate::{Action, LinkId, Outbox};
+
+pub struct DatagramSender {
+    socket_link: LinkId,
+    groups: Groups,
+    mtu: u16,
+    sealer: Sealer,
+    buffers: Pool,
+    names: BTreeMap<LinkId, String>,
+    /// Made anew when it is next needed, since workers come in crowds.
+    directory: Option<Directory>,
+}
+
+struct Directory {
+    table: GroupTable,
+    /// Each worker's place in the table, and its id in a datagram.
+    workers: FxHashMap<LinkId, (u16, ReceiverId)>,
+}
+
+/// How a block reaches its receivers.
+pub struct Route {
+    pub links: Vec<LinkId>,
+    ids: Vec<ReceiverId>,
+    group: Ipv4Addr,
+}
+
+impl DatagramSender {
+    pub fn new(socket_link: LinkId, groups: Groups, mtu: u16, secret: [u8; 20]) -> Self {
+        let (buffers, names, directory) = Default::default();
+        Self { socket_link, groups, mtu, sealer: Sealer::new(secret), buffers, names, directory }
+    }
+
+    pub fn mtu(&self) -> u16 {
+        self.mtu
+    }
+
+    pub fn key(&self) -> [u8; 20] {
+        self.sealer.key().to_bytes()
+    }
+
+    pub fn add_worker(&mut self, link: LinkId, name: String) {
+        self.names.insert(link, name);
+        self.directory = None;
+    }
+
+    pub fn remove_worker(&mut self, link: LinkId) {
+        if self.names.remove(&link).is_some() {
+            self.directory = None;
+        }
+    }
+
+    /// The `links` are those of workers that were added.
+    pub fn route(&mut self, links: Vec<LinkId>) -> Rc<Route> {
+        let Directory { table, workers } = self.directory.get_or_insert_with(|| Directory {
+            table: GroupTable::new(&self.groups, self.names.values().map(String::as_str)),
+            workers: (0..=u16::MAX)
+                .zip(&self.names)
+                .map(|(at, (&link, name))| (link, (at, receiver_id(name))))
+                .collect(),
+        });
+        let (places, ids): (Vec<_>, Vec<_>) = links.iter().map(|link| workers[link]).unzip();
+        Rc::new(Route { links, ids, group: self.groups.address(table.smallest_with(&places)) })
+    }
+
+    /// Sends frames of one block, which lie end to end, and returns their bytes on the wire.
+    pub fn send(&mut self, route: &Route, some_frames: &[u8], out: &mut Outbox) -> u64 {
+        let mut each = frames(some_frames).flatten().map(|frame| frame.bytes).peekable();
+        let Some(longest) = each.peek().map(|first| first.len()) else { return 0 };
+        // A datagram that lists nobody is for the whole group.
+        let fits = IP_UDP_HEADER_BYTES + overhead_bytes(route.ids.len()) + longest <= self.mtu.into();
+        let listed = if fits && route.ids.len() <= MAX_RECEIVERS { &route.ids[..] } else { &[] };
+        let overhead = overhead_bytes(listed.len());
+
+        let mut sealed = self.buffers.take(some_frames.len().div_ceil(longest) * (longest + overhead));
+        sealed.clear();
+        let mut wire_bytes = 0;
+        for frame in each {
+            self.sealer.seal(listed, frame, &mut sealed);
+            wire_bytes += datagram_wire_bytes(frame.len() + overhead);
+        }
+        out.actions.push(Action::Multicast {
+            link: self.socket_link,
+            group: route.group,
+            datagrams: self.buffers.share(sealed),
+            datagram_bytes: longest + overhead,
+        });
+        wire_bytes
+    }
+}

@@ -1,0 +1,444 @@
+//! The multicast transport: the switch copies the stream, and the sender does the rest of a relay's work itself.
+//!
+//! Every worker dials every sender, and speaks to it as to a relay. A block of the stream goes out once, as
+//! sealed datagrams, and is then *announced* to each of its receivers over their connections. So a worker knows
+//! what it has lost and whose hashes to trust, and the answer to a probe still comes behind all that it covers.
+//!
+//! Parity is multicast too. Fetches, and frames that are sent again, go over the connection. That is also how a
+//! worker is served which multicast does not reach: it asks for all of every block.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `datagrams` | which group reaches which workers, and how frames are sealed |
+//! | `announcer` | the announcements that wait to share a packet |
+//! | `queue` | what goes next, and when |
+//! | `rate` | how fast: the master's share of the cap, or less if the network loses much |
+
+mod announcer;
+mod datagrams;
+mod queue;
+mod rate;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use reshuffle_multicast::groups::{EVERYBODY, Groups};
+use reshuffle_plan::{JobId, JobSpec};
+use reshuffle_wire::{
+    control::{LinkSettings, Order, RelayAssignment, ToMaster},
+    frame::{BlockId, Incarnation},
+    message::{self, DecodeError, Malformed},
+    multicast::{MIN_MTU, MulticastSettings, SocketReport, connection_wire_bytes},
+    relay::{Address, Caller, FromRelay, Purpose, Receivers, ToRelay},
+};
+
+use self::{
+    announcer::Announcer,
+    datagrams::DatagramSender,
+    queue::{Content, LinkQueue, Transmission},
+    rate::RateController,
+};
+use super::transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport};
+use crate::{
+    LinkId, Memory, MulticastSocket, Outbox, Time,
+    machine::ms,
+    relay::{Counters, Workers},
+};
+
+/// The stream waits for workers that have yet to dial this sender, until none has for this long.
+const WAIT_FOR_WORKERS: Duration = ms(1000);
+const RECHECK_PAUSE_AFTER: Duration = ms(2);
+const REPORT_COUNTS_EVERY: Duration = ms(20);
+/// What a worker has yet to read waits in its socket, which drops. So it counts as behind so much sooner than
+/// at a relay, where it waits in a queue.
+const BEHIND_SOONER: u64 = 4;
+/// The most that is sent between two looks at the links.
+const TURN_BYTES: u64 = 512 << 10;
+const MAX_FETCHES_A_WORKER: usize = 8;
+const MAX_WORKERS: usize = u16::MAX as usize;
+
+pub struct MulticastTransport {
+    job: JobId,
+    incarnation: Incarnation,
+    groups: Groups,
+    settings: MulticastSettings,
+    socket_link: LinkId,
+    /// Absent until the sockets are open.
+    open: Option<Open>,
+    assignment: Option<RelayAssignment>,
+    workers: Workers,
+    await_workers_until: Time,
+    announcer: Announcer,
+    /// Each worker's latest probe, until no block of the stream is left waiting.
+    probes: BTreeMap<LinkId, u64>,
+    /// How many each worker has that the sender has yet to end.
+    open_fetches: BTreeMap<LinkId, usize>,
+    queue: LinkQueue,
+    rate: RateController,
+    counters: Counters,
+    report_counts_at: Time,
+    events: VecDeque<Event>,
+}
+
+struct Open {
+    address: String,
+    datagrams: DatagramSender,
+}
+
+impl MulticastTransport {
+    pub fn new(
+        job: JobId,
+        incarnation: Incarnation,
+        settings: MulticastSettings,
+        memory: Memory,
+        out: &mut Outbox,
+    ) -> Result<Self, String> {
+        let groups = Groups::within(settings.range, settings.max_groups).map_err(|it| it.to_string())?;
+        let (port, ttl) = (settings.port, settings.ttl);
+        Ok(Self {
+            job,
+            incarnation,
+            groups,
+            settings,
+            socket_link: out.open_multicast(MulticastSocket::Send {
+                port,
+                ttl,
+                group: groups.address(EVERYBODY),
+            }),
+            open: None,
+            assignment: None,
+            workers: Workers::new(0, memory),
+            await_workers_until: Time::ZERO,
+            announcer: Announcer::default(),
+            probes: BTreeMap::new(),
+            open_fetches: BTreeMap::new(),
+            queue: LinkQueue::default(),
+            rate: RateController::default(),
+            counters: Counters::default(),
+            report_counts_at: Time::ZERO,
+            events: VecDeque::new(),
+        })
+    }
+
+    fn receive_socket_report(&mut self, now: Time, body: &[u8], out: &mut Outbox) {
+        match message::decode(body) {
+            Ok(SocketReport::Sending { address, mtu, secret }) if self.open.is_none() => {
+                let mtu = mtu.min(self.settings.mtu).max(MIN_MTU);
+                tracing::info!(address, mtu, groups = self.groups.count(), "sending by multicast");
+                let datagrams = DatagramSender::new(self.socket_link, self.groups, mtu, secret);
+                self.open = Some(Open { address, datagrams });
+                self.await_workers_until = now + WAIT_FOR_WORKERS;
+            }
+            Ok(SocketReport::Failed(cause)) => {
+                out.fail(format!(
+                    "cannot send multicast: {cause}; give --interface, or use another --transport"
+                ));
+            }
+            _ => {}
+        }
+    }
+
+    fn receive_hello(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        hello: ToRelay,
+        out: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        let ToRelay::Hello { job, caller: Caller::Worker { name }, .. } = hello else {
+            return Err(Malformed("hello"));
+        };
+        if job != self.job || self.workers.len() >= MAX_WORKERS {
+            return Err(Malformed("hello"));
+        }
+        if let Some(old) = self.workers.link_of(&name) {
+            self.hang_up(now, old, out);
+        } else if now < self.await_workers_until {
+            self.await_workers_until = now + WAIT_FOR_WORKERS;
+        }
+        let datagrams = &mut self.open.as_mut().ok_or(Malformed("hello"))?.datagrams;
+        datagrams.add_worker(link, name.clone());
+        let key = FromRelay::Key { sender: self.incarnation, key: datagrams.key(), mtu: datagrams.mtu() };
+        self.workers.add(now, link, name);
+        self.send_to(link, &key, out);
+        Ok(())
+    }
+
+    fn receive_from_worker(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        from: Address,
+        message: ToRelay,
+        out: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        // The kernel acknowledges it.
+        self.count_message(0);
+        match message {
+            ToRelay::DiskIsBusy => self.workers.note_busy_disk(now, link),
+            ToRelay::Consumed { bytes } => self.workers.consumed(now, link, bytes),
+            ToRelay::Ping => self.send_to(link, &FromRelay::Probed { number: 0 }, out),
+            ToRelay::Probe { number } => _ = self.probes.insert(link, number),
+            ToRelay::Repair(request) if self.queue.has_room_for_repair() => {
+                self.rate.count_lost(link, request.missing.len());
+                self.events.push_back(Event::Repair { asker: Asker { link, address: from }, request });
+            }
+            ToRelay::Repair(request) => {
+                self.send_to(link, &FromRelay::Repaired { block: request.block }, out)
+            }
+            ToRelay::Fetch { number, .. } if self.open_fetches.get(&link) >= Some(&MAX_FETCHES_A_WORKER) => {
+                self.send_to(link, &FromRelay::Fetched { number }, out);
+            }
+            ToRelay::Fetch { number, wanted } => {
+                *self.open_fetches.entry(link).or_default() += 1;
+                self.events.push_back(Event::Fetch { id: FetchId { link, ticket: number }, from, wanted });
+            }
+            _ => return Err(Malformed("message from a worker")),
+        }
+        Ok(())
+    }
+
+    fn hang_up(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
+        out.close(link);
+        self.closed(now, link);
+    }
+
+    /// Sends a short message, which does not wait its turn.
+    fn send_to(&mut self, link: LinkId, message: &FromRelay, out: &mut Outbox) {
+        let bytes = out.send(link, message);
+        self.count_message(bytes as usize);
+    }
+
+    fn count_message(&mut self, bytes: usize) {
+        let wire_bytes = connection_wire_bytes(bytes, self.mtu().unwrap_or(MIN_MTU));
+        self.counters.tally().link_bytes += wire_bytes;
+        self.queue.charge(wire_bytes);
+    }
+
+    /// Whether the stream and the fetches must wait, because workers would miss them or drop them.
+    fn is_paused(&mut self, now: Time) -> bool {
+        let Some(RelayAssignment { workers, relays: senders, .. }) = self.assignment else { return true };
+        (now < self.await_workers_until && self.workers.len() < workers as usize)
+            || self.workers.is_congested(now, BEHIND_SOONER * u64::from(senders.max(1)))
+    }
+
+    fn send_due(&mut self, now: Time, out: &mut Outbox) {
+        let (Some(mtu), mut turn_bytes) = (self.mtu(), 0) else { return };
+        while turn_bytes < TURN_BYTES {
+            let (paused, rate) = (self.is_paused(now), self.rate.bits_per_second());
+            let Some((content, wire_bytes)) = self.queue.pop_due(now, rate, mtu, paused) else { return };
+            let sent_bytes = self.send(now, content, wire_bytes, out);
+            self.rate.count_sent(now, sent_bytes);
+            turn_bytes += wire_bytes;
+        }
+    }
+
+    /// Returns the bytes on the wire, of which there should be about `wire_bytes`.
+    fn send(&mut self, now: Time, content: Content, wire_bytes: u64, out: &mut Outbox) -> u64 {
+        match content {
+            Content::Multicast(transmission) => self.multicast_some(now, transmission, out),
+            Content::Unicast { burst, purpose } => {
+                self.counters.tally().overflows += self.workers.deliver(now, &burst.to, &burst.frames, out);
+                self.counters.count(purpose, burst.payload_bytes, wire_bytes);
+                wire_bytes
+            }
+            Content::End { link, message } => {
+                self.send_to(link, &message, out);
+                0
+            }
+        }
+    }
+
+    /// Sends the next few frames. The rest go back into the queue, or else the block is announced.
+    fn multicast_some(&mut self, now: Time, mut transmission: Box<Transmission>, out: &mut Outbox) -> u64 {
+        let datagrams =
+            &mut self.open.as_mut().expect("nothing is sent before the sockets are open").datagrams;
+        let Transmission { burst, chunk, route, .. } = &mut *transmission;
+        let route = route.get_or_insert_with(|| {
+            let (links, overflows) = self.workers.with_room(&burst.to);
+            self.counters.tally().overflows += overflows;
+            datagrams.route(links)
+        });
+        let (route, chunk) = (route.clone(), *chunk);
+        if route.links.is_empty() {
+            self.events.extend(chunk.map(Event::Crossed));
+            return 0;
+        }
+
+        let frames = transmission.take_frames(self.rate.bits_per_second());
+        let wire_bytes = datagrams.send(&route, &frames, out);
+        let purpose = if chunk.is_some() { Purpose::Stream } else { Purpose::Repair };
+        self.counters.count(purpose, transmission.payload_bytes_of(&frames), wire_bytes);
+        if !transmission.is_done() {
+            self.queue.resume(transmission);
+        } else if let Some((chunk, announcement)) = chunk.zip(transmission.burst.announcement) {
+            let frames = announcement.sharding().map_or(0, |sharding| sharding.originals);
+            // Only now does it count as queued. A worker cannot take in a block that a pause has cut short.
+            for &link in &route.links {
+                if self.workers.count_sent(now, link, announcement.block_bytes.into()) {
+                    self.announcer.add(now, link, announcement);
+                    self.rate.count_announced(link, frames.into());
+                }
+            }
+            self.events.push_back(Event::Crossed(chunk));
+        }
+        wire_bytes
+    }
+
+    fn announce_and_answer_probes(&mut self, now: Time, out: &mut Outbox) {
+        for (link, blocks) in self.announcer.take_due(now) {
+            self.send_to(link, &FromRelay::Announced(blocks), out);
+        }
+        if self.probes.is_empty() || self.queue.has_stream() {
+            return;
+        }
+        for (link, number) in mem::take(&mut self.probes) {
+            if let Some(blocks) = self.announcer.take(link) {
+                self.send_to(link, &FromRelay::Announced(blocks), out);
+            }
+            self.send_to(link, &FromRelay::Probed { number }, out);
+        }
+    }
+}
+
+impl Transport for MulticastTransport {
+    fn welcomed(&mut self, now: Time, link: &LinkSettings) {
+        self.rate.expect_loss(link.loss.rate);
+        // Workers may have hung up while no master listed this sender.
+        self.await_workers_until = now + WAIT_FOR_WORKERS;
+        self.counters.forget_reports();
+    }
+
+    fn obey(&mut self, order: Order, _: &mut Outbox) {
+        if let Order::RelayAssignment(assignment) = order {
+            self.rate.set_cap(assignment.bits_per_second);
+            self.counters.follow_master(assignment.serial, assignment.epoch);
+            self.assignment = Some(assignment);
+        }
+    }
+
+    fn receive(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
+        if link == self.socket_link {
+            return self.receive_socket_report(now, body, out);
+        }
+        let heard: Result<(), DecodeError> = message::decode(body).and_then(|message| {
+            Ok(match self.workers.address_of(link) {
+                Some(address) => self.receive_from_worker(now, link, address, message, out),
+                None => self.receive_hello(now, link, message, out),
+            }?)
+        });
+        if let Err(error) = heard {
+            tracing::debug!(%error, "hung up on a caller");
+            self.hang_up(now, link, out);
+        }
+    }
+
+    fn closed(&mut self, _: Time, link: LinkId) {
+        self.workers.remove(link);
+        self.probes.remove(&link);
+        self.open_fetches.remove(&link);
+        self.announcer.take(link);
+        if let Some(open) = &mut self.open {
+            open.datagrams.remove_worker(link);
+        }
+    }
+
+    fn poll(&mut self, now: Time, _: &JobSpec, out: &mut Outbox) {
+        self.rate.adjust(now);
+        self.send_due(now, out);
+        self.announce_and_answer_probes(now, out);
+    }
+
+    fn due_at(&mut self, now: Time) -> Option<Time> {
+        let due_at = self.queue.due_at(self.rate.bits_per_second(), self.mtu()?);
+        let waits = self.is_paused(now) && !self.queue.has_repairs();
+        let due_at = due_at.map(|at| if waits { now + RECHECK_PAUSE_AFTER } else { at });
+        let report_at = self.counters.has_unreported().then_some(self.report_counts_at);
+        [due_at, self.announcer.due_at(), report_at].into_iter().flatten().min()
+    }
+
+    /// An idle link is reported at once, so that an epoch's figures are whole by its release.
+    fn take_report(&mut self, now: Time) -> Option<ToMaster> {
+        let is_due = self.queue.take_fell_idle() || now >= self.report_counts_at;
+        (is_due && self.counters.has_unreported()).then(|| {
+            self.report_counts_at = now + REPORT_COUNTS_EVERY;
+            ToMaster::SenderTallies(self.counters.report())
+        })
+    }
+
+    fn shut_down(&mut self, out: &mut Outbox) {
+        for link in self.workers.links().into_iter().chain([self.socket_link]) {
+            out.close(link);
+        }
+    }
+
+    fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    fn is_connected(&self) -> bool {
+        self.open.is_some() && self.assignment.is_some()
+    }
+
+    fn address(&self) -> Option<String> {
+        Some(self.open.as_ref()?.address.clone())
+    }
+
+    fn mtu(&self) -> Option<u16> {
+        Some(self.open.as_ref()?.datagrams.mtu())
+    }
+
+    fn has_room_for_stream(&self) -> bool {
+        self.is_connected() && self.queue.has_room(self.rate.bits_per_second())
+    }
+
+    fn send_stream(&mut self, now: Time, chunk: ChunkId, burst: Burst, serial: u64, _: &mut Outbox) {
+        if burst.announcement.is_none() {
+            // It was planned before the MTU was known, which no honest master asks for.
+            return self.events.push_back(Event::Crossed(chunk));
+        }
+        self.counters.follow_sender(serial);
+        self.queue.push(now, Content::multicast(burst, Some(chunk)));
+    }
+
+    fn withdraw_stream(&mut self, _: &mut Outbox) {
+        self.queue.withdraw_stream();
+    }
+
+    fn room_for_fetch(&self, fetch: FetchId) -> Room {
+        match self.workers.address_of(fetch.link) {
+            Some(_) if self.has_room_for_stream() => Room::Free,
+            Some(_) => Room::Full,
+            None => Room::Closed,
+        }
+    }
+
+    fn send_fetched(&mut self, now: Time, _: FetchId, burst: Burst, _: &mut Outbox) {
+        self.queue.push(now, Content::Unicast { burst, purpose: Purpose::Fetch });
+    }
+
+    fn end_fetch(&mut self, fetch: FetchId, out: &mut Outbox) {
+        let (link, message) = (fetch.link, FromRelay::Fetched { number: fetch.ticket });
+        self.open_fetches.entry(link).and_modify(|open| *open -= 1);
+        if self.queue.has_room_for_end() {
+            self.queue.push_behind(Content::End { link, message });
+        } else {
+            self.send_to(link, &message, out);
+        }
+    }
+
+    fn send_repair(&mut self, asker: Asker, burst: Burst, _: &mut Outbox) {
+        let is_for_the_asker = matches!(&burst.to, Receivers::These(these) if these[..] == [asker.address]);
+        self.queue.push_repair(match is_for_the_asker {
+            true => Content::Unicast { burst, purpose: Purpose::Repair },
+            false => Content::multicast(burst, None),
+        });
+    }
+
+    fn end_repair(&mut self, asker: Asker, block: BlockId, _: &mut Outbox) {
+        self.queue.push_repair(Content::End { link: asker.link, message: FromRelay::Repaired { block } });
+    }
+}

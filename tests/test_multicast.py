@@ -1,0 +1,85 @@
+"""Jobs over IP multicast: on loopback, and on real bridges in network namespaces. No speed is judged."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster, assert_whole, wait_until, write_corpus
+
+FABRIC_JOB = Path(__file__).parents[1] / "benchmarks" / "fabric_job.py"
+JOB = ["--workers", "12", "--samples", "720", "--sample-size", "30000"]
+
+
+def on_fabric(flags):
+    """Returns the report. The script itself checks every sample of every epoch."""
+    command = [
+        sys.executable,
+        FABRIC_JOB,
+        *JOB,
+        "--link",
+        "40Mbit",
+        "--epochs",
+        "3",
+        "--json",
+        *flags.split(),
+    ]
+    return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+
+
+def planned(*flags):
+    command = ["reshuffle", "plan", *JOB, "--transport", "multicast", "--rate", "40Mbit", "--json", *flags]
+    return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+
+
+@pytest.mark.parametrize("mtu", [9000, 1500])
+def test_the_kernel_counts_the_saving_and_no_relay_runs(mtu):
+    report = on_fabric(f"--mtu {mtu} --senders 2")
+
+    assert (report["roles"], report["unicast"]) == (["sender"], {})
+    assert report["gain_by_tc"] > 4
+    assert report["port_share"] < 0.9
+    forecast = planned("--mtu", str(mtu))["link_bytes"]
+    for figures in report["epochs"]:
+        # Repairs depend on how busy this machine is.
+        assert figures["link_bytes"] - figures["repair_bytes"] == pytest.approx(forecast, rel=0.05)
+
+
+def test_workers_that_multicast_does_not_reach_are_served_and_named():
+    unicast = on_fabric("--block w3=224.0.0.0/4 --host-mtu w5=1500 --block w7=239.192.2.0/23")["unicast"]
+
+    assert sorted(unicast) == ["w3", "w5", "w7"]
+    assert "no multicast arrives" in unicast["w3"]
+    assert "its MTU is 1500" in unicast["w5"]
+    assert "table of groups" in unicast["w7"]
+
+
+def test_status_names_a_worker_that_cannot_join(tmp_path):
+    corpus = write_corpus(tmp_path / "corpus", 90, 20_000)
+    with Cluster(tmp_path / "corpus", tmp_path / "run", 3, "--transport", "multicast") as cluster:
+        cluster.kill("w1")
+        cluster.nodes["w1"]["argv"] += ["--interface", "absent0"]
+        cluster.restart("w1")
+        for epoch in range(2):
+            assert_whole(cluster.epoch(epoch), corpus)
+        wait_until(lambda: cluster.worker_status("w1")["unicast_cause"], "w1 is named")
+        assert "w1  it cannot join the groups (no interface named absent0" in cluster.command("status")
+
+
+def test_running_nodes_follow_a_new_master_to_other_settings(tmp_path):
+    corpus = write_corpus(tmp_path / "corpus", 90, 20_000)
+    with Cluster(tmp_path / "corpus", tmp_path / "run", 3, "--senders", 2) as cluster:
+        assert_whole(cluster.epoch(0), corpus)
+        argv = cluster.nodes["m0"]["argv"]
+        multicast = ["--transport", "multicast"]
+        for epoch, flags in enumerate(
+            [multicast, [*multicast, "--mtu", "1500", "--max-groups", "1"], []], start=1
+        ):
+            cluster.kill("m0")
+            cluster.nodes["m0"]["argv"] = argv + flags
+            cluster.restart("m0")
+            # The next epoch's stream may be over already, so this is a jump.
+            assert_whole(cluster.epoch(10 * epoch), corpus)
+            assert bool(cluster.status()["link"]["multicast"]) == bool(flags)
