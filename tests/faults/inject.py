@@ -224,6 +224,23 @@ def evict(job, rng, worker):
     job.change_members("add", worker)
     with killed(job, rng, worker):
         began = time.time()
-        status = job.await_status(lambda status: worker not in status["members"], "eviction")
-        job.record.write("members", began=began, add=[], remove=[worker], result=status["members"])
+        status = job.await_status(
+            lambda status: worker not in status["members"] or needs_operator(job, status, worker, began),
+            "eviction",
+        )
+        if worker in status["members"]:
+            job.change_members("remove", worker)
+        else:
+            job.record.write("members", began=began, add=[], remove=[worker], result=status["members"])
     job.change_members("add", worker)
+
+
+def needs_operator(job, status, worker, killed_at):
+    """Whether the master asks for the worker's removal, and is right to.
+
+    With no etcd, workers that were restarted meanwhile cannot catch up unless the rest are a majority.
+    """
+    voters = status["released_members"] or status["members"]
+    steady = [name for name in voters if job.restarted_at.get(name, 0) < killed_at - 5 and name != worker]
+    asks = (status["next"]["blocked"] or "").endswith(f" remove {worker}`")
+    return asks and job.etcd is None and 2 * len(steady) <= len(voters)

@@ -54,6 +54,7 @@ class RecordedJob:
         self.members = set(cluster.workers)
         self.status, self._trainer_flags, self._status_lock = None, [], threading.Lock()
         self._trainers, self._evictions = {}, set()
+        self.restarted_at = {}
         self._stopping = threading.Event()
         self._watchers = [threading.Thread(target=watch) for watch in (self._watch_disks, self._watch_status)]
 
@@ -108,6 +109,7 @@ class RecordedJob:
     def restart(self, *nodes):
         for node in nodes:
             self.cluster.restart(node)
+            self.restarted_at[node] = time.time()
         wait_until(lambda: all(map(Path.exists, self.folders(nodes))), "the nodes have their folders")
 
     def start_trainer(self, worker, rank):
