@@ -130,6 +130,18 @@ BUGS = {
         ),
     ],
 }
+# These need rival masters with no etcd, or an exact order of disk tasks, which the fault run cannot arrange.
+FOR_THE_SIMULATION_ONLY = {
+    "take a write that a sync overtook for durable",
+    "report side information before it is verified",
+    "release without reading back",
+    "a woken master takes a higher term with no quorum",
+    "two masters, each content with the workers that it hears",
+    "count silence while no majority is heard",
+    "count a restarted worker before it has caught up",
+    "release before a quorum has voted",
+    "forget what an earlier master proposed",
+}
 
 
 def edited(edits):
@@ -213,7 +225,7 @@ def show(name, seeds, failed_seeds, runs):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--seeds", type=int, default=750, help="of the simulation; as many as in `make test`")
+    parser.add_argument("--seeds", type=int, default=4000, help="of the simulation")
     parser.add_argument("--fault-runs", type=int, default=0, help="on real processes, for each bug")
     parser.add_argument("--at-once", type=int, default=3, help="how many fault runs")
     parser.add_argument("--only", default="", help="the bugs with this in their names")
@@ -229,12 +241,13 @@ def main():
         shutil.copytree(ROOT, tree, ignore=shutil.ignore_patterns("target", ".*"))
         for number, (name, texts) in enumerate(bugs.items()):
             print(f"building with {name!r}", file=sys.stderr)
+            fault_runs = 0 if name in FOR_THE_SIMULATION_ONLY else args.fault_runs
             with planted(tree, texts):
-                build(tree, "reshuffle-sim", *(FAULT_RUN_PACKAGES if args.fault_runs else []))
+                build(tree, "reshuffle-sim", *(FAULT_RUN_PACKAGES if fault_runs else []))
             folder = Path(scratch) / str(number)
-            if args.fault_runs:
+            if fault_runs:
                 copy_build(tree, folder)
-            runs = [pool.submit(run_faults, folder, seed + 1) for seed in range(args.fault_runs)]
+            runs = [pool.submit(run_faults, folder, seed + 1) for seed in range(fault_runs)]
             outcomes[name] = simulate(tree, args.seeds), runs
         for name, (failed_seeds, pending) in outcomes.items():
             runs = [run.result() for run in pending]

@@ -6,7 +6,11 @@ mod common;
 
 use common::{Stage, WORKER};
 use reshuffle_node::LinkId;
-use reshuffle_wire::control::{Order, ToMaster};
+use reshuffle_plan::Membership;
+use reshuffle_wire::{
+    control::{Order, ToMaster},
+    election::{Ballot, Proposal, ProposedRelease, Voter},
+};
 
 const W0: LinkId = LinkId(10);
 const W1: LinkId = LinkId(11);
@@ -101,4 +105,24 @@ fn workers_added_before_the_first_release_cannot_outvote_the_first_members() {
     send_heartbeats(&mut stage, &[W1, W2], UNTIL_OVERDUE);
     answer_polls(&mut stage, &[W1, W2]);
     assert_eq!(members_told_to(&stage, W1), ["w0", "w1", "w2"]);
+}
+
+#[test]
+fn a_new_master_completes_a_release_that_a_single_worker_had_accepted() {
+    let (mut stage, members) = (Stage::new(3, Default::default()), Membership::numbered(3).unwrap());
+    let ballot = Ballot { term: 1, master: 7 };
+    let release = Some(ProposedRelease { epoch: 5, members: Some(members), uncoded_bytes: 0, run: 7 });
+    for (link, name, accepted) in
+        [(W0, "w0", None), (W1, "w1", Some(Proposal { ballot, serial: 1, release }))]
+    {
+        let voter =
+            Voter { promised: ballot, accepted, is_caught_up: true, knows_other_masters: true }.into();
+        stage.say(
+            link,
+            &ToMaster::Hello { term_seen: 1, name: name.into(), incarnation: 1, role: WORKER.into(), voter },
+        );
+    }
+    answer_polls(&mut stage, &[W0, W1]);
+    let is_released = |order| matches!(order, Order::Direct(it) if matches!(it.release, Some((1, 5, _))));
+    assert!(stage.orders_to(W0).any(is_released));
 }
