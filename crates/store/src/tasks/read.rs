@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Samples that lie closer than this are reloaded together with what is between them.
-const NEAR_BYTES: u64 = 16 << 10;
+const NEAR_BYTES: u64 = 64 << 10;
 
 /// `Ok(None)` says that the sample is damaged, and an error only that the disk would not tell.
 pub(crate) type Finding<T> = io::Result<Option<T>>;

@@ -3,14 +3,15 @@
 //! Several batches are decoded at once, but blocks leave in the order in which they came. So one count says
 //! how far the disk has got. The backlog is bounded: while it is full, the worker does not read from its relays.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use reshuffle_plan::Mask;
 use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
 
 use super::contents::Contents;
 use crate::{
-    Memory,
+    Memory, Time,
+    machine::ms,
     worker::tasks::{ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, MOST_DECODES},
 };
 
@@ -18,10 +19,16 @@ const MOST_BYTES: u64 = 32 << 20;
 const MOST_SHARE_OF_MEMORY: u64 = 16;
 /// Enough to be worth a task, and little enough that a burst is spread over threads.
 const BATCH_BYTES: u64 = 2 << 20;
+/// A batch costs four thread switches, so tiny blocks wait this long for others, unless so many bytes have come.
+const GATHER_FOR: Duration = ms(4);
+const GATHER_BYTES: u64 = 128 << 10;
 const IDLE_BUFFER_BYTES: usize = 16 << 20;
 
 pub struct Backlog {
     waiting: VecDeque<ArrivedBlock>,
+    waiting_bytes: u64,
+    /// When those are decoded, however few they are.
+    pub decode_at: Option<Time>,
     /// Batches in order, from number `first_batch` on. Each is absent until its task has ended.
     decoding: VecDeque<Option<Vec<DecodedBlock>>>,
     first_batch: u64,
@@ -38,6 +45,8 @@ impl Backlog {
     pub fn new(memory: Memory) -> Self {
         Self {
             waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            decode_at: None,
             decoding: VecDeque::new(),
             first_batch: 0,
             decoded: VecDeque::new(),
@@ -75,16 +84,20 @@ impl Backlog {
         }
         let block = ArrivedBlock { header, bytes, payload_start };
         self.bytes += block.memory_bytes();
+        self.waiting_bytes += block.memory_bytes();
         self.accepted += 1;
         self.waiting.push_back(block);
         Ok(())
     }
 
-    /// Absent if nothing waits, or enough is being decoded.
-    pub fn begin_decode(&mut self, contents: &Contents) -> Option<DecodeTask> {
+    /// Absent if too little waits, or enough is being decoded.
+    pub fn begin_decode(&mut self, now: Time, contents: &Contents) -> Option<DecodeTask> {
         if self.waiting.is_empty()
             || self.decoding.iter().filter(|batch| batch.is_none()).count() >= MOST_DECODES
         {
+            return None;
+        }
+        if now < *self.decode_at.get_or_insert(now + GATHER_FOR) && self.waiting_bytes < GATHER_BYTES {
             return None;
         }
         let (mut blocks, mut bytes) = (Vec::new(), 0);
@@ -98,6 +111,8 @@ impl Backlog {
             let side_information = labels.iter().map(|label| contents.store.begin_read(label)).collect();
             blocks.push(BlockToDecode { block, wants, side_information });
         }
+        self.waiting_bytes -= bytes;
+        self.decode_at.take_if(|_| self.waiting.is_empty());
         let batch = self.first_batch + self.decoding.len() as u64;
         self.decoding.push_back(None);
         Some(DecodeTask { batch, blocks, buffers: self.buffers.clone() })

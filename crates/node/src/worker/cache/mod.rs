@@ -240,7 +240,7 @@ impl SampleCache {
         // A decode would lose its side information to a move.
         while mode == Mode::Run
             && !self.reservation.is_shrinking()
-            && let Some(task) = self.backlog.begin_decode(&self.contents)
+            && let Some(task) = self.backlog.begin_decode(now, &self.contents)
         {
             pool.submit(Task::Decode(task));
         }
@@ -252,7 +252,11 @@ impl SampleCache {
                 pool.submit(Task::Check(Priority::Background, task));
             }
         }
-        self.reservation.room_check_at().filter(|&at| at > now)
+        [self.reservation.room_check_at(), self.backlog.decode_at]
+            .into_iter()
+            .flatten()
+            .filter(|&at| at > now)
+            .min()
     }
 
     pub fn finish(&mut self, now: Time, done: CacheDone) {

@@ -89,7 +89,11 @@ impl Rig {
         let mut syncs = 0;
         loop {
             self.cache.poll(self.now, Mode::Run, &mut self.tasks);
-            let Some(at) = self.tasks.iter().rposition(&may_run) else { return syncs };
+            let Some(at) = self.tasks.iter().rposition(&may_run) else {
+                let Some(at) = self.cache.backlog.decode_at.filter(|&at| at > self.now) else { return syncs };
+                self.now = at;
+                continue;
+            };
             syncs += usize::from(matches!(self.tasks[at], Task::Sync(_)));
             let Done::Cache(done) = self.tasks.remove(at).run(&self.disk) else {
                 panic!("not the cache's task")
