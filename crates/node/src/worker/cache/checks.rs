@@ -5,7 +5,7 @@
 //! worker has hashed nothing, so it checks all that it holds, beginning with what the stream needs first.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -20,7 +20,6 @@ use crate::{Time, machine::ms, worker::tasks::Priority};
 
 /// Until then an error is taken for an outage of the disk, and afterwards for a bad sector.
 pub const READ_ERRORS_MAY_LAST: Duration = ms(5000);
-/// It also limits how fast a longer outage empties the disk.
 const PAUSE_AFTER_READ_ERROR: Duration = ms(500);
 const BATCH_BYTES: u64 = 16 << 20;
 const BATCH_SAMPLES: usize = 4096;
@@ -34,14 +33,9 @@ pub struct Checks {
     /// All else that is unverified.
     afterwards: VecDeque<SampleId>,
     background: Background,
-    /// Present while the last check met a read error.
-    outage: Option<Outage>,
-}
-
-#[derive(Clone, Copy)]
-struct Outage {
-    since: Time,
-    try_at: Time,
+    /// For each held sample whose last check met a read error, when the first in that row did.
+    unreadable_since: BTreeMap<SampleId, Time>,
+    paused_until: Time,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -61,7 +55,8 @@ impl Checks {
             before_ready,
             afterwards,
             background: Background::Idle,
-            outage: None,
+            unreadable_since: BTreeMap::new(),
+            paused_until: Time::ZERO,
         }
     }
 
@@ -102,7 +97,7 @@ impl Checks {
 
     /// Whether checks wait for the disk to come back.
     pub fn are_paused(&self, now: Time) -> bool {
-        self.outage.is_some_and(|outage| now < outage.try_at)
+        now < self.paused_until
     }
 
     pub fn begin_urgent(&mut self, contents: &Contents) -> Option<CheckTask> {
@@ -143,10 +138,12 @@ impl Checks {
         checked: Checked,
         contents: &mut Contents,
     ) -> Option<String> {
-        let (since, mut read_error) = (self.outage.map_or(now, |outage| outage.since), None);
+        let mut read_error = None;
         for (sample, verdict) in contents.store.finish_check(checked) {
+            let since = self.unreadable_since.remove(&sample).unwrap_or(now);
             if let Verdict::Unreadable(error) = &verdict {
-                read_error = Some(error.clone());
+                self.unreadable_since.insert(sample, since);
+                (read_error, self.paused_until) = (Some(error.clone()), now + PAUSE_AFTER_READ_ERROR);
             }
             match (verdict, priority) {
                 (Verdict::Intact(()), _) => {}
@@ -158,7 +155,7 @@ impl Checks {
                 (_, Priority::Background) => self.before_ready.push_front(sample),
             }
         }
-        self.outage = read_error.is_some().then_some(Outage { since, try_at: now + PAUSE_AFTER_READ_ERROR });
+        self.unreadable_since.retain(|&sample, _| contents.store.size_of(sample).is_some());
         match priority {
             Priority::Urgent => self.urgent_running.clear(),
             Priority::Background => self.background = Background::Idle,

@@ -235,6 +235,39 @@ fn a_read_error_is_named_and_costs_a_sample_only_if_it_lasts() {
 }
 
 #[test]
+fn a_bad_sector_does_not_count_towards_a_later_outage() {
+    let mut rig = Rig::new(disk_with(0..2, 100), 2, 100);
+    rig.follow(slice_of(2), u64::MAX, &[]);
+    rig.settle();
+    for (sample, seconds) in [(0, 6), (1, 2)] {
+        rig.disk.fail_reads(true);
+        rig.cache.check_urgently(sample);
+        rig.wait(seconds);
+        rig.disk.fail_reads(false);
+        rig.wait(8);
+    }
+    assert_eq!(rig.held(), [1]);
+}
+
+#[test]
+fn a_bad_sector_is_given_up_in_time_though_other_checks_succeed() {
+    let mut rig = Rig::new(disk_with(0..2, 100), 2, 100);
+    rig.follow(layout([(0, 1), (1, 0)]), u64::MAX, &[]);
+    rig.settle();
+    rig.cache.check_urgently(0);
+    for _ in 0..12 {
+        rig.cache.checks.begin_round();
+        rig.cache.checks.schedule(&rig.cache.contents);
+        rig.disk.fail_reads(true);
+        rig.run_only(|task| matches!(task, Task::Check(Priority::Urgent, _)));
+        rig.disk.fail_reads(false);
+        rig.run_only(|task| !matches!(task, Task::Check(Priority::Urgent, _)));
+        rig.now += ms(500);
+    }
+    assert_eq!(rig.held(), [1]);
+}
+
+#[test]
 fn side_information_that_spoils_a_decode_is_checked() {
     let mut rig = Rig::new(disk_with([0], 100), 2, 100);
     rig.follow(step_with_side_information(1), u64::MAX, &[0]);
