@@ -28,17 +28,19 @@ impl Header {
     /// Absent if the header is missing or damaged.
     pub fn read(disk: &dyn Disk) -> Result<Option<Self>, OpenError> {
         let bytes = disk.read_header(MAX_BYTES)?;
-        match split_version(&bytes) {
-            Some((VERSION, rest)) => Ok(Self::decode(rest)),
-            Some((found, _)) => Err(OpenError::UnknownVersion { what: "store", found, known: VERSION }),
-            None => Ok(None),
+        let Some((found, rest)) = split_version(&bytes) else { return Ok(None) };
+        match (found, Self::decode(rest)) {
+            (VERSION, header) => Ok(header),
+            // The checksum is that of our version, so it is the number that is damaged.
+            (_, Some(_)) => Ok(None),
+            (_, None) => Err(OpenError::UnknownVersion { what: "store", found, known: VERSION }),
         }
     }
 
     /// Atomic, and durable on success. After an error, a restart may find the old header or the new.
     pub fn write(&self, disk: &dyn Disk) -> io::Result<()> {
         let fields = postcard::to_stdvec(self).map_err(io::Error::other)?;
-        let (line, checksum) = (format!("{MAGIC}{VERSION}\n"), XxHash3_64::oneshot(&fields));
+        let (line, checksum) = (format!("{MAGIC}{VERSION}\n"), checksum_of(&fields));
         let bytes = [line.as_bytes(), &checksum.to_le_bytes(), &fields].concat();
         if bytes.len() > MAX_BYTES {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the worker's record is over 4 MiB"));
@@ -48,9 +50,13 @@ impl Header {
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (checksum, fields) = bytes.split_first_chunk()?;
-        let is_intact = u64::from_le_bytes(*checksum) == XxHash3_64::oneshot(fields);
+        let is_intact = u64::from_le_bytes(*checksum) == checksum_of(fields);
         is_intact.then(|| postcard::from_bytes(fields).ok())?
     }
+}
+
+fn checksum_of(fields: &[u8]) -> u64 {
+    XxHash3_64::oneshot_with_seed(VERSION.into(), fields)
 }
 
 fn split_version(bytes: &[u8]) -> Option<(u32, &[u8])> {

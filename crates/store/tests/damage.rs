@@ -63,7 +63,7 @@ fn a_shrink_neither_hides_damage_nor_stops_at_it() {
 fn without_a_header_the_records_say_whose_job_it_is() {
     let (disk, _) = filled();
     let intact = disk.snapshot();
-    for offset in (0..intact.header.len()).filter(|&offset| offset != VERSION_AT) {
+    for offset in 0..intact.header.len() {
         let mut damaged = intact.clone();
         damaged.header[offset] ^= 1;
         disk.restore(&damaged);
@@ -84,9 +84,11 @@ fn without_a_header_the_records_say_whose_job_it_is() {
 #[test]
 fn a_header_of_another_version_is_refused_and_nothing_is_touched() {
     let (disk, _) = filled();
+    let intact = disk.snapshot();
     for digit in [b'1', b'3'] {
         let mut files = disk.snapshot();
-        files.header[VERSION_AT] = digit;
+        // Its checksum depends on the version too.
+        (files.header[VERSION_AT], files.header[VERSION_AT + 2]) = (digit, !intact.header[VERSION_AT + 2]);
         disk.restore(&files);
         let Err(error) = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 2) else {
             panic!("it opens")
