@@ -12,6 +12,7 @@ use crate::{
     disk::Disk,
     error::{DiskError, OpenError},
     holdings::Round,
+    resize::IndexGrowth,
     space::Extents,
     store::{Store, Verdict},
     verified::Verified,
@@ -59,7 +60,7 @@ impl BlockingStore {
     /// Returns the samples that proved damaged.
     pub fn shrink_to(&mut self, bytes: u64) -> Result<Vec<SampleId>, DiskError> {
         let mut damaged = Vec::new();
-        while let Some(task) = self.store.begin_shrink(bytes) {
+        while let Some(task) = self.store.begin_shrink(bytes, IndexGrowth::Allowed) {
             damaged.extend(self.store.finish_shrink(task.run(&*self.disk))?);
         }
         Ok(damaged)

@@ -14,6 +14,8 @@ use crate::{
 const GROWTH_BYTES: u64 = 16 << 10;
 /// Room that is set aside counts against the allowance for bookkeeping, so each cohort gets little.
 const MIN_COHORT_RUNS_A_FILE: u64 = 1024;
+/// A few second records, with which a data file can be cut back until there is room for more.
+const FOR_MOVES_BYTES: u64 = 512;
 const MAX_FILE_BYTES: u64 = u32::MAX as u64 * CELL_BYTES;
 
 #[derive(Debug)]
@@ -22,6 +24,8 @@ pub(crate) struct Index {
     pub space: Space,
     /// What is left of the room set aside for each cohort. In `space` it counts as taken.
     cohort_runs: BTreeMap<Departure, Range<u64>>,
+    /// Set aside likewise, so that new samples never take the last room in a file that cannot grow.
+    for_moves: Option<u64>,
     /// Freed, but still to be zeroed on disk. The next write does that before it uses any of them.
     pub to_erase: Vec<Slot>,
     /// The length that the next write gives the file, so that a disk which fills up leaves it some working room.
@@ -35,6 +39,7 @@ impl Index {
         Self {
             space: Space::new(len - len % CELL_BYTES),
             cohort_runs: BTreeMap::new(),
+            for_moves: None,
             to_erase: Vec::new(),
             extend_to: None,
         }
@@ -42,7 +47,21 @@ impl Index {
 
     /// A slot behind the cohort's last where there is room. Absent if the file is as long as it can be.
     pub fn take(&mut self, len: u64, cohort: Departure) -> Option<Slot> {
+        if self.for_moves.is_none() {
+            // Best at the end, where it parts no records.
+            let last = self.space.end().saturating_sub(FOR_MOVES_BYTES);
+            self.for_moves = if self.space.claim(last, FOR_MOVES_BYTES) {
+                Some(last)
+            } else {
+                self.space.take_whole(FOR_MOVES_BYTES)
+            };
+        }
         self.take_or_grow(len, |index| index.take_from_run(len, cohort))
+    }
+
+    /// The hole that fits best, if one does.
+    pub fn take_hole(&mut self, len: u64) -> Option<Slot> {
+        Some(Slot::at(self.space.take_whole(len)?, len))
     }
 
     /// As [`Self::take`], in the hole that fits best.
@@ -57,6 +76,9 @@ impl Index {
 
     /// Makes holes of the room that is set aside.
     pub fn close_runs(&mut self) {
+        if let Some(offset) = self.for_moves.take() {
+            self.space.free(offset, FOR_MOVES_BYTES);
+        }
         for run in mem::take(&mut self.cohort_runs).into_values() {
             self.space.free(run.start, run.end - run.start);
         }

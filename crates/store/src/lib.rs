@@ -47,6 +47,7 @@ pub use holdings::Round;
 pub use record::Name;
 pub use recover::ReadErrors;
 pub use reshuffle_plan::Label;
+pub use resize::IndexGrowth;
 pub use space::Extents;
 pub use store::{Origin, Recovery, Store, Verdict};
 pub use verified::Verified;

@@ -24,6 +24,13 @@ const INDEX_SLACK_BYTES: u64 = 64 << 10;
 /// Well within the allowance. Records with short keys leave room for more holes, and are not moved every epoch.
 const INDEX_BYTES_A_SAMPLE: u64 = 104;
 
+/// Whether a move's second record may lengthen the index. If not, a step is only as large as its holes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IndexGrowth {
+    Allowed,
+    Refused,
+}
+
 impl Store {
     /// Lengthens the data file to `needed_bytes` if the file system has the room at all, and on towards
     /// `wanted_bytes` for as long as that leaves `leave_free_bytes` to others.
@@ -55,14 +62,14 @@ impl Store {
 
     /// The next step towards a data file of at most `bytes`, and an index little longer than its records.
     /// Absent once there is none. `bytes` must cover [`used_bytes`](Self::used_bytes), and drafts do not move.
-    pub fn begin_shrink(&mut self, bytes: u64) -> Option<ShrinkTask> {
+    pub fn begin_shrink(&mut self, bytes: u64, growth: IndexGrowth) -> Option<ShrinkTask> {
         assert!(bytes >= self.used_bytes(), "the store holds more than that");
         assert!(self.batch.chunks.is_empty(), "a write is still to be handed out");
         assert!(!self.is_writing && !self.is_syncing, "a shrink both writes and syncs");
         self.runs.close(&mut self.space);
         self.index.close_runs();
         let index_limit = self.index_limit();
-        let mut moves = self.move_samples_below(bytes);
+        let mut moves = self.move_samples_below(bytes, growth);
         if moves.is_empty()
             && let Some(limit) = index_limit
         {
@@ -81,7 +88,11 @@ impl Store {
     /// Returns the samples that proved damaged, and were dropped. A failure counts as a failed sync.
     pub fn finish_shrink(&mut self, shrunk: Shrunk) -> Result<Vec<SampleId>, DiskError> {
         assert!(mem::take(&mut self.is_writing) & mem::take(&mut self.is_syncing), "no shrink was begun");
-        let Shrunk { task: ShrinkTask { moves, to_erase, data_bytes, index_bytes }, outcome } = shrunk;
+        let Shrunk {
+            task: ShrinkTask { moves, to_erase, data_bytes, index_bytes },
+            outcome,
+            index_file_bytes,
+        } = shrunk;
         let first_unsynced = mem::replace(&mut self.durable_before, self.next_copy);
         self.written_before = self.next_copy;
         if let Err(source) = outcome {
@@ -89,7 +100,7 @@ impl Store {
                 self.free_new_copy(undone);
             }
             self.index.to_erase.extend(to_erase);
-            self.index.trim(0);
+            self.index.trim(index_file_bytes);
             return Err(self.drop_copies_from(first_unsynced, source));
         }
         let damaged = moves.into_iter().filter_map(|done| self.finish_move(done, data_bytes)).collect();
@@ -106,7 +117,7 @@ impl Store {
         (self.index.space.end() > tolerated).then_some(limit)
     }
 
-    fn move_samples_below(&mut self, limit: u64) -> Vec<Move> {
+    fn move_samples_below(&mut self, limit: u64, growth: IndexGrowth) -> Vec<Move> {
         if self.space.used_end() <= limit {
             return Vec::new();
         }
@@ -121,13 +132,23 @@ impl Store {
             }
             let (extents, copies) = self.take_holes_for(&old.extents, limit);
             let taken: Extents = copies.iter().flat_map(|(_, holes)| holes.clone()).collect();
-            match self.plan_move(old, extents, copies, |store, len| store.index.take_anywhere(len)) {
+            let take_slot = |store: &mut Self, len| match growth {
+                IndexGrowth::Allowed => store.index.take_anywhere(len),
+                IndexGrowth::Refused => store.index.take_hole(len),
+            };
+            match self.plan_move(old, extents, copies, take_slot) {
                 Some(planned) => {
                     data_bytes += total_len(&taken);
                     index_bytes += planned.new.slot.len();
                     moves.push(planned);
                 }
-                None => self.space.free_all(&taken),
+                None => {
+                    self.space.free_all(&taken);
+                    // The first records of these moves leave holes for the next step.
+                    if !moves.is_empty() {
+                        break;
+                    }
+                }
             }
         }
         self.space.free_all(&tail);
@@ -152,7 +173,7 @@ impl Store {
     /// Moves only those that a hole fits.
     fn move_records_below(&mut self, limit: u64) -> Vec<Move> {
         let tail = self.index.space.claim_from(limit);
-        let in_a_hole = |store: &mut Self, len| Some(Slot::at(store.index.space.take_whole(len)?, len));
+        let in_a_hole = |store: &mut Self, len| store.index.take_hole(len);
         let in_the_way = self.held.select(|held| held.slot.end() > limit);
         let plan = |old: Held| self.plan_move(old.clone(), old.extents, Vec::new(), in_a_hole);
         let moves = in_the_way.into_iter().filter_map(plan).collect();

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use proptest::prelude::*;
 use reshuffle_plan::{Cohort, Departure, JobId, SampleId};
-use reshuffle_store::{BlockingStore, DiskError, File, Label, MemoryDisk, Origin, tasks::Synced};
+use reshuffle_store::{
+    BlockingStore, DiskError, File, IndexGrowth, Label, MemoryDisk, Origin, tasks::Synced,
+};
 
 const JOB: JobId = JobId([7; 16]);
 const SAMPLES: SampleId = 24;
@@ -230,7 +232,7 @@ impl World {
         // A failed sync may have undone a cut, which a store finds out by looking.
         self.grow(0);
         let limit = self.store.used_bytes() + slack_bytes;
-        while let Some(step) = self.store.begin_shrink(limit) {
+        while let Some(step) = self.store.begin_shrink(limit, IndexGrowth::Allowed) {
             match self.store.finish_shrink(step.run(&self.disk)) {
                 Ok(damaged) => assert_eq!(damaged, []),
                 Err(error) => return self.failed(&error, &self.held - &self.durable),

@@ -85,12 +85,13 @@ pub(crate) struct Move {
 pub struct Shrunk {
     pub(crate) task: ShrinkTask,
     pub(crate) outcome: io::Result<()>,
+    pub(crate) index_file_bytes: u64,
 }
 
 impl ShrinkTask {
     pub fn run(mut self, disk: &dyn Disk) -> Shrunk {
         let outcome = self.shrink(disk);
-        Shrunk { task: self, outcome }
+        Shrunk { task: self, outcome, index_file_bytes: disk.len(File::Index).unwrap_or(0) }
     }
 
     fn shrink(&mut self, disk: &dyn Disk) -> io::Result<()> {

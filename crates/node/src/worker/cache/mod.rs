@@ -382,7 +382,7 @@ impl SampleCache {
             if self.store().is_syncing() || self.backlog.is_decoding() {
                 return None;
             }
-            if let Some(task) = self.reservation.begin_shrink_step(&mut self.contents) {
+            if let Some(task) = self.reservation.begin_shrink_step(now, &mut self.contents) {
                 return Some(Task::Shrink(task));
             }
         }

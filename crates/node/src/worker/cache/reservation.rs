@@ -13,7 +13,7 @@
 use std::{io, time::Duration};
 
 use reshuffle_store::{
-    DiskError,
+    DiskError, IndexGrowth,
     tasks::{GrowTask, Grown, ShrinkTask, Shrunk},
 };
 
@@ -34,6 +34,8 @@ pub struct Reservation {
     asked_for: (u64, u64),
     /// A write or a sync has found the disk full since the last room check. A quota shows in no other way.
     was_refused: bool,
+    /// Refused for the rest of a shrink, once a step has found the disk full.
+    index_growth: IndexGrowth,
     /// What growing leaves free. It doubles after the first giving back, so that nothing is given back twice.
     margin_bytes: u64,
     /// The file's length plus the file system's free room, at the last room check.
@@ -59,6 +61,7 @@ impl Reservation {
             ceiling_bytes: None,
             asked_for: (0, 0),
             was_refused: false,
+            index_growth: IndexGrowth::Allowed,
             margin_bytes: LAST_ROOM_BYTES,
             disk_capacity_bytes: None,
             yields_room: false,
@@ -129,21 +132,25 @@ impl Reservation {
     }
 
     /// Absent once the file is short enough, which ends the phase.
-    pub fn begin_shrink_step(&mut self, contents: &mut Contents) -> Option<ShrinkTask> {
+    pub fn begin_shrink_step(&mut self, now: Time, contents: &mut Contents) -> Option<ShrinkTask> {
         let length = self.length_to_shrink_to(contents);
         if contents.store.drafts().next().is_some() {
             let mut drafts = contents.store.samples_beyond(length);
             drafts.retain(|&sample| contents.is_draft(sample));
             contents.lose(&drafts);
         }
-        let step = contents.store.begin_shrink(length);
+        let step = contents.store.begin_shrink(length, self.index_growth);
         if step.is_none() {
-            self.phase = Phase::Resting { room_check_at: Time::ZERO };
-            if contents.store.capacity_bytes() > length {
-                // These would be split over so many holes that no record could name them all.
-                let in_the_way = contents.store.samples_beyond(length);
+            let is_stuck = contents.store.capacity_bytes() > length;
+            if is_stuck {
+                // No hole in the index fits their records. Fetched again, these samples fill the holes below.
+                let mut in_the_way = contents.store.samples_beyond(length);
+                in_the_way.retain(|&sample| !contents.plan.is_pinned(sample));
                 contents.lose(&in_the_way);
             }
+            self.phase =
+                Phase::Resting { room_check_at: if is_stuck { now + CHECK_ROOM_EVERY } else { now } };
+            self.index_growth = IndexGrowth::Allowed;
             self.tell_plan(contents);
         }
         step
@@ -157,12 +164,10 @@ impl Reservation {
     ) -> Result<(), DiskError> {
         let outcome = contents.store.finish_shrink(shrunk).inspect_err(|error| {
             contents.lose(&error.lost);
-            self.phase = Phase::Resting { room_check_at: now + CHECK_ROOM_EVERY };
-            if is_out_of_room(&error.source) {
-                // There is no room even for a move's second record. Fetched again, these samples fill the holes.
-                let mut in_the_way = contents.store.samples_beyond(self.length_to_shrink_to(contents));
-                in_the_way.retain(|&sample| !contents.plan.is_pinned(sample));
-                contents.lose(&in_the_way);
+            if is_out_of_room(&error.source) && self.index_growth == IndexGrowth::Allowed {
+                self.index_growth = IndexGrowth::Refused;
+            } else {
+                self.phase = Phase::Resting { room_check_at: now + CHECK_ROOM_EVERY };
             }
         });
         self.tell_plan(contents);

@@ -500,3 +500,66 @@ fn a_backlog_on_a_disk_with_no_room_to_spare_does_not_take_a_sync_for_each_block
     assert_eq!(rig.run_only(|_| true), 1);
     assert_eq!(rig.durable(), Vec::from_iter(SAMPLES..2 * SAMPLES));
 }
+
+#[test]
+fn a_sample_that_cannot_move_is_dropped_only_once_trainers_have_let_it_go() {
+    const SAMPLES: SampleId = 1000;
+    let disk = MemoryDisk::new();
+    let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
+    store.put(&sample(SAMPLES, MIB).0, &sample(SAMPLES, MIB).1).unwrap();
+    store.put(&Label::of(0, "k".repeat(Label::MAX_KEY_BYTES), &[1; 500]), &[1; 500]).unwrap();
+    store.remove(SAMPLES);
+    store.sync().unwrap();
+    disk.set_capacity(Some(disk.file_len(File::Data) + disk.bookkeeping_bytes()));
+    let mut rig = Rig::new(disk, 10 * SAMPLES, 500);
+    rig.follow(slice_of(SAMPLES), 2 << 20, &[0]);
+    let offer = |rig: &mut Rig| {
+        (0..3).for_each(|_| {
+            rig.wait(1);
+            (1..SAMPLES).for_each(|id| rig.deliver(id, 0))
+        })
+    };
+    offer(&mut rig);
+    assert!(rig.durable().contains(&0), "what trainers read was dropped");
+    rig.cache.unpin(0);
+    offer(&mut rig);
+    assert!(rig.cache.plan().to_fetch().iter().all(|&id| id == 0), "the index stays starved");
+}
+
+#[test]
+fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow() {
+    for index_holes in [10, 0] {
+        let disk = MemoryDisk::new();
+        let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
+        let put =
+            |store: &mut BlockingStore, (label, bytes): (Label, Vec<u8>)| store.put(&label, &bytes).is_ok();
+        put(&mut store, sample(5000, MIB));
+        assert!((0..1000).all(|id| put(&mut store, sample(id, 500))));
+        store.remove(5000);
+        store.sync().unwrap();
+        disk.set_capacity(Some(0));
+        let end = (1000..).find(|&id| !put(&mut store, sample(id, 500))).unwrap() - index_holes;
+        store.remove_all(&Vec::from_iter(end..end + index_holes));
+        store.sync().unwrap();
+        let mut rig = Rig::new(disk, end, 500);
+        rig.follow(slice_of(end), 2 << 20, &[]);
+        rig.wait(5);
+        assert!(rig.disk.file_len(File::Data) <= u64::from(end) * 500, "with {index_holes} holes");
+        assert_eq!(rig.durable().len(), end as usize, "with {index_holes} holes");
+    }
+}
+
+#[test]
+fn a_large_sample_that_trainers_read_is_not_dropped_for_want_of_large_holes() {
+    const SAMPLES: SampleId = 40_000;
+    let disk = disk_with(1..=SAMPLES, 100);
+    let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
+    store.put(&sample(0, 2_000_000).0, &sample(0, 2_000_000).1).unwrap();
+    store.sync().unwrap();
+    let sizes = SizeProfile::of(SAMPLES + 1, |id| if id == 0 { 2_000_000 } else { 100 });
+    let cache = SampleCache::new(Store::open(&disk, JOB, "w0", 1).unwrap(), sizes, Memory { bytes: 1 << 30 });
+    let mut rig = Rig { cache, disk, size: 100, now: Time::ZERO, tasks: Vec::new() };
+    rig.follow(layout((2..=SAMPLES).step_by(2).map(|id| (id, 0))), 4_000_000, &[0]);
+    rig.wait(5);
+    assert!(rig.held().contains(&0), "what trainers read was dropped");
+}
