@@ -1,5 +1,7 @@
 # A disk that stalls
 
+*Postponed copies are gone: see [the worker's rebuild](a-worker-that-never-waits.md).*
+
 ## The problem
 
 After [writing in runs](writing-in-runs.md), about one epoch in three of the scaled job still took 12.1 to 13.2 s on some machines,

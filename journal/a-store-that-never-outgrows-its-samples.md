@@ -1,5 +1,7 @@
 # A store that never outgrows its samples
 
+*The data file is now reserved up front, samples are hashed after it opens, and the `throughput` example is gone: see [the worker's rebuild](a-worker-that-never-waits.md).*
+
 Measured on one 32-core AMD EPYC VM, ext4, while other work ran on it. Times are single runs of three steady epochs.
 
 ## The problem

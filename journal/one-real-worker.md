@@ -43,6 +43,23 @@ other work shared throughout (load 10 to 78), so times are noisy. The bare loop 
 
 We expected the rate to be the largest miss. It is the restart, which hashes 24 GB before it answers.
 
+## The worker with a pool
+
+After [the rebuild](a-worker-that-never-waits.md), one run each: on the same shared machine, at a load of about 30, and on an idle one of its kind.
+
+| | shared | idle | aim |
+|---|---|---|---|
+| stored, MB/s | 276 | 504 | 400, or 85% of the bare loop |
+| the bare loop, MB/s | 374 | 741 | |
+| the latest heartbeat, ms late, before and after the restart | 19, 9 | 6, 7 | 250 |
+| resident, MB | 114 | 111 | 256 |
+| CPU, ns a byte stored | 3.28 | 2.94 | |
+| from the restart to a trainer's first read, s | 0.17 | 0.18 | 3 |
+| until all was verified, s | 35.7 | 26.7 | |
+| then sent plain | 0% | 0% | 5% |
+
+The shared machine misses the rate. The worker with one thread read nothing back, so it had less to do.
+
 ## Whole jobs
 
 `reshuffle bench` now prints repair's share of the link bytes, and the median period over the time that its bytes need. With `--dir` on

@@ -1,5 +1,7 @@
 # Sharing a full disk
 
+*The two limits are now one, the length of a file that is reserved up front: see [the worker's rebuild](a-worker-that-never-waits.md).*
+
 ## The problem
 
 A worker gave up side information only when its own write failed. Under `up` all workers and the master share one file system, so those who

@@ -1,5 +1,7 @@
 # What a tiny sample costs
 
+*Gathered writes, the headroom on a cramped disk and the `throughput` example are gone: see [the worker's rebuild](a-worker-that-never-waits.md).*
+
 ## The problem
 
 The reference job's 18 million samples are tried at 64 bytes each, so that only the work for each sample counts. That job had

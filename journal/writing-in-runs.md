@@ -1,5 +1,7 @@
 # Writing a full disk in long runs
 
+*Syncs now run beside the event loop: see [the worker's rebuild](a-worker-that-never-waits.md).*
+
 ## The problem
 
 The scaled job's 240 workers share one disk, which must take the corpus every period: 630 MB/s. On one machine the median period
