@@ -74,6 +74,9 @@ each, on a 32-core VM whose disk other work shared:
 `O_DIRECT` was our hope, since it leaves the cache alone. Our guess is that it lost because ext4 keeps writers out of a file during each such read. At full size
 the cache holds little of the store, and the second row would be no quicker than the third.
 
+We first dropped whole pages only. A check from outside damaged the device beneath a warm cache, and 3 or 4 samples in 100 were still bad two releases later: ext4 caches
+in folios of up to 2 MiB, and keeps one that the range covers in part. The range is now rounded out to that, which also evicts neighbours. The table is from before.
+
 ## What it costs
 
 [One real worker](one-real-worker.md) has the figures at full size. The price is CPU: half as much again for the scaled job, and 1.5 to 2 times with samples of 2 KB. Part is

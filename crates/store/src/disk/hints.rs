@@ -20,7 +20,8 @@ pub fn free_bytes(open: &impl AsRawFd) -> Option<u64> {
 mod system {
     use std::{fs::File, io, ops::Range, os::fd::AsRawFd};
 
-    const PAGE_BYTES: u64 = 4096;
+    /// The kernel caches a file in pieces of up to this size, and drops none that a range covers only in part.
+    const FOLIO_BYTES: u64 = 2 << 20;
 
     /// Where the file system cannot set room aside, the caller's file is left with a gap.
     pub fn allocate(file: &File, bytes: Range<u64>) -> io::Result<()> {
@@ -38,16 +39,18 @@ mod system {
         unsafe { libc::sync_file_range(file.as_raw_fd(), offset, len, libc::SYNC_FILE_RANGE_WRITE) };
     }
 
-    /// Drops the clean cached pages that the range touches, and starts to read them again.
+    /// Drops the clean cached pages that the range touches, and starts to read the range again.
     pub fn reload(file: &File, bytes: Range<u64>) {
-        let (offset, len) =
-            signed(bytes.start / PAGE_BYTES * PAGE_BYTES..bytes.end.next_multiple_of(PAGE_BYTES));
         // A length of zero would mean the rest of the file.
-        if len > 0 {
-            for advice in [libc::POSIX_FADV_DONTNEED, libc::POSIX_FADV_WILLNEED] {
-                // SAFETY: as above.
-                unsafe { libc::posix_fadvise(file.as_raw_fd(), offset, len, advice) };
-            }
+        if bytes.is_empty() {
+            return;
+        }
+        let whole_folios = bytes.start / FOLIO_BYTES * FOLIO_BYTES..bytes.end.next_multiple_of(FOLIO_BYTES);
+        for (range, advice) in [(whole_folios, libc::POSIX_FADV_DONTNEED), (bytes, libc::POSIX_FADV_WILLNEED)]
+        {
+            let (offset, len) = signed(range);
+            // SAFETY: as above.
+            unsafe { libc::posix_fadvise(file.as_raw_fd(), offset, len, advice) };
         }
     }
 
