@@ -92,6 +92,7 @@ def wipe_while_running(job, rng, worker):
     else:
         (job.folder(worker) / DATA_FILE).unlink(missing_ok=True)
     wait_until((job.folder(worker) / DATA_FILE).exists, f"{worker} starts afresh")
+    job.restarted_at[worker] = time.time()
 
 
 @fault("worker")
@@ -222,10 +223,15 @@ def join_or_leave(job, rng, worker):
 @fault("member")
 def evict(job, rng, worker):
     job.change_members("add", worker)
+    epochs = job.await_status(lambda _: True, "a master answers")["epochs"]
+    # Whoever took part in that release had caught up.
+    all_caught_up_at = epochs[-1]["released_unix_s"] if epochs else 0
     with killed(job, rng, worker):
         began = time.time()
         status = job.await_status(
-            lambda status: worker not in status["members"] or needs_operator(job, status, worker, began),
+            lambda status: (
+                worker not in status["members"] or needs_operator(job, status, worker, all_caught_up_at)
+            ),
             "eviction",
         )
         if worker in status["members"]:
@@ -235,12 +241,13 @@ def evict(job, rng, worker):
     job.change_members("add", worker)
 
 
-def needs_operator(job, status, worker, killed_at):
+def needs_operator(job, status, worker, all_caught_up_at):
     """Whether the master asks for the worker's removal, and is right to.
 
     With no etcd, workers that were restarted meanwhile cannot catch up unless the rest are a majority.
     """
     voters = status["released_members"] or status["members"]
-    steady = [name for name in voters if job.restarted_at.get(name, 0) < killed_at - 5 and name != worker]
+    others = set(voters) & set(status["members"]) - {worker}
+    steady = [name for name in others if job.restarted_at.get(name, 0) <= all_caught_up_at]
     asks = (status["next"]["blocked"] or "").endswith(f" remove {worker}`")
     return asks and job.etcd is None and 2 * len(steady) <= len(voters)
