@@ -21,6 +21,7 @@ use crate::{
     judge::{Verdict, ensure},
     network::Host,
     random::Random,
+    recording::Step,
     world::{Event, World},
 };
 
@@ -181,6 +182,7 @@ impl World {
             && let Some(body) = socket.inbox.pop_front()
         {
             let (now, link) = (self.now, socket.link);
+            self.trace.record(now, host, Step::Receive { link: self.processes[&host].place_of(link) }, &body);
             self.call(host, |machine, out| machine.receive(now, link, body, out))?;
         }
         Ok(())

@@ -74,7 +74,7 @@ impl Scenario {
         if seed < FIRST_MULTICAST_SEED { scenario } else { scenario.over_multicast(random) }
     }
 
-    fn over_multicast(mut self, random: &mut Random) -> Self {
+    pub fn over_multicast(mut self, random: &mut Random) -> Self {
         let is_faulty = self.fault_mix == FaultMix::Random;
         self.relays = 0;
         self.link.multicast = Some(MulticastSettings {

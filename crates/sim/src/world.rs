@@ -81,6 +81,12 @@ pub struct Process {
 }
 
 impl Process {
+    /// Among the links that it has open, as a recording names it.
+    pub fn place_of(&self, link: LinkId) -> u8 {
+        (self.ends.range(..link).count() + self.socket.iter().filter(|socket| socket.link < link).count())
+            as u8
+    }
+
     pub fn new(machine: Option<Box<dyn Machine>>) -> Self {
         let (ends, paused_until, inbox, out) = Default::default();
         Self { machine, ends, paused_until, inbox, socket: None, out, turn_at: Time::MAX }
@@ -209,7 +215,7 @@ impl World {
             let next = self.next_to_read(host).and_then(|at| self.processes.get_mut(&host)?.inbox.remove(at));
             let Some((end, packet)) = next else { break };
             let Some(link) = *self.network.link(end) else { continue };
-            let place = self.processes[&host].ends.range(..link).count() as u8;
+            let place = self.processes[&host].place_of(link);
             if let Packet::Message(body) = packet {
                 self.trace.record(now, host, Step::Receive { link: place }, &body);
                 self.trace.received(now, end, &body);

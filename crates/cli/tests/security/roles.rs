@@ -6,7 +6,7 @@ use reshuffle_wire::{
     access::Role,
     control::{self, Order, ToMaster},
     message,
-    relay::{Caller, ToRelay},
+    relay::{Caller, FromRelay, ToRelay},
 };
 
 use crate::support::{Job, Link, burst, fetch_a_sample, holds, insider};
@@ -90,6 +90,21 @@ fn only_a_worker_is_sent_samples() {
         assert_refused(link.say(&hello), role, "act as a worker");
         assert_refused(job.dial(insider(role), &relay).say(&fetch_a_sample()), role, "act as a worker");
     }
+}
+
+#[test]
+fn only_a_worker_is_given_the_key_to_the_datagrams() {
+    let job = Job::over("multicast");
+    let sender = job.address_listed_to(Role::Worker);
+    let hello = ToRelay::hello_worker(job.status().spec.id(), "guest".into());
+    let answer = job.dial(insider(Role::Worker), &sender).say(&hello).bodies().next().unwrap();
+    assert!(matches!(message::decode(&answer), Ok(FromRelay::Key { .. })));
+    for role in all_but(&[Role::Worker]) {
+        assert_refused(job.dial(insider(role), &sender).say(&hello), role, "act as a worker");
+    }
+    // Nor can a worker have a sender pass its frames on.
+    let mut worker = job.attach(Role::Worker, &sender, &hello);
+    assert_eq!(worker.send(&burst(b"forged")).bodies().next(), None);
 }
 
 /// Frames carry the hashes of their samples, so this is what keeps a worker from making up its own.

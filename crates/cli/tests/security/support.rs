@@ -91,13 +91,19 @@ pub struct Job {
 
 impl Job {
     pub fn start() -> Self {
+        Self::over("relay")
+    }
+
+    pub fn over(transport: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         for owner in ["ours", "theirs"] {
             assert!(Process::start(dir.path(), &format!("credentials {owner}")).succeeds());
         }
         fs::create_dir(dir.path().join("corpus")).unwrap();
         (0..4).for_each(|number| fs::write(dir.path().join(format!("corpus/{number}")), SECRET).unwrap());
-        let up = Process::start(dir.path(), "up --corpus corpus --dir run --workers 2 --credentials ours");
+        let flags =
+            format!("--corpus corpus --dir run --workers 2 --credentials ours --transport {transport}");
+        let up = Process::start(dir.path(), &format!("up {flags}"));
         let mut job = Self { _up: up, dir, master: String::new() };
         wait_until(|| job.path("run/cluster.json").exists());
         job.master = fs::read_to_string(job.path("run/masters/m0/master.address")).unwrap();
@@ -190,8 +196,13 @@ impl Job {
     }
 
     pub fn relay(&self) -> String {
-        let mut link =
-            self.join(insider(Role::Sender), control::RoleInfo::Sender { corpus: self.status().spec.corpus });
+        self.address_listed_to(Role::Sender)
+    }
+
+    /// That of the job's relay or, to a worker under multicast, of its sender.
+    pub fn address_listed_to(&self, role: Role) -> String {
+        let (_, introduction) = self.introductions().into_iter().find(|(it, _)| *it == role).unwrap();
+        let mut link = self.join(insider(role), introduction);
         let relay = link.orders().find_map(|order| match order {
             Order::Relays(mut relays) => relays.pop(),
             _ => None,

@@ -25,7 +25,13 @@ use crate::{
 };
 
 /// The first piece of an input picks one.
-static JOBS: LazyLock<Vec<Scenario>> = LazyLock::new(|| (0..).zip(SchemeKind::ALL).map(small_job).collect());
+static JOBS: LazyLock<Vec<Scenario>> = LazyLock::new(|| {
+    let with_relays = (0..).zip(SchemeKind::ALL).map(small_job);
+    let over_multicast =
+        with_relays.clone().map(|job| job.over_multicast(&mut Random::new(0, "small fabric")));
+    with_relays.chain(over_multicast).collect()
+});
+const JOBS_WITH_RELAYS: usize = SchemeKind::ALL.len();
 
 fn small_job((seed, scheme): (u64, SchemeKind)) -> Scenario {
     let corpus = MemoryCorpus::new((0..14).map(|sample| sample * 3).chain([9500]).collect(), u32::MAX);
@@ -39,13 +45,14 @@ fn small_job((seed, scheme): (u64, SchemeKind)) -> Scenario {
 }
 
 pub fn examples(host: Host) -> Vec<Pieces> {
-    let record = |seed: u64| {
-        let job = seed as usize % JOBS.len();
+    let record = |(seed, job): (u64, usize)| {
         let mut world = World::new(JOBS[job].clone(), seed, Trace::recording(host));
         world.run_with_faults().expect("the promises hold");
         [vec![vec![job as u8]], world.trace.recorded].concat()
     };
-    (0..8).map(record).collect()
+    let with_relays = (0..8).map(|seed| seed % JOBS_WITH_RELAYS);
+    let over_multicast = (JOBS_WITH_RELAYS..JOBS.len()).filter(|_| !matches!(host, Host::Relay(_)));
+    (0..).zip(with_relays.chain(over_multicast)).map(record).collect()
 }
 
 pub fn feed(host: Host, pieces: &Pieces) {
