@@ -183,7 +183,7 @@ impl MulticastTransport {
             ToRelay::Ping => self.send_to(link, &FromRelay::Probed { number: 0 }, out),
             ToRelay::Probe { number } => _ = self.probes.insert(link, number),
             ToRelay::Repair(request) if self.queue.has_room_for_repair() => {
-                self.rate.count_lost(link, request.missing.len());
+                self.rate.count_lost(link, request.block.number, request.missing.len());
                 self.events.push_back(Event::Repair { asker: Asker { link, address: from }, request });
             }
             ToRelay::Repair(request) => {
@@ -280,7 +280,7 @@ impl MulticastTransport {
             for &link in &route.links {
                 if self.workers.count_sent(now, link, announcement.block_bytes.into()) {
                     self.announcer.add(now, link, announcement);
-                    self.rate.count_announced(link, frames.into());
+                    self.rate.count_announced(link, announcement.number, frames);
                 }
             }
             self.events.push_back(Event::Crossed(chunk));
@@ -340,6 +340,7 @@ impl Transport for MulticastTransport {
         self.workers.remove(link);
         self.probes.remove(&link);
         self.open_fetches.remove(&link);
+        self.rate.forget(link);
         self.announcer.take(link);
         if let Some(open) = &mut self.open {
             open.datagrams.remove_worker(link);
