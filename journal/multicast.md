@@ -111,8 +111,13 @@ counter's high bits, and so changes every 16 million datagrams with no message. 
 
 ### Backing off
 
-Each sender goes by the median worker's loss over 200 ms. Above 4% it drops to what was delivered, and then rises by 4% an interval. If the cut leaves the loss as it was, it is not
-congestion: the rate goes back, and that loss is put up with for 10 s. Where the narrow link is the sender's own, its sockets fill, and it waits.
+Where the narrow link is the sender's own, its sockets fill, and it waits. Further on, only loss can tell it. Every 100 ms a sender pools the loss of that interval's blocks,
+leaving out workers whose history is far worse than the median's. Above 3% it drops to what was delivered, and then creeps back. If the cut leaves the loss as it was, it is not
+congestion: the rate goes back, and that loss is put up with for 20 s. Without that, a job that multicast does not reach at all would slow to nothing.
+
+The first rule took the median worker's loss, and counted each request when it came. It passed with 32 workers, and **collapsed with 240** (`--switch-rate`, half of `--rate`):
+epochs of 4.4, 25.8, 22.9 and 4.6 s, with up to six times the bytes. A worker gets about one block an interval there, so the median stays at zero until a sixth of the bursts are lost.
+We think that late requests and TCP's backlog then made the loss look unchanged after the cut, so the rate went back up. Now a request counts towards its own block's interval, and a cut is judged only after 0.7 s.
 
 ### What went wrong
 
