@@ -119,6 +119,34 @@ The first rule took the median worker's loss, and counted each request when it c
 epochs of 4.4, 25.8, 22.9 and 4.6 s, with up to six times the bytes. A worker gets about one block an interval there, so the median stays at zero until a sixth of the bursts are lost.
 We think that late requests and TCP's backlog then made the loss look unchanged after the cut, so the rate went back up. Now a request counts towards its own block's interval, and a cut is judged only after 0.7 s.
 
+### What a job did
+
+Single runs of `make fabric-job`, with credentials and stores in memory, on a 32-core VM that other work kept at a load of 40 to 230. Bytes are `tc`'s, and the mean of the epochs after the first.
+Periods are medians of one to five epochs, and noisy. The scaled job is `--workers 240 --samples 57600`, and its bytes need 11.6 s. Rows marked * ran under the first rule for backing off.
+
+| run | MB an epoch | gain | `plan`, MB | period, and the worst | also |
+|---|---|---|---|---|---|
+| the scaled job | 1,163.9 | 6.16 | 1,154.5 | 12.6 s, 14.0 | our count is 0.999 of `tc`'s; a port carries 40.7%; workers send 0.14% |
+| the same * | 1,155.6 | 6.20 | 1,154.5 | 12.1 s, 12.5 | no repair |
+| `--scheme uncoded` * | 7,273.6 | 0.99 | 7,260.4 | 78.2 s | |
+| `--mtu 1500` * | 1,236.8 | 5.80 | 1,225.1 | 15.0 s, 16.1 | |
+| `--loss 0.01` | 1,204.3 | 5.95 | 1,198.0 | 13.0 s, 20.4 | |
+| 32 workers, 1,920 samples of 1 MB * | 323.9 | 5.76 | 323.9 | 3.3 s, 3.4 | |
+| the same with `--loss 0.01` * | 330.1 | 5.66 | 330.1 | 3.4 s, 3.4 | 1.019 times the bytes |
+| `--wipe w7` * | 1,186.8 | 6.04 | | 12.8 s, 13.0 | 1.031 times the bytes in the worse epoch |
+| `--kill m0` * | 1,159.0 | 6.19 | | 12.6 s, 12.8 | 1.004 |
+| `--kill s0 --senders 2` * | 1,159.1 | 6.19 | | 13.0 s, 13.0 | 1.003 |
+| a quarter of the scaled job, `--samples 14400` | 296.8 | 6.04 | | 3.5 s, 6.9 | its bytes need 2.9 s |
+| that with `--rate 1600Mbit` | 290.1 | 6.18 | | 3.7 s, 4.0 | |
+| that with `--link 1600Mbit --switch-rate 800Mbit`, twice | 303.2, 319.4 | 5.91, 5.61 | | 3.4 s, 7.4 and 3.4 s, 4.6 | |
+| that with `--port-rate all=480Mbit` | 290.3 | 6.17 | | 3.6 s, 3.9 | |
+| 8 workers, `--samples 1600 --block all=224.0.0.0/4` | 180.0 | 0.98 | | 1.8 s, 1.8 | all by unicast, at the full rate |
+
+`--loss` drops single datagrams in each worker, after they have crossed the bridge. On the sound fabric some epochs still had repairs, mostly at the highest loads. We suspect that the cores which do the bridge's
+copying ran over 20 ms late, but did not tell that from real drops. The second rule for backing off takes it for congestion, which may explain the worst periods above. An allowance that grows with the reordering seen is the next thing to try.
+
+With the check of the header's digest taken out, 71 of 400 simulated jobs break a promise.
+
 ### What went wrong
 
 1. **Two senders took 10 s for a stream of 0.3 s.** A block counted towards its receivers' queues when it began, and eight take turns. The pause for long queues then
