@@ -141,6 +141,8 @@ Periods are medians of one to five epochs, and noisy. The scaled job is `--worke
 | that with `--link 1600Mbit --switch-rate 800Mbit`, twice | 303.2, 319.4 | 5.91, 5.61 | | 3.4 s, 7.4 and 3.4 s, 4.6 | |
 | that with `--port-rate all=480Mbit` | 290.3 | 6.17 | | 3.6 s, 3.9 | |
 | 8 workers, `--samples 1600 --block all=224.0.0.0/4` | 180.0 | 0.98 | | 1.8 s, 1.8 | all by unicast, at the full rate |
+| 1,000 workers, 120,000 samples of 32 KB, 427 Mbit/s, 127 groups | 628.4 | 6.11 | 622.3 | 12.5 s, 12.6 | our count is 0.991 of `tc`'s; workers send 0.85% |
+| 16 workers, 4,800 samples of 1 MB, `--link 100Gbit --rate none` | 769.3 | 5.84 | | 2.0 s, 2.7 | 2.3, 3.0 and 5.3 Gbit/s, at a load of 190. We did not find what limits it. `check-network` sent 13.6 Gbit/s just after |
 
 `--loss` drops single datagrams in each worker, after they have crossed the bridge. On the sound fabric some epochs still had repairs, mostly at the highest loads. We suspect that the cores which do the bridge's
 copying ran over 20 ms late, but did not tell that from real drops. The second rule for backing off takes it for congestion, which may explain the worst periods above. An allowance that grows with the reordering seen is the next thing to try.
