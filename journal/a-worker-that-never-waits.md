@@ -75,7 +75,13 @@ each, on a 32-core VM whose disk other work shared:
 the cache holds little of the store, and the second row would be no quicker than the third.
 
 We first dropped whole pages only. A check from outside damaged the device beneath a warm cache, and 3 or 4 samples in 100 were still bad two releases later: ext4 caches
-in folios of up to 2 MiB, and keeps one that the range covers in part. The range is now rounded out to that, which also evicts neighbours. The table is from before.
+in folios of up to 2 MiB, and keeps one that the range covers in part. Rounding the range out to that mended it, but evicted most of a small store. Now the range
+is widened in steps, until `mincore` shows both of its ends gone. The table is from before both. Bytes read from the device in nine epochs of `reshuffle bench --workers 16`, one run each:
+
+| | rounded to 2 MiB | widened in steps |
+|---|---|---|
+| `--samples 3840 --sample-size 125000` | 9.5 GB | 3.7 GB |
+| `--samples 16000 --sample-size 16KB --sigma 1` | 6.9 GB | 3.4 GB |
 
 ## What it costs
 

@@ -20,8 +20,9 @@ pub fn free_bytes(open: &impl AsRawFd) -> Option<u64> {
 mod system {
     use std::{fs::File, io, ops::Range, os::fd::AsRawFd};
 
-    /// The kernel caches a file in pieces of up to this size, and drops none that a range covers only in part.
-    const FOLIO_BYTES: u64 = 2 << 20;
+    /// The kernel caches a file in aligned pieces of up to the last of these sizes, and drops none that a range
+    /// covers only in part.
+    const FOLIO_BYTES: [u64; 4] = [16 << 10, 128 << 10, 512 << 10, 2 << 20];
 
     /// Where the file system cannot set room aside, the caller's file is left with a gap.
     pub fn allocate(file: &File, bytes: Range<u64>) -> io::Result<()> {
@@ -45,12 +46,44 @@ mod system {
         if bytes.is_empty() {
             return;
         }
-        let whole_folios = bytes.start / FOLIO_BYTES * FOLIO_BYTES..bytes.end.next_multiple_of(FOLIO_BYTES);
-        for (range, advice) in [(whole_folios, libc::POSIX_FADV_DONTNEED), (bytes, libc::POSIX_FADV_WILLNEED)]
-        {
-            let (offset, len) = signed(range);
-            // SAFETY: as above.
-            unsafe { libc::posix_fadvise(file.as_raw_fd(), offset, len, advice) };
+        // What is dropped around the range must be read again later, so it widens only as far as it has to.
+        for folio_bytes in FOLIO_BYTES {
+            let widened = bytes.start / folio_bytes * folio_bytes..bytes.end.next_multiple_of(folio_bytes);
+            advise(file, widened, libc::POSIX_FADV_DONTNEED);
+            if !may_be_cached(file, bytes.start) && !may_be_cached(file, bytes.end - 1) {
+                break;
+            }
+        }
+        advise(file, bytes, libc::POSIX_FADV_WILLNEED);
+    }
+
+    fn advise(file: &File, bytes: Range<u64>, advice: libc::c_int) {
+        let (offset, len) = signed(bytes);
+        // SAFETY: as above.
+        unsafe { libc::posix_fadvise(file.as_raw_fd(), offset, len, advice) };
+    }
+
+    /// Whether the byte is in the page cache, or the kernel will not say.
+    fn may_be_cached(file: &File, offset: u64) -> bool {
+        // SAFETY: the page is mapped only to ask about it, and is never touched. One page takes one byte of answer.
+        unsafe {
+            let page_bytes = libc::sysconf(libc::_SC_PAGESIZE) as u64;
+            let start = (offset / page_bytes * page_bytes) as i64;
+            let page = libc::mmap(
+                std::ptr::null_mut(),
+                1,
+                libc::PROT_READ,
+                libc::MAP_SHARED,
+                file.as_raw_fd(),
+                start,
+            );
+            if page == libc::MAP_FAILED {
+                return true;
+            }
+            let mut answer = 1;
+            libc::mincore(page, 1, &mut answer);
+            libc::munmap(page, 1);
+            answer & 1 == 1
         }
     }
 
