@@ -8,6 +8,7 @@ private names. See journal/catching-a-second-division.md.
 import gc
 import itertools
 import math
+import os
 import sys
 import threading
 import weakref
@@ -74,8 +75,7 @@ class FetchFinder:
         fetch = next(_fetches(_stack()), None)
         if fetch or threading.current_thread() is threading.main_thread():
             return fetch
-        frames = itertools.chain.from_iterable(map(_stack, sys._current_frames().values()))
-        fetch = next(filter(self._is_ours, _fetches(frames)), None)
+        fetch = next(filter(self._is_ours, _fetches_on_all_threads()), None)
         return fetch and fetch._replace(is_on_this_thread=False)
 
     def _is_ours(self, fetch: Fetch) -> bool:
@@ -220,3 +220,26 @@ def _selected(dataset: Any, sampler: Any, yields_batches: bool) -> int | None:
     while isinstance(dataset, Subset):
         dataset = dataset.dataset
     return selected if isinstance(dataset, Sized) and 2 * selected <= len(dataset) + 1 else None
+
+
+_COLLECTOR_LOCK = threading.Lock()
+os.register_at_fork(
+    before=_COLLECTOR_LOCK.acquire,
+    after_in_parent=_COLLECTOR_LOCK.release,
+    after_in_child=_COLLECTOR_LOCK.release,
+)
+
+
+def _fetches_on_all_threads() -> list[Fetch]:
+    """Pauses the garbage collector meanwhile.
+
+    Before Python 3.12 it can start inside `f_back` and let the other thread run, which frees the frame.
+    """
+    with _COLLECTOR_LOCK:
+        was_enabled = gc.isenabled()
+        gc.disable()
+        try:
+            return [fetch for top in sys._current_frames().values() for fetch in _fetches(_stack(top))]
+        finally:
+            if was_enabled:
+                gc.enable()
