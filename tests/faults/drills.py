@@ -303,7 +303,9 @@ def no_fault(drill):
     for epoch in range(6):
         drill.train(epoch)
         counts.append(drill.await_idle())
-    for figures in drill.job.await_status(bool, "a master answers")["epochs"][1:]:
+    released = drill.job.await_status(bool, "a master answers")["epochs"]
+    assert len(released) <= 6, "an epoch was released that nobody asked for"
+    for figures in released[1:]:
         epoch, reported = figures["epoch"], figures["link_bytes"]
         drill.job.record.write(
             "step", epoch=epoch, link_bytes=counts[epoch] - counts[epoch - 1], status_bytes=reported
