@@ -12,6 +12,7 @@
 
 mod clients;
 mod corpus;
+mod datagrams;
 mod fabric;
 mod faults;
 pub mod fuzz;
