@@ -88,11 +88,13 @@ The first two aim at a gain of 6.25, and a median period within 5% of the time t
 | | `0ab2bc2` | 6.294 | 11.90 | 1.04 | 12.29 | 681 |
 | | `6b77942` | 6.293 | 12.20 | **1.07** | 12.29 | 740 |
 | | `f7ff4ed` | 6.292 | 16.57 | **1.45** | 17.22 | 782 |
+| | `1429f97` | 6.291 | 13.57 | **1.19** | 13.97 | 809 |
 | 1,000 workers, in memory | `47ca0da` | 6.294 | 11.70 | 1.02 | 11.86 | 468 |
 | uneven | `6aa61e7`, one thread | 6.136 | 11.81 | 1.01 | 11.91 | 250 |
 | | `47ca0da` | 6.134 | 13.60 | 1.16 | 13.82 | 639 |
 | | `6b77942` | 6.134 | 13.90 | 1.19 | 14.06 | 626 |
 | | `f7ff4ed` | 6.133 | 17.55 | 1.50 | 18.55 | 719 |
+| | `1429f97` | 6.133 | 14.86 | 1.27 | 15.06 | 666 |
 
 **On one shared disk the rebuilt worker misses the aim for the period, which the old one met.** The bytes are the same, and in memory it meets the aim. The period follows
 how much [reading back](a-worker-that-never-waits.md#reading-back) drops from the page cache: whole pages up to `6b77942`, which let some damage through; 2 MiB at `f7ff4ed`; and as much as
