@@ -85,7 +85,7 @@ impl Judge {
         match (from.host, from.peer) {
             (Host::Master(_), _) => {
                 let order: FromMaster = read(body);
-                self.quorums.entry(from.host).and_modify(|watch| watch.ordered(&order.order));
+                self.quorums.entry(from.host).and_modify(|watch| watch.ordered(from, &order.order));
                 self.fence.ordered(from, &order)?;
                 self.masters.ordered(from, &order.order)
             }
@@ -107,7 +107,7 @@ impl Judge {
         match (at.host, at.peer) {
             (Host::Master(_), Host::Worker(_) | Host::Operator) => {
                 let message: ToMaster = read(body);
-                self.quorums.entry(at.host).and_modify(|watch| watch.heard(at.peer, &message));
+                self.quorums.entry(at.host).and_modify(|watch| watch.heard(at, &message));
                 self.masters.heard(at, message);
             }
             (host, Host::Master(_)) => {

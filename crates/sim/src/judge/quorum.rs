@@ -1,17 +1,17 @@
 //! A master claims a term only while it hears a quorum, and releases only on its votes. Every member that it removes of its own accord was
 //! silent for long enough while it heard a majority, and leaves a majority whose disks hold the corpus.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::Time;
 use reshuffle_plan::Membership;
 use reshuffle_wire::control::{JobState, Order, Release, RoleInfo, Roster, Term, ToMaster};
 
 use super::{Verdict, ensure};
-use crate::{network::Host, scenario::Scenario};
+use crate::{
+    network::{End, Host},
+    scenario::Scenario,
+};
 
 /// A worker is heard for this long after each message. A master that stands still for longer was paused.
 const HEARD_FOR: Duration = Duration::from_secs(1);
@@ -27,8 +27,8 @@ pub struct QuorumWatch {
     /// The members of the last release, or else the first.
     voters: Membership,
     workers: BTreeMap<String, Heard>,
-    /// Removals that are not this master's own idea.
-    asked_to_remove: BTreeSet<String>,
+    /// Removals that are not this master's own idea. Each holds until the master answers on its connection.
+    asked_to_remove: Vec<(usize, String)>,
     remembered: Vec<Roster>,
     last_turn: Option<Time>,
     /// The number of the last poll.
@@ -56,7 +56,7 @@ impl QuorumWatch {
             members: None,
             voters: scenario.first_members(),
             workers: workers.collect(),
-            asked_to_remove: BTreeSet::new(),
+            asked_to_remove: Vec::new(),
             remembered: Vec::new(),
             last_turn: None,
             round: 0,
@@ -86,11 +86,11 @@ impl QuorumWatch {
         self.voters.names().iter().filter(|name| counts(name)).count() * 2 > self.voters.names().len()
     }
 
-    pub fn heard(&mut self, from: Host, message: &ToMaster) {
+    pub fn heard(&mut self, at: End, message: &ToMaster) {
         if let ToMaster::ChangeMembers { remove, .. } = message {
-            self.asked_to_remove.extend(remove.iter().cloned());
+            self.asked_to_remove.extend(remove.iter().map(|name| (at.connection, name.clone())));
         }
-        let Some(heard) = self.workers.get_mut(&from.to_string()) else { return };
+        let Some(heard) = self.workers.get_mut(&at.peer.to_string()) else { return };
         match message {
             ToMaster::Hello { role, .. } => {
                 if let RoleInfo::Worker { disk, remembered } = &**role {
@@ -106,7 +106,8 @@ impl QuorumWatch {
         (heard.ago, heard.silence) = (Some(Duration::ZERO), Duration::ZERO);
     }
 
-    pub fn ordered(&mut self, order: &Order) {
+    pub fn ordered(&mut self, from: End, order: &Order) {
+        self.asked_to_remove.retain(|(connection, _)| *connection != from.connection);
         if let Order::Poll(poll) = order {
             self.round = poll.round;
         }
@@ -139,7 +140,12 @@ impl QuorumWatch {
             self.last_voters = std::mem::replace(&mut self.voters, release.members.clone());
         }
         let left = before.names().iter().filter(|name| !members.contains(name));
-        let evicted: Vec<_> = left.filter(|name| !self.asked_to_remove.remove(*name)).collect();
+        let mut was_asked_for = |name: &String| {
+            let request = self.asked_to_remove.iter().position(|(_, asked)| asked == name);
+            !state.roster.evicted.contains(name)
+                && request.map(|at| self.asked_to_remove.remove(at)).is_some()
+        };
+        let evicted: Vec<_> = left.filter(|name| !was_asked_for(name)).collect();
         if evicted.is_empty() || self.remembered.contains(&state.roster) {
             return Ok(());
         }
