@@ -43,6 +43,8 @@ struct Heard {
     ago: Option<Duration>,
     /// The part of that in which a majority was heard.
     silence: Duration,
+    /// The two above as they were before the last hello.
+    before_hello: (Option<Duration>, Duration),
     last_vote: u64,
     disk_bytes: Option<u64>,
 }
@@ -93,6 +95,7 @@ impl QuorumWatch {
         let Some(heard) = self.workers.get_mut(&at.peer.to_string()) else { return };
         match message {
             ToMaster::Hello { role, .. } => {
+                heard.before_hello = (heard.ago, heard.silence);
                 if let RoleInfo::Worker { disk, remembered } = &**role {
                     heard.disk_bytes = disk.fixed_bytes();
                     self.remembered.extend(remembered.iter().map(|state| state.roster.clone()));
@@ -108,8 +111,11 @@ impl QuorumWatch {
 
     pub fn ordered(&mut self, from: End, order: &Order) {
         self.asked_to_remove.retain(|(connection, _)| *connection != from.connection);
-        if let Order::Poll(poll) = order {
-            self.round = poll.round;
+        match (order, self.workers.get_mut(&from.peer.to_string())) {
+            (Order::Poll(poll), _) => self.round = poll.round,
+            // A process whose folder is of another run is not the member, whatever its name.
+            (Order::WrongJob(_), Some(heard)) => (heard.ago, heard.silence) = heard.before_hello,
+            _ => {}
         }
     }
 
