@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::Time;
 use reshuffle_plan::Membership;
-use reshuffle_wire::control::{JobState, Order, Release, RoleInfo, Roster, Term, ToMaster};
+use reshuffle_wire::control::{JobState, Order, Release, RoleInfo, Roster, RunId, Term, ToMaster};
 
 use super::{Verdict, ensure};
 use crate::{
@@ -23,6 +23,7 @@ pub struct QuorumWatch {
     evict_after: Duration,
     /// As last saved.
     term: Option<Term>,
+    run: RunId,
     members: Option<Membership>,
     /// The members of the last release, or else the first.
     voters: Membership,
@@ -45,6 +46,8 @@ struct Heard {
     silence: Duration,
     /// The two above as they were before the last hello.
     before_hello: (Option<Duration>, Duration),
+    /// The run that its last hello remembered.
+    run: Option<RunId>,
     last_vote: u64,
     disk_bytes: Option<u64>,
 }
@@ -55,6 +58,7 @@ impl QuorumWatch {
         Self {
             evict_after: scenario.evict_after,
             term: None,
+            run: 0,
             members: None,
             voters: scenario.first_members(),
             workers: workers.collect(),
@@ -98,6 +102,7 @@ impl QuorumWatch {
                 heard.before_hello = (heard.ago, heard.silence);
                 if let RoleInfo::Worker { disk, remembered } = &**role {
                     heard.disk_bytes = disk.fixed_bytes();
+                    heard.run = remembered.as_ref().map(|state| state.roster.run);
                     self.remembered.extend(remembered.iter().map(|state| state.roster.clone()));
                 }
             }
@@ -114,7 +119,9 @@ impl QuorumWatch {
         match (order, self.workers.get_mut(&from.peer.to_string())) {
             (Order::Poll(poll), _) => self.round = poll.round,
             // A process whose folder is of another run is not the member, whatever its name.
-            (Order::WrongJob(_), Some(heard)) => (heard.ago, heard.silence) = heard.before_hello,
+            (Order::WrongJob(_), Some(heard)) if heard.run.is_some_and(|run| run != self.run) => {
+                (heard.ago, heard.silence) = heard.before_hello
+            }
             _ => {}
         }
     }
@@ -140,6 +147,7 @@ impl QuorumWatch {
                 "fencing: {master} claims term {term} without a quorum, and so would unseat a master that has one"
             );
         }
+        self.run = state.roster.run;
         let members = &state.roster.members;
         let before = self.members.replace(members.clone()).unwrap_or_else(|| members.clone());
         if let Some(release) = &state.release {
