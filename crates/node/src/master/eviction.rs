@@ -40,7 +40,8 @@ impl Master {
         let is_overdue = |slot: &WorkerSlot| !slot.is_live(now) && slot.silence >= self.evict_after;
         let overdue: Vec<_> =
             self.members().filter(|(_, slot)| is_overdue(slot)).map(|(name, _)| name.clone()).collect();
-        let objection = if self.hears_majority(now) {
+        let hears_majority = self.hears_majority(now);
+        let objection = if hears_majority {
             self.lack_of_disk(&overdue)
         } else {
             (self.has_waited_long(now) && !self.is_idle_standby()).then(|| self.advice_without_quorum(now))
@@ -50,7 +51,7 @@ impl Master {
         }
         self.eviction_withheld = objection;
 
-        let may_evict = !overdue.is_empty() && self.eviction_withheld.is_none() && self.hears_majority(now);
+        let may_evict = !overdue.is_empty() && self.eviction_withheld.is_none() && hears_majority;
         if may_evict && self.pending_release().is_none() && self.confirm_lead(now) {
             let mut roster = self.changed_roster(&[], &overdue).expect("a majority remains");
             roster.evicted.extend(overdue.into_iter().filter(|name| self.electorate.voters().contains(name)));
@@ -73,15 +74,13 @@ impl Master {
         overdue.first()?;
         let mut rest = self.members().filter(|(name, _)| overdue.binary_search(name).is_err());
         let needed = self.record.state.spec.sizes.ample_disk(rest.clone().count() as u32);
-        let (name, (what, bytes)) = rest.find_map(|(name, slot)| {
+        let (name, what, bytes) = rest.find_map(|(name, slot)| {
             let capacity = slot.report.as_ref().and_then(|report| report.disk_capacity_bytes);
-            let limits = [("--disk", slot.disk.fixed_bytes()), ("room on the file system", capacity)];
-            Some((
-                name,
-                limits
-                    .into_iter()
-                    .find_map(|(what, bytes)| Some((what, bytes.filter(|&bytes| bytes < needed)?)))?,
-            ))
+            match (slot.disk.fixed_bytes(), capacity) {
+                (Some(bytes), _) if bytes < needed => Some((name, "--disk", bytes)),
+                (_, Some(bytes)) if bytes < needed => Some((name, "room on the file system", bytes)),
+                _ => None,
+            }
         })?;
         Some(format!(
             "cannot evict {}: slices may need {needed} bytes, and the {what} of {name} is {bytes}; \
