@@ -8,7 +8,7 @@ import signal
 import time
 
 from cluster import wait_until
-from faults.job import DATA_FILE
+from faults.observe import DATA_FILE
 
 FAULTS = []
 """(function, the roles of its victims). One that needs more of a role than the job has is left out."""

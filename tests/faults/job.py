@@ -2,8 +2,6 @@
 
 import contextlib
 import json
-import os
-import re
 import signal
 import subprocess
 import sys
@@ -14,9 +12,9 @@ from pathlib import Path
 from cluster import PATIENCE_S, Cluster, is_running, wait_until
 from etcd_server import Etcd
 from faults import trainer
+from faults.observe import StatusRecorder, disk_usage
 from faults.power import Disks
 
-DATA_FILE = "reshuffle.data"
 MEASURE_DISKS_EVERY_S = 0.05
 
 
@@ -53,7 +51,7 @@ class RecordedJob:
         self.record = trainer.Record(records / "operator.jsonl")
         self.members = set(cluster.workers)
         self.status, self._trainer_flags, self._status_lock = None, [], threading.Lock()
-        self._trainers, self._evictions = {}, set()
+        self._trainers, self._statuses = {}, StatusRecorder(self.record)
         self.restarted_at = {}
         self._stopping = threading.Event()
         self._watchers = [threading.Thread(target=watch) for watch in (self._watch_disks, self._watch_status)]
@@ -141,7 +139,7 @@ class RecordedJob:
             if not (status and status["next"]):
                 return None
             self.status = status
-            self._record_status(began, status)
+            self._statuses.write(began, status)
             return status
 
     def await_status(self, condition, what):
@@ -170,31 +168,12 @@ class RecordedJob:
         while not self._stopping.wait(0.1):
             self.live_status()
 
-    def _record_status(self, began, status):
-        self.record.write(
-            "status",
-            began=began,
-            **{name: status[name] for name in ("epoch", "term", "members", "stragglers")},
-            ready=[worker["name"] for worker in status["workers"] if worker["ready"]],
-            reporting=[worker["name"] for worker in status["workers"] if worker["slice_samples"]],
-            waiting_for=status["next"]["waiting_for"],
-        )
-        for event in status["events"]:
-            evicted = re.fullmatch("--evict-after removed (.*)", event["text"])
-            if evicted and event["unix_s"] not in self._evictions:
-                self._evictions.add(event["unix_s"])
-                for worker in evicted[1].split(", "):
-                    self.record.write("evicted", t=event["unix_s"], worker=worker)
-
     def _watch_disks(self):
         with (self.records / "disks.jsonl").open("w") as file:
             while not self._stopping.wait(MEASURE_DISKS_EVERY_S):
                 for worker in self.cluster.workers:
-                    with contextlib.suppress(FileNotFoundError):  # a fault, or a header being replaced
-                        sizes = {
-                            entry.name: entry.stat().st_size for entry in os.scandir(self.folder(worker))
-                        }
-                        usage = {"sample_bytes": sizes.get(DATA_FILE, 0), "total_bytes": sum(sizes.values())}
+                    with contextlib.suppress(FileNotFoundError):
+                        usage = disk_usage(self.folder(worker))
                         print(
                             json.dumps({"kind": "disk", "t": time.time(), "worker": worker, **usage}),
                             file=file,

@@ -48,12 +48,18 @@ class Trainer:
     def record_event(self, kind, **fields):
         self.record.write(kind, **self._identity, **fields)
 
-    def train(self, epoch, seconds=0.0, timeout=None):
-        """Asks for the epoch, and reads all of its slice over `seconds`."""
+    def receive(self, epoch, timeout=None):
+        """Asks for the epoch, and returns its slice unread."""
         self.record_event("ask", epoch=epoch, timeout_s=timeout)
         part = self.worker.epoch(epoch, timeout, progress=False)
         release = {"epoch": part.epoch, "members": part.members}
         self.record_event("got", **release, asked=epoch, samples=part.corpus_samples, keys=list(part.keys))
+        return part
+
+    def train(self, epoch, seconds=0.0, timeout=None):
+        """Asks for the epoch, and reads all of its slice over `seconds`."""
+        part = self.receive(epoch, timeout)
+        release = {"epoch": part.epoch, "members": part.members}
         self._try_stale_handle(epoch)
         self._part, hashes = part, []
         try:

@@ -1,0 +1,35 @@
+"""What an operator sees of a job, as lines for checker.py."""
+
+import os
+import re
+
+DATA_FILE = "reshuffle.data"
+
+
+class StatusRecorder:
+    """Writes a `status` line for each answer of a master, and an `evicted` line for each new eviction."""
+
+    def __init__(self, record):
+        self._record, self._evictions = record, set()
+
+    def write(self, began, status):
+        self._record.write(
+            "status",
+            began=began,
+            **{name: status[name] for name in ("epoch", "term", "members", "stragglers")},
+            ready=[worker["name"] for worker in status["workers"] if worker["ready"]],
+            reporting=[worker["name"] for worker in status["workers"] if worker["slice_samples"]],
+            waiting_for=status["next"]["waiting_for"],
+        )
+        for event in status["events"]:
+            evicted = re.fullmatch("--evict-after removed (.*)", event["text"])
+            if evicted and event["unix_s"] not in self._evictions:
+                self._evictions.add(event["unix_s"])
+                for worker in evicted[1].split(", "):
+                    self._record.write("evicted", t=event["unix_s"], worker=worker)
+
+
+def disk_usage(folder):
+    """The fields of a `disk` line. Raises FileNotFoundError during a fault, or while a header is replaced."""
+    sizes = {entry.name: entry.stat().st_size for entry in os.scandir(folder)}
+    return {"sample_bytes": sizes.get(DATA_FILE, 0), "total_bytes": sum(sizes.values())}
