@@ -1,10 +1,18 @@
 """The benchmarks at a tiny size, to see that they measure the right things. No speed is judged here."""
 
+import contextlib
 import json
+import os
+import shutil
 import signal
 import subprocess
+import sys
+from pathlib import Path
 
-from cluster import PATIENCE_S, wait_until
+from cluster import PATIENCE_S, free_port, wait_until
+from faults.checker import Checker, read_lines
+
+ROOT = Path(__file__).parents[1]
 
 ONE_WORKER = ["reshuffle-bench-worker", "--slice-samples", "60", "--sample-size", "20000"]
 
@@ -44,3 +52,53 @@ def test_bench_compares_the_period_with_the_time_of_its_bytes(tmp_path):
     link_bytes = sorted(epoch["link_bytes"] for epoch in epochs)
     assert outcome["median_bytes_time_s"] == link_bytes[1] * 8 / 200e6
     assert steady["repair_fraction"] == sum(epoch["repair_bytes"] for epoch in epochs) / sum(link_bytes) > 0
+
+
+def test_a_job_on_many_machines_is_judged_by_the_records_of_a_restarted_and_a_destroyed_one(tmp_path):
+    hosts = [f"127.0.0.{number}" for number in range(2, 7)]
+    flags = (
+        f"--job trial --observer 127.0.0.1 --masters 127.0.0.1 --senders 127.0.0.1 --hosts {','.join(hosts)}"
+    )
+    flags += (
+        f" --dir {tmp_path} --observer-port {free_port()} --master-port {free_port()} --metrics 127.0.0.1:0"
+    )
+    flags += " --corpus synthetic:samples=100,size=3001,sigma=1 --epochs 100000 --train-s 0.1 --evict-after 8"
+    flags += f" --relays 127.0.0.1 --relay-port {free_port()}"
+    records = tmp_path / "trial/records"
+
+    def start(machine):
+        argv = [sys.executable, "-m", "benchmarks.machines", "--me", machine, *flags.split()]
+        process = subprocess.Popen(argv, cwd=ROOT, stdout=subprocess.PIPE, text=True, start_new_session=True)
+        stack.callback(switch_off, process)
+        return process
+
+    def switch_off(process):
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+    def await_read(worker, members, after_epoch):
+        def epochs():
+            reads = Checker(read_lines(records.glob("*.jsonl"))).lines["read"]
+            wanted = [it for it in reads if (it["worker"], len(it["members"])) == (worker, members)]
+            return [it["epoch"] for it in wanted if it["epoch"] > after_epoch]
+
+        return wait_until(epochs, f"{worker} has read an epoch of {members} members")[-1]
+
+    with contextlib.ExitStack() as stack:
+        observer, first, second, *_ = map(start, ["127.0.0.1", *hosts])
+        epoch = await_read("w0", 5, 0)
+        switch_off(first)
+        start(hosts[0])
+        epoch = await_read("w0", 5, epoch + 3)
+        switch_off(second)
+        shutil.rmtree(tmp_path / "trial" / hosts[1])
+        await_read("w0", 4, epoch)
+        observer.terminate()
+        verdict = observer.communicate(timeout=PATIENCE_S)[0]
+    assert observer.returncode == 0, verdict
+    assert "under 2 memberships" in verdict
+
+    lines = read_lines(records.glob("*.jsonl"))
+    assert sum(len(line["samples"]) for line in lines if line["kind"] == "listing") == 100
+    assert {line["worker"] for line in lines if line["kind"] == "read"} == {f"w{it}" for it in range(5)}
