@@ -134,9 +134,14 @@ class Fabric:
             f"address add {ip_address(number)}/16 dev eth0",
             "link set eth0 up",
             "link set lo up",
-            # Entries that ARP learns count against one limit for the whole machine, by default 1,024.
-            *(f"neighbour add {ip_address(it)} lladdr {mac_address(it)} dev eth0" for it in neighbours),
+            *map(neighbour_entry, neighbours),
         )
+
+    def connect_workers(self):
+        """Lets workers reach each other over the switch, without crossing the shared link."""
+        numbers = range(2, 2 + len(self.workers))
+        for worker in self.workers:
+            batch(f"ip -n {worker}", *map(neighbour_entry, numbers))
 
     def _spread_copying(self):
         """Lets all cores share the bridge's work (RPS), which otherwise falls on the sender's."""
@@ -218,6 +223,11 @@ def ip_address(number):
 
 def mac_address(number):
     return f"02:00:00:00:{number // 256:02x}:{number % 256:02x}"
+
+
+def neighbour_entry(number):
+    """Entries that ARP learns would count against one limit for the whole machine, by default 1,024."""
+    return f"neighbour add {ip_address(number)} lladdr {mac_address(number)} dev eth0"
 
 
 def set_if_present(path, value):

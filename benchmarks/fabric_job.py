@@ -38,7 +38,7 @@ def main():
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     fabric = fabrics.build(options)
     rate = [] if options.rate == "none" else ["--rate", options.rate or options.link]
-    job = Job(fabric, options, [*rate, *master_flags])
+    job = Job(fabric, options, ["--transport", "multicast", *rate, *master_flags])
     readings = train(job, options)
     report = summarise(job.status(), readings)
     print(json.dumps(report) if options.json else describe(report))
@@ -65,7 +65,7 @@ class Job:
         RUN.mkdir()
         corpus = f"synthetic:samples={options.samples},size={options.sample_size}"
         corpus_flags = ["--corpus", corpus, "--manifest", RUN / "manifest"]
-        master_flags = ["--transport", "multicast", "--workers", options.workers, *master_flags]
+        master_flags = ["--workers", options.workers, *master_flags]
         self._add(
             "m0",
             SENDER,
