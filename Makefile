@@ -19,7 +19,7 @@ endef
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
 
-.PHONY: bench-rows test tools build lint test-rust test-python faults sweep planted-bugs fuzz bench-worker fabric fabric-job compare test-schedulers develop format wheel
+.PHONY: bench-idle bench-rows test tools build lint test-rust test-python faults sweep planted-bugs fuzz bench-worker fabric fabric-job compare test-schedulers develop format wheel
 
 # On a new machine the download and the build take minutes each, so they run side by side.
 test:
@@ -90,6 +90,13 @@ bench-rows: develop tools
 	cargo build --release -p reshuffle -p reshuffle-python
 	install $(TARGET)/release/libreshuffle_native.so python/reshuffle/_native.abi3.so
 	PATH="$(TARGET)/release:$$PATH" $(VENV)/bin/python benchmarks/rows.py $(ARGS)
+
+# How long real PyTorch trainers wait, with and without restarts: make bench-idle ARGS='--rows steady'
+bench-idle: $(TOOLS_READY)
+	cargo build --release -p reshuffle -p reshuffle-python
+	$(call light-venv,$(VENV))
+	install $(TARGET)/release/libreshuffle_native.so python/reshuffle/_native.abi3.so
+	PATH="$(TARGET)/release:$$PATH" $(VENV)/bin/python -m benchmarks.idle $(ARGS)
 
 # A whole job there, over multicast: make fabric-job ARGS='--workers 240 --samples 57600'
 fabric-job: develop
