@@ -50,6 +50,7 @@ def build(options):
         (options.port_mtu, fabric.set_port_mtu),
         (options.host_mtu, fabric.set_host_mtu),
         (options.port_rate, fabric.cap_port),
+        (options.port_loss, fabric.lose_datagrams),
         (options.block, fabric.block),
     ]
     for settings, apply in faults:
@@ -78,6 +79,7 @@ def argument_parser(description):
         "--port-mtu": "1500",
         "--host-mtu": "1500",
         "--port-rate": "100Mbit",
+        "--port-loss": "0.01",
         "--block": "224.0.0.0/4",
     }
     for flag, example in examples.items():
@@ -181,13 +183,29 @@ class Fabric:
         # A virtual port lets a burst pass in one piece, whatever the size of its datagrams.
         run(f"ip link set {worker} gso_max_segs 1")
 
+    def lose_datagrams(self, worker, share):
+        """Drops each UDP datagram at its port by a draw of its own."""
+        # Otherwise a burst crosses the bridge in one piece, and would be dropped whole.
+        run(f"ip -n {SENDER} link set eth0 gso_max_segs 1")
+        classic_bpf = [
+            "48 0 0 23",  # load the IP protocol
+            "21 0 3 17",  # unless it is UDP, keep
+            "32 0 0 4294963256",  # load 32 random bits
+            f"37 1 0 {int(float(share) * (2**32 - 1))}",  # if they are greater, keep
+            "6 0 0 1",  # drop
+            "6 0 0 0",  # keep
+        ]
+        self._drop(worker, f'bpf bytecode "{len(classic_bpf)},{",".join(classic_bpf)}"')
+
     def block(self, worker, addresses):
-        """Sends what its port has for those addresses to a device that is down."""
+        self._drop(worker, f"u32 match ip dst {addresses}")
+
+    def _drop(self, worker, match):
+        """Sends what its port has that matches to a device that is down."""
         batch(
             "tc",
             f"qdisc replace dev {worker} clsact",
-            f"filter add dev {worker} egress protocol ip u32 match ip dst {addresses}"
-            " action mirred egress redirect dev lo",
+            f"filter add dev {worker} egress protocol ip {match} action mirred egress redirect dev lo",
         )
 
     def link_bytes(self):
