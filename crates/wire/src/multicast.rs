@@ -21,6 +21,8 @@ pub const MIN_MTU: u16 = 576;
 /// the blocks come to so many bytes that the headers do not matter.
 pub const ANNOUNCE_WITHIN: Duration = Duration::from_millis(25);
 pub const ANNOUNCE_AT_BYTES: u64 = 128 << 10;
+/// So many blocks of a sender share the link, a few datagrams at a time.
+pub const BLOCKS_TAKING_TURNS: usize = 8;
 const IP_TCP_HEADER_BYTES: usize = 52;
 const TLS_RECORD_BYTES: usize = 16 << 10;
 const TLS_RECORD_OVERHEAD_BYTES: usize = 22;

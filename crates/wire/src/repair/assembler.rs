@@ -88,6 +88,10 @@ impl Assembler {
         }
     }
 
+    pub fn give_up(&mut self, block: BlockId) {
+        self.close(block);
+    }
+
     pub fn is_open(&self, block: BlockId) -> bool {
         self.partial.contains_key(&block)
     }

@@ -10,7 +10,7 @@ use reshuffle_multicast::datagram::overhead_bytes;
 use reshuffle_wire::{
     frame::frames,
     message::{LENGTH_BYTES, decode_head},
-    multicast::{connection_wire_bytes, datagram_wire_bytes},
+    multicast::{BLOCKS_TAKING_TURNS, connection_wire_bytes, datagram_wire_bytes},
     relay::{FromRelay, Purpose},
 };
 
@@ -21,7 +21,6 @@ use crate::{
     sender::transport::{Burst, ChunkId},
 };
 
-const BLOCKS_TAKING_TURNS: usize = 8;
 /// What one system call can send: 64 KiB with the seals, in 64 datagrams.
 const MAX_TURN_BYTES: usize = 63_000;
 const MAX_TURN_DATAGRAMS: usize = 64;

@@ -2,7 +2,6 @@
 //!
 //! | module | knows |
 //! |---|---|
-//! | `reach` | why multicast does not arrive, for the operator |
 //! | `multicast` | the groups, and the blocks that come as datagrams |
 //! | `relays` | the connections that blocks travel by or are announced on. It is the transport |
 //! | `fetch` | which samples to ask for plain, and how many at once |
@@ -11,7 +10,6 @@
 mod backoff;
 mod fetch;
 mod multicast;
-mod reach;
 mod relays;
 #[cfg(test)]
 mod tests;

@@ -90,14 +90,14 @@ impl RelayTransport {
 
     pub fn receive_multicast(&mut self, now: Time, body: Bytes, cache: &mut SampleCache, out: &mut Outbox) {
         let Some(member) = self.member.as_mut() else { return };
-        if !member.receive(&body, out) {
-            return;
+        if !member.has_joined() {
+            return member.receive_report(now, &body, out);
         }
         let mut datagram = Vec::from(body);
         for stream in self.links.states().filter_map(|connection| connection.datagrams.as_mut()) {
             if let Ok(frame) = stream.open(&mut datagram) {
                 if let Some(frame) = frame.filter(|_| !member.loses_next()) {
-                    stream.accept(now, frame, cache);
+                    stream.accept_multicast(now, frame, cache);
                 }
                 return;
             }
@@ -198,7 +198,7 @@ impl RelayTransport {
     /// Keeps the links up and asks for lost frames. Returns the fetches that have ended.
     pub fn poll(&mut self, now: Time, hello: impl Fn() -> ToRelay, out: &mut Outbox) -> Vec<RequestId> {
         if let Some(member) = &mut self.member {
-            member.join_if_due(out);
+            member.join_if_due(now, out);
         }
         self.links.poll(now, out, hello, |it| it.probe.is_some() || !it.fetches.is_empty());
         let mut ended: Vec<_> = self.links.take_lost().into_iter().flat_map(|it| it.fetches).collect();

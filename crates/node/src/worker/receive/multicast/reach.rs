@@ -48,6 +48,10 @@ enum Join {
 }
 
 impl Reach {
+    pub fn is_pending(&self) -> bool {
+        matches!(self.join, Join::Pending)
+    }
+
     pub fn joined(&mut self, mtu: u16) {
         self.join = Join::Done { mtu };
     }
@@ -72,7 +76,7 @@ impl Reach {
         let mtu = match &self.join {
             Join::Pending => return None,
             Join::Failed(cause) => {
-                return Some(format!("it cannot join the groups ({cause}); check its --interface"));
+                return Some(format!("it cannot join the groups ({cause}); check its --interface, and --multicast-port"));
             }
             Join::Done { mtu } => *mtu,
         };
