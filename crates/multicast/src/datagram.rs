@@ -14,6 +14,7 @@
 use std::fmt;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub const VERSION: u8 = 1;
@@ -41,7 +42,7 @@ const fn header_bytes(receivers: usize) -> usize {
 }
 
 /// Made by a sender, which hands it to the workers over their connections.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Key {
     id: [u8; KEY_ID_BYTES],
     secret: [u8; 16],
@@ -105,6 +106,13 @@ impl Sealer {
         &self.key
     }
 
+    /// Sets nonces aside for `plaintexts`, which lie end to end: all of `plaintext_bytes` but for a shorter last one.
+    pub fn prepare(&mut self, receivers: &[ReceiverId], plaintexts: Bytes, plaintext_bytes: usize) -> UnsealedBurst {
+        let (key, first_counter) = (self.key.clone(), self.next_counter);
+        self.next_counter += plaintexts.len().div_ceil(plaintext_bytes) as u64;
+        UnsealedBurst { key, first_counter, receivers: receivers.into(), plaintexts, plaintext_bytes }
+    }
+
     /// Appends one datagram to `out`.
     pub fn seal(&mut self, receivers: &[ReceiverId], plaintext: &[u8], out: &mut Vec<u8>) {
         assert!(receivers.len() <= MAX_RECEIVERS, "so many receivers must be addressed as everybody");
@@ -122,6 +130,41 @@ impl Sealer {
             body,
         );
         out.extend_from_slice(tag.expect("a datagram is far below the cipher's limit").as_ref());
+    }
+}
+
+/// Datagrams that any thread can seal. Their nonces are bound to their bytes, so doing that twice is harmless.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnsealedBurst {
+    key: Key,
+    first_counter: u64,
+    receivers: Vec<ReceiverId>,
+    plaintexts: Bytes,
+    plaintext_bytes: usize,
+}
+
+impl UnsealedBurst {
+    pub fn datagrams(&self) -> usize {
+        self.plaintexts.len().div_ceil(self.plaintext_bytes)
+    }
+
+    /// Of each datagram but the last, which may be shorter.
+    pub fn datagram_bytes(&self) -> usize {
+        self.plaintext_bytes + overhead_bytes(self.receivers.len())
+    }
+
+    pub fn sealed_bytes(&self) -> usize {
+        self.plaintexts.len() + self.datagrams() * overhead_bytes(self.receivers.len())
+    }
+
+    /// Appends the datagrams to `out`, end to end.
+    pub fn seal(&self, out: &mut Vec<u8>) {
+        let (key, next_counter) = (self.key.clone(), self.first_counter);
+        let mut sealer = Sealer { cipher: key.cipher_for(next_counter), key, next_counter };
+        out.reserve(self.sealed_bytes());
+        for plaintext in self.plaintexts.chunks(self.plaintext_bytes) {
+            sealer.seal(&self.receivers, plaintext, out);
+        }
     }
 }
 
@@ -246,6 +289,22 @@ mod tests {
         assert!(old.open_in_place(nonce(DATAGRAMS_A_CIPHER), aad, &mut after[start..].to_vec()).is_err());
         let mut opener = Opener::new(sealer.key(), 7);
         assert!(opener.open(&mut after).is_ok() && opener.open(&mut before).is_ok());
+    }
+
+    #[test]
+    fn bursts_share_no_nonce_in_whatever_order_they_are_sealed() {
+        let mut sealer = Sealer::new([1; 20]);
+        let mut opener = Opener::new(sealer.key(), 7);
+        let [first, second] = [(); 2].map(|()| sealer.prepare(&[7], PLAINTEXT.into(), 6));
+        let mut counters = vec![opener.open(&mut sealed(&mut sealer, &[])).unwrap().counter];
+        for burst in [second, first] {
+            let mut datagrams = Vec::new();
+            burst.seal(&mut datagrams);
+            assert_eq!(datagrams.len(), burst.sealed_bytes());
+            let each = datagrams.chunks_mut(burst.datagram_bytes());
+            counters.extend(each.map(|datagram| opener.open(datagram).unwrap().counter));
+        }
+        assert_eq!(counters, [6, 3, 4, 5, 0, 1, 2]);
     }
 
     #[test]

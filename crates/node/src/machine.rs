@@ -3,7 +3,7 @@
 use std::{net::Ipv4Addr, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_multicast::datagram::ReceiverId;
+use reshuffle_multicast::datagram::{ReceiverId, UnsealedBurst};
 use reshuffle_wire::{
     access::Role,
     frame::Incarnation,
@@ -72,12 +72,11 @@ pub enum Action {
         link: LinkId,
         socket: MulticastSocket,
     },
-    /// Datagrams end to end, all of `datagram_bytes` but for a shorter last one. Any may be lost, repeated or late.
+    /// Datagrams to be sealed and sent. Any may be lost, repeated or late.
     Multicast {
         link: LinkId,
         group: Ipv4Addr,
-        datagrams: Bytes,
-        datagram_bytes: usize,
+        burst: UnsealedBurst,
     },
 }
 

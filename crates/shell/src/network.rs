@@ -347,6 +347,7 @@ impl Network {
     /// Carries out all of the machine's actions, even those that follow an exit.
     fn carry_out(&mut self, now: Time) -> Result<(), Exit> {
         let (mut actions, mut outcome) = (std::mem::take(&mut self.out.actions), Ok(()));
+        let mut bursts = Vec::new();
         for action in actions.drain(..) {
             match action {
                 Action::Dial { link, address, peer } => self.dial(now, Dial { link, address, peer }),
@@ -362,17 +363,18 @@ impl Network {
                     let opened = self.open_multicast(link, socket);
                     self.multicast = Some(opened.unwrap_or_else(|error| MulticastLink::failed(link, error)));
                 }
-                Action::Multicast { link, group, datagrams, datagram_bytes } => {
-                    self.traffic.sent_bytes += datagrams.len() as u64;
-                    // Workers ask for what could not be sent, as for any other loss.
-                    if let Some(multicast) = self.multicast.as_mut().filter(|it| it.id == link)
-                        && let Err(error) = multicast.send(group, &datagrams, datagram_bytes)
-                    {
-                        self.warn_now_and_then(now, format_args!("cannot send multicast: {error}"));
-                    }
+                Action::Multicast { link, group, burst } => {
+                    self.traffic.sent_bytes += burst.sealed_bytes() as u64;
+                    bursts.extend(self.multicast.as_ref().filter(|it| it.id == link).map(|_| (group, burst)));
                 }
                 Action::Exit(exit) => outcome = outcome.and(Err(exit)),
             }
+        }
+        // Workers ask for what could not be sent, as for any other loss.
+        if let Some(multicast) = self.multicast.as_ref().filter(|_| !bursts.is_empty())
+            && let Err(error) = multicast.send(&bursts)
+        {
+            self.warn_now_and_then(now, format_args!("cannot send multicast: {error}"));
         }
         // Handed back empty, for its memory.
         self.out.actions = actions;

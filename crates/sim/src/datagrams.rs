@@ -3,7 +3,7 @@
 use std::{net::Ipv4Addr, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_multicast::datagram::{Key, Opener, ReceiverId, Sealer};
+use reshuffle_multicast::datagram::{Key, Opener, ReceiverId, Sealer, UnsealedBurst};
 use reshuffle_node::{LinkId, MulticastSocket};
 use reshuffle_wire::{
     block::Header,
@@ -42,9 +42,11 @@ impl World {
         &mut self,
         from: Host,
         group: Ipv4Addr,
-        datagrams: &Bytes,
-        datagram_bytes: usize,
+        burst: &UnsealedBurst,
     ) -> Verdict {
+        let mut datagrams = Vec::new();
+        burst.seal(&mut datagrams);
+        let (datagrams, datagram_bytes) = (Bytes::from(datagrams), burst.datagram_bytes());
         let mtu = self.scenario.link.multicast.ok_or("a job with relays multicasts")?.mtu;
         ensure!(IP_UDP_HEADER_BYTES + datagram_bytes <= mtu.into(), "{from} sends beyond the MTU");
         let secret = self.processes[&from].socket.as_ref().ok_or("a sender has no socket")?.secret;

@@ -286,9 +286,7 @@ impl World {
                 Action::Dial { link, address, .. } => self.dial(host, link, &address),
                 Action::Send { link, head, tail } => self.send(host, link, head, &tail)?,
                 Action::OpenMulticast { link, socket } => self.open_multicast(host, link, socket),
-                Action::Multicast { group, datagrams, datagram_bytes, .. } => {
-                    self.multicast(host, group, &datagrams, datagram_bytes)?;
-                }
+                Action::Multicast { group, burst, .. } => self.multicast(host, group, &burst)?,
                 Action::Close(link) => {
                     self.processes.entry(host).and_modify(|it| _ = it.socket.take_if(|it| it.link == link));
                     if let Some(&end) = self.processes[&host].ends.get(&link) {

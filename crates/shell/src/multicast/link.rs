@@ -5,19 +5,18 @@ use std::{
     net::{IpAddr, Ipv4Addr},
     sync::{Arc, mpsc},
     thread,
-    time::Duration,
 };
 
 use bytes::Bytes;
 use mio::{Interest, Registry, Token, Waker, unix::SourceFd};
-use reshuffle_multicast::datagram::ReceiverId;
+use reshuffle_multicast::datagram::{ReceiverId, UnsealedBurst};
 use reshuffle_node::LinkId;
 use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
     multicast::SocketReport,
 };
 
-use super::{Interface, MulticastReceiver, MulticastSender};
+use super::{Interface, MulticastReceiver, MulticastSender, sealing::SealingSender};
 
 /// More than a socket's usual buffer. What has come must be read before the machine looks for what is lost.
 const READ_BYTES_PER_TURN: usize = 32 << 20;
@@ -30,7 +29,7 @@ pub struct MulticastLink {
 }
 
 enum State {
-    Sending(MulticastSender),
+    Sending(SealingSender),
     /// That takes up to a second, so a thread does it.
     Joining(mpsc::Receiver<io::Result<(MulticastReceiver, u16)>>),
     Receiving {
@@ -57,7 +56,7 @@ impl MulticastLink {
         let report = SocketReport::Sending { address, mtu: mtu_of(interface, group)?, secret };
         Ok(Self {
             id,
-            state: State::Sending(MulticastSender::new(interface, port, ttl)?),
+            state: State::Sending(SealingSender::new(MulticastSender::new(interface, port, ttl)?)?),
             report: Some(report),
         })
     }
@@ -116,12 +115,9 @@ impl MulticastLink {
         Ok(Self { id, state, report: Some(SocketReport::Receiving { mtu }) })
     }
 
-    /// Waits briefly while the interface's queue is full. That holds the sender to the speed of its own link, and
-    /// keeps the datagrams ahead of the announcement that follows them.
-    pub fn send(&mut self, group: Ipv4Addr, datagrams: &[u8], datagram_bytes: usize) -> io::Result<()> {
-        const LONGEST_WAIT: Duration = Duration::from_millis(200);
-        match &mut self.state {
-            State::Sending(sender) => sender.send_within(group, datagrams, datagram_bytes, LONGEST_WAIT),
+    pub fn send(&self, bursts: &[(Ipv4Addr, UnsealedBurst)]) -> io::Result<()> {
+        match &self.state {
+            State::Sending(sender) => sender.send(bursts),
             _ => Err(io::ErrorKind::NotConnected.into()),
         }
     }

@@ -4,6 +4,7 @@ mod filter;
 mod interface;
 mod link;
 mod receiver;
+mod sealing;
 mod sender;
 
 use std::{io, os::fd::AsFd, time::Duration};

@@ -3,6 +3,7 @@
 use std::{
     io,
     net::{Ipv4Addr, SocketAddrV4},
+    sync::atomic::{AtomicUsize, Ordering},
     time::Duration,
 };
 
@@ -25,7 +26,7 @@ const STALLED_AFTER: Duration = Duration::from_secs(30);
 pub struct MulticastSender {
     sockets: Vec<Socket>,
     offload: UdpSocketState,
-    next_socket: usize,
+    bursts_sent: AtomicUsize,
     port: u16,
 }
 
@@ -42,7 +43,7 @@ impl MulticastSender {
             offload = Some(UdpSocketState::new((&socket).into())?);
             sockets.push(socket);
         }
-        Ok(Self { sockets, offload: offload.expect("there is a socket"), next_socket: 0, port })
+        Ok(Self { sockets, offload: offload.expect("there is a socket"), bursts_sent: AtomicUsize::new(0), port })
     }
 
     /// How many datagrams of this size one burst may hold.
@@ -52,19 +53,18 @@ impl MulticastSender {
 
     /// Sends datagrams that lie end to end, all of `datagram_bytes` but for a shorter last one. They must all
     /// list the same receivers. Waits while the interface's queue is full.
-    pub fn send(&mut self, group: Ipv4Addr, burst: &[u8], datagram_bytes: usize) -> io::Result<()> {
+    pub fn send(&self, group: Ipv4Addr, burst: &[u8], datagram_bytes: usize) -> io::Result<()> {
         self.send_within(group, burst, datagram_bytes, STALLED_AFTER)
     }
 
     pub(super) fn send_within(
-        &mut self,
+        &self,
         group: Ipv4Addr,
         mut burst: &[u8],
         datagram_bytes: usize,
         longest_wait: Duration,
     ) -> io::Result<()> {
-        self.next_socket = (self.next_socket + 1) % self.sockets.len();
-        let socket = &self.sockets[self.next_socket];
+        let socket = &self.sockets[self.bursts_sent.fetch_add(1, Ordering::Relaxed) % self.sockets.len()];
         while !burst.is_empty() {
             let segments = self.offload.max_gso_segments();
             let (contents, rest) = burst.split_at(

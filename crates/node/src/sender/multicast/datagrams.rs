@@ -1,16 +1,15 @@
-//! Seals frames into datagrams, and sends them to the smallest group that holds their receivers.
+//! Addresses frames as datagrams, to the smallest group that holds their receivers.
 
 use std::{collections::BTreeMap, net::Ipv4Addr, rc::Rc};
 
+use bytes::Bytes;
 use reshuffle_multicast::{
     datagram::{MAX_RECEIVERS, ReceiverId, Sealer, overhead_bytes},
     framing::receiver_id,
     groups::{GroupTable, Groups},
 };
 use reshuffle_wire::{
-    frame::frames,
     multicast::{IP_UDP_HEADER_BYTES, datagram_wire_bytes},
-    pool::Pool,
 };
 use rustc_hash::FxHashMap;
 
@@ -21,7 +20,6 @@ pub struct DatagramSender {
     groups: Groups,
     mtu: u16,
     sealer: Sealer,
-    buffers: Pool,
     names: BTreeMap<LinkId, String>,
     /// Made anew when it is next needed, since workers come in crowds.
     directory: Option<Directory>,
@@ -42,8 +40,7 @@ pub struct Route {
 
 impl DatagramSender {
     pub fn new(socket_link: LinkId, groups: Groups, mtu: u16, secret: [u8; 20]) -> Self {
-        let (buffers, names, directory) = Default::default();
-        Self { socket_link, groups, mtu, sealer: Sealer::new(secret), buffers, names, directory }
+        Self { socket_link, groups, mtu, sealer: Sealer::new(secret), names: BTreeMap::new(), directory: None }
     }
 
     pub fn mtu(&self) -> u16 {
@@ -78,28 +75,16 @@ impl DatagramSender {
         Rc::new(Route { links, ids, group: self.groups.address(table.smallest_with(&places)) })
     }
 
-    /// Sends frames of one block, which lie end to end, and returns their bytes on the wire.
-    pub fn send(&mut self, route: &Route, some_frames: &[u8], out: &mut Outbox) -> u64 {
-        let mut each = frames(some_frames).flatten().map(|frame| frame.bytes).peekable();
-        let Some(longest) = each.peek().map(|first| first.len()) else { return 0 };
+    /// Sends frames of one block, and returns their bytes on the wire. They lie end to end, and all but the last
+    /// have `frame_bytes`.
+    pub fn send(&mut self, route: &Route, frames: Bytes, frame_bytes: usize, out: &mut Outbox) -> u64 {
+        let frame_bytes = frame_bytes.min(frames.len());
         // A datagram that lists nobody is for the whole group.
-        let fits = IP_UDP_HEADER_BYTES + overhead_bytes(route.ids.len()) + longest <= self.mtu.into();
+        let fits = IP_UDP_HEADER_BYTES + overhead_bytes(route.ids.len()) + frame_bytes <= self.mtu.into();
         let listed = if fits && route.ids.len() <= MAX_RECEIVERS { &route.ids[..] } else { &[] };
-        let overhead = overhead_bytes(listed.len());
-
-        let mut sealed = self.buffers.take(some_frames.len().div_ceil(longest) * (longest + overhead));
-        sealed.clear();
-        let mut wire_bytes = 0;
-        for frame in each {
-            self.sealer.seal(listed, frame, &mut sealed);
-            wire_bytes += datagram_wire_bytes(frame.len() + overhead);
-        }
-        out.actions.push(Action::Multicast {
-            link: self.socket_link,
-            group: route.group,
-            datagrams: self.buffers.share(sealed),
-            datagram_bytes: longest + overhead,
-        });
+        let burst = self.sealer.prepare(listed, frames, frame_bytes);
+        let wire_bytes = burst.sealed_bytes() as u64 + burst.datagrams() as u64 * datagram_wire_bytes(0);
+        out.actions.push(Action::Multicast { link: self.socket_link, group: route.group, burst });
         wire_bytes
     }
 }

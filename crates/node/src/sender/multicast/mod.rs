@@ -9,7 +9,7 @@
 //!
 //! | module | knows |
 //! |---|---|
-//! | `datagrams` | which group reaches which workers, and how frames are sealed |
+//! | `datagrams` | which group reaches which workers, and which of them a datagram lists |
 //! | `announcer` | the announcements that wait to share a packet |
 //! | `queue` | what goes next, and when |
 //! | `rate` | how fast: the master's share of the cap, or less if the network loses much |
@@ -56,7 +56,7 @@ const REPORT_COUNTS_EVERY: Duration = ms(20);
 /// at a relay, where it waits in a queue.
 const BEHIND_SOONER: u64 = 4;
 /// The most that is sent between two looks at the links.
-const TURN_BYTES: u64 = 512 << 10;
+const TURN_BYTES: u64 = 1 << 20;
 const MAX_FETCHES_A_WORKER: usize = 8;
 const MAX_WORKERS: usize = u16::MAX as usize;
 
@@ -269,9 +269,10 @@ impl MulticastTransport {
         }
 
         let frames = transmission.take_frames(self.rate.bits_per_second());
-        let wire_bytes = datagrams.send(&route, &frames, out);
+        let payload_bytes = transmission.payload_bytes_of(&frames);
+        let wire_bytes = datagrams.send(&route, frames, transmission.frame_bytes, out);
         let purpose = if chunk.is_some() { Purpose::Stream } else { Purpose::Repair };
-        self.counters.count(purpose, transmission.payload_bytes_of(&frames), wire_bytes);
+        self.counters.count(purpose, payload_bytes, wire_bytes);
         if !transmission.is_done() {
             self.queue.resume(transmission);
         } else if let Some((chunk, announcement)) = chunk.zip(transmission.burst.announcement) {

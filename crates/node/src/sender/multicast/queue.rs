@@ -56,7 +56,7 @@ pub struct Transmission {
     pub route: Option<Rc<Route>>,
     unsent: Bytes,
     /// Only the last frame can be shorter.
-    frame_bytes: usize,
+    pub frame_bytes: usize,
     unsent_payload_bytes: u32,
 }
 
