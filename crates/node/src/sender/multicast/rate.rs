@@ -6,14 +6,16 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use crate::{LinkId, Time, machine::ms};
 
-/// The blocks of one such interval are judged together, after as long again for their requests to come.
+/// The frames that are announced and those that are asked for are compared over this long.
 const INTERVAL: Duration = ms(100);
 /// Fewer say too little, and the interval goes on.
 const LEAST_FRAMES: u64 = 500;
+/// A request counts if it comes within this long of its announcement, and may count for twice as long.
+const AWAIT_REQUESTS_FOR: Duration = ms(2000);
 /// Beyond what is known not to be congestion.
 const TOLERATED_LOSS: f64 = 0.03;
 const DEEPEST_CUT: f64 = 0.25;
@@ -47,9 +49,13 @@ pub struct RateController {
     /// The last cut, until its effect is known.
     on_trial: Option<Cut>,
     cut_at: Time,
-    current: Interval,
-    /// The interval before, while its requests come in.
-    last: Option<Interval>,
+    /// The interval before lost too much. One alone may be a stall that has passed.
+    was_lossy: bool,
+    interval: Interval,
+    /// Each worker's recent blocks that it has not asked about, with the rate at which they went: the newer ones,
+    /// and the older. A cut forgets them all, since their loss says nothing of the new rate.
+    announced: [FxHashMap<(LinkId, u32), Option<u64>>; 2],
+    age_announced_at: Time,
     history: BTreeMap<LinkId, Frames>,
     sent_at: Time,
 }
@@ -63,9 +69,10 @@ struct Cut {
 #[derive(Default)]
 struct Interval {
     began_at: Time,
-    blocks: FxHashSet<u32>,
     workers: BTreeMap<LinkId, Frames>,
     announced_frames: u64,
+    /// The rate at which the last block went that was asked about. It may have risen since.
+    lossy_rate: Option<u64>,
     sent_bytes: u64,
     busy: Duration,
 }
@@ -78,7 +85,7 @@ struct Frames {
 
 impl Frames {
     fn loss(self) -> f64 {
-        self.lost / self.announced
+        if self.lost < self.announced { self.lost / self.announced } else { 1.0 }
     }
 }
 
@@ -96,44 +103,43 @@ impl RateController {
     }
 
     pub fn count_sent(&mut self, now: Time, wire_bytes: u64) {
-        self.current.sent_bytes += wire_bytes;
-        self.current.busy += now.saturating_sub(mem::replace(&mut self.sent_at, now)).min(LONGEST_GAP);
+        self.interval.sent_bytes += wire_bytes;
+        self.interval.busy += now.saturating_sub(mem::replace(&mut self.sent_at, now)).min(LONGEST_GAP);
     }
 
     pub fn count_announced(&mut self, worker: LinkId, block: u32, frames: u16) {
-        self.current.blocks.insert(block);
-        self.current.workers.entry(worker).or_default().announced += f64::from(frames);
-        self.current.announced_frames += u64::from(frames);
+        let rate = self.bits_per_second();
+        self.announced[0].insert((worker, block), rate);
+        self.interval.workers.entry(worker).or_default().announced += f64::from(frames);
+        self.interval.announced_frames += u64::from(frames);
     }
 
-    /// A request counts towards the interval of its block. A late one says nothing of the rate since.
+    /// Only a worker's first request for a block counts. It does so when it comes, however long the queues were.
     pub fn count_lost(&mut self, worker: LinkId, block: u32, frames: usize) {
-        let interval = self.last.iter_mut().chain([&mut self.current]).find(|it| it.blocks.contains(&block));
-        if let Some(counts) = interval.and_then(|interval| interval.workers.get_mut(&worker)) {
-            counts.lost = (counts.lost + frames as f64).min(counts.announced);
+        if let Some(rate) = self.announced.iter_mut().find_map(|blocks| blocks.remove(&(worker, block))) {
+            self.interval.lossy_rate = rate;
+            self.interval.workers.entry(worker).or_default().lost += frames as f64;
         }
     }
 
     pub fn forget(&mut self, worker: LinkId) {
         self.history.remove(&worker);
-        for interval in self.last.iter_mut().chain([&mut self.current]) {
-            interval.workers.remove(&worker);
-        }
+        self.interval.workers.remove(&worker);
     }
 
     pub fn adjust(&mut self, now: Time) {
-        if now < self.current.began_at + INTERVAL {
+        if now >= self.age_announced_at {
+            self.age_announced_at = now + AWAIT_REQUESTS_FOR;
+            self.announced = [FxHashMap::default(), mem::take(&mut self.announced[0])];
+        }
+        if now < self.interval.began_at + INTERVAL || self.interval.announced_frames < LEAST_FRAMES {
             return;
         }
-        if let Some(interval) = self.last.take()
-            && let Some(loss) = self.common_loss(&interval)
+        let interval = mem::replace(&mut self.interval, Interval { began_at: now, ..Interval::default() });
+        if let Some(loss) = self.common_loss(&interval)
             && (self.on_trial.is_none() || interval.began_at >= self.cut_at + SETTLE_FOR)
         {
-            self.judge(now, loss, 8.0 * interval.sent_bytes as f64 / interval.busy.as_secs_f64().max(1e-3));
-        }
-        if self.current.announced_frames >= LEAST_FRAMES {
-            self.last =
-                Some(mem::replace(&mut self.current, Interval { began_at: now, ..Interval::default() }));
+            self.judge(now, loss, &interval);
         }
     }
 
@@ -156,20 +162,26 @@ impl RateController {
         Some(common.loss())
     }
 
-    fn judge(&mut self, now: Time, loss: f64, measured_rate: f64) {
-        let sent = self.bits_per_second().map_or(measured_rate, |rate| measured_rate.min(rate as f64));
+    fn judge(&mut self, now: Time, loss: f64, interval: &Interval) {
+        let measured = 8.0 * interval.sent_bytes as f64 / interval.busy.as_secs_f64().max(1e-3);
+        let at_most = |rate: Option<u64>| rate.map_or(measured, |rate| measured.min(rate as f64));
         let incurable_loss = if now < self.incurable.1 { self.incurable.0 } else { 0.0 };
         let is_unchanged =
             |cut: &Cut| (loss - cut.loss).abs() <= UNCHANGED_WITHIN * cut.loss.min(1.0 - cut.loss);
+        let is_lossy = loss > TOLERATED_LOSS + 1.5 * incurable_loss.max(self.expected_loss);
+        let was_lossy = mem::replace(&mut self.was_lossy, is_lossy);
         if let Some(cut) = self.on_trial.take().filter(is_unchanged) {
             tracing::debug!(loss, "a lower rate has not cured the loss");
             (self.limit, self.incurable) = (cut.limit_before, (loss, now + TOLERATE_FOR));
-        } else if loss > TOLERATED_LOSS + 1.5 * incurable_loss.max(self.expected_loss) {
-            let limit = (sent * (1.0 - loss).max(DEEPEST_CUT)).max(LEAST_BITS_PER_SECOND);
+        } else if is_lossy && was_lossy {
+            let delivered = at_most(interval.lossy_rate) * (1.0 - loss).max(DEEPEST_CUT);
+            let limit = delivered.max(LEAST_BITS_PER_SECOND);
             tracing::debug!(loss, bits_per_second = limit, "workers at large lose frames; slowing down");
             (self.on_trial, self.cut_at) = (Some(Cut { loss, limit_before: self.limit.replace(limit) }), now);
-        } else {
+            self.announced = Default::default();
+        } else if !is_lossy {
             let growth = if now < self.cut_at + FAST_RECOVERY_AFTER { RECOVERY } else { FAST_RECOVERY };
+            let sent = at_most(self.bits_per_second());
             self.limit = self.limit.map(|limit| limit * growth).filter(|&limit| limit < 4.0 * sent);
         }
     }
@@ -177,13 +189,24 @@ impl RateController {
 
 #[cfg(test)]
 mod tests {
+    use std::{cell::Cell, collections::VecDeque};
+
     use super::*;
 
     const CAP: u64 = 800_000_000;
 
-    /// The mean rate over the second half of 40 s, as a share of the cap, if each of nine workers loses so much.
     fn mean_rate(controller: &mut RateController, loss_at: impl Fn(u64, f64) -> f64) -> f64 {
+        mean_rate_if_requests_take(Duration::ZERO, controller, loss_at)
+    }
+
+    /// The mean rate over the second half of 40 s, as a share of the cap, if each of nine workers loses so much.
+    fn mean_rate_if_requests_take(
+        delay: Duration,
+        controller: &mut RateController,
+        loss_at: impl Fn(u64, f64) -> f64,
+    ) -> f64 {
         controller.set_cap(Some(CAP));
+        let mut requests = VecDeque::new();
         let (start, mut total) = (controller.sent_at, 0.0);
         for step in 1..=4000 {
             let (now, rate) = (start + ms(10 * step), controller.bits_per_second().unwrap());
@@ -192,7 +215,10 @@ mod tests {
             for worker in 0..9 {
                 let loss = loss_at(worker, rate as f64 / CAP as f64).max(0.0);
                 controller.count_announced(LinkId(worker), number, 1000);
-                controller.count_lost(LinkId(worker), number, (1000.0 * loss) as usize);
+                requests.push_back((now + delay, LinkId(worker), number, (1000.0 * loss) as usize));
+            }
+            while let Some((_, worker, number, frames)) = requests.pop_front_if(|it| it.0 <= now) {
+                controller.count_lost(worker, number, frames);
             }
             controller.adjust(now);
             total += if step > 2000 { rate as f64 } else { 0.0 };
@@ -207,6 +233,23 @@ mod tests {
             let rate = mean_rate(controller, |_, rate| 1.0 - carried / rate);
             assert!((0.95..1.1).contains(&(rate / carried)), "{rate} for {carried}");
         }
+    }
+
+    #[test]
+    fn it_does_so_behind_long_queues_too() {
+        for delay in [50, 300, 600].map(ms) {
+            let rate =
+                mean_rate_if_requests_take(delay, &mut RateController::default(), |_, rate| 1.0 - 0.5 / rate);
+            assert!((0.475..0.55).contains(&rate), "{rate} after {delay:?}");
+        }
+    }
+
+    #[test]
+    fn a_moment_in_which_everything_is_lost_slows_nobody() {
+        let calls = Cell::new(0);
+        // For 30 ms in every 5 s.
+        let loss_at = |_, _| f64::from((27..54).contains(&(calls.replace(calls.get() + 1) % 4500)));
+        assert_eq!(mean_rate(&mut RateController::default(), loss_at), 1.0);
     }
 
     #[test]
