@@ -107,7 +107,12 @@ impl Sealer {
     }
 
     /// Sets nonces aside for `plaintexts`, which lie end to end: all of `plaintext_bytes` but for a shorter last one.
-    pub fn prepare(&mut self, receivers: &[ReceiverId], plaintexts: Bytes, plaintext_bytes: usize) -> UnsealedBurst {
+    pub fn prepare(
+        &mut self,
+        receivers: &[ReceiverId],
+        plaintexts: Bytes,
+        plaintext_bytes: usize,
+    ) -> UnsealedBurst {
         let (key, first_counter) = (self.key.clone(), self.next_counter);
         self.next_counter += plaintexts.len().div_ceil(plaintext_bytes) as u64;
         UnsealedBurst { key, first_counter, receivers: receivers.into(), plaintexts, plaintext_bytes }

@@ -38,12 +38,7 @@ impl World {
         self.wake(host, self.now);
     }
 
-    pub fn multicast(
-        &mut self,
-        from: Host,
-        group: Ipv4Addr,
-        burst: &UnsealedBurst,
-    ) -> Verdict {
+    pub fn multicast(&mut self, from: Host, group: Ipv4Addr, burst: &UnsealedBurst) -> Verdict {
         let mut datagrams = Vec::new();
         burst.seal(&mut datagrams);
         let (datagrams, datagram_bytes) = (Bytes::from(datagrams), burst.datagram_bytes());

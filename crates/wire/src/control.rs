@@ -146,6 +146,9 @@ pub struct SenderReport {
     pub reaches_a_relay: bool,
     /// Under multicast, where workers dial it.
     pub address: Option<String>,
+    /// Under multicast, it has lately sent as fast as its part of the cap allows.
+    #[serde(default)]
+    pub uses_its_rate: bool,
     pub problem: Option<String>,
     /// The problem will not pass until somebody acts.
     pub is_blocked: bool,

@@ -253,7 +253,7 @@ impl Master {
         self.choose_goal(out);
         self.restart_delivery_in_outage(now, out);
         self.consider_repeating(now, out);
-        self.relay_rates.weigh(now);
+        self.divide_the_cap(now);
         self.welcome_newcomers(now, out);
         self.update_senders_and_relays(out);
         self.drive_stream(now, out);

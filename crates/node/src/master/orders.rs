@@ -56,6 +56,16 @@ impl Master {
         }
     }
 
+    /// Moves rate away from those that leave theirs unused. Relays say so as it happens, and senders in their reports.
+    pub(super) fn divide_the_cap(&mut self, now: Time) {
+        for (&link, node) in &self.nodes {
+            if matches!(&node.kind, NodeKind::Sender(report) if !report.uses_its_rate) {
+                self.relay_rates.hindered(link);
+            }
+        }
+        self.relay_rates.weigh(now);
+    }
+
     /// Sends relays their rates, and senders the goal, the relays and the workers' needs.
     /// Under multicast the senders stand in for the relays.
     pub(super) fn update_senders_and_relays(&mut self, out: &mut Outbox) {

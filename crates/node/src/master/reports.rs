@@ -78,10 +78,6 @@ impl Master {
                     let line = format!("sender {} can read the corpus again", node.name);
                     self.record.note_as(EventKind::Recovery, now, line);
                 }
-                if problem.is_some() {
-                    // It is given no segments, so under multicast others should have its part of the cap.
-                    self.relay_rates.hindered(link);
-                }
                 *last = SenderReport { problem, address: report.address.map(clipped), ..report };
             }
             (ToMaster::Sent { goal, segments }, NodeKind::Sender(_)) => {

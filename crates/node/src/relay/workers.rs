@@ -42,6 +42,7 @@ pub struct Workers {
     loss_seed: u64,
     /// What the queues come to when all are long. At twice this, links are cut for want of memory.
     all_queues_bytes: u64,
+    max_long_queue_bytes: u64,
     /// As of the last check.
     is_congested: bool,
     check_at: Time,
@@ -86,6 +87,7 @@ impl Workers {
             loss: Loss::default(),
             loss_seed,
             all_queues_bytes: (memory.bytes / 4).min(MAX_ALL_QUEUES_BYTES),
+            max_long_queue_bytes: MAX_LONG_QUEUE_BYTES,
             is_congested: false,
             check_at: Time::ZERO,
             unchecked_bytes: 0,
@@ -94,6 +96,12 @@ impl Workers {
 
     pub fn len(&self) -> usize {
         self.queues.len()
+    }
+
+    /// Makes a queue full at about so many bytes, if that is less than usual.
+    pub fn limit_queues(&mut self, full_bytes: u64) {
+        self.max_long_queue_bytes =
+            (full_bytes / FULL_PER_LONG).clamp(MIN_LONG_QUEUE_BYTES, MAX_LONG_QUEUE_BYTES);
     }
 
     pub fn set_loss(&mut self, loss: Loss) {
@@ -265,6 +273,6 @@ impl Workers {
 
     fn long_queue_bytes(&self) -> u64 {
         (self.all_queues_bytes / self.queues.len().max(1) as u64)
-            .clamp(MIN_LONG_QUEUE_BYTES, MAX_LONG_QUEUE_BYTES)
+            .clamp(MIN_LONG_QUEUE_BYTES, self.max_long_queue_bytes)
     }
 }

@@ -234,6 +234,7 @@ impl Sender {
         let report = SenderReport {
             reaches_a_relay: self.transport.is_connected(),
             address: self.transport.address(),
+            uses_its_rate: self.transport.uses_its_rate(),
             problem: self.read_errors.problem(),
             is_blocked: self.read_errors.is_blocked(),
         };

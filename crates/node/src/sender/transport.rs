@@ -93,6 +93,11 @@ pub trait Transport {
     /// Closes all its links, since another transport takes its place.
     fn shut_down(&mut self, out: &mut Outbox);
 
+    /// Whether it has lately sent as fast as its share of the cap allows, if it has one.
+    fn uses_its_rate(&self) -> bool {
+        false
+    }
+
     /// Where workers dial this sender, if they do.
     fn address(&self) -> Option<String> {
         None

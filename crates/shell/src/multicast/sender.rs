@@ -43,7 +43,12 @@ impl MulticastSender {
             offload = Some(UdpSocketState::new((&socket).into())?);
             sockets.push(socket);
         }
-        Ok(Self { sockets, offload: offload.expect("there is a socket"), bursts_sent: AtomicUsize::new(0), port })
+        Ok(Self {
+            sockets,
+            offload: offload.expect("there is a socket"),
+            bursts_sent: AtomicUsize::new(0),
+            port,
+        })
     }
 
     /// How many datagrams of this size one burst may hold.

@@ -8,9 +8,7 @@ use reshuffle_multicast::{
     framing::receiver_id,
     groups::{GroupTable, Groups},
 };
-use reshuffle_wire::{
-    multicast::{IP_UDP_HEADER_BYTES, datagram_wire_bytes},
-};
+use reshuffle_wire::multicast::{IP_UDP_HEADER_BYTES, datagram_wire_bytes};
 use rustc_hash::FxHashMap;
 
 use crate::{Action, LinkId, Outbox};
@@ -40,7 +38,14 @@ pub struct Route {
 
 impl DatagramSender {
     pub fn new(socket_link: LinkId, groups: Groups, mtu: u16, secret: [u8; 20]) -> Self {
-        Self { socket_link, groups, mtu, sealer: Sealer::new(secret), names: BTreeMap::new(), directory: None }
+        Self {
+            socket_link,
+            groups,
+            mtu,
+            sealer: Sealer::new(secret),
+            names: BTreeMap::new(),
+            directory: None,
+        }
     }
 
     pub fn mtu(&self) -> u16 {

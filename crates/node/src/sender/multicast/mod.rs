@@ -13,11 +13,13 @@
 //! | `announcer` | the announcements that wait to share a packet |
 //! | `queue` | what goes next, and when |
 //! | `rate` | how fast: the master's share of the cap, or less if the network loses much |
+//! | `share` | whether that share is used |
 
 mod announcer;
 mod datagrams;
 mod queue;
 mod rate;
+mod share;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -40,6 +42,7 @@ use self::{
     datagrams::DatagramSender,
     queue::{Content, LinkQueue, Transmission},
     rate::RateController,
+    share::ShareUsage,
 };
 use super::transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport};
 use crate::{
@@ -55,6 +58,8 @@ const REPORT_COUNTS_EVERY: Duration = ms(20);
 /// What a worker has yet to read waits in its socket, which drops. So it counts as behind so much sooner than
 /// at a relay, where it waits in a queue.
 const BEHIND_SOONER: u64 = 4;
+/// A worker whose disk stalls keeps the datagrams in its own memory, so all senders together bound them.
+const MAX_BYTES_WAITING_AT_A_WORKER: u64 = 256 << 20;
 /// The most that is sent between two looks at the links.
 const TURN_BYTES: u64 = 1 << 20;
 const MAX_FETCHES_A_WORKER: usize = 8;
@@ -78,6 +83,7 @@ pub struct MulticastTransport {
     open_fetches: BTreeMap<LinkId, usize>,
     queue: LinkQueue,
     rate: RateController,
+    share: ShareUsage,
     counters: Counters,
     report_counts_at: Time,
     events: VecDeque<Event>,
@@ -117,6 +123,7 @@ impl MulticastTransport {
             open_fetches: BTreeMap::new(),
             queue: LinkQueue::default(),
             rate: RateController::default(),
+            share: ShareUsage::default(),
             counters: Counters::default(),
             report_counts_at: Time::ZERO,
             events: VecDeque::new(),
@@ -216,6 +223,7 @@ impl MulticastTransport {
         let wire_bytes = connection_wire_bytes(bytes, self.mtu().unwrap_or(MIN_MTU));
         self.counters.tally().link_bytes += wire_bytes;
         self.queue.charge(wire_bytes);
+        self.share.count_sent(wire_bytes);
     }
 
     /// Whether the stream and the fetches must wait, because workers would miss them or drop them.
@@ -232,6 +240,7 @@ impl MulticastTransport {
             let Some((content, wire_bytes)) = self.queue.pop_due(now, rate, mtu, paused) else { return };
             let sent_bytes = self.send(now, content, wire_bytes, out);
             self.rate.count_sent(now, sent_bytes);
+            self.share.count_sent(sent_bytes);
             turn_bytes += wire_bytes;
         }
     }
@@ -316,6 +325,7 @@ impl Transport for MulticastTransport {
     fn obey(&mut self, order: Order, _: &mut Outbox) {
         if let Order::RelayAssignment(assignment) = order {
             self.rate.set_cap(assignment.bits_per_second);
+            self.workers.limit_queues(MAX_BYTES_WAITING_AT_A_WORKER / u64::from(assignment.relays.max(1)));
             self.counters.follow_master(assignment.serial, assignment.epoch);
             self.assignment = Some(assignment);
         }
@@ -352,6 +362,7 @@ impl Transport for MulticastTransport {
         self.rate.adjust(now);
         self.send_due(now, out);
         self.announce_and_answer_probes(now, out);
+        self.share.measure(now, self.assignment.and_then(|it| it.bits_per_second));
     }
 
     fn due_at(&mut self, now: Time) -> Option<Time> {
@@ -383,6 +394,10 @@ impl Transport for MulticastTransport {
 
     fn is_connected(&self) -> bool {
         self.open.is_some() && self.assignment.is_some()
+    }
+
+    fn uses_its_rate(&self) -> bool {
+        self.share.is_used()
     }
 
     fn address(&self) -> Option<String> {

@@ -51,7 +51,8 @@ enum Socket {
 
 impl GroupMember {
     pub fn new(settings: MulticastSettings, worker: &str) -> Self {
-        let (socket, path) = (Socket::Closed { join_at: Time::ZERO }, LossyPath::new(receiver_id(worker).into()));
+        let (socket, path) =
+            (Socket::Closed { join_at: Time::ZERO }, LossyPath::new(receiver_id(worker).into()));
         Self { settings, worker: worker.into(), socket, path, reach: Reach::default() }
     }
 

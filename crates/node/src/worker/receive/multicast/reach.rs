@@ -76,7 +76,9 @@ impl Reach {
         let mtu = match &self.join {
             Join::Pending => return None,
             Join::Failed(cause) => {
-                return Some(format!("it cannot join the groups ({cause}); check its --interface, and --multicast-port"));
+                return Some(format!(
+                    "it cannot join the groups ({cause}); check its --interface, and --multicast-port"
+                ));
             }
             Join::Done { mtu } => *mtu,
         };

@@ -145,7 +145,10 @@ impl DatagramStream {
     }
 
     pub fn due_at(&self) -> Option<Time> {
-        self.answers.front().map(|(at, _)| *at + self.reordering.allowance()).filter(|_| !self.awaited.is_empty())
+        self.answers
+            .front()
+            .map(|(at, _)| *at + self.reordering.allowance())
+            .filter(|_| !self.awaited.is_empty())
     }
 
     /// Whether a block that was announced at or before `time` may still be completed.
