@@ -9,6 +9,7 @@ use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
 use crate::{
     figures::Figures,
     job::{Job, KeyBytes},
+    multicast::Multicast,
     run::plan_epochs,
 };
 
@@ -62,7 +63,13 @@ const MAX_ORDER_BYTES: f64 = 200.0;
 
 /// Checks the job in a fraction of a second, whatever its size. `None` also for the schemes and spares of
 /// which nothing is promised.
-pub fn caveat(spec: &JobSpec, key_bytes: KeyBytes, workers: u32, disk: Option<u64>) -> Option<Caveat> {
+pub fn caveat(
+    spec: &JobSpec,
+    key_bytes: KeyBytes,
+    workers: u32,
+    disk: Option<u64>,
+    multicast: Option<Multicast>,
+) -> Option<Caveat> {
     let (sizes, slice_bytes) = (&spec.sizes, spec.sizes.bytes() as f64 / f64::from(workers));
     let disk_slices = disk.map(|disk| disk as f64 / slice_bytes.max(1.0));
     // A disk of less than one slice is an error, which gets a line of its own.
@@ -74,7 +81,7 @@ pub fn caveat(spec: &JobSpec, key_bytes: KeyBytes, workers: u32, disk: Option<u6
     if sizes.samples() < workers.max(MIN_SAMPLES) {
         return Some(tiny_slices);
     }
-    let mut model = Model::of(spec, key_bytes, workers, disk_slices);
+    let mut model = Model::of(spec, key_bytes, workers, disk_slices, multicast);
     if model.stays_under_half() {
         return None;
     }
@@ -115,15 +122,23 @@ struct Model {
     sizes: Vec<u64>,
     key_bytes: KeyBytes,
     disk_slices: Option<f64>,
+    multicast: Option<Multicast>,
 }
 
 impl Model {
     /// The job itself, or a copy in which each sample stands for several of like size. The copy gives up
     /// workers first and only then samples a worker. Shorter slices fare worse, so it errs towards a warning.
-    fn of(spec: &JobSpec, key_bytes: KeyBytes, workers: u32, disk_slices: Option<f64>) -> Self {
+    fn of(
+        spec: &JobSpec,
+        key_bytes: KeyBytes,
+        workers: u32,
+        disk_slices: Option<f64>,
+        multicast: Option<Multicast>,
+    ) -> Self {
         let spare = spec.spare.min(MAX_MODEL_SPARE);
         let disk_slices = disk_slices.map(|slices| slices.min(1.0 + MAX_MODEL_SPARE));
-        let mut model = Self { seed: spec.seed, spare, workers, sizes: Vec::new(), key_bytes, disk_slices };
+        let mut model =
+            Self { seed: spec.seed, spare, workers, sizes: Vec::new(), key_bytes, disk_slices, multicast };
         let all = u64::from(spec.sizes.samples());
         let affordable = (MAX_COPIES_PLANNED / model.copies() / f64::from(MIN_EPOCHS)) as u32;
         let kept = all.min(affordable.max(MIN_MODEL_SAMPLES).into());
@@ -161,7 +176,7 @@ impl Model {
             disk: self.disk_slices.map(|slices| (slices * slice_bytes) as u64),
             bits_per_second: 1,
             loss: 0.0,
-            multicast: None,
+            multicast: self.multicast,
         };
         let affordable = MAX_COPIES_PLANNED / self.copies() / self.sizes.len() as f64;
         let epochs = (affordable as u32).clamp(MIN_EPOCHS, MAX_EPOCHS);
@@ -201,7 +216,7 @@ mod tests {
 
     fn of(workers: u32, samples: u32, size: u64, disk: Option<u64>) -> Option<Caveat> {
         let sizes = SizeProfile::of(samples, |_| size);
-        caveat(&ring(sizes), KeyBytes { first: 5.0, later: 5.0 }, workers, disk)
+        caveat(&ring(sizes), KeyBytes { first: 5.0, later: 5.0 }, workers, disk, None)
     }
 
     #[test]
@@ -222,7 +237,7 @@ mod tests {
         let with_tail = |tail_bytes: u64| {
             let sizes =
                 SizeProfile::of(1_000_000, |sample| if sample < 999_980 { 10_000 } else { tail_bytes });
-            caveat(&ring(sizes), KeyBytes::default(), 240, None)
+            caveat(&ring(sizes), KeyBytes::default(), 240, None, None)
         };
         assert_eq!(with_tail(1_000_000), None);
         assert_eq!(with_tail(1_000_000_000), Some(Caveat::UnevenSamples { largest_bytes: 1_000_000_000 }));
@@ -242,7 +257,7 @@ mod tests {
     fn disks_that_only_just_hold_a_corpus_of_tiny_uneven_samples_are_warned_of() {
         let of_three = |scale: u64, disk| {
             let sizes = SizeProfile::of(120, |sample| u64::from(1 + sample) * scale);
-            caveat(&ring(sizes), KeyBytes { first: 33.0, later: 33.0 }, 3, disk)
+            caveat(&ring(sizes), KeyBytes { first: 33.0, later: 33.0 }, 3, disk, None)
         };
         assert!(matches!(of_three(1, None), Some(Caveat::TinySamples { .. })));
         assert_eq!((of_three(1, Some(1 << 20)), of_three(100, None)), (None, None));
@@ -253,7 +268,7 @@ mod tests {
     fn a_few_heavy_samples_among_many_light_ones_are_warned_of() {
         let with_heavy = |heavy: u32| {
             let sizes = SizeProfile::of(200, |sample| if sample < 200 - heavy { 100 } else { 45_000 });
-            caveat(&ring(sizes), KeyBytes::default(), 4, None)
+            caveat(&ring(sizes), KeyBytes::default(), 4, None, None)
         };
         assert!(matches!(with_heavy(20), Some(Caveat::UnevenSamples { .. })));
         assert_eq!(with_heavy(80), None);

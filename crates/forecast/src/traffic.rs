@@ -2,7 +2,7 @@
 
 use std::{iter::Sum, ops::Add};
 
-use reshuffle_plan::{Broadcast, Epoch, Label, Mask, SampleId, Stream};
+use reshuffle_plan::{Broadcast, Epoch, Label, Mask, SampleId, Stream, WorkerIx};
 use reshuffle_wire::{
     block::Header,
     control::{Directive, FromMaster, Goal, Order, Roster},
@@ -128,13 +128,29 @@ impl<'a> TrafficMeter<'a> {
         Traffic { repair: traffic.link, port: traffic.link / f64::from(self.job.members.count()), ..traffic }
     }
 
-    /// One sample, plain, with an empty list of receivers.
-    pub fn unaddressed(&mut self, sample: SampleId) -> Traffic {
-        self.group_traffic(&[sample], &[1], 1, Receivers::These(Default::default()), Purpose::Stream)
+    /// One sample, plain, for so many receivers on average.
+    pub fn plain(&mut self, sample: SampleId, receivers: f64) -> Traffic {
+        if self.multicast.is_some() {
+            let mut for_whole = |count: f64| {
+                let some = Vec::from_iter(0..count as WorkerIx);
+                self.group_traffic(
+                    &[sample],
+                    &[1],
+                    some.len(),
+                    self.addresses.receivers(&some),
+                    Purpose::Stream,
+                )
+            };
+            let (fewer, more) = (for_whole(receivers.floor()), for_whole(receivers.ceil()));
+            return fewer.times(1.0 - receivers.fract()) + more.times(receivers.fract());
+        }
+        let unaddressed =
+            self.group_traffic(&[sample], &[1], 1, Receivers::These(Default::default()), Purpose::Stream);
+        Traffic { link: unaddressed.link + self.address_bytes(receivers), ..unaddressed }
     }
 
-    /// What such a list takes on average, if it has so many `receivers`.
-    pub fn address_bytes(&self, receivers: f64) -> f64 {
+    /// What a relay's list of so many receivers takes on average.
+    fn address_bytes(&self, receivers: f64) -> f64 {
         let all = Vec::from_iter(0..self.job.members.count());
         if receivers == all.len() as f64 {
             return self.addresses.receivers(&all).link_bytes() as f64;

@@ -5,6 +5,7 @@ use reshuffle_plan::{Budget, JobSpec, Membership, SchemeKind, excess_returns};
 use crate::{
     caveat::{Caveat, caveat},
     job::{Job, KeyBytes},
+    multicast::Multicast,
     traffic::{TrafficMeter, orders},
 };
 
@@ -18,7 +19,7 @@ pub enum Warning {
     OverHalf(Caveat),
     #[error(
         "hashes, keys and orders weigh so much beside these samples that the first epoch or a jump costs up to \
-         {:.2} passes, not {MOST_JUMP_PASSES}; larger samples would cost less",
+         {:.2} passes, not {MOST_JUMP_PASSES}; larger samples would cost less, or under multicast a larger MTU",
         (passes * 100.0).ceil() / 100.0
     )]
     CostlyJumps { passes: f64 },
@@ -35,10 +36,12 @@ pub fn warnings(
     key_bytes: KeyBytes,
     members: &Membership,
     disk: Option<u64>,
+    multicast: Option<Multicast>,
 ) -> Vec<Warning> {
-    let (passes, excess) = (jump_passes(spec, key_bytes, members, disk), excess_returns(spec, members));
+    let (passes, excess) =
+        (jump_passes(spec, key_bytes, members, disk, multicast), excess_returns(spec, members));
     let all = [
-        caveat(spec, key_bytes, members.count(), disk).map(Warning::OverHalf),
+        caveat(spec, key_bytes, members.count(), disk, multicast).map(Warning::OverHalf),
         // A corpus of empty files has no pass to measure by.
         (passes > MOST_JUMP_PASSES && passes.is_finite()).then_some(Warning::CostlyJumps { passes }),
         (excess > MOST_EXCESS_RETURNS).then_some(Warning::ShortSlices { excess }),
@@ -47,7 +50,13 @@ pub fn warnings(
 }
 
 /// What a jump costs, in passes. Each sample goes once, plain, to as many workers as the layout has copies.
-fn jump_passes(spec: &JobSpec, key_bytes: KeyBytes, members: &Membership, disk: Option<u64>) -> f64 {
+fn jump_passes(
+    spec: &JobSpec,
+    key_bytes: KeyBytes,
+    members: &Membership,
+    disk: Option<u64>,
+    multicast: Option<Multicast>,
+) -> f64 {
     let (sizes, workers) = (&spec.sizes, members.count());
     let job = Job {
         spec: spec.clone(),
@@ -57,7 +66,7 @@ fn jump_passes(spec: &JobSpec, key_bytes: KeyBytes, members: &Membership, disk: 
         disk,
         bits_per_second: 1,
         loss: 0.0,
-        multicast: None,
+        multicast,
     };
     let copies = match spec.scheme {
         _ if Budget::holds_whole_corpus(disk, spec, workers) => workers.into(),
@@ -65,10 +74,9 @@ fn jump_passes(spec: &JobSpec, key_bytes: KeyBytes, members: &Membership, disk: 
         _ => f64::min(1.0 + spec.spare, workers.into()),
     };
     let mut meter = TrafficMeter::new(&job);
-    let address_bytes = meter.address_bytes(copies);
     let headers = sizes.runs(0..sizes.samples()).map(|(run, _)| {
-        let traffic = meter.unaddressed(run.start.midpoint(run.end));
-        (traffic.link - traffic.payload + address_bytes) * run.len() as f64
+        let traffic = meter.plain(run.start.midpoint(run.end), copies);
+        (traffic.link - traffic.payload) * run.len() as f64
     });
     1.0 + (headers.sum::<f64>() + orders(&job, 0).link) / sizes.bytes() as f64
 }

@@ -2,8 +2,10 @@
 
 use reshuffle_corpus::Synthetic;
 use reshuffle_forecast::{
-    Caveat, DiskTooSmall, Forecast, Job, KeyBytes, Warning, caveat, forecast, least_passes, warnings,
+    Caveat, DiskTooSmall, Forecast, Job, KeyBytes, Multicast, Warning, caveat, forecast, least_passes,
+    warnings,
 };
+use reshuffle_multicast::groups::Groups;
 use reshuffle_plan::{JobSpec, Membership, SchemeKind};
 
 #[derive(Clone, Copy, Debug)]
@@ -17,6 +19,8 @@ struct Case {
     spare: f64,
     disk_slices: Option<f64>,
     loss: f64,
+    /// Under multicast.
+    mtu: Option<u16>,
 }
 
 const USUAL: Case = Case {
@@ -29,6 +33,7 @@ const USUAL: Case = Case {
     spare: 2.0,
     disk_slices: None,
     loss: 0.0,
+    mtu: None,
 };
 
 impl Case {
@@ -48,6 +53,11 @@ impl Case {
         }
     }
 
+    fn multicast(self) -> Option<Multicast> {
+        let groups = Groups::within("239.192.0.0/16".parse().unwrap(), 127).unwrap();
+        self.mtu.map(|mtu| Multicast { groups, mtu })
+    }
+
     fn try_plan(self, epochs: u32) -> Result<Forecast, DiskTooSmall> {
         let (corpus, slice_bytes) = (self.corpus(), f64::from(self.samples_each) * self.mean_bytes as f64);
         let job = Job {
@@ -58,14 +68,14 @@ impl Case {
             disk: self.disk_slices.map(|slices| (slices * slice_bytes) as u64),
             bits_per_second: 800_000_000,
             loss: self.loss,
-            multicast: None,
+            multicast: self.multicast(),
         };
         forecast(&job, epochs)
     }
 
     fn warnings(self) -> Vec<Warning> {
         let members = Membership::numbered(self.workers as usize).unwrap();
-        warnings(&self.spec(), self.key_bytes, &members, None)
+        warnings(&self.spec(), self.key_bytes, &members, None, self.multicast())
     }
 
     fn plan(self) -> Forecast {
@@ -167,7 +177,7 @@ fn every_epoch_sends_at_most_half_unless_a_caveat_says_so() {
             let case = Case { workers, samples_each, sigma, ..USUAL };
             let sizes = case.spec().sizes;
             let has_huge_sample = sizes.largest() * 4 * u64::from(workers) > sizes.bytes();
-            if caveat(&case.spec(), case.key_bytes, workers, None).is_some() {
+            if caveat(&case.spec(), case.key_bytes, workers, None, None).is_some() {
                 assert!(has_huge_sample, "{case:?} has no excuse");
             } else {
                 promised += 1;
@@ -185,7 +195,7 @@ fn the_caveat_on_tiny_samples_comes_before_the_promise_fails() {
         for mean_bytes in [8, 20, 40, 60, 90, 120, 200, 400] {
             let case = Case { workers, mean_bytes, key_bytes, ..USUAL };
             let (warning, gain) =
-                (caveat(&case.spec(), key_bytes, workers, None), case.plan().worst_epoch.gain());
+                (caveat(&case.spec(), key_bytes, workers, None, None), case.plan().worst_epoch.gain());
             assert!(gain >= 2.0 || warning == Some(Caveat::TinySamples { mean_bytes }), "{case:?}: {gain}");
             assert!(gain < 3.5 || warning.is_none(), "{case:?}: {gain}");
         }
@@ -219,6 +229,24 @@ fn a_costly_jump_is_warned_of_with_the_figure_that_planning_it_gives() {
             ref others => panic!("{case:?}: {others:?}"),
         }
     }
+}
+
+#[test]
+fn warnings_count_the_headers_of_multicast() {
+    let passes = |case: Case| {
+        case.try_plan(1).unwrap().first_epoch.link_bytes as f64 / case.spec().sizes.bytes() as f64
+    };
+    let large = Case { mean_bytes: 200_000, ..USUAL };
+    assert_eq!((large.warnings(), Case { mtu: Some(9000), ..large }.warnings()), (vec![], vec![]));
+    let small_packets = Case { mtu: Some(1500), ..large };
+    let [Warning::CostlyJumps { passes: warned }] = small_packets.warnings()[..] else {
+        panic!("no warning")
+    };
+    assert!((warned - passes(small_packets)).abs() < 0.003, "{warned}");
+
+    let is_over_half = |case: Case| case.warnings().iter().any(|it| matches!(it, Warning::OverHalf(_)));
+    let tiny = Case { mean_bytes: 130, ..USUAL };
+    assert!(!is_over_half(tiny) && is_over_half(Case { mtu: Some(9000), ..tiny }));
 }
 
 /// The jobs are from docs/randomness.md.

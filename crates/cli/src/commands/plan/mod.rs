@@ -109,8 +109,8 @@ pub fn run(args: Args) -> Result<()> {
         loss: flags.loss,
         multicast: flags.multicast_to_forecast()?,
     };
-    let caveat = caveat(&job.spec, job.key_bytes, job.members.count(), job.disk);
-    for warning in warnings(&job.spec, job.key_bytes, &job.members, job.disk) {
+    let caveat = caveat(&job.spec, job.key_bytes, job.members.count(), job.disk, job.multicast);
+    for warning in warnings(&job.spec, job.key_bytes, &job.members, job.disk, job.multicast) {
         eprintln!("warning: {warning}");
     }
     // A path that cannot be written should fail now, not after minutes of planning.
