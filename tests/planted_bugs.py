@@ -20,6 +20,8 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 FAULT_RUN_PACKAGES = ["reshuffle", "reshuffle-python", "reshuffle-test-disk"]
 NO_BUG = "no bug"
+# The simulation takes a job's transport from its seed.
+FIRST_SEEDS = {"relay": 0, "multicast": 1_000_000_000}
 
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
 CACHE = "node/src/worker/cache/mod.rs"
@@ -119,6 +121,16 @@ BUGS = {
             "slice_bytes * 9 / 8 + spare_bytes",
         ),
     ],
+    "believe a multicast header that was not announced": [
+        (
+            "node/src/worker/receive/multicast/stream.rs",
+            "header_digest(&block[..end]) == announcement.header_digest",
+            "header_digest(&block[..end]) != [0; 16]",
+        ),
+    ],
+    "multicast at twice the rate": [
+        ("node/src/sender/multicast/queue.rs", "bytes as f64 * 8.0 / rate", "bytes as f64 * 4.0 / rate"),
+    ],
     "resend what was acknowledged": [
         ("node/src/worker/needs.rs", "let needs = cache.needs();", "let needs = resent(cache.needs());"),
         (
@@ -130,8 +142,11 @@ BUGS = {
         ),
     ],
 }
-# These need rival masters with no etcd, or an exact order of disk tasks, which the fault run cannot arrange.
+# These need rival masters with no etcd, an exact order of disk tasks, forged datagrams or an exact clock,
+# which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
+    "believe a multicast header that was not announced",
+    "multicast at twice the rate",
     "take a write that a sync overtook for durable",
     "report side information before it is verified",
     "release without reading back",
@@ -166,11 +181,14 @@ def build(tree, *packages):
 
 def simulate(tree, seeds):
     """The breach of each seed that fails."""
-    argv = [tree / "target/sim/reshuffle-sim", "sweep", "--seeds", str(seeds)]
-    swept = subprocess.run(argv, capture_output=True, text=True)
-    if f" of {seeds} seeds failed" not in swept.stdout:
-        sys.exit(swept.stderr)
-    return re.findall(r"^seed \d+: .*", swept.stdout, re.MULTILINE)
+    breaches = []
+    for first in FIRST_SEEDS.values():
+        argv = [tree / "target/sim/reshuffle-sim", "sweep", "--from", str(first), "--seeds", str(seeds)]
+        swept = subprocess.run(argv, capture_output=True, text=True)
+        if f" of {seeds} seeds failed" not in swept.stdout:
+            sys.exit(swept.stderr)
+        breaches += re.findall(r"^seed \d+: .*", swept.stdout, re.MULTILINE)
+    return breaches
 
 
 def copy_build(tree, folder):
@@ -225,7 +243,7 @@ def show(name, seeds, failed_seeds, runs):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--seeds", type=int, default=4000, help="of the simulation")
+    parser.add_argument("--seeds", type=int, default=4000, help="of the simulation, for each transport")
     parser.add_argument("--fault-runs", type=int, default=0, help="on real processes, for each bug")
     parser.add_argument("--at-once", type=int, default=3, help="how many fault runs")
     parser.add_argument("--only", default="", help="the bugs with this in their names")
@@ -251,7 +269,7 @@ def main():
             outcomes[name] = simulate(tree, args.seeds), runs
         for name, (failed_seeds, pending) in outcomes.items():
             runs = [run.result() for run in pending]
-            show(name, args.seeds, failed_seeds, runs)
+            show(name, args.seeds * len(FIRST_SEEDS), failed_seeds, runs)
             verdicts = {"the simulation": bool(failed_seeds)} | ({"the fault run": any(runs)} if runs else {})
             for judge, has_failed in verdicts.items():
                 if has_failed == (name == NO_BUG):

@@ -3,7 +3,7 @@
 use std::{net::Ipv4Addr, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_multicast::datagram::{Key, Opener, ReceiverId, Sealer, UnsealedBurst};
+use reshuffle_multicast::datagram::{Key, Opener, RECEIVERS_AT, ReceiverId, Sealer, UnsealedBurst};
 use reshuffle_node::{LinkId, MulticastSocket};
 use reshuffle_wire::{
     block::Header,
@@ -47,7 +47,9 @@ impl World {
         let secret = self.processes[&from].socket.as_ref().ok_or("a sender has no socket")?.secret;
         let faults = self.scenario.fabric.clone();
         for datagram in datagrams.chunks(datagram_bytes).map(|it| datagrams.slice_ref(it)) {
-            self.judge.link.multicast(datagram.len());
+            let plaintext = opened(&datagram, secret).ok_or("a datagram does not open")?;
+            let frame = frames(&plaintext).flatten().next().ok_or("a datagram has no frame")?;
+            self.judge.link.multicast(self.now, datagram.len(), frame)?;
             let Fabric { losing, random } = &mut self.fabric;
             let losing = losing.entry(from).or_default();
             if faults.loses_runs.is_some_and(|odds| random.one_in(odds)) {
@@ -119,12 +121,19 @@ impl World {
     }
 }
 
+/// The plaintext, as the first of the datagram's receivers gets it.
+pub fn opened(datagram: &[u8], secret: [u8; 20]) -> Option<Vec<u8>> {
+    let receiver = ReceiverId::from_be_bytes(*datagram.get(RECEIVERS_AT..)?.first_chunk()?);
+    Some(
+        Opener::new(&Key::from_bytes(secret), receiver).open(&mut datagram.to_vec()).ok()?.plaintext.to_vec(),
+    )
+}
+
 /// The datagram with one byte changed, and its checksum and seal made good. If it holds a whole plain sample, so
 /// is the hash of that.
 fn forged(datagram: &[u8], receiver: ReceiverId, secret: [u8; 20], random: &mut Random) -> Option<Bytes> {
-    let mut datagram = datagram.to_vec();
-    let opened = Opener::new(&Key::from_bytes(secret), receiver).open(&mut datagram).ok()?;
-    let frame = frames(opened.plaintext).next()?.ok()?;
+    let genuine = opened(datagram, secret)?;
+    let frame = frames(&genuine).next()?.ok()?;
     let mut content = frame.content().to_vec();
     let at = random.below(content.len());
     content[at] ^= 1;

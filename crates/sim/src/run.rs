@@ -97,14 +97,12 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
 /// Each packet counts once, towards the release that it was sent for. The last one's count may be on its way.
 fn check_the_accounts(world: &World) -> Verdict {
     let record = world.ledger_stores[0].borrow().record.clone().ok_or("there is no record")?;
-    let (mut recorded, mut with_headers) = (0, 0);
+    let mut recorded = 0;
     for (figures, &sent) in record.epochs.iter().rev().skip(1).rev().zip(&world.judge.link.payload_by_release)
     {
         recorded += figures.payload_bytes;
-        with_headers += figures.link_bytes - figures.control_bytes;
-        let is_multicast = world.scenario.link.multicast.is_some();
         ensure!(
-            if is_multicast { (recorded..=with_headers).contains(&sent) } else { recorded == sent },
+            recorded == sent,
             "accounts: up to epoch {} senders sent {sent} bytes of packets, and the record has {recorded}",
             figures.epoch
         );

@@ -1,9 +1,16 @@
 //! The bytes that go towards the workers, counted apart from the relays' own tallies.
 
+use std::time::Duration;
+
+use reshuffle_node::Time;
 use reshuffle_wire::{
+    block::Header,
     control::Release,
+    frame::{Frame, frames},
     message::{self, LENGTH_BYTES},
+    multicast::datagram_wire_bytes,
     relay::{FromRelay, ToRelay},
+    repair::Assembler,
 };
 
 use super::{Verdict, ensure, slices::Slices};
@@ -12,21 +19,40 @@ use crate::{
     scenario::{FaultMix, Scenario},
 };
 
+/// By how much datagrams may run ahead of the cap: what senders catch up, and a turn for each.
+const AHEAD_OF_THE_CAP: Duration = Duration::from_millis(100);
+
 pub struct LinkWatch {
     promises_half: bool,
     last: Option<Release>,
     /// Since the last release.
     link_bytes: u64,
-    /// In all, up to each release. Datagrams are sealed, so under multicast it includes their headers.
+    /// In all, up to each release.
     pub payload_by_release: Vec<u64>,
     payload_bytes: u64,
+    /// Makes blocks of the frames that senders send straight to workers.
+    assembler: Assembler,
+    /// Absent if faults may let two masters hand it out.
+    cap_bits_per_second: Option<u64>,
+    /// When the datagrams so far would have crossed at that rate.
+    free_at: Time,
 }
 
 impl LinkWatch {
     pub fn new(scenario: &Scenario) -> Self {
-        let (last, link_bytes, payload_by_release, payload_bytes) = Default::default();
+        let (last, link_bytes, payload_by_release, payload_bytes, assembler, free_at) = Default::default();
         let promises_half = scenario.fault_mix == FaultMix::None;
-        Self { promises_half, last, link_bytes, payload_by_release, payload_bytes }
+        let cap_bits_per_second = scenario.link.bits_per_second.filter(|_| promises_half);
+        Self {
+            promises_half,
+            last,
+            link_bytes,
+            payload_by_release,
+            payload_bytes,
+            assembler,
+            cap_bits_per_second,
+            free_at,
+        }
     }
 
     /// A burst counts once, as it leaves its sender.
@@ -37,8 +63,11 @@ impl LinkWatch {
                 !matches!(message::decode_head(body), Ok((FromRelay::Frames, _)))
             }
             (Host::Sender(_), Host::Worker(_)) => {
-                if let Ok((FromRelay::Frames, frames)) = message::decode_head(body) {
-                    self.payload_bytes += frames.len() as u64;
+                if let Ok((FromRelay::Frames, tail)) = message::decode_head(body) {
+                    // The others are repairs.
+                    for fetched in frames(tail).flatten().filter(|frame| !frame.sharding.is_for_datagrams()) {
+                        self.count_payload(fetched);
+                    }
                 }
                 true
             }
@@ -54,9 +83,25 @@ impl LinkWatch {
         self.link_bytes += if counts { (LENGTH_BYTES + body.len()) as u64 } else { 0 };
     }
 
-    pub fn multicast(&mut self, datagram_bytes: usize) {
+    pub fn multicast(&mut self, now: Time, datagram_bytes: usize, frame: Frame<'_>) -> Verdict {
         self.link_bytes += datagram_bytes as u64;
-        self.payload_bytes += datagram_bytes as u64;
+        self.count_payload(frame);
+        if let Some(cap) = self.cap_bits_per_second {
+            let takes =
+                Duration::from_secs_f64(8.0 * datagram_wire_bytes(datagram_bytes) as f64 / cap as f64);
+            self.free_at = self.free_at.max(now) + takes;
+            ensure!(self.free_at <= now + AHEAD_OF_THE_CAP, "the senders together exceed the cap");
+        }
+        Ok(())
+    }
+
+    /// A block's packets count with its last frame.
+    fn count_payload(&mut self, frame: Frame<'_>) {
+        if let Some(block) = self.assembler.accept(Time::ZERO, frame)
+            && let Ok((_, header_bytes)) = Header::parse(&block)
+        {
+            self.payload_bytes += (block.len() - header_bytes) as u64;
+        }
     }
 
     pub fn released(&mut self, release: Release, slices: &mut Slices) -> Verdict {

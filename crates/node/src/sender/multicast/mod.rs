@@ -278,13 +278,13 @@ impl MulticastTransport {
         }
 
         let frames = transmission.take_frames(self.rate.bits_per_second());
-        let payload_bytes = transmission.payload_bytes_of(&frames);
         let wire_bytes = datagrams.send(&route, frames, transmission.frame_bytes, out);
         let purpose = if chunk.is_some() { Purpose::Stream } else { Purpose::Repair };
-        self.counters.count(purpose, payload_bytes, wire_bytes);
+        self.counters.count(purpose, 0, wire_bytes);
         if !transmission.is_done() {
             self.queue.resume(transmission);
         } else if let Some((chunk, announcement)) = chunk.zip(transmission.burst.announcement) {
+            self.counters.tally().payload_bytes += u64::from(transmission.burst.payload_bytes);
             let frames = announcement.sharding().map_or(0, |sharding| sharding.originals);
             // Only now does it count as queued. A worker cannot take in a block that a pause has cut short.
             for &link in &route.links {

@@ -57,7 +57,6 @@ pub struct Transmission {
     unsent: Bytes,
     /// Only the last frame can be shorter.
     pub frame_bytes: usize,
-    unsent_payload_bytes: u32,
 }
 
 impl Transmission {
@@ -76,13 +75,6 @@ impl Transmission {
         self.unsent.split_to(self.turn_bytes(bits_per_second))
     }
 
-    /// How much of the frames just taken to count as payload. Over all of them it is the burst's.
-    pub fn payload_bytes_of(&mut self, taken: &[u8]) -> u32 {
-        let bytes = self.unsent_payload_bytes.min(taken.len() as u32);
-        self.unsent_payload_bytes -= bytes;
-        bytes
-    }
-
     pub fn is_done(&self) -> bool {
         self.unsent.is_empty()
     }
@@ -93,15 +85,8 @@ impl Content {
         let (_, tail) =
             decode_head::<FromRelay>(&burst.frames[LENGTH_BYTES..]).expect("we made this message");
         let frame_bytes = frames(tail).flatten().next().expect("a burst has a frame").bytes.len();
-        let (unsent, unsent_payload_bytes) = (burst.frames.slice_ref(tail), burst.payload_bytes);
-        Self::Multicast(Box::new(Transmission {
-            burst,
-            chunk,
-            route: None,
-            unsent,
-            frame_bytes,
-            unsent_payload_bytes,
-        }))
+        let unsent = burst.frames.slice_ref(tail);
+        Self::Multicast(Box::new(Transmission { burst, chunk, route: None, unsent, frame_bytes }))
     }
 
     fn memory_bytes(&self) -> u64 {
