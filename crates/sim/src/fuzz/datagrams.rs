@@ -1,8 +1,16 @@
 //! Multicast's sealed datagrams, as a stranger or a worker with the key might send them.
 
+use std::collections::BTreeMap;
+
 use reshuffle_multicast::datagram::{MAX_RECEIVERS, Opener, ReceiverId, Sealer};
+use reshuffle_wire::{
+    frame::{Frame, Incarnation, frames},
+    message,
+    relay::FromRelay,
+};
 
 use super::Pieces;
+use crate::datagrams::opened;
 
 const RANDOM: [u8; 20] = [7; 20];
 const US: ReceiverId = 3;
@@ -42,5 +50,31 @@ pub fn feed(pieces: &Pieces) {
         sealer.seal(&receivers, piece, &mut datagram);
         let is_ours = receivers.is_empty() || receivers.contains(&US);
         assert_eq!(opener.open(&mut datagram).ok().map(|it| it.plaintext), is_ours.then_some(&piece[..]));
+    }
+}
+
+/// The senders' keys, as a worker hears them. A changed datagram would only fail its seal, so a worker's examples
+/// hold bare frames, and those are sealed as they are fed.
+#[derive(Default)]
+pub struct Keys(BTreeMap<Incarnation, [u8; 20]>);
+
+impl Keys {
+    pub fn overhear(&mut self, body: &[u8]) {
+        if let Ok(FromRelay::Key { sender, key, .. }) = message::decode(body) {
+            self.0.insert(sender, key);
+        }
+    }
+
+    pub fn open(&self, datagram: &[u8]) -> Option<Vec<u8>> {
+        self.0.values().find_map(|&key| opened(datagram, key))
+    }
+
+    /// Also makes the frame's checksum good.
+    pub fn seal(&self, bare: &[u8]) -> Option<Vec<u8>> {
+        let frame = frames(bare).next()?.ok()?;
+        let (mut plaintext, mut datagram) = (Vec::new(), Vec::new());
+        Frame::write(&mut plaintext, frame.block, frame.sharding, frame.shard, frame.content());
+        Sealer::new(*self.0.get(&frame.block.sender)?).seal(&[], &plaintext, &mut datagram);
+        Some(datagram)
     }
 }

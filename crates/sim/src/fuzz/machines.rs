@@ -10,7 +10,7 @@ use reshuffle_wire::{
     relay::FromRelay,
 };
 
-use super::{Pieces, body_of};
+use super::{Pieces, body_of, datagrams::Keys};
 use crate::{
     clients::Folder,
     corpus::{InlineSender, MemoryCorpus},
@@ -48,17 +48,29 @@ pub fn examples(host: Host) -> Vec<Pieces> {
     let record = |(seed, job): (u64, usize)| {
         let mut world = World::new(JOBS[job].clone(), seed, Trace::recording(host));
         world.run_with_faults().expect("the promises hold");
-        [vec![vec![job as u8]], world.trace.recorded].concat()
+        [vec![vec![job as u8]], with_bare_frames(world.trace.recorded)].concat()
     };
     let with_relays = (0..8).map(|seed| seed % JOBS_WITH_RELAYS);
     let over_multicast = (JOBS_WITH_RELAYS..JOBS.len()).filter(|_| !matches!(host, Host::Relay(_)));
     (0..).zip(with_relays.chain(over_multicast)).map(record).collect()
 }
 
+fn with_bare_frames(mut steps: Pieces) -> Pieces {
+    let mut keys = Keys::default();
+    for piece in &mut steps {
+        let Ok((_, body)) = postcard::take_from_bytes::<(u32, Step)>(piece) else { continue };
+        keys.overhear(body);
+        if let Some(frame) = keys.open(body) {
+            piece.splice(piece.len() - body.len().., frame);
+        }
+    }
+    steps
+}
+
 pub fn feed(host: Host, pieces: &Pieces) {
     let Some((job, steps)) = pieces.split_first() else { return };
     let job = &JOBS[usize::from(job.first().copied().unwrap_or(0)) % JOBS.len()];
-    let mut now = Time::from_secs(1000);
+    let (mut now, mut keys) = (Time::from_secs(1000), Keys::default());
     let (mut machine, mut out, mut open) = (start(host, job, now), Outbox::default(), Vec::<LinkId>::new());
     for ((micros, step), body) in
         steps.iter().flat_map(|piece| postcard::take_from_bytes::<(u32, Step)>(piece))
@@ -69,7 +81,9 @@ pub fn feed(host: Host, pieces: &Pieces) {
             Step::Accept => open.push(out.new_link()),
             _ if open.is_empty() => {}
             Step::Receive { link } => {
-                machine.receive(now, open[usize::from(link) % open.len()], resealed(body).into(), &mut out)
+                keys.overhear(body);
+                let body = keys.seal(body).unwrap_or_else(|| resealed(body));
+                machine.receive(now, open[usize::from(link) % open.len()], body.into(), &mut out)
             }
             Step::Close { link } => {
                 machine.closed(now, open.remove(usize::from(link) % open.len()), &mut out)
