@@ -1,6 +1,10 @@
 """Short fault runs, and proof that their checker notices each kind of breach."""
 
 import copy
+import os
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -36,6 +40,13 @@ def test_the_promises_hold_under_every_fault_over_multicast(tmp_path, seed, sche
 @pytest.mark.parametrize("drill", DRILLS)
 def test_the_promises_hold_in_every_drill(tmp_path, drill):
     assert DRILLS[drill](run.parse([]), tmp_path).breaches() == []
+
+
+@pytest.mark.parametrize("drill", DRILLS)
+def test_the_promises_hold_in_every_drill_over_multicast(tmp_path, drill):
+    """It needs a process of its own, which enters a network namespace so that the kernel can count its bytes."""
+    command = [sys.executable, "-m", "faults.run", "--transport", "multicast", "--only", drill]
+    subprocess.run(command, cwd=Path(__file__).parent, env=os.environ | {"TMPDIR": str(tmp_path)}, check=True)
 
 
 @pytest.mark.parametrize("bug", planted_bugs.BUGS)

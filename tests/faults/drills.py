@@ -13,9 +13,10 @@ import threading
 import time
 from functools import partial
 
-from cluster import PATIENCE_S, free_port, in_parallel, wait_until, write_corpus
+from cluster import PATIENCE_S, in_parallel, wait_until, write_corpus
 from faults.checker import Checker, list_corpus, read_lines
 from faults.job import recorded_job
+from faults.link_counters import COUNTERS
 from faults.tap import Tap
 from faults.trainer import Record, Trainer
 
@@ -36,12 +37,13 @@ def drill(prefetch=True, standby=False, rate="120Mbit", loss=0, senders=1):
             corpus_bytes = sum(map(len, write_corpus(corpus, SAMPLES, SAMPLE_BYTES).values()))
             disk = PREFETCH_DISK_SLICES * corpus_bytes // WORKERS if prefetch else None
             flags = ["--seed", args.seed, "--rate", rate, "--loss", loss, "--senders", senders]
+            flags += ["--transport", args.transport, "--mtu", args.mtu]
             settings = {"scheme": args.scheme, "spare": SPARE, "disk": disk}
             with (
                 recorded_job(folder, corpus, WORKERS, flags, standby or args.standby, **settings) as job,
                 contextlib.ExitStack() as taps,
             ):
-                function(Drill(job, taps, args.patience_s))
+                function(Drill(job, taps, args.patience_s, args.transport))
             return Checker(read_lines(job.records.iterdir()), list_corpus(corpus))
 
         DRILLS[function.__name__] = run
@@ -53,15 +55,12 @@ def drill(prefetch=True, standby=False, rate="120Mbit", loss=0, senders=1):
 class Drill:
     """Trainers that ask when they are told to, and a count of the link's bytes from outside the job."""
 
-    def __init__(self, job, taps, patience_s):
+    def __init__(self, job, taps, patience_s, transport):
         self.job, self.cluster, self.patience_s, self._taps = job, job.cluster, patience_s, taps
         self.workers, self.masters = self.cluster.workers, self.cluster.named("master")
         record = Record(job.records / "trainers.jsonl")
         self.trainers = {name: Trainer(self.cluster.socket(name), record) for name in self.workers}
-        # Count bytes in front of the relay, since all that crosses the link enters it once.
-        port = free_port()
-        self._link = self.tap(("127.0.0.2", port), ("127.0.0.1", port))
-        self.restart_with("r0", "--listen", f"127.0.0.1:{port}", "--advertise", "127.0.0.2")
+        self.link_bytes = COUNTERS[transport](self)
 
     def tap(self, *arguments, **options):
         return self._taps.enter_context(contextlib.closing(Tap(*arguments, **options)))
@@ -91,9 +90,6 @@ class Drill:
             lambda status: all_are_ready(status) and status["next"]["sent"] == 1, "all is sent"
         )
         return self.link_bytes()
-
-    def link_bytes(self):
-        return self._link.bytes_to_server
 
     def replace_master(self):
         leader = self.job.etcd.value("/leader") if self.job.etcd else "m0"
@@ -158,7 +154,7 @@ def blackout_at_a_release(drill):
         began = time.time()
         job.restart(*drill.masters)
         job.await_status(bool, "a master answers")
-        job.restart("r0", *drill.workers)
+        job.restart(*cluster.named("relay"), *drill.workers)
         is_whole = drill.try_to_train(epoch, drill.patience_s)
         job.record.write("no senders", began=began)
         if not is_whole:

@@ -21,6 +21,7 @@ from faults.checker import Checker, list_corpus, read_lines, report
 from faults.drills import DRILLS
 from faults.inject import FAULTS
 from faults.job import recorded_job
+from faults.link_counters import enter_own_network
 from faults.reference import record_reference
 
 SCHEMES = ["ring", "lookahead", "structured", "uncoded"]
@@ -105,6 +106,8 @@ def parse(argv=None):
     parser.add_argument(
         "--only", nargs="+", choices=PARTS, default=list(PARTS), metavar="PART", help="%(choices)s"
     )
+    parser.add_argument("--transport", choices=["relay", "multicast"], default="relay")
+    parser.add_argument("--mtu", type=int, default=9000, help="under multicast")
     parser.add_argument("--standby", action="store_true", help="adds a master, elected through a real etcd")
     parser.add_argument(
         "--patience-s", type=float, default=PATIENCE_S, help="for a slice that should be there"
@@ -116,8 +119,6 @@ def parse(argv=None):
     group.add_argument("--sample-size", type=int, default=10_000, help="the mean, in bytes")
     group.add_argument("--spare", type=float, default=2)
     group.add_argument("--disk", type=int, help="in bytes")
-    group.add_argument("--transport", choices=["relay", "multicast"], default="relay")
-    group.add_argument("--mtu", type=int, default=9000, help="under multicast")
     group.add_argument("--rate", default="120Mbit")
     group.add_argument("--loss", type=float, default=0.02)
     group.add_argument("--train-s", type=float, default=0.05)
@@ -126,8 +127,10 @@ def parse(argv=None):
 
 
 def main():
-    args, folder = parse(), Path(tempfile.mkdtemp(prefix="reshuffle-faults-"))
-    failed = []
+    args = parse()
+    if args.transport == "multicast":
+        enter_own_network()
+    folder, failed = Path(tempfile.mkdtemp(prefix="reshuffle-faults-")), []
     for name in args.only:
         print(f"== {name}", flush=True)
         failed += [name] if report(PARTS[name](args, folder / name)) else []
