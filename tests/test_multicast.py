@@ -1,6 +1,7 @@
 """Jobs over IP multicast: on loopback, and on real bridges in network namespaces. No speed is judged."""
 
 import json
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -47,6 +48,19 @@ def test_the_kernel_counts_the_saving_and_no_relay_runs(mtu):
         assert figures["link_bytes"] - figures["repair_bytes"] == pytest.approx(forecast, rel=0.05)
 
 
+def test_datagrams_that_the_ports_drop_are_repaired():
+    report = on_fabric("--mtu 1500 --port-loss all=0.01")
+
+    assert report["repair_share"] > 0.01
+    assert report["gain_by_tc"] > 4
+
+
+def test_senders_back_off_when_a_switch_carries_a_quarter_of_their_rate():
+    report = on_fabric("--samples 2880 --link 400Mbit --switch-rate 100Mbit --senders 2")
+
+    assert report["gain_by_tc"] > 3
+
+
 def test_workers_that_multicast_does_not_reach_are_served_and_named():
     unicast = on_fabric("--block w3=224.0.0.0/4 --host-mtu w5=1500 --block w7=239.192.2.0/23")["unicast"]
 
@@ -66,6 +80,24 @@ def test_status_names_a_worker_that_cannot_join(tmp_path):
             assert_whole(cluster.epoch(epoch), corpus)
         wait_until(lambda: cluster.worker_status("w1")["unicast_cause"], "w1 is named")
         assert "w1  it cannot join the groups (no interface named absent0" in cluster.command("status")
+
+
+def test_workers_join_by_themselves_once_they_can(tmp_path):
+    corpus = write_corpus(tmp_path / "corpus", 90, 20_000)
+    with socket.socket(type=socket.SOCK_DGRAM) as in_the_way:
+        in_the_way.bind(("", 0))
+        flags = ["--transport", "multicast", "--multicast-port", in_the_way.getsockname()[1]]
+        with Cluster(tmp_path / "corpus", tmp_path / "run", 3, *flags) as cluster:
+
+            def causes():
+                return [worker["unicast_cause"] for worker in cluster.status()["workers"]]
+
+            assert_whole(cluster.epoch(0), corpus)
+            wait_until(lambda: all("cannot join" in (cause or "") for cause in causes()), "all are named")
+            in_the_way.close()
+            wait_until(lambda: not any(causes()), "all have joined")
+            assert_whole(cluster.epoch(10), corpus)
+            assert not any(causes())
 
 
 def test_running_nodes_follow_a_new_master_to_other_settings(tmp_path):
