@@ -19,7 +19,7 @@ endef
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
 
-.PHONY: bench-idle bench-rows test tools build lint test-rust test-python faults sweep planted-bugs fuzz bench-worker fabric fabric-job compare test-schedulers develop format wheel
+.PHONY: bench-idle bench-rows test tools build lint test-rust test-python faults sweep planted-bugs fuzz bench-worker fabric fabric-job fabric-table compare test-schedulers develop format wheel
 
 # On a new machine the download and the build take minutes each, so they run side by side.
 test:
@@ -85,6 +85,13 @@ fabric:
 	cargo build --release -p reshuffle
 	PATH="$(TARGET)/release:$$PATH" $(PYTHON) benchmarks/fabric.py $(ARGS)
 
+# A whole job there, over multicast: make fabric-job ARGS='--workers 240 --samples 57600'
+# The jobs of docs/multicast.md: make fabric-table ARGS='scaled uncoded'
+fabric-job fabric-table:
+	cargo build --release -p reshuffle -p reshuffle-python
+	install $(TARGET)/release/libreshuffle_native.so python/reshuffle/_native.abi3.so
+	PATH="$(TARGET)/release:$$PATH" PYTHONPATH=python $(PYTHON) benchmarks/$(subst -,_,$@).py $(ARGS)
+
 # Text in Parquet, and a loader's pace on rows: make bench-rows ARGS='--text /data/english'
 bench-rows: develop tools
 	cargo build --release -p reshuffle -p reshuffle-python
@@ -97,11 +104,6 @@ bench-idle: $(TOOLS_READY)
 	$(call light-venv,$(VENV))
 	install $(TARGET)/release/libreshuffle_native.so python/reshuffle/_native.abi3.so
 	PATH="$(TARGET)/release:$$PATH" $(VENV)/bin/python -m benchmarks.idle $(ARGS)
-
-# A whole job there, over multicast: make fabric-job ARGS='--workers 240 --samples 57600'
-fabric-job: develop
-	cargo build --release -p reshuffle
-	PATH="$(TARGET)/release:$$PATH" $(VENV)/bin/python benchmarks/fabric_job.py $(ARGS)
 
 # Against other loaders, as in docs/comparison.md: make compare ARGS='--workers 32 --runs 1'
 # Streaming wants an older numpy, so it gets an environment apart. Naming torch's version keeps pip from

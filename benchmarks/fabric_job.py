@@ -1,12 +1,13 @@
 """Runs a job over multicast on the fabric of fabric.py, with credentials, and counts its bytes by `tc`.
 
-The master and the senders are behind the shared link, and no relay runs. Stores are in memory. Trainers
+The master and the senders are behind the shared link, and no relay runs. Trainers
 read and hash every sample, and take no other time. Flags that are not listed here go to the master, such as
 --scheme, --loss and --max-groups. The scaled job is:
 
     make fabric-job ARGS='--workers 240 --samples 57600 --sample-size 125000 --link 800Mbit'
 """
 
+import contextlib
 import json
 import multiprocessing
 import os
@@ -14,6 +15,7 @@ import resource
 import shutil
 import statistics
 import subprocess
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -38,9 +40,13 @@ def main():
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     fabric = fabrics.build(options)
     rate = [] if options.rate == "none" else ["--rate", options.rate or options.link]
-    job = Job(fabric, options, ["--transport", "multicast", *rate, *master_flags])
-    readings = train(job, options)
-    report = summarise(job.status(), readings)
+    with stores_in(options.stores):
+        job = Job(fabric, options, ["--transport", "multicast", *rate, *master_flags])
+        try:
+            readings = train(job, options)
+            report = summarise(job.status(), readings)
+        finally:
+            job.stop()
     print(json.dumps(report) if options.json else describe(report))
 
 
@@ -49,6 +55,8 @@ def argument_parser():
     group = parser.add_argument_group("job", "--rate none sets no cap.")
     group.add_argument("--samples", type=int, default=3840)
     group.add_argument("--sample-size", type=int, default=125_000, metavar="BYTES")
+    group.add_argument("--sigma", type=float, default=0, help="the spread of log-normal sizes")
+    group.add_argument("--stores", metavar="DIR", help="[default: in memory]")
     group.add_argument("--senders", type=int, default=1)
     group.add_argument("--epochs", type=int, default=5, help="the first included")
     group.add_argument(
@@ -58,12 +66,24 @@ def argument_parser():
     return parser
 
 
+@contextlib.contextmanager
+def stores_in(folder):
+    """Puts the job's files in a folder of their own in `folder`. With none they stay in memory."""
+    if not folder:
+        yield
+        return
+    with tempfile.TemporaryDirectory(dir=folder) as own:
+        RUN.mkdir()
+        fabrics.run(f"mount --bind {own} {RUN}")
+        yield
+
+
 class Job:
     def __init__(self, fabric, options, master_flags):
         self.fabric, self._commands, self._processes = fabric, {}, {}
         fabrics.run(f"reshuffle credentials {CREDENTIALS}")
-        RUN.mkdir()
-        corpus = f"synthetic:samples={options.samples},size={options.sample_size}"
+        RUN.mkdir(exist_ok=True)
+        corpus = f"synthetic:samples={options.samples},size={options.sample_size},sigma={options.sigma}"
         corpus_flags = ["--corpus", corpus, "--manifest", RUN / "manifest"]
         master_flags = ["--workers", options.workers, *master_flags]
         self._add(
@@ -104,6 +124,12 @@ class Job:
             shutil.rmtree(RUN / name)
         self._processes[name] = subprocess.Popen(self._commands[name], stdout=subprocess.DEVNULL)
 
+    def stop(self):
+        for process in self._processes.values():
+            process.kill()
+        for process in self._processes.values():
+            process.wait()
+
     def status(self):
         """None while no master answers. It asks from behind the link, so that its own bytes do not count."""
         command = ["reshuffle", "status", SENDER_ENDPOINT, "--json", "--credentials", CREDENTIALS]
@@ -124,7 +150,21 @@ class Job:
         rows = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
         ports = [row for row in rows if row[0] in self.fabric.workers]
         from_workers, to_workers = (sum(int(row[column]) for row in ports) for column in (1, 9))
-        return {"link": link_bytes, "to_workers": to_workers, "from_workers": from_workers}
+        machine = Path("/proc/stat").read_text().split()[1:9]
+        sender = self._processes["s0"].pid
+        return {
+            "link": link_bytes,
+            "to_workers": to_workers,
+            "from_workers": from_workers,
+            "ticks": time.monotonic() * os.sysconf("SC_CLK_TCK"),
+            "busy_ticks": sum(map(int, machine[:3] + machine[5:])),
+            "sender_ticks": cpu_ticks(f"/proc/{sender}/stat"),
+        }
+
+
+def cpu_ticks(stat):
+    user, system = Path(stat).read_text().split()[13:15]
+    return int(user) + int(system)
 
 
 def train(job, options):
@@ -161,7 +201,7 @@ def train_on_all(workers, options, news):
                 for epoch in range(options.epochs):
                     part = worker.epoch(epoch, PATIENCE_S)
                     news.put((epoch, []))
-                    assert all(len(sample) == options.sample_size for sample in part)
+                    assert all(options.sigma or len(sample) == options.sample_size for sample in part)
                     news.put((epoch, list(part.keys)))
         except (reshuffle.Error, AssertionError) as error:
             news.put((None, f"{name}: {error!r}"))
@@ -194,6 +234,8 @@ def summarise(status, readings):
         "median_period_s": statistics.median(it["period_s"] for it in epochs),
         "port_share": counted["to_workers"] / len(status["workers"]) / counted["link"],
         "sent_over_delivered": counted["from_workers"] / total["uncoded_bytes"],
+        "busy_cores": counted["busy_ticks"] / counted["ticks"],
+        "sender_cores": counted["sender_ticks"] / counted["ticks"],
         "unicast": {it["name"]: it["unicast_cause"] for it in status["workers"] if it["unicast_cause"]},
         "roles": sorted({node["role"] for node in status["nodes"]}),
     }
@@ -208,7 +250,8 @@ def describe(report):
     lines += [
         f"gain by tc {report['gain_by_tc']:.3f}, with {report['tc_bytes_an_epoch']:,} bytes an epoch; "
         f"our count is {report['own_count_over_tc']:.4f} of that",
-        f"median period {report['median_period_s']:.2f} s",
+        f"median period {report['median_period_s']:.2f} s, with {report['busy_cores']:.1f} cores busy, "
+        f"{report['sender_cores']:.1f} of them in s0",
         f"a port carries {report['port_share']:.1%} of the stream on average, "
         f"and workers send {report['sent_over_delivered']:.2%} of the bytes that change owner",
     ]

@@ -44,7 +44,7 @@ def test_the_promises_hold_in_every_drill(tmp_path, drill):
 
 @pytest.mark.parametrize("drill", DRILLS)
 def test_the_promises_hold_in_every_drill_over_multicast(tmp_path, drill):
-    """It needs a process of its own, which enters a network namespace so that the kernel can count its bytes."""
+    """In a process of its own, which enters a network namespace so that the kernel can count its bytes."""
     command = [sys.executable, "-m", "faults.run", "--transport", "multicast", "--only", drill]
     subprocess.run(command, cwd=Path(__file__).parent, env=os.environ | {"TMPDIR": str(tmp_path)}, check=True)
 
