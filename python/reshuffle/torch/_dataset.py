@@ -15,6 +15,7 @@ from reshuffle import Error, Job, Slice, StateMismatch, Timeout, Worker, connect
 from reshuffle.torch._checks import ReadChecks
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, Ranks
+from reshuffle.torch._replicas import Replica
 from reshuffle.torch._shared import Shared
 
 T = TypeVar("T")
@@ -118,6 +119,22 @@ class Dataset(torch.utils.data.Dataset[T]):
         self._report_tail(part)
         self._slice = part
         self._start_at(part, start)
+
+    def join_group(self, dp_rank: int | None = None) -> Replica | None:
+        """Learns the ranks from a process group made after the dataset. `EpochLoader` calls it on every rank.
+
+        Returns the ranks that share this one's `dp_rank`, if any do. They all get the same samples.
+        """
+        self._learn_ranks(None)
+        if dp_rank is None or not (dist.is_available() and dist.is_initialized()):
+            return None
+        if replica := Replica.gather(self._worker().name(STARTUP_TIMEOUT_S), dp_rank):
+            self._ranks = replica.ranks
+        return replica
+
+    @property
+    def tail(self) -> Tail:
+        return self._tail
 
     @property
     def group_workers(self) -> list[str]:
