@@ -1,4 +1,7 @@
-"""Real training frameworks under torchrun: stock use raises, and the fixes that the errors name are right."""
+"""Real training frameworks under torchrun: stock use raises, and the fixes that the errors name are right.
+
+Those that have a module of ours for a fix go on in test_framework_examples.py.
+"""
 
 import json
 import os
@@ -63,12 +66,12 @@ def train(up, tmp_path):
     ("framework", "fix"),
     [
         ("pytorch", "no sampler"),
-        ("accelerate", "leave the DataLoader out of accelerator.prepare()"),
-        ("accelerate-dispatch", "leave the DataLoader out of accelerator.prepare()"),
-        ("accelerate-iterable", "leave the DataLoader out of accelerator.prepare()"),
+        ("accelerate", "reshuffle.accelerate.prepare(accelerator, loader)"),
+        ("accelerate-dispatch", "reshuffle.accelerate.prepare(accelerator, loader)"),
+        ("accelerate-iterable", "reshuffle.accelerate.prepare(accelerator, loader)"),
         ("fabric", "setup_dataloaders(loader, use_distributed_sampler=False)"),
-        ("lightning", "Trainer(use_distributed_sampler=False)"),
-        ("transformers", "override Trainer.get_train_dataloader()"),
+        ("lightning", "reshuffle.lightning.DataModule(loader)"),
+        ("transformers", "use reshuffle.transformers.Trainer"),
     ],
 )
 def test_stock_use_raises_before_the_first_step(train, framework, fix):
@@ -81,8 +84,8 @@ def test_stock_use_raises_before_the_first_step(train, framework, fix):
     ("framework", "fix"),
     [
         ("pytorch", "call dataset.set_epoch(epoch) before each pass"),
-        ("lightning", "Trainer(reload_dataloaders_every_n_epochs=1)"),
-        ("transformers", "dataset.set_epoch(int(state.epoch)) in a TrainerCallback's on_epoch_begin()"),
+        ("lightning", "reshuffle.lightning.DataModule(loader)"),
+        ("transformers", "use reshuffle.transformers.Trainer"),
     ],
 )
 def test_a_second_pass_over_an_epoch_raises_within_a_few_steps(train, framework, fix):
@@ -91,16 +94,8 @@ def test_a_second_pass_over_an_epoch_raises_within_a_few_steps(train, framework,
     assert fix in run.error("EpochRepeated")
 
 
-@pytest.mark.parametrize("framework", ["pytorch", "accelerate", "fabric", "lightning", "transformers"])
+@pytest.mark.parametrize("framework", ["pytorch", "fabric"])
 def test_with_the_fixes_every_sample_is_trained_on_once_an_epoch(train, framework):
     run = train(framework, *FIXED, ranks=4)
     assert run.exit_code == 0
     assert [run.trained_on(epoch) for epoch in range(3)] == [list(range(SAMPLES))] * 3
-
-
-def test_with_the_fixes_the_hugging_face_trainer_resumes_mid_epoch(train, tmp_path):
-    whole = train("transformers", *FIXED)
-    resumed = train("transformers", *FIXED, "--resume-from", tmp_path / "checkpoint-20")
-    assert (whole.exit_code, resumed.exit_code) == (0, 0)
-    assert whole.steps[0][19]["epoch"] == whole.steps[0][20]["epoch"] == 1
-    assert resumed.steps == [steps[20:] for steps in whole.steps]

@@ -85,9 +85,7 @@ def with_accelerate(wrap=lambda dataset: dataset, **loader_options):
 
     accelerator = Accelerator(cpu=True, dataloader_config=DataLoaderConfiguration(**loader_options))
     dataset = open_dataset()
-    loader = DataLoader(wrap(dataset), BATCH)
-    if not options.fix_division:
-        loader = accelerator.prepare(loader)
+    loader = accelerator.prepare(DataLoader(wrap(dataset), BATCH))
     train_in_a_loop(accelerator.prepare(Model(lambda: dataset)), loader, dataset, accelerator.backward)
 
 
@@ -124,41 +122,30 @@ def with_lightning():
             return torch.optim.SGD(self.parameters())
 
     fixes = {"use_distributed_sampler": False} if options.fix_division else {}
-    fixes |= {"reload_dataloaders_every_n_epochs": 1} if options.fix_epochs else {}
     Trainer(accelerator="cpu", strategy="ddp", devices=RANKS, max_epochs=EPOCHS, barebones=True, **fixes).fit(
         Module()
     )
 
 
 def with_transformers():
-    from transformers import Trainer, TrainerCallback, TrainingArguments
+    from transformers import Trainer, TrainingArguments
 
     class UndividedTrainer(Trainer):
         def get_train_dataloader(self):
             return DataLoader(self.train_dataset, BATCH, collate_fn=self.data_collator)
-
-    class SetEpoch(TrainerCallback):
-        def on_epoch_begin(self, args, state, control, **_):
-            dataset.set_epoch(int(state.epoch))
 
     arguments = TrainingArguments(
         options.folder,
         use_cpu=True,
         num_train_epochs=EPOCHS,
         per_device_train_batch_size=BATCH,
-        save_steps=10,
+        save_strategy="no",
         report_to=[],
     )
     dataset = open_dataset()
-    if not options.fix_epochs:
-        dataset.set_epoch(0)
-    trainer = (UndividedTrainer if options.fix_division else Trainer)(
-        Model(lambda: dataset),
-        arguments,
-        train_dataset=dataset,
-        callbacks=[SetEpoch] if options.fix_epochs else [],
-    )
-    trainer.train(resume_from_checkpoint=options.resume_from)
+    dataset.set_epoch(0)
+    trainer = UndividedTrainer if options.fix_division else Trainer
+    trainer(Model(lambda: dataset), arguments, train_dataset=dataset).train()
 
 
 FRAMEWORKS = {
@@ -174,11 +161,10 @@ FRAMEWORKS = {
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("framework", choices=FRAMEWORKS)
-    parser.add_argument("folder", type=Path, help="for the record and any checkpoints")
+    parser.add_argument("folder", type=Path, help="for the record")
     parser.add_argument("sockets", nargs="+", help="the workers, which get equal numbers of ranks")
-    parser.add_argument("--fix-division", action="store_true", help="do as DividedTwice says")
-    parser.add_argument("--fix-epochs", action="store_true", help="do as EpochRepeated says")
-    parser.add_argument("--resume-from", help="a checkpoint of the Hugging Face Trainer")
+    parser.add_argument("--fix-division", action="store_true", help="keep the framework from dividing")
+    parser.add_argument("--fix-epochs", action="store_true", help="call set_epoch before each pass")
     options = parser.parse_args()
     FRAMEWORKS[options.framework]()
     dist.barrier()

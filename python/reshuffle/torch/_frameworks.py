@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class Framework:
-    """The advice that errors give. tests/train_with.py follows each piece, and docs/pytorch.md shows it."""
+    """The advice that errors give. The examples and tests/train_with.py follow each piece."""
 
     packages: tuple[str, ...]
     to_stop_dividing: str
@@ -15,20 +15,22 @@ class Framework:
 
 PLAIN_PYTORCH = Framework((), "give the DataLoader the whole dataset and no sampler")
 
+USE_OUR_TRAINER = "use reshuffle.transformers.Trainer in place of transformers.Trainer"
+USE_OUR_DATA_MODULE = "pass trainer.fit(model, datamodule=reshuffle.lightning.DataModule(loader))"
+
 # The first match counts, since each Trainer is built on the library listed after it.
 FRAMEWORKS = (
     Framework(
-        ("transformers",),
-        "override Trainer.get_train_dataloader() to return a plain DataLoader of the dataset",
-        "call dataset.set_epoch(int(state.epoch)) in a TrainerCallback's on_epoch_begin()",
+        ("reshuffle.torch._epoch_loader",),
+        PLAIN_PYTORCH.to_stop_dividing,
+        "call loader.set_epoch(epoch) after a pass that stops early",
     ),
-    Framework(("accelerate",), "leave the DataLoader out of accelerator.prepare(), and give it no sampler"),
+    Framework(("transformers",), USE_OUR_TRAINER, USE_OUR_TRAINER),
     Framework(
-        ("lightning.pytorch", "pytorch_lightning"),
-        "pass Trainer(use_distributed_sampler=False), and give the DataLoader no sampler",
-        "call dataset.set_epoch(self.current_epoch) in train_dataloader(), "
-        "and pass Trainer(reload_dataloaders_every_n_epochs=1)",
+        ("accelerate",),
+        "use reshuffle.accelerate.prepare(accelerator, loader) in place of accelerator.prepare()",
     ),
+    Framework(("lightning.pytorch", "pytorch_lightning"), USE_OUR_DATA_MODULE, USE_OUR_DATA_MODULE),
     Framework(
         ("lightning.fabric", "lightning_fabric"),
         "pass setup_dataloaders(loader, use_distributed_sampler=False), and give the DataLoader no sampler",
@@ -39,6 +41,8 @@ FRAMEWORKS = (
 def framework_of(modules: Collection[str]) -> Framework:
     """The framework that a call came through, given the names of the modules on its stack."""
     for framework in FRAMEWORKS:
-        if any(module.startswith(f"{package}.") for module in modules for package in framework.packages):
+        if any(
+            f"{module}.".startswith(f"{package}.") for module in modules for package in framework.packages
+        ):
             return framework
     return PLAIN_PYTORCH
