@@ -1,6 +1,9 @@
 """Fixtures for tests on real processes. `make test-python` builds what they run and puts it on PATH."""
 
 import os
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -21,6 +24,14 @@ def pytest_xdist_auto_num_workers():
 def corpus(tmp_path):
     """{key: bytes} of the folder that `up` serves by default. The count is prime, so there is a tail."""
     return write_corpus(tmp_path / "corpus", samples=101)
+
+
+@pytest.fixture(scope="session")
+def digits(tmp_path_factory):
+    """The folder that the examples train on."""
+    folder = tmp_path_factory.mktemp("digits")
+    subprocess.run([sys.executable, Path(__file__).parent.parent / "examples/digits.py", folder], check=True)
+    return folder
 
 
 @pytest.fixture

@@ -8,20 +8,12 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
 import torch
 
 from cluster import PATIENCE_S, free_port, wait_until
 
 EXAMPLES = Path(__file__).parent.parent / "examples"
 TRAINING_SAMPLES = 1497
-
-
-@pytest.fixture(scope="module")
-def digits(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("digits")
-    subprocess.run([sys.executable, EXAMPLES / "digits.py", folder], check=True)
-    return folder
 
 
 def family(pid):

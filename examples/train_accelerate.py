@@ -1,0 +1,40 @@
+"""Accelerate on the digits, through reshuffle. Run it again to resume.
+
+docs/accelerate.md has the commands.
+"""
+
+import torch
+from accelerate import Accelerator
+from common import BATCH, SAVE_EVERY_STEPS, accuracy, decode, make_model, make_optimizer, parse_options
+from torch.utils.data import DataLoader
+
+import reshuffle.accelerate
+import reshuffle.torch
+
+
+def main():
+    options = parse_options(__doc__)
+    accelerator = Accelerator(cpu=not torch.cuda.is_available())
+    dataset = reshuffle.torch.Dataset(tail="pad", transform=decode)  # reshuffle
+    loader = reshuffle.accelerate.prepare(accelerator, DataLoader(dataset, BATCH, num_workers=1))  # reshuffle
+
+    model = make_model()
+    model, optimizer = accelerator.prepare(model, make_optimizer(model))
+    checkpoint = options.output / "checkpoint"
+    if checkpoint.exists():
+        accelerator.load_state(checkpoint)
+
+    for _epoch in range(loader.next_epoch, options.epochs):
+        for step, (images, labels) in enumerate(loader, 1):
+            with accelerator.accumulate(model):
+                accelerator.backward(torch.nn.functional.cross_entropy(model(images), labels))
+                optimizer.step()
+                optimizer.zero_grad()
+            if step % SAVE_EVERY_STEPS == 0:
+                accelerator.save_state(checkpoint)
+    accelerator.print(f"accuracy {accuracy(accelerator.unwrap_model(model), options.digits):.3f}")
+    accelerator.end_training()
+
+
+if __name__ == "__main__":
+    main()

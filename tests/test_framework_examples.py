@@ -1,0 +1,82 @@
+"""Each framework's example on several workers, judged by a record of what each rank trained on."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster import free_port
+from training_record import assert_each_once, labels_of, take_record
+
+EPOCHS = 3
+LOST_STEPS = 2
+
+
+@pytest.fixture
+def example(digits, tmp_path):
+    """`launch = example("train_lightning")`, whose calls share one folder of checkpoints."""
+    with contextlib.ExitStack() as stack:
+
+        def start(name, epochs=EPOCHS):
+            script = Path(__file__).with_name("launch_example.py")
+            launcher = subprocess.Popen(
+                [sys.executable, script, name, tmp_path, digits, tmp_path / "output", f"--epochs={epochs}"],
+                env=os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"},
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                text=True,
+                start_new_session=True,
+            )
+            stack.enter_context(launcher)
+            stack.callback(os.killpg, launcher.pid, signal.SIGKILL)
+
+            def launch(sockets, ranks, checkpoint_after=None):
+                """Each rank's steps that count: to the end, or to a checkpoint that a crash then follows."""
+                crash_after = checkpoint_after and checkpoint_after + LOST_STEPS
+                order = {"sockets": sockets, "ranks": ranks, "port": free_port(), "crash_after": crash_after}
+                print(json.dumps(order), file=launcher.stdin, flush=True)
+                assert set(json.loads(launcher.stdout.readline())) == {1 if crash_after else 0}
+                record = take_record(tmp_path)
+                assert len(record) == len(sockets) * ranks
+                assert not crash_after or {len(steps) for steps in record} == {crash_after}
+                return [steps[:checkpoint_after] for steps in record]
+
+            return launch
+
+        yield start
+
+
+@pytest.mark.parametrize(
+    ("name", "checkpoint_after"),
+    [("train_lightning", 35), ("train_transformers", 35), ("train_accelerate", 34)],
+)
+def test_every_sample_is_trained_on_once_an_epoch_across_a_resume(
+    up, digits, example, name, checkpoint_after
+):
+    cluster, launch = up(2, corpus=digits / "train"), example(name)
+    sockets = [cluster.socket(worker) for worker in cluster.workers]
+    before = launch(sockets, 2, checkpoint_after)
+    after = launch(sockets, 2)
+    assert before[0][-1]["epoch"] == after[0][0]["epoch"] == 1
+    assert_each_once(before + after, digits, EPOCHS, padding=3)
+
+
+def test_ranks_with_one_data_parallel_rank_get_the_same_batches(up, digits, example):
+    """Each stage of each replica has a machine to itself, and the checkpoint falls between their turns."""
+    cluster, launch = up(4, corpus=digits / "train"), example("train_parallel", epochs=2)
+    sockets = [cluster.socket(worker) for worker in cluster.workers]
+    before = launch(sockets, 2, checkpoint_after=15)
+    after = launch(sockets, 2)
+
+    ranks = [earlier + later for earlier, later in zip(before, after, strict=True)]
+    assert ranks[0::2] == ranks[1::2], "the two halves of each stage"
+    first_stages, last_stages = ranks[0:4:2], ranks[4:8:2]
+    assert_each_once(first_stages, digits, epochs=2, padding=3)
+    label = labels_of(digits)
+    for first, last in zip(first_stages, last_stages, strict=True):
+        assert [[label[image] for image in step["images"]] for step in first] == [s["labels"] for s in last]
