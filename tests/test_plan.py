@@ -41,6 +41,17 @@ def test_plan_holds_for_trainers_that_keep_their_slices_while_the_stream_runs_ah
     assert plan["link_bytes"] == pytest.approx(sum(epoch["link_bytes"] for epoch in later) / 4, rel=0.02)
 
 
+def test_idle_time_is_forecast_for_each_choice_of_early_start_and_discarding():
+    job = "plan --workers 40 --samples 9600 --sample-size 16KB --rate 40Mbit --train-s 7.4 --train-epochs 5"
+    plan = ask(job)
+    idle = {(row["early_start"], row["discard"]): row for row in plan["idle"]}
+    plain, both = idle[False, False], idle[True, True]
+    assert plain["idle_s"] == pytest.approx(plan["first_epoch"]["period_s"] + 4 * plain["wait_s"])
+    assert both["first_batch_s"] < plain["first_batch_s"] / 100
+    assert both["wait_s"] == 0 < plain["wait_s"]
+    assert f"{both['idle_s']:.2f} s" in run(job).stdout
+
+
 def test_a_folder_is_planned_from_its_real_sizes(tmp_path, corpus, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     plan = ask(f"plan --workers 5 --corpus {tmp_path / 'corpus'} --compare")

@@ -2,7 +2,9 @@
 //!
 //! The stream brings a worker all that it says it needs, so each disk can be followed apart from the rest.
 
-use reshuffle_plan::{Arrival, Budget, DiskPlan, Needs, SampleId, Share, Stream};
+use std::collections::VecDeque;
+
+use reshuffle_plan::{Arrival, Budget, DiskPlan, Needs, Pace, SEGMENTS, SampleId, Share, Stream};
 use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
 use crate::{figures::DiskTooSmall, job::Job};
@@ -41,19 +43,27 @@ impl Disk {
         let moved = slice.iter().filter(|sample| self.slice.binary_search(sample).is_err());
         let moved_bytes = moved.map(|&sample| job.size(sample)).sum();
 
-        let arrivals = in_stream_order(&share);
-        let budget = Budget::new(job.disk, &job.spec, job.members.count());
-        let held = self.held.iter().map(|&sample| (sample, job.size(sample)));
-        let plan = DiskPlan::new(share, &job.spec.sizes, budget, held, [], self.slice_bytes);
-        let mut receiving = Receiving { job, needs: plan.needs(), peak_bytes: plan.used_bytes(), plan };
-        let missed = receiving.receive(arrivals);
+        let mut receiving = self.begin(job, share, &[]);
+        receiving.receive_before(SEGMENTS);
         let fetched = receiving.fetch();
-        let Receiving { plan, needs, peak_bytes, .. } = receiving;
+        let Receiving { plan, needs, peak_bytes, missed, .. } = receiving;
         let exceptions = missed + needs.lacks.len() + fetched.len();
 
         let held = layout.into_iter().filter(|&sample| plan.holds(sample)).collect();
         *self = Self { held, slice, slice_bytes };
         Ok(DiskEpoch { needs, fetched, exceptions, peak_bytes, slice_bytes, moved_bytes })
+    }
+
+    /// The disk at the start of a stream, while trainers still read what is `pinned`.
+    pub fn begin<'a>(&self, job: &'a Job, share: Share, pinned: &[SampleId]) -> Receiving<'a> {
+        let arrivals = in_stream_order(&share).into();
+        let budget = Budget::new(job.disk, &job.spec, job.members.count());
+        let (held, pinned) = (self.held.iter().map(|&it| (it, job.size(it))), pinned.iter().copied());
+        let mut plan = DiskPlan::new(share, &job.spec.sizes, budget, held, pinned, self.slice_bytes);
+        let (needs, peak_bytes) = (plan.needs(), plan.used_bytes());
+        plan.take_spent();
+        plan.shed_excess();
+        Receiving { job, plan, needs, arrivals, peak_bytes, missed: 0 }
     }
 }
 
@@ -69,23 +79,37 @@ fn in_stream_order(share: &Share) -> Vec<Arrival> {
 }
 
 /// A disk in the middle of a stream.
-struct Receiving<'a> {
+pub(crate) struct Receiving<'a> {
     job: &'a Job<'a>,
     plan: DiskPlan,
     needs: Needs,
+    /// Those that are still to come.
+    arrivals: VecDeque<Arrival>,
     peak_bytes: u64,
+    /// How many of the samples on offer the worker did not take.
+    missed: usize,
 }
 
 impl Receiving<'_> {
-    /// Stores what the stream brings. Returns how many of the samples on offer the worker did not take.
-    fn receive(&mut self, arrivals: Vec<Arrival>) -> usize {
+    pub fn discard(&mut self, samples: &[SampleId]) {
+        for &sample in samples {
+            self.plan.unpin(sample);
+        }
         self.plan.take_spent();
-        self.plan.shed_excess();
-        let mut missed = 0;
-        for Arrival { mut wants, uses, .. } in arrivals {
+    }
+
+    pub fn segment_limit(&mut self, pace: Pace) -> u32 {
+        self.plan.segment_limit(pace)
+    }
+
+    /// Stores what the stream brings before this segment.
+    pub fn receive_before(&mut self, segment: u32) {
+        while let Some(Arrival { mut wants, uses, .. }) =
+            self.arrivals.pop_front_if(|it| it.segment < segment)
+        {
             let offered = wants.len();
             wants.retain(|&mut sample| self.needs.wants(sample));
-            missed += offered - wants.len();
+            self.missed += offered - wants.len();
             // Side information can make way for what it yields, unless that comes stripe by stripe.
             let fits_block =
                 |&sample: &SampleId| self.job.size(sample) * wants.len() as u64 <= MAX_PAYLOAD_BYTES;
@@ -100,14 +124,13 @@ impl Receiving<'_> {
             decodes &= !is_striped || self.can_decode(&uses);
             for (sample, stored) in wants.into_iter().zip(stored) {
                 if !(stored && decodes) {
-                    missed += 1;
+                    self.missed += 1;
                     self.plan.removed(sample);
                 }
                 self.plan.stop_awaiting(sample);
             }
             self.plan.take_spent();
         }
-        missed
     }
 
     /// Whether a group that `uses` these samples decodes. Senders make up for what the worker lacked at the

@@ -4,6 +4,7 @@
 mod caveat;
 mod disk;
 mod figures;
+mod idle;
 mod job;
 mod limit;
 mod multicast;
@@ -16,6 +17,7 @@ mod warning;
 pub use self::{
     caveat::{Caveat, caveat},
     figures::{DiskTooSmall, Figures, Forecast},
+    idle::{Idle, Training, idle_times},
     job::{Job, KeyBytes},
     limit::least_passes,
     multicast::Multicast,

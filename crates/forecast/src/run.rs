@@ -1,7 +1,9 @@
 //! A job's epochs, one after another: the workers say what they need, and the senders' stream is counted.
 
 use rayon::prelude::*;
-use reshuffle_plan::{Budget, Epoch, Needs, SEGMENTS, SchemeKind, Share, StorageMap, Stream, WorkerIx};
+use reshuffle_plan::{
+    Budget, Epoch, Needs, SEGMENTS, SampleId, SchemeKind, Share, StorageMap, Stream, WorkerIx,
+};
 
 use crate::disk::{Disk, DiskEpoch};
 use crate::figures::{DiskTooSmall, Figures, Forecast};
@@ -57,16 +59,40 @@ pub(crate) struct PlannedEpochs {
 /// Plans epoch 0 and so many `epochs` after it. Follows only a few disks, if they can stand for the rest.
 pub(crate) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskTooSmall> {
     let planners = Planners::new(&job.spec, &job.members);
-    let workers = u64::from(job.members.count());
-    let few = (workers * FOLLOWED_SAMPLES / u64::from(job.spec.sizes.samples())).max(FOLLOWED_WORKERS);
-    let follow = |count: u64| {
-        let disks = (0..count).map(|index| ((index * workers / count) as WorkerIx, Disk::default()));
-        Run { job, planners: &planners, disks: disks.collect() }.plan(epochs)
-    };
-    match follow(few.min(workers))? {
+    let follow = |workers| Run::new(job, &planners, workers).plan(epochs);
+    match follow(few_workers(job))? {
         Some(planned) => Ok(planned),
-        None => Ok(follow(workers)?.expect("nobody is left to stand for")),
+        None => Ok(follow(job.members.count().into())?.expect("nobody is left to stand for")),
     }
+}
+
+fn few_workers(job: &Job) -> u64 {
+    let workers = u64::from(job.members.count());
+    (workers * FOLLOWED_SAMPLES / u64::from(job.spec.sizes.samples())).max(FOLLOWED_WORKERS).min(workers)
+}
+
+/// One worker when an epoch has been released, and its part in the stream that leads to the next.
+pub(crate) struct Step {
+    pub disk: Disk,
+    /// The slice that its trainers are about to read.
+    pub reading_order: Vec<SampleId>,
+    pub share: Share,
+}
+
+/// From epoch 0 to epoch 1, for a few workers.
+pub(crate) fn first_steps(job: &Job) -> Result<Vec<Step>, DiskTooSmall> {
+    let planners = Planners::new(&job.spec, &job.members);
+    let mut run = Run::new(job, &planners, few_workers(job));
+    run.advance_disks(0)?;
+    let (stream, workers, samples) = (run.stream(1), job.members.count(), job.spec.sizes.samples());
+    let step = |(worker, disk)| {
+        planners.with(worker, workers, |scheme| Step {
+            disk,
+            reading_order: reshuffle_plan::slice(scheme, &job.spec, &job.members, 0, worker),
+            share: Share::new(scheme, stream, 1, worker, samples),
+        })
+    };
+    Ok(run.disks.into_par_iter().map(step).collect())
 }
 
 struct Run<'a> {
@@ -75,7 +101,13 @@ struct Run<'a> {
     disks: Vec<(WorkerIx, Disk)>,
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    /// Follows the disks of so many workers.
+    fn new(job: &'a Job<'a>, planners: &'a Planners, followed: u64) -> Self {
+        let worker = |index| (index * u64::from(job.members.count()) / followed) as WorkerIx;
+        Self { job, planners, disks: (0..followed).map(|index| (worker(index), Disk::default())).collect() }
+    }
+
     /// `None` if the followed disks cannot stand for the others.
     fn plan(mut self, last_epoch: u32) -> Result<Option<PlannedEpochs>, DiskTooSmall> {
         let mut epochs = Vec::new();

@@ -2,8 +2,8 @@
 
 use reshuffle_corpus::Synthetic;
 use reshuffle_forecast::{
-    Caveat, DiskTooSmall, Forecast, Job, KeyBytes, Multicast, Warning, caveat, forecast, least_passes,
-    warnings,
+    Caveat, DiskTooSmall, Forecast, Idle, Job, KeyBytes, Multicast, Training, Warning, caveat, forecast,
+    idle_times, least_passes, warnings,
 };
 use reshuffle_multicast::groups::Groups;
 use reshuffle_plan::{JobSpec, Membership, SchemeKind};
@@ -59,6 +59,10 @@ impl Case {
     }
 
     fn try_plan(self, epochs: u32) -> Result<Forecast, DiskTooSmall> {
+        self.with_job(|job| forecast(job, epochs))
+    }
+
+    fn with_job<T>(self, ask: impl FnOnce(&Job) -> T) -> T {
         let (corpus, slice_bytes) = (self.corpus(), f64::from(self.samples_each) * self.mean_bytes as f64);
         let job = Job {
             spec: self.spec(),
@@ -70,7 +74,7 @@ impl Case {
             loss: self.loss,
             multicast: self.multicast(),
         };
-        forecast(&job, epochs)
+        ask(&job)
     }
 
     fn warnings(self) -> Vec<Warning> {
@@ -164,6 +168,35 @@ fn a_few_disks_stand_for_the_rest_only_while_the_layout_fits() {
     let large = Case { workers: 200, samples_each: 3_000, ..USUAL };
     assert!(large.try_plan(1).unwrap().workers_followed < 200);
     assert_eq!(Case { disk_slices: Some(2.0), ..large }.try_plan(1).unwrap().workers_followed, 200);
+}
+
+/// The period and the first stream's time, and the idle times with no option, an early start, discarding, and both.
+fn idle(case: Case, training_periods: f64) -> (f64, f64, [Idle; 4]) {
+    case.with_job(|job| {
+        let forecast = forecast(job, 2).unwrap();
+        let (period_s, fill_s) = (forecast.steady.period_s, forecast.first_epoch.period_s);
+        let training = Training { epoch_s: training_periods * period_s, epochs: 10 };
+        (period_s, fill_s, idle_times(job, &forecast, training).unwrap().try_into().unwrap())
+    })
+}
+
+#[test]
+fn trainers_wait_for_what_their_disks_had_no_room_for() {
+    let (period_s, _, [keeping, _, discarding, _]) = idle(USUAL, 1.5);
+    assert!((0.85..0.95).contains(&(keeping.wait_s / period_s)), "{keeping:?}");
+    assert_eq!(discarding.wait_s, 0.0);
+    let (_, fill_s, [roomy, ..]) = idle(Case { disk_slices: Some(4.0), ..USUAL }, 1.5);
+    assert_eq!((roomy.wait_s, roomy.idle_s), (0.0, fill_s));
+}
+
+#[test]
+fn an_early_start_hides_only_as_much_of_the_streams_as_there_is_training() {
+    let roomy = Case { disk_slices: Some(4.0), ..USUAL };
+    // The link never rests, so the last epoch is released when ten streams have crossed it.
+    let (period_s, fill_s, [_, hurried, ..]) = idle(roomy, 0.5);
+    assert!((hurried.idle_s + 9.0 * 0.5 * period_s - (fill_s + 9.0 * period_s)).abs() < 1e-9, "{hurried:?}");
+    let (_, fill_s, [_, leisurely, ..]) = idle(roomy, 10.0);
+    assert_eq!(leisurely.idle_s, fill_s / 1024.0);
 }
 
 /// `benchmarks/sweep.py` runs the whole grid.

@@ -13,7 +13,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Location;
 use reshuffle_forecast::{
-    Forecast, Job, KeyBytes, caveat, forecast, least_passes, least_spare, usual_epochs, warnings,
+    Forecast, Idle, Job, KeyBytes, Training, caveat, forecast, idle_times, least_passes, least_spare,
+    usual_epochs, warnings,
 };
 use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
 use reshuffle_wire::repair::RepairMode;
@@ -45,6 +46,12 @@ pub struct Args {
     /// How many epochs to plan after the first [default: 12, or fewer for a large job]
     #[arg(long, value_name = "E", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     epochs: Option<u32>,
+    /// Say how long trainers stand idle, if an epoch's training takes this long
+    #[arg(long, value_name = "TIME", value_parser = units::duration, allow_hyphen_values = true)]
+    train_s: Option<Duration>,
+    /// With --train-s, how many epochs they train for
+    #[arg(long, value_name = "E", default_value_t = 10, requires = "train_s", value_parser = clap::value_parser!(u32).range(1..))]
+    train_epochs: u32,
     /// Print the figures of --scheme as JSON, instead of a table of all schemes
     #[arg(long)]
     json: bool,
@@ -75,6 +82,8 @@ struct Report {
     spare_for_target: Option<Option<f64>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     schemes: Vec<Row>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    idle: Option<Vec<Idle>>,
 }
 
 #[derive(Clone, Serialize)]
@@ -127,6 +136,8 @@ pub fn run(args: Args) -> Result<()> {
     let all_schemes = SchemeKind::ALL.into_iter().rev();
     let rows =
         all_schemes.map(|scheme| if scheme == flags.scheme { Ok(chosen.clone()) } else { plan(scheme) });
+    let training = args.train_s.map(|it| Training { epoch_s: it.as_secs_f64(), epochs: args.train_epochs });
+    let idle = training.map(|training| idle_times(&job, &chosen.forecast, training)).transpose()?;
     let out = &mut stdout();
     if args.json {
         let report = Report {
@@ -138,6 +149,7 @@ pub fn run(args: Args) -> Result<()> {
             spare_for_target: args.target_period.map(|target| args.spare_for(&job, target)).transpose()?,
             schemes: if args.compare { rows.collect::<Result<_>>()? } else { Vec::new() },
             chosen: chosen.clone(),
+            idle,
         };
         writeln!(out, "{}", serde_json::to_string(&report)?)?;
     } else {
@@ -145,6 +157,9 @@ pub fn run(args: Args) -> Result<()> {
         table::write_schemes(out, &job, rows)?;
         table::write_fabric(out, &job, &chosen.forecast.steady)?;
         table::write_disk_advice(out, &job)?;
+        if let Some((training, idle)) = training.zip(idle) {
+            table::write_idle(out, training, &idle)?;
+        }
         if let Some(target) = args.target_period {
             table::write_target(out, &job, target, args.spare_for(&job, target)?)?;
         }

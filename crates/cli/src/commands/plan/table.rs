@@ -3,7 +3,7 @@
 use std::{io::Write, time::Duration};
 
 use anyhow::Result;
-use reshuffle_forecast::{Figures, Job, MAX_SPARE_SEARCHED, Multicast};
+use reshuffle_forecast::{Figures, Idle, Job, MAX_SPARE_SEARCHED, Multicast, Training};
 
 use super::{Row, limit_period_s};
 use crate::units::{show_bytes, show_gain, show_rate};
@@ -78,6 +78,30 @@ pub fn write_disk_advice(out: &mut impl Write, job: &Job) -> Result<()> {
             out,
             "\nThese disks are too small for the layout, so workers keep what fits; try --spare {spare}."
         )?;
+    }
+    Ok(())
+}
+
+pub fn write_idle(out: &mut impl Write, training: Training, times: &[Idle]) -> Result<()> {
+    let Training { epoch_s, epochs } = training;
+    writeln!(out, "\nIdle time of trainers that take {} an epoch:", show_seconds(epoch_s))?;
+    let in_all = format!("{epochs} epochs");
+    write_line(
+        out,
+        "early start",
+        &["discard", "first batch", "each wait", &in_all, "of the run"].map(String::from),
+    )?;
+    for idle in times {
+        let show = |is_on| if is_on { "yes" } else { "no" };
+        let run_s = idle.idle_s + epoch_s * f64::from(epochs);
+        let cells = [
+            show(idle.discard).into(),
+            show_seconds(idle.first_batch_s),
+            show_seconds(idle.wait_s),
+            show_seconds(idle.idle_s),
+            format!("{:.1}%", 100.0 * idle.idle_s / run_s.max(f64::MIN_POSITIVE)),
+        ];
+        write_line(out, show(idle.early_start), &cells)?;
     }
     Ok(())
 }

@@ -1,0 +1,108 @@
+//! How long trainers stand idle. The next epoch arrives while they train only as far as the disks have room, so
+//! one epoch's training is replayed against the workers' own disk policy.
+
+use rayon::prelude::*;
+use reshuffle_plan::{Pace, SEGMENTS};
+use serde::Serialize;
+
+use crate::{
+    figures::{DiskTooSmall, Forecast},
+    job::Job,
+    run::{Step, first_steps},
+};
+
+/// An epoch's training is replayed in so many ticks.
+const TICKS: usize = 128;
+
+/// Trainers of one speed, which read their slices evenly and meet no fault.
+#[derive(Clone, Copy, Debug)]
+pub struct Training {
+    /// What an epoch takes if they never wait.
+    pub epoch_s: f64,
+    pub epochs: u32,
+}
+
+/// The time that each trainer waits, with one choice of the dataset's options.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Idle {
+    pub early_start: bool,
+    pub discard: bool,
+    pub first_batch_s: f64,
+    /// Between two epochs, once the job is under way.
+    pub wait_s: f64,
+    /// Over all epochs.
+    pub idle_s: f64,
+}
+
+/// With neither an early start nor discarding, with either, and with both. `forecast` is that of `job`.
+pub fn idle_times(job: &Job, forecast: &Forecast, training: Training) -> Result<Vec<Idle>, DiskTooSmall> {
+    let (fill_s, period_s) = (forecast.first_epoch.period_s, forecast.steady.period_s);
+    let (steps, mut times) = (first_steps(job)?, Vec::new());
+    for discard in [false, true] {
+        let overlap = Overlap { job, steps: &steps, epoch_s: training.epoch_s, period_s, discard };
+        let steady_wait_s = overlap.wait_s(0.0);
+        for early_start in [false, true] {
+            let first_batch_s = if early_start { fill_s / f64::from(SEGMENTS) } else { fill_s };
+            // Trainers that start early cannot pass the first stream, and the second begins only after it.
+            let first_idle_s = first_batch_s.max(fill_s - training.epoch_s);
+            let second_wait_s =
+                if early_start { overlap.wait_s(fill_s - first_idle_s) } else { steady_wait_s };
+            let later_s = match training.epochs {
+                0 | 1 => 0.0,
+                epochs => second_wait_s + f64::from(epochs - 2) * steady_wait_s,
+            };
+            let idle_s = first_idle_s + later_s;
+            times.push(Idle { early_start, discard, first_batch_s, wait_s: steady_wait_s, idle_s });
+        }
+    }
+    Ok(times)
+}
+
+/// One epoch of training, beside the stream that leads to the next.
+struct Overlap<'a> {
+    job: &'a Job<'a>,
+    steps: &'a [Step],
+    epoch_s: f64,
+    period_s: f64,
+    discard: bool,
+}
+
+impl Overlap<'_> {
+    /// What is left of the period when training ends, if the stream may begin `from_s` into it.
+    fn wait_s(&self, from_s: f64) -> f64 {
+        let pace = Pace::new(self.epoch_s, self.period_s);
+        let (starts_s, mut link_s) = (self.segment_starts_s(), 0.0);
+        let begin = |step: &Step| step.disk.begin(self.job, step.share.clone(), &step.reading_order);
+        let mut disks: Vec<_> = self.steps.par_iter().map(begin).collect();
+        for tick in 0..TICKS {
+            let limits = disks.par_iter_mut().zip(self.steps).map(|(disk, step)| {
+                let read = |tick| step.reading_order.len() * tick / TICKS;
+                if self.discard {
+                    disk.discard(&step.reading_order[read(tick)..read(tick + 1)]);
+                }
+                disk.segment_limit(pace)
+            });
+            let limit_s = starts_s[limits.min().unwrap_or(SEGMENTS) as usize];
+            let tick_s = self.epoch_s / TICKS as f64;
+            let open_s = ((tick + 1) as f64 * tick_s - from_s).clamp(0.0, tick_s);
+            link_s = limit_s.clamp(link_s, link_s + open_s);
+            let sent = starts_s[1..].partition_point(|&end_s| end_s <= link_s) as u32;
+            disks.par_iter_mut().for_each(|disk| disk.receive_before(sent));
+        }
+        self.period_s - link_s
+    }
+
+    /// The link's time before each segment, and then the whole period.
+    fn segment_starts_s(&self) -> Vec<f64> {
+        let mut bytes = vec![0; SEGMENTS as usize];
+        for arrival in self.steps.iter().flat_map(|step| &step.share.arrivals) {
+            bytes[arrival.segment as usize] += arrival.wants.iter().map(|&it| self.job.size(it)).sum::<u64>();
+        }
+        let (all, mut before) = (bytes.iter().sum::<u64>().max(1), 0);
+        let start_s = |bytes: u64| {
+            before += bytes;
+            self.period_s * ((before - bytes) as f64 / all as f64)
+        };
+        bytes.into_iter().map(start_s).chain([self.period_s]).collect()
+    }
+}
