@@ -27,6 +27,10 @@ impl IndependentShuffle {
         (0..self.samples).map(|seat| self.seats.worker(seat) as u16).collect()
     }
 
+    pub fn slice_lengths(&self) -> Vec<u32> {
+        self.seats.counts().to_vec()
+    }
+
     /// The worker's slice, in no particular order.
     pub fn samples(&self, epoch: Epoch, worker: WorkerIx) -> impl Iterator<Item = SampleId> {
         let seating = self.seating(epoch);

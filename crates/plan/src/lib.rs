@@ -11,6 +11,7 @@ mod memory;
 mod needs;
 mod pace;
 mod permutation;
+mod rest;
 mod ring;
 mod scheme;
 mod search;
@@ -27,6 +28,7 @@ pub use membership::{Membership, MembershipError};
 pub use needs::{Broadcast, Needs, StorageMap, Wanted, bits, peel};
 pub use pace::Pace;
 pub use permutation::{Permutation, RandomKey};
+pub use rest::{Checkpoint, CheckpointError, CheckpointId, Portion, PortionId, Rest};
 pub use scheme::{
     Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme, Stream, chain,
 };
@@ -71,11 +73,11 @@ pub fn slice(
     epoch: Epoch,
     worker: WorkerIx,
 ) -> Vec<SampleId> {
-    let mut samples = scheme.slice(epoch, worker);
-    samples.sort_unstable();
-    RandomKey::new(spec.seed, "order")
-        .named(&members.names()[worker as usize])
-        .with(epoch)
-        .shuffle(&mut samples);
-    samples
+    in_training_order(scheme.slice(epoch, worker), spec, epoch, &members.names()[worker as usize])
+}
+
+fn in_training_order(mut slice: Vec<SampleId>, spec: &JobSpec, epoch: Epoch, worker: &str) -> Vec<SampleId> {
+    slice.sort_unstable();
+    RandomKey::new(spec.seed, "order").named(worker).with(epoch).shuffle(&mut slice);
+    slice
 }

@@ -67,6 +67,10 @@ fn usable_spare(spec: &JobSpec, members: &Membership) -> f64 {
 }
 
 impl Scheme for Lookahead {
+    fn slice_lengths(&self) -> Vec<u32> {
+        self.shuffle.slice_lengths()
+    }
+
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
         let mut holdings = Vec::new();
         for due in 0..=self.window {

@@ -102,6 +102,7 @@ impl StorageMap {
                     emit(self.plain(sample as SampleId, 0..self.needs.len() as WorkerIx));
                 }
             }
+            Stream::Rest => {}
         }
     }
 

@@ -18,6 +18,8 @@ pub enum Stream {
     Fill,
     /// Each sample once, plain, to everybody: for disks that can hold the whole corpus.
     Everything,
+    /// Nothing: for the [rest](crate::Rest) of an epoch. No two workers want the same sample, so each fetches its own.
+    Rest,
 }
 
 /// A stream is cut into this many segments of about equal bytes. They are the unit in which work is
@@ -37,6 +39,9 @@ pub trait Scheme: Send {
         let owned = self.holdings(epoch, worker).into_iter().filter(|holding| holding.due == Some(0));
         owned.map(|holding| holding.sample).collect()
     }
+
+    /// The length of each worker's slice, which is the same in every epoch.
+    fn slice_lengths(&self) -> Vec<u32>;
 
     /// What `worker` holds when `epoch` is released, each sample once, in no particular order.
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding>;

@@ -17,6 +17,10 @@ impl Uncoded {
 }
 
 impl Scheme for Uncoded {
+    fn slice_lengths(&self) -> Vec<u32> {
+        self.shuffle.slice_lengths()
+    }
+
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
         self.shuffle.samples(epoch, worker).map(|sample| Holding { sample, due: Some(0) }).collect()
     }

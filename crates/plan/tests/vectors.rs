@@ -2,7 +2,7 @@
 //! and nodes of different versions would disagree: undo the change, or make it a new kind of job.
 
 use reshuffle_plan::{
-    Epoch, JobSpec, Membership, Permutation, RandomKey, SchemeKind, SizeProfile, scheme, slice,
+    Epoch, JobSpec, Membership, Permutation, RandomKey, Rest, SchemeKind, SizeProfile, scheme, slice,
 };
 
 fn spec(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> JobSpec {
@@ -128,5 +128,33 @@ fn slices_of_a_ring_job_with_many_blocks() {
     assert_eq!(
         slice(&mut *scheme(&spec, &members), &spec, &members, 100, 7)[..6],
         [1935919, 627594, 203374, 1672019, 1059753, 1114734]
+    );
+}
+
+/// Saved checkpoints mean these slices.
+#[test]
+fn the_rest_of_an_epoch() {
+    let rest = |spec: &JobSpec, checkpoint: &str, members: &Membership| {
+        let mut rest = Rest::new(spec, 3, &checkpoint.parse().unwrap(), members);
+        Vec::from_iter((0..members.count()).map(|worker| rest.slice(worker)))
+    };
+    let tiny = spec(SchemeKind::Ring, 2.0, equal(17));
+    let [first, fewer, more] = [&["ada", "bo", "cy"][..], &["ada", "cy"], &["ada", "cy", "di"]]
+        .map(|names| Membership::new(names.to_vec()).unwrap());
+    assert_eq!(
+        slices(&tiny, &first, 3),
+        [&[10, 0, 5, 12, 6, 13][..], &[1, 11, 16, 3, 8, 15], &[2, 9, 14, 4, 7]]
+    );
+    assert_eq!(rest(&tiny, "ada,bo,cy:2", &fewer), [&[5, 12, 6, 13, 16, 3][..], &[14, 4, 7, 8, 15]]);
+    assert_eq!(rest(&tiny, "ada,bo,cy:2/bo:1", &more), [[12, 6, 13], [4, 7, 8], [16, 3, 15]]);
+
+    let checkpoint =
+        format!("{}:100/w3,w20:50/w4,w5,w6:7", Membership::numbered(17).unwrap().names().join(","));
+    let digest = |kind| {
+        hashed(rest(&spec(kind, 2.0, uneven(10_007)), &checkpoint, &Membership::numbered(18).unwrap()))
+    };
+    assert_eq!(
+        SchemeKind::ALL.map(digest),
+        ["1bc96bb287693337", "1bc96bb287693337", "1bc96bb287693337", "4131fa6d60d9140a"]
     );
 }

@@ -1,6 +1,6 @@
 //! One worker's part in one stream.
 
-use crate::{Arrival, Epoch, Holding, LastUse, SampleId, Scheme, Stream, WorkerIx};
+use crate::{Arrival, Epoch, Holding, LastUse, SampleId, Scheme, Stream, WorkerIx, scheme::merge_holdings};
 
 #[derive(Clone, Debug)]
 pub struct Share {
@@ -23,6 +23,20 @@ impl Share {
             holdings: held.into_iter().map(|sample| Holding { sample, due: None }).collect(),
             ..Self::NONE
         }
+    }
+
+    /// For the rest of an epoch. Nothing is offered, so what the slice lacks is fetched.
+    pub fn of_rest(slice: &[SampleId]) -> Self {
+        Self {
+            holdings: slice.iter().map(|&sample| Holding { sample, due: Some(0) }).collect(),
+            ..Self::NONE
+        }
+    }
+
+    /// The same, and what else is `held` stays for as long as there is room.
+    pub fn also_keeping(mut self, held: Vec<SampleId>) -> Self {
+        self.holdings.extend(Self::keeping(held).holdings);
+        Self { holdings: merge_holdings(self.holdings), ..self }
     }
 
     pub fn slice(&self) -> impl Iterator<Item = SampleId> {

@@ -69,6 +69,10 @@ impl RingScheme {
 }
 
 impl Scheme for RingScheme {
+    fn slice_lengths(&self) -> Vec<u32> {
+        self.seats.counts().to_vec()
+    }
+
     fn slice(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<SampleId> {
         let mut slice = Vec::new();
         for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {

@@ -24,6 +24,7 @@ use crate::{Membership, RandomKey, WorkerIx};
 pub(crate) struct Seats {
     /// One for each stratum, in the order of their seats.
     allocations: Vec<Allocation>,
+    counts: Vec<u32>,
 }
 
 impl Seats {
@@ -38,8 +39,11 @@ impl Seats {
 
         let mut strata: Vec<_> = strata.into_iter().collect();
         let quotas = quotas(&mut strata, claimants.len());
-        let mut allocations = Vec::new();
+        let (mut allocations, mut counts) = (Vec::new(), vec![0; claimants.len()]);
         for (index, (stratum, quotas)) in (0..).zip(strata.into_iter().zip(quotas)) {
+            for (claimant, quota) in claimants.iter().zip(&quotas) {
+                counts[claimant.worker as usize] += quota;
+            }
             let with_quota = |(claimant, lacks): (&Claimant, u32)| Claimant {
                 key: claimant.key.with(index),
                 lacks,
@@ -49,7 +53,12 @@ impl Seats {
                 .push(Allocation::new(stratum, claimants.iter().zip(quotas).map(with_quota).collect()));
         }
         allocations.sort_by_key(|allocation| allocation.seats().start);
-        Self { allocations }
+        Self { allocations, counts }
+    }
+
+    /// How many seats each worker has.
+    pub fn counts(&self) -> &[u32] {
+        &self.counts
     }
 
     pub fn worker(&self, seat: Seat) -> WorkerIx {

@@ -13,7 +13,7 @@ const VACANT: u16 = u16::MAX;
 
 /// What is the same in all of a job's layouts.
 pub(super) struct Rules {
-    shuffle: IndependentShuffle,
+    pub shuffle: IndependentShuffle,
     worker_in_seat: Vec<u16>,
     helper_key: RandomKey,
     pub sizes: SizeProfile,

@@ -63,6 +63,10 @@ impl Structured {
 }
 
 impl Scheme for Structured {
+    fn slice_lengths(&self) -> Vec<u32> {
+        self.rules.shuffle.slice_lengths()
+    }
+
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
         self.layout(epoch).holdings(worker)
     }

@@ -1,0 +1,180 @@
+//! How far training had come in an epoch.
+
+use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Membership, MembershipError};
+
+/// Every worker saves a checkpoint in its copy of the job record, and goes through all of its stages to plan.
+const MAX_STAGES: usize = 1000;
+const PADS: &str = "/pad";
+
+/// What trainers ask for, the link works towards and a release hands out: an epoch, or the rest of one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Portion {
+    pub epoch: Epoch,
+    /// Present for the rest of the epoch after this checkpoint.
+    pub checkpoint: Option<Checkpoint>,
+}
+
+impl Portion {
+    pub fn id(&self) -> PortionId {
+        (self.epoch, self.checkpoint.as_ref().map(Checkpoint::id))
+    }
+}
+
+/// Stands for a portion where many are compared.
+pub type PortionId = (Epoch, Option<CheckpointId>);
+
+impl From<Epoch> for Portion {
+    fn from(epoch: Epoch) -> Self {
+        Self { epoch, checkpoint: None }
+    }
+}
+
+impl fmt::Display for Portion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.checkpoint {
+            Some(checkpoint) => write!(f, "the rest of epoch {} (checkpoint {})", self.epoch, checkpoint.id),
+            None => write!(f, "epoch {}", self.epoch),
+        }
+    }
+}
+
+/// The *stages* of an epoch so far: each membership that it has had, and on how many samples of their slices those
+/// members trained. It grows with the workers and the changes, never with the samples.
+///
+/// Its text is `w0,w1,w2:500/w2:120` if three workers trained on 500 samples each, and then two of them on 120 more.
+/// A stage names the workers that came or went, and has one count for all its members or else one for each.
+/// A last `/pad` asks that no member be left without a sample while any remains.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Checkpoint {
+    id: CheckpointId,
+    text: Arc<str>,
+}
+
+/// A hash of the text, which stands for it in heartbeats and in messages to people.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CheckpointId(u64);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CheckpointError {
+    #[error("that is no checkpoint; one looks like w0,w1,w2:500")]
+    Syntax,
+    #[error("a checkpoint has {counts} counts for {members} members; give one for each, or one for all")]
+    Counts { counts: usize, members: u32 },
+    #[error("an epoch can be divided anew only {MAX_STAGES} times; redo it, or go on to the next")]
+    TooManyStages,
+    #[error(transparent)]
+    Members(#[from] MembershipError),
+}
+
+impl Checkpoint {
+    /// The checkpoint once `members` have each `trained` on the first so many samples of their slices. Those are the
+    /// slices of the rest after `earlier`, or else of the whole epoch. A count beyond a slice's end means all of it.
+    pub fn new(
+        earlier: Option<&Self>,
+        members: &Membership,
+        trained: &[u32],
+        pads: bool,
+    ) -> Result<Self, CheckpointError> {
+        let trained = for_each_member(trained.to_vec(), members)?;
+        let before = earlier.and_then(|earlier| earlier.stages().last());
+        let before = BTreeSet::from_iter(before.iter().flat_map(|(members, _)| members.names()));
+        let changed = &before ^ &BTreeSet::from_iter(members.names());
+        let changed = Vec::from_iter(changed.into_iter().map(String::as_str)).join(",");
+        let distinct = if trained.iter().all(|&count| count == trained[0]) { 1 } else { trained.len() };
+        let counts = Vec::from_iter(trained[..distinct].iter().map(u32::to_string)).join(",");
+        let prefix =
+            earlier.map(|earlier| format!("{}/", without_padding(&earlier.text))).unwrap_or_default();
+        format!("{prefix}{changed}:{counts}{}", if pads { PADS } else { "" }).parse()
+    }
+
+    pub fn id(&self) -> CheckpointId {
+        self.id
+    }
+
+    /// Those with whom the epoch began.
+    pub fn first_members(&self) -> Membership {
+        self.stages().next().expect("any text has a first stage").0
+    }
+
+    /// Each stage's members, and a count for each of them.
+    pub fn stages(&self) -> impl Iterator<Item = (Membership, Vec<u32>)> {
+        parse_stages(&self.text).map(|stage| stage.expect("the text was checked"))
+    }
+
+    pub(super) fn pads(&self) -> bool {
+        self.text.ends_with(PADS)
+    }
+}
+
+fn without_padding(text: &str) -> &str {
+    text.strip_suffix(PADS).unwrap_or(text)
+}
+
+fn parse_stages(text: &str) -> impl Iterator<Item = Result<(Membership, Vec<u32>), CheckpointError>> {
+    let mut names = BTreeSet::new();
+    without_padding(text).split('/').map(move |stage| {
+        let (changed, counts) = stage.split_once(':').ok_or(CheckpointError::Syntax)?;
+        for name in changed.split_terminator(',') {
+            if !names.remove(name) {
+                names.insert(name);
+            }
+        }
+        let members = Membership::new(names.iter().copied())?;
+        let counts: Result<_, _> = counts.split(',').map(str::parse).collect();
+        let trained = for_each_member(counts.map_err(|_| CheckpointError::Syntax)?, &members)?;
+        Ok((members, trained))
+    })
+}
+
+fn for_each_member(counts: Vec<u32>, members: &Membership) -> Result<Vec<u32>, CheckpointError> {
+    match counts[..] {
+        [count] => Ok(vec![count; members.names().len()]),
+        _ if counts.len() == members.names().len() => Ok(counts),
+        _ => Err(CheckpointError::Counts { counts: counts.len(), members: members.count() }),
+    }
+}
+
+impl FromStr for Checkpoint {
+    type Err = CheckpointError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if without_padding(text).split('/').count() > MAX_STAGES {
+            return Err(CheckpointError::TooManyStages);
+        }
+        parse_stages(text).try_for_each(|stage| stage.map(drop))?;
+        let mut id = [0; 8];
+        blake3::Hasher::new().update(text.as_bytes()).finalize_xof().fill(&mut id);
+        Ok(Self { id: CheckpointId(u64::from_le_bytes(id)), text: text.into() })
+    }
+}
+
+impl TryFrom<String> for Checkpoint {
+    type Error = CheckpointError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<Checkpoint> for String {
+    fn from(checkpoint: Checkpoint) -> Self {
+        checkpoint.to_string()
+    }
+}
+
+impl fmt::Display for Checkpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.text)
+    }
+}
+
+impl fmt::Display for CheckpointId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
