@@ -99,7 +99,25 @@ BUGS = {
         ),
     ],
     "release before all have asked": [
-        ("node/src/master/barrier.rs", "self.requested_epoch(slot) == Some(goal.epoch) && ", ""),
+        ("node/src/master/barrier.rs", "self.asks_for_the_goal(slot) && ", ""),
+    ],
+    "take the rest of an epoch for the whole": [
+        (
+            "node/src/worker/trainers/barrier.rs",
+            "self.portion == release.portion()",
+            "self.portion.epoch == release.epoch",
+        ),
+    ],
+    "release the rest of an epoch to those that ask for another checkpoint": [
+        (
+            "node/src/master/reports.rs",
+            "Some(asked.id()) == coming.map(|coming| coming.id())",
+            "Some(asked.id().1.is_some().then_some(asked.epoch).ok_or(asked.epoch)) == "
+            "coming.map(|it| it.id().1.is_some().then_some(it.epoch).ok_or(it.epoch))",
+        ),
+    ],
+    "divide the rest of an epoch as if no membership had come between": [
+        ("plan/src/rest/mod.rs", "division = division.among(&stage_members);", "drop(stage_members);"),
     ],
     "release before all hold their slices": [
         ("node/src/master/barrier.rs", " && slot.is_ready(goal.id))", ")"),

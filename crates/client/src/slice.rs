@@ -9,7 +9,7 @@ use std::{
 };
 
 use reshuffle_plan::{Epoch, JobId, Membership};
-use reshuffle_wire::local::{Entry, Lease, Request, Response, SliceHeader};
+use reshuffle_wire::local::{Entry, Lease, Request, Response, RestHeader, SliceHeader};
 
 use crate::{
     error::ClientError,
@@ -89,6 +89,11 @@ impl Slice {
 
     pub fn corpus_samples(&self) -> u32 {
         self.header.corpus_samples
+    }
+
+    /// Present if the slice is part of the rest of an epoch.
+    pub fn rest(&self) -> Option<&RestHeader> {
+        self.header.rest.as_ref()
     }
 
     pub fn lease(&self) -> Lease {

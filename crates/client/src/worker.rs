@@ -5,7 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use reshuffle_plan::{Epoch, Membership};
+use reshuffle_plan::{Membership, Portion};
 use reshuffle_wire::local::{JobSummary, LocalRank, Request, Response};
 
 use crate::{
@@ -65,18 +65,24 @@ impl Worker {
         }
     }
 
-    /// Gives up the previous slice, and returns when every member has asked for this epoch and holds
+    /// Gives up the previous slice, and returns when every member has asked for this epoch, or this rest of one, and holds
     /// its own. Naming `members` redoes an epoch under a changed membership. The request stands after a
     /// timeout or an interruption.
     pub fn epoch(
         &self,
-        epoch: Epoch,
+        portion: impl Into<Portion>,
         members: Option<Membership>,
         timeout: Option<Duration>,
         on_wait: OnWait,
     ) -> Result<Slice, ClientError> {
-        let exchange = Exchange::new(&self.socket, format!("epoch {epoch}"), timeout, on_wait);
+        let portion = portion.into();
+        let exchange = Exchange::new(&self.socket, portion.to_string(), timeout, on_wait);
+        let Portion { epoch, checkpoint } = portion;
         let made_at = UNIX_EPOCH.elapsed().unwrap_or_default();
-        Slice::request(&self.socket, exchange, &Request::Epoch { epoch, members, rank: self.rank, made_at })
+        Slice::request(
+            &self.socket,
+            exchange,
+            &Request::Epoch { epoch, checkpoint, members, rank: self.rank, made_at },
+        )
     }
 }

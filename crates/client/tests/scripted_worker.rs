@@ -49,6 +49,7 @@ impl Machine {
             worker: "w0".into(),
             count: 1,
             corpus_samples: 2,
+            rest: None,
             data_file: self.path("data"),
             lease_file: self.path("lease"),
         };

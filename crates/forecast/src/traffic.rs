@@ -59,10 +59,17 @@ impl Sum for Traffic {
 pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
     let goal =
         Some(Goal { id: 1, epoch, stream: Stream::Step, pace: Default::default(), yields_room: false });
-    let mut directive = Directive { roster: None, release: Some((1, epoch, None)), goal };
+    let mut directive =
+        Directive { roster: None, release: Some((1, epoch.into(), None)), goal, checkpoint: None };
     let proposal = Some((
         1,
-        Some(ProposedRelease { epoch, members: None, uncoded_bytes: u32::MAX.into(), run: u32::MAX }),
+        Some(ProposedRelease {
+            epoch,
+            checkpoint: None,
+            members: None,
+            uncoded_bytes: u32::MAX.into(),
+            run: u32::MAX,
+        }),
     ));
     let poll = Poll { round: 1, master: u32::MAX, proposal };
     let mut orders = vec![Order::StreamOver { goal: 1 }, Order::Poll(poll)];

@@ -122,9 +122,9 @@ impl Victim {
     fn direct(&mut self, workers: usize, released_to: Option<usize>, stream: Stream) {
         let members = |count| Membership::numbered(count).unwrap();
         let roster = Some(Roster::first(members(workers)));
-        let release = released_to.map(|count| (1, 0, Some(members(count))));
+        let release = released_to.map(|count| (1, 0.into(), Some(members(count))));
         let goal = Some(Goal { id: 1, epoch: 1, stream, pace: Default::default(), yields_room: false });
-        self.order(Order::Direct(Box::new(Directive { roster, release, goal })));
+        self.order(Order::Direct(Box::new(Directive { roster, release, goal, checkpoint: None })));
         // The plan comes back from the worker's pool at its next turn.
         self.order(Order::Alive);
     }

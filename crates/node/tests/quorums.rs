@@ -111,7 +111,13 @@ fn workers_added_before_the_first_release_cannot_outvote_the_first_members() {
 fn a_new_master_completes_a_release_that_a_single_worker_had_accepted() {
     let (mut stage, members) = (Stage::new(3, Default::default()), Membership::numbered(3).unwrap());
     let ballot = Ballot { term: 1, master: 7 };
-    let release = Some(ProposedRelease { epoch: 5, members: Some(members), uncoded_bytes: 0, run: 7 });
+    let release = Some(ProposedRelease {
+        epoch: 5,
+        checkpoint: None,
+        members: Some(members),
+        uncoded_bytes: 0,
+        run: 7,
+    });
     for (link, name, accepted) in
         [(W0, "w0", None), (W1, "w1", Some(Proposal { ballot, serial: 1, release }))]
     {
@@ -123,6 +129,6 @@ fn a_new_master_completes_a_release_that_a_single_worker_had_accepted() {
         );
     }
     answer_polls(&mut stage, &[W0, W1]);
-    let is_released = |order| matches!(order, Order::Direct(it) if matches!(it.release, Some((1, 5, _))));
+    let is_released = |order| matches!(order, Order::Direct(it) if matches!(&it.release, Some((1, portion, _)) if *portion == 5.into()));
     assert!(stage.orders_to(W0).any(is_released));
 }

@@ -12,7 +12,7 @@ use pyo3::{
     types::PyBytes,
 };
 use reshuffle_client::{self as client, ClientError, Lease, LocalRank, OnWait, Progress, Refusal};
-use reshuffle_plan::{Epoch, Membership};
+use reshuffle_plan::{Checkpoint, Epoch, Membership, Portion};
 
 import_exception!(reshuffle.errors, Error);
 import_exception!(reshuffle.errors, Refused);
@@ -25,7 +25,7 @@ import_exception!(reshuffle.errors, Unreadable);
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Slice, Worker, row::unpack_row};
+    use super::{Slice, Worker, checkpoint, row::unpack_row};
 }
 
 #[pyclass(frozen, module = "reshuffle._native")]
@@ -63,14 +63,16 @@ impl Worker {
         &self,
         py: Python,
         epoch: Epoch,
+        checkpoint: Option<&str>,
         members: Option<Vec<String>>,
         timeout: Option<f64>,
         observer: Py<PyAny>,
     ) -> PyResult<Slice> {
-        let members = members.map(Membership::new).transpose();
-        let members = members.map_err(|error| PyValueError::new_err(error.to_string()))?;
+        let members = members.map(Membership::new).transpose().map_err(value_error)?;
+        let portion =
+            Portion { epoch, checkpoint: checkpoint.map(str::parse).transpose().map_err(value_error)? };
         let timeout = duration(timeout)?;
-        blocking(py, Some(&observer), |on_wait| self.0.epoch(epoch, members, timeout, on_wait)).map(Slice)
+        blocking(py, Some(&observer), |on_wait| self.0.epoch(portion, members, timeout, on_wait)).map(Slice)
     }
 }
 
@@ -115,6 +117,12 @@ impl Slice {
         self.0.corpus_samples()
     }
 
+    /// (checkpoint, samples left over all members, whether this slice is padding)
+    #[getter]
+    fn rest(&self) -> Option<(String, u32, bool)> {
+        self.0.rest().map(|rest| (rest.checkpoint.to_string(), rest.samples, rest.is_padding))
+    }
+
     fn __len__(&self) -> usize {
         self.0.len()
     }
@@ -147,6 +155,23 @@ impl Slice {
     fn close_files(&self) {
         self.0.close_files();
     }
+}
+
+/// The text of [`Checkpoint::new`].
+#[pyfunction]
+fn checkpoint(
+    earlier: Option<&str>,
+    members: Vec<String>,
+    trained: Vec<u32>,
+    pads: bool,
+) -> PyResult<String> {
+    let earlier = earlier.map(str::parse).transpose().map_err(value_error)?;
+    let members = Membership::new(members).map_err(value_error)?;
+    Checkpoint::new(earlier.as_ref(), &members, &trained, pads).map(String::from).map_err(value_error)
+}
+
+fn value_error(error: impl ToString) -> PyErr {
+    PyValueError::new_err(error.to_string())
 }
 
 /// Runs a call without the GIL. While it waits, Python's signal handlers and `observer` get to run, and

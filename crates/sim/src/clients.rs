@@ -12,6 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time};
+use reshuffle_plan::Portion;
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
     control::{Release, ToMaster},
@@ -133,8 +134,8 @@ impl Trainer {
         let unread = launcher.unread(self.host(), &self.worker_name);
         let position = self.reading.take().map_or(self.config.rank.index.into(), |last| last.position);
         // A worker that is behind the times may hand over a release that the launcher is done with.
-        let release =
-            unread.filter(|unread| (unread.epoch, &unread.members) == (header.epoch, &header.members));
+        let release = unread
+            .filter(|unread| (unread.portion(), &unread.members) == (header.portion(), &header.members));
         let (entries, locates, located) = Default::default();
         self.reading =
             release.cloned().map(|release| Reading { release, header, entries, position, locates, located });
@@ -178,8 +179,12 @@ impl Machine for Trainer {
             self.hang_up(out);
         }
         if self.reading.is_none() && (unread.is_some() || !launcher.borrow().resting) {
-            let (epoch, members) = unread.map_or_else(|| launcher.borrow().next(), |it| (it.epoch, None));
-            self.ask(Request::Epoch { epoch, members, rank: self.config.rank, made_at: Time::ZERO }, out);
+            let (Portion { epoch, checkpoint }, members) =
+                unread.map_or_else(|| launcher.borrow().next(), |it| (it.portion(), None));
+            self.ask(
+                Request::Epoch { epoch, checkpoint, members, rank: self.config.rank, made_at: Time::ZERO },
+                out,
+            );
         } else if let Some(reading) = self.reading.take_if(|_| self.pending.is_none()) {
             self.read_some(now, reading, out);
         }

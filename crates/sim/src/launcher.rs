@@ -1,67 +1,113 @@
 //! What an elastic job's launcher would know and decide: which epoch its trainers should be in.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
-use reshuffle_plan::{Epoch, Membership};
+use reshuffle_plan::{Checkpoint, Membership, Portion};
 use reshuffle_wire::control::{JobState, Release};
 
 use crate::{network::Host, random::Random, scenario::Scenario};
 
-/// An epoch, and the membership if one is named.
-pub type Wish = (Epoch, Option<Membership>);
+/// An epoch or the rest of one, and the membership if one is named.
+pub type Wish = (Portion, Option<Membership>);
 
 pub struct Launcher {
     pub release: Option<Release>,
     pub roster: Membership,
     pub releases: u64,
-    /// Whether it now and then jumps, goes back, or redoes an epoch after a change of membership.
+    /// Whether it now and then jumps, goes back, resumes from a checkpoint, or redoes an epoch after a change of
+    /// membership.
     pub restless: bool,
     /// While set, trainers that have read their slice ask for nothing more.
     pub resting: bool,
-    next_epoch: Epoch,
-    redoing: bool,
+    next: Portion,
+    /// What trainers are to drop their slices for, since the membership has changed.
+    redoing: Option<Portion>,
+    /// The release before the last, in which an old checkpoint may lie.
+    earlier: Option<Release>,
+    corpus_samples: u32,
     /// The last release that each trainer has read to the end.
     finished: BTreeMap<Host, Release>,
     random: Random,
+    checkpoints: Random,
 }
 
 impl Launcher {
     pub fn new(scenario: &Scenario, restless: bool, random: Random) -> Self {
-        let (roster, next_epoch) = (scenario.first_members(), scenario.first_epoch);
-        let (release, releases, resting, redoing, finished) = Default::default();
-        Self { release, roster, releases, restless, resting, next_epoch, redoing, finished, random }
+        let (roster, epoch) = (scenario.first_members(), scenario.first_epoch);
+        let mut checkpoints = Random::new(scenario.spec.seed, "checkpoints");
+        // Now and then the job is new, and the checkpoint is of one that ran on other machines.
+        let checkpoint = (restless && checkpoints.one_in(12)).then(|| {
+            let members = Membership::numbered(1 + checkpoints.below(12)).expect("that is a fair number");
+            Checkpoint::new(None, &members, &[checkpoints.below(8) as u32], false).expect("it has one count")
+        });
+        let (next, corpus_samples) = (Portion { epoch, checkpoint }, scenario.spec.sizes.samples());
+        let (release, releases, resting, redoing, earlier, finished) = Default::default();
+        Self {
+            release,
+            roster,
+            releases,
+            restless,
+            resting,
+            next,
+            redoing,
+            earlier,
+            corpus_samples,
+            finished,
+            random,
+            checkpoints,
+        }
     }
 
     pub fn follow(&mut self, state: &JobState) {
         if self.release != state.release {
-            (self.release, self.redoing) = (state.release.clone(), false);
+            (self.earlier, self.redoing) = (mem::replace(&mut self.release, state.release.clone()), None);
             if let Some(Release { epoch, .. }) = self.release {
                 self.releases += 1;
                 let far = self.random.within(2..40);
-                self.next_epoch = match self.random.below(12) {
+                let next_epoch = match self.random.below(12) {
                     0 if self.restless => epoch + far,
                     1 if self.restless && epoch > 0 => epoch.saturating_sub(self.random.pick(&[1, 2, far])),
                     _ => epoch + 1,
                 };
+                self.next = self.maybe_resume(10).unwrap_or(next_epoch.into());
             }
         }
         if self.roster != state.roster.members {
             self.roster = state.roster.members.clone();
-            let has_changed = self.release.as_ref().is_some_and(|release| release.members != self.roster);
-            self.redoing = has_changed && self.restless && self.random.one_in(2);
+            let changed = self.release.as_ref().filter(|release| release.members != self.roster);
+            let redone = changed.map(|it| it.epoch).filter(|_| self.restless && self.random.one_in(2));
+            self.redoing = redone.map(|epoch| self.maybe_resume(2).unwrap_or(epoch.into()));
         }
+    }
+
+    /// The rest after a checkpoint in the last release, or in the one before. Whether trainers had got that far is all
+    /// the same to the nodes.
+    fn maybe_resume(&mut self, odds: usize) -> Option<Portion> {
+        let random = &mut self.checkpoints;
+        let last = self.release.as_ref().filter(|_| self.restless && random.one_in(odds))?;
+        let saved_in = self.earlier.as_ref().filter(|_| random.one_in(4)).unwrap_or(last);
+        let most = (self.corpus_samples / saved_in.members.count()) as usize + 2;
+        let counts = if random.one_in(4) { saved_in.members.count() } else { 1 };
+        let trained = Vec::from_iter((0..counts).map(|_| random.below(most) as u32));
+        let checkpoint =
+            Checkpoint::new(saved_in.checkpoint.as_ref(), &saved_in.members, &trained, random.one_in(2));
+        let checkpoint = Some(checkpoint.expect("the counts fit the members"));
+        Some(Portion { epoch: saved_in.epoch, checkpoint }).filter(|portion| *portion != last.portion())
     }
 
     /// The release that the trainer should be reading, if there is one.
     pub fn unread(&self, trainer: Host, worker: &str) -> Option<&Release> {
-        let ours = self.release.as_ref().filter(|release| release.members.contains(worker) && !self.redoing);
+        let ours = self
+            .release
+            .as_ref()
+            .filter(|release| release.members.contains(worker) && self.redoing.is_none());
         ours.filter(|&release| self.finished.get(&trainer) != Some(release))
     }
 
     pub fn next(&self) -> Wish {
-        match &self.release {
-            Some(release) if self.redoing => (release.epoch, Some(self.roster.clone())),
-            _ => (self.next_epoch, None),
+        match &self.redoing {
+            Some(portion) => (portion.clone(), Some(self.roster.clone())),
+            None => (self.next.clone(), None),
         }
     }
 

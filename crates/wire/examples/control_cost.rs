@@ -28,8 +28,11 @@ fn main() {
         pace: Default::default(),
         yields_room: false,
     });
-    let directive =
-        |roster| order(Order::Direct(Directive { roster, release: Some((400, 399, None)), goal }.into()));
+    let directive = |roster| {
+        order(Order::Direct(
+            Directive { roster, release: Some((400, 399.into(), None)), goal, checkpoint: None }.into(),
+        ))
+    };
     let roster = Roster::first(Membership::numbered(1000).unwrap());
     // Sizes from 10 kB to 10 MB.
     let sizes = SizeProfile::of(1000, |sample| (1e4 * 1000_f64.powf(f64::from(sample) / 1000.0)) as u64);

@@ -106,9 +106,11 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
             control::RoleInfo::Sender { .. } => ACT_AS_SENDER,
             control::RoleInfo::Relay { .. } => ACT_AS_RELAY,
         },
-        ToMaster::Worker(_) | ToMaster::Needs { .. } | ToMaster::Pong { .. } | ToMaster::Vote { .. } => {
-            ACT_AS_WORKER
-        }
+        ToMaster::Worker(_)
+        | ToMaster::Checkpoint(_)
+        | ToMaster::Needs { .. }
+        | ToMaster::Pong { .. }
+        | ToMaster::Vote { .. } => ACT_AS_WORKER,
         ToMaster::AskStanding | ToMaster::Leaving { .. } => CHOOSE_MASTER,
         ToMaster::Sender(_) | ToMaster::Sent { .. } | ToMaster::SenderTallies(_) => ACT_AS_SENDER,
         ToMaster::Tallies(_) | ToMaster::CannotUseRate => ACT_AS_RELAY,

@@ -8,7 +8,9 @@
 
 use std::{ops::Range, time::Duration};
 
-use reshuffle_plan::{DiskLimit, Epoch, JobSpec, Membership, Needs, Pace, Stream, WorkerIx};
+use reshuffle_plan::{
+    Checkpoint, CheckpointId, DiskLimit, Epoch, JobSpec, Membership, Needs, Pace, Portion, Stream, WorkerIx,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -85,6 +87,8 @@ pub enum ToMaster {
     Leaving { term: Term },
     /// As `Tallies`, from a sender that multicasts.
     SenderTallies([(u64, Tally); 2]),
+    /// From a worker, before the first report on this link that [names it](WorkerReport::resuming).
+    Checkpoint(Checkpoint),
 }
 
 /// A node's role, with what the master needs to know of a node in that role.
@@ -103,6 +107,9 @@ pub struct WorkerReport {
     pub roster_version: u64,
     /// The epoch that all its local ranks have asked for.
     pub asking: Option<Epoch>,
+    /// Present if they ask only for the rest of it. The checkpoint lists the workers, so it is too long to repeat.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resuming: Option<CheckpointId>,
     /// How long ago the last of them did.
     pub asked_ago: Duration,
     /// A trainer is waiting, and would like to be told for whom.
@@ -229,9 +236,19 @@ pub enum Order {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directive {
     pub roster: Option<Roster>,
-    /// Serial, epoch, and the members if they are not the roster's.
-    pub release: Option<(u64, Epoch, Option<Membership>)>,
+    /// Serial, portion, and the members if they are not the roster's.
+    pub release: Option<(u64, Portion, Option<Membership>)>,
     pub goal: Option<Goal>,
+    /// Present if the goal is the rest of its epoch. Senders have no use for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<Checkpoint>,
+}
+
+impl Directive {
+    /// What the goal is for.
+    pub fn coming(&self) -> Option<Portion> {
+        Some(Portion { epoch: self.goal?.epoch, checkpoint: self.checkpoint.clone() })
+    }
 }
 
 impl Message for ToMaster {

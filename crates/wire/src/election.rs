@@ -4,7 +4,7 @@
 //! vote. Votes are kept in memory only, since a worker cannot tell an old disk from its latest one; a worker
 //! that has restarted must catch up before it counts. See `journal/two-masters.md`.
 
-use reshuffle_plan::{Epoch, JobId, Membership};
+use reshuffle_plan::{Checkpoint, Epoch, JobId, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -31,6 +31,7 @@ pub struct Proposal {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ProposedRelease {
     pub epoch: Epoch,
+    pub checkpoint: Option<Checkpoint>,
     /// In a [`Poll`], absent if they are those of the roster that the link last carried.
     pub members: Option<Membership>,
     /// For the epoch's figures, should another master complete the release.

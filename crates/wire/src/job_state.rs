@@ -1,7 +1,7 @@
 //! What a master decides about a job: its members and its last release. Masters store it, and workers keep a
 //! copy.
 
-use reshuffle_plan::{Epoch, JobSpec, Membership};
+use reshuffle_plan::{Checkpoint, Epoch, JobSpec, Membership, Portion};
 use serde::{Deserialize, Serialize};
 
 /// Numbers a master's time as leader. Each that takes over has a higher one, and nodes refuse older ones.
@@ -16,9 +16,9 @@ pub struct JobState {
     pub spec: JobSpec,
     pub roster: Roster,
     pub release: Option<Release>,
-    /// The goal's epoch, if it is not the one after the release. Trainers may be down when a new master
+    /// What the goal is, if not the epoch after the release. Trainers may be down when a new master
     /// comes, and turning away from what they had asked for would throw away all that has come for it.
-    pub jump: Option<Epoch>,
+    pub jump: Option<Portion>,
 }
 
 impl JobState {
@@ -38,10 +38,10 @@ impl JobState {
 
     /// Applies the release in a [directive](crate::control::Directive), if it has one. The directive's roster
     /// must have been applied first.
-    pub fn apply_release(&mut self, told: Option<(u64, Epoch, Option<Membership>)>) {
-        if let Some((serial, epoch, members)) = told {
+    pub fn apply_release(&mut self, told: Option<(u64, Portion, Option<Membership>)>) {
+        if let Some((serial, Portion { epoch, checkpoint }, members)) = told {
             let members = members.unwrap_or_else(|| self.roster.members.clone());
-            self.set_release(Release { serial, epoch, members });
+            self.set_release(Release { serial, epoch, checkpoint, members });
         }
     }
 
@@ -50,18 +50,18 @@ impl JobState {
         (self.release, self.jump) = (Some(release), None);
     }
 
-    /// The epoch to work towards, until trainers ask for another.
-    pub fn coming_epoch(&self) -> Option<Epoch> {
-        self.jump.or(self.epoch_after_the_release())
+    /// What to work towards, until trainers ask for something else.
+    pub fn coming(&self) -> Option<Portion> {
+        self.jump.clone().or(self.epoch_after_the_release())
     }
 
-    /// Makes this the epoch to work towards.
-    pub fn set_coming_epoch(&mut self, epoch: Epoch) {
-        self.jump = (Some(epoch) != self.epoch_after_the_release()).then_some(epoch);
+    /// Makes this what to work towards.
+    pub fn set_coming(&mut self, portion: Portion) {
+        self.jump = Some(portion).filter(|portion| Some(portion) != self.epoch_after_the_release().as_ref());
     }
 
-    fn epoch_after_the_release(&self) -> Option<Epoch> {
-        self.release.as_ref()?.epoch.checked_add(1)
+    fn epoch_after_the_release(&self) -> Option<Portion> {
+        self.release.as_ref()?.epoch.checked_add(1).map(Portion::from)
     }
 }
 
@@ -102,5 +102,13 @@ pub struct Release {
     /// Counts from 1. Epochs may repeat or go back; this never does.
     pub serial: u64,
     pub epoch: Epoch,
+    /// Present if only the rest of the epoch after it is handed out.
+    pub checkpoint: Option<Checkpoint>,
     pub members: Membership,
+}
+
+impl Release {
+    pub fn portion(&self) -> Portion {
+        Portion { epoch: self.epoch, checkpoint: self.checkpoint.clone() }
+    }
 }

@@ -7,7 +7,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use reshuffle_plan::{Epoch, JobId, Membership};
+use reshuffle_plan::{Checkpoint, Epoch, JobId, Membership, Portion};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -28,7 +28,14 @@ pub enum Request {
     /// Answered by `Waiting` about once a second, then by `Slice` or `Refused`. The ask stands even if
     /// the trainer hangs up, until the same local rank asks for something else or the worker restarts.
     /// `made_at` is the machine's Unix time, which shows how long a paused worker has kept the trainer waiting.
-    Epoch { epoch: Epoch, members: Option<Membership>, rank: LocalRank, made_at: Duration },
+    /// With a `checkpoint` it asks for the rest of the epoch, divided among the members.
+    Epoch {
+        epoch: Epoch,
+        checkpoint: Option<Checkpoint>,
+        members: Option<Membership>,
+        rank: LocalRank,
+        made_at: Duration,
+    },
     /// The leased slice again, asking for nothing: for a loader process that was handed only the lease.
     /// Answered by `Slice` or `Refused`.
     Reopen { lease: Lease },
@@ -93,10 +100,27 @@ pub struct SliceHeader {
     pub members: Membership,
     pub worker: String,
     pub count: u32,
-    /// Slices hold `corpus_samples / members` samples, rounded either way.
+    /// The slices of a whole epoch hold `corpus_samples / members` samples, rounded either way.
     pub corpus_samples: u32,
+    pub rest: Option<RestHeader>,
     pub data_file: PathBuf,
     pub lease_file: PathBuf,
+}
+
+impl SliceHeader {
+    pub fn portion(&self) -> Portion {
+        Portion { epoch: self.epoch, checkpoint: self.rest.as_ref().map(|rest| rest.checkpoint.clone()) }
+    }
+}
+
+/// What is known of a slice that is part of the rest of an epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RestHeader {
+    pub checkpoint: Checkpoint,
+    /// How many are left, over all members. They are divided as evenly as a whole epoch's.
+    pub samples: u32,
+    /// Too few were left to go round, so the slice is one sample that another member has too.
+    pub is_padding: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

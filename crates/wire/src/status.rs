@@ -1,6 +1,6 @@
 //! What the master tells operators. Field names are those of `reshuffle status --json`.
 
-use reshuffle_plan::{Epoch, JobSpec, Membership};
+use reshuffle_plan::{Checkpoint, Epoch, JobSpec, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -12,6 +12,8 @@ use crate::{
 pub struct Status {
     /// The last epoch released.
     pub epoch: Option<Epoch>,
+    /// Present if only the rest of that epoch after this checkpoint was released.
+    pub checkpoint: Option<Checkpoint>,
     pub term: Term,
     /// The master that says this has won its term, and hears a quorum of the workers.
     pub leads: bool,
@@ -62,6 +64,9 @@ pub struct CorpusPaths {
 pub struct EpochFigures {
     pub serial: u64,
     pub epoch: Epoch,
+    /// It was only the rest of the epoch, after a checkpoint.
+    #[serde(default)]
+    pub is_rest: bool,
     pub workers: u32,
     /// All that went towards the workers, control included.
     pub link_bytes: u64,

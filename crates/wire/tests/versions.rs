@@ -51,7 +51,10 @@ fn report() -> WorkerReport {
 fn directive() -> FromMaster {
     let goal =
         Some(Goal { id: 2, epoch: 3, stream: Stream::Fill, pace: Default::default(), yields_room: false });
-    FromMaster { term: 1, order: Order::Direct(Directive { roster: None, release: None, goal }.into()) }
+    FromMaster {
+        term: 1,
+        order: Order::Direct(Directive { roster: None, release: None, goal, checkpoint: None }.into()),
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Manifest;
-use reshuffle_plan::{Epoch, Membership};
+use reshuffle_plan::{Checkpoint, Epoch, Membership, Rest};
 
 use crate::{flags, run::Run};
 
@@ -22,6 +22,9 @@ pub struct Args {
     /// The membership, separated by commas [default: the job's]
     #[arg(long, value_name = "NAMES", value_parser = flags::named_workers)]
     members: Option<Membership>,
+    /// Print the worker's part of the rest of the epoch after this checkpoint, as `status --json` shows one
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    checkpoint: Option<Checkpoint>,
     /// The corpus's manifest [default: where the master has it]
     #[arg(long, value_name = "PATH")]
     manifest: Option<PathBuf>,
@@ -41,9 +44,15 @@ pub fn run(args: Args) -> Result<()> {
     let worker = members.index_of(&args.worker);
     let worker =
         worker.with_context(|| format!("{} is not a member; name one, or give --members", args.worker))?;
-    let mut scheme = reshuffle_plan::scheme(&status.spec, &members);
+    let (spec, epoch) = (&status.spec, args.epoch);
+    let slice = match &args.checkpoint {
+        Some(checkpoint) => Rest::new(spec, epoch, checkpoint, &members).slice(worker),
+        None => {
+            reshuffle_plan::slice(&mut *reshuffle_plan::scheme(spec, &members), spec, &members, epoch, worker)
+        }
+    };
     let mut out = BufWriter::new(stdout().lock());
-    for sample in reshuffle_plan::slice(&mut *scheme, &status.spec, &members, args.epoch, worker) {
+    for sample in slice {
         writeln!(out, "{}", json_string(&manifest.label(sample)?.key))?;
     }
     Ok(out.flush()?)

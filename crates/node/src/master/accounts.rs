@@ -90,7 +90,7 @@ mod tests {
             corpus: [0; 32],
             classes: String::new(),
         };
-        let release = Some(Release { serial: 1, epoch: 0, members: members.clone() });
+        let release = Some(Release { serial: 1, epoch: 0, checkpoint: None, members: members.clone() });
         let state = JobState::new(spec, Roster::first(members), release);
         let mut figures = EpochFigures { serial: 1, control_bytes: CONTROL_BYTES, ..Default::default() };
         figures.set_tally(Tally { link_bytes, ..Tally::default() });

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reshuffle_plan::{Budget, Epoch, Stream};
+use reshuffle_plan::{Budget, Epoch, Portion, Stream};
 use reshuffle_wire::{
     control::{Goal, Release},
     election::ProposedRelease,
@@ -13,7 +13,7 @@ use super::{Delivery, Master, pace::recent_pace, segments::SegmentScheduler};
 use crate::{Outbox, Time};
 
 impl Master {
-    /// The goal, unless the roster or the release has changed since it was set.
+    /// The goal, unless the roster or the release has changed since it was set. It is for what the record has as coming.
     pub(super) fn goal(&self) -> Option<Goal> {
         let delivery = self.under_way()?;
         (delivery.roster_version == self.record.state.roster.version).then_some(delivery.goal)
@@ -34,10 +34,7 @@ impl Master {
         if goal.yields_room {
             return;
         }
-        if !self
-            .members()
-            .all(|(_, slot)| self.requested_epoch(slot) == Some(goal.epoch) && slot.is_ready(goal.id))
-        {
+        if !self.members().all(|(_, slot)| self.asks_for_the_goal(slot) && slot.is_ready(goal.id)) {
             return;
         }
         // The poll must go out at once, while all that is still so.
@@ -47,6 +44,7 @@ impl Master {
         let moved_bytes = self.members().filter_map(|(_, slot)| slot.progress(goal.id)?.ready);
         self.propose(ProposedRelease {
             epoch: goal.epoch,
+            checkpoint: self.record.state.coming().and_then(|coming| coming.checkpoint),
             members: Some(self.record.state.roster.members.clone()),
             uncoded_bytes: moved_bytes.fold(0, u64::saturating_add),
             run: self.record.state.roster.run,
@@ -55,7 +53,7 @@ impl Master {
 
     /// Records a release that a quorum has accepted. Workers hear of it with their next directive.
     pub(super) fn release(&mut self, now: Time, accepted: ProposedRelease, out: &mut Outbox) {
-        let ProposedRelease { epoch, members, uncoded_bytes, run } = accepted;
+        let ProposedRelease { epoch, checkpoint, members, uncoded_bytes, run } = accepted;
         let roster = &mut self.record.state.roster;
         if roster.run != run {
             (roster.run, roster.version) = (run, roster.version + 1);
@@ -70,6 +68,7 @@ impl Master {
         let mut figures = EpochFigures {
             serial,
             epoch,
+            is_rest: checkpoint.is_some(),
             workers: members.count(),
             uncoded_bytes,
             period_s,
@@ -80,7 +79,7 @@ impl Master {
         self.accounts.close(&mut figures);
         tracing::info!(epoch, link_bytes = figures.link_bytes, period_s = figures.period_s, "releasing");
         self.record.add_epoch(figures);
-        self.record.state.set_release(Release { serial, epoch, members });
+        self.record.state.set_release(Release { serial, epoch, checkpoint, members });
         self.update_electorate();
         self.save(out);
     }
@@ -91,16 +90,18 @@ impl Master {
         if self.pending_release().is_some() {
             return;
         }
-        let wanted = self.goal_epoch().map(|epoch| (epoch, self.stream_to(epoch)));
-        if let Some((epoch, _)) = wanted.filter(|&(epoch, _)| Some(epoch) != self.record.state.coming_epoch())
-        {
-            self.record.state.set_coming_epoch(epoch);
+        let portion = self.goal_portion();
+        let wanted = portion.as_ref().map(|portion| (portion.epoch, self.stream_to(portion)));
+        let turn = portion.filter(|portion| Some(portion) != self.record.state.coming().as_ref());
+        let has_turned = turn.is_some();
+        if let Some(portion) = turn {
+            self.record.state.set_coming(portion);
             if !self.save(out) {
                 return;
             }
         }
         let room_has_changed = self.goal().is_some_and(|goal| goal.yields_room != self.has_starved_member());
-        if room_has_changed || wanted != self.goal().map(|goal| (goal.epoch, goal.stream)) {
+        if has_turned || room_has_changed || wanted != self.goal().map(|goal| (goal.epoch, goal.stream)) {
             self.start_delivery(wanted, 0, out);
         }
     }
@@ -137,34 +138,45 @@ impl Master {
         self.update_senders_and_relays(out);
     }
 
-    /// The epoch that the link should work towards.
+    /// What the link should work towards.
     /// The next epoch is fetched before anyone asks. Turning to another undoes that work and the layout,
     /// so one confused trainer cannot: it takes a majority.
-    fn goal_epoch(&self) -> Option<Epoch> {
+    fn goal_portion(&self) -> Option<Portion> {
         let mut asks = BTreeMap::new();
-        for epoch in self.members().filter_map(|(_, slot)| self.requested_epoch(slot)) {
-            *asks.entry(epoch).or_insert(0) += 1;
+        for portion in self.members().filter_map(|(_, slot)| self.requested(slot)) {
+            asks.entry(portion.id()).or_insert((portion, 0)).1 += 1;
         }
-        let favourite = asks.into_iter().max_by_key(|&(_, asks)| asks);
         let state = &self.record.state;
-        let majority = favourite.filter(|&(_, asks)| asks * 2 > state.roster.members.count());
-        let epoch_of = |(epoch, _)| epoch;
-        majority.map(epoch_of).or(state.coming_epoch()).or(favourite.map(epoch_of))
+        match asks.into_values().max_by_key(|&(_, asks)| asks) {
+            Some((favourite, asks)) if asks * 2 > state.roster.members.count() => Some(favourite),
+            favourite => state.coming().or(favourite.map(|(portion, _)| portion)),
+        }
     }
 
-    /// How the layout of this epoch can be reached from what workers hold.
-    fn stream_to(&self, epoch: Epoch) -> Stream {
+    /// How the layout of this portion can be reached from what workers hold.
+    fn stream_to(&self, &Portion { epoch, ref checkpoint }: &Portion) -> Stream {
         let state = &self.record.state;
         let workers = state.roster.members.count();
         // Redoing the current epoch is a step too: most of it is already held, and so is not sent.
-        let follows =
-            |release: &Release| epoch > 0 && matches!(epoch.checked_sub(release.epoch), Some(0 | 1));
-        if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk, &state.spec, workers)) {
+        let follows = |laid_out: Epoch| epoch > 0 && matches!(epoch.checked_sub(laid_out), Some(0 | 1));
+        if checkpoint.is_some() {
+            Stream::Rest
+        } else if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk, &state.spec, workers))
+        {
             Stream::Everything
-        } else if state.release.as_ref().is_some_and(follows) {
+        } else if self.last_whole_epoch().is_some_and(follows) {
             Stream::Step
         } else {
             Stream::Fill
         }
+    }
+
+    /// The epoch whose layout the workers hold, if that is known. The rest of an epoch lays none of its own.
+    fn last_whole_epoch(&self) -> Option<Epoch> {
+        let release = self.record.state.release.as_ref()?;
+        if release.checkpoint.is_none() {
+            return Some(release.epoch);
+        }
+        self.record.epochs.iter().rfind(|figures| !figures.is_rest).map(|figures| figures.epoch)
     }
 }

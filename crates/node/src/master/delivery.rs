@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use reshuffle_plan::{Epoch, Needs, SEGMENTS};
-use reshuffle_wire::control::{GoalId, Order};
+use reshuffle_plan::{Needs, SEGMENTS, Stream};
+use reshuffle_wire::control::{GoalId, Order, Release};
 
 use super::{
     Master,
@@ -22,12 +22,13 @@ impl Master {
     /// Hands senders the segments that workers have room for, and notes when the stream is over.
     pub(super) fn drive_stream(&mut self, now: Time, out: &mut Outbox) {
         let Some(goal) = self.goal() else { return };
-        if self.may_jump_from(goal.epoch) {
+        if self.may_jump() {
             // Handing out no more is not enough to rest the link, as senders have seconds of work in hand.
             return self.take_work_back(|_| true);
         }
         let segment_limit = self.segment_limit(now, goal.id);
-        let nothing_is_wanted = self.members().all(|(_, slot)| slot.needs == Some(Needs::NOTHING));
+        let nothing_is_wanted =
+            goal.stream == Stream::Rest || self.members().all(|(_, slot)| slot.needs == Some(Needs::NOTHING));
         let Some(delivery) = self.delivery.as_mut().filter(|delivery| delivery.over_at.is_none()) else {
             return;
         };
@@ -68,12 +69,14 @@ impl Master {
     }
 
     /// Whether trainers have begun to ask for a jump. Until there are enough of them to turn the link, it rests.
-    fn may_jump_from(&self, epoch: Epoch) -> bool {
-        let current = self.record.state.release.as_ref().map(|release| release.epoch);
-        let asks = self.members().filter_map(|(_, slot)| self.requested_epoch(slot));
-        let agreeing = asks.clone().filter(|&ask| ask == epoch).count();
+    fn may_jump(&self) -> bool {
+        let state = &self.record.state;
+        let [coming, current] =
+            [state.coming(), state.release.as_ref().map(Release::portion)].map(|it| it.map(|it| it.id()));
+        let asks = self.members().filter_map(|(_, slot)| self.requested(slot)).map(|ask| Some(ask.id()));
+        let agreeing = asks.clone().filter(|&ask| ask == coming).count();
         // A worker that has just joined may well ask for the current epoch by mistake.
-        asks.filter(|&ask| ask != epoch && Some(ask) != current).count() > agreeing
+        asks.filter(|&ask| ask != coming && ask != current).count() > agreeing
     }
 
     /// The first segment that somebody worth waiting for has no room for.

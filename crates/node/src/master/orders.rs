@@ -114,10 +114,11 @@ impl Master {
                 let roster = told.is_none_or(|told| told.0 != directive.0).then(|| state.roster.clone());
                 let release =
                     state.release.as_ref().filter(|_| told.is_none_or(|told| told.1 != directive.1));
-                let release = release.map(|Release { serial, epoch, members }| {
-                    (*serial, *epoch, (*members != state.roster.members).then(|| members.clone()))
+                let release = release.map(|release @ Release { serial, members, .. }| {
+                    (*serial, release.portion(), (*members != state.roster.members).then(|| members.clone()))
                 });
-                orders.push((link, Order::Direct(Box::new(Directive { roster, release, goal }))));
+                let checkpoint = goal.and_then(|_| state.coming()?.checkpoint);
+                orders.push((link, Order::Direct(Box::new(Directive { roster, release, goal, checkpoint }))));
             }
             if let Some(goal) =
                 over.filter(|goal| !slot.is_ready(goal.id) && slot.told.stream_over != Some(goal.id))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reshuffle_plan::{DiskLimit, Needs, WorkerIx};
+use reshuffle_plan::{Checkpoint, DiskLimit, Needs, WorkerIx};
 use reshuffle_wire::{
     control::{GoalId, GoalProgress, RelayAddress, RelayAssignment, SenderReport, WorkerReport},
     election::Ballot,
@@ -53,6 +53,8 @@ pub struct WorkerSlot {
     /// of the process that has it open, which has hashed what it reports.
     pub report: Option<WorkerReport>,
     pub needs: Option<Needs>,
+    /// The last that its trainers asked to resume from.
+    pub checkpoint: Option<Checkpoint>,
     pub told: Told,
     pub votes: Votes,
     pub asked_at: Time,
@@ -148,6 +150,7 @@ impl WorkerSlot {
             rights: VotingRights::default(),
             report: None,
             needs: None,
+            checkpoint: None,
             told: Told::default(),
             votes: Votes::default(),
             asked_at: now,

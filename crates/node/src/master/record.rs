@@ -70,6 +70,7 @@ impl Record {
         let release = self.state.release.as_ref();
         Status {
             epoch: release.map(|release| release.epoch),
+            checkpoint: release.and_then(|release| release.checkpoint.clone()),
             term: self.term,
             leads: false,
             members: self.state.roster.members.clone(),

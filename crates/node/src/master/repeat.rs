@@ -32,8 +32,7 @@ impl Master {
         let is_set_back =
             |slot: &WorkerSlot| slot.progress(goal.id).is_some_and(|progress| progress.set_back);
         let set_back = self.members().filter(|(_, slot)| is_set_back(slot)).count();
-        let has_moved_on =
-            |slot: &WorkerSlot| !slot.is_live(now) || self.requested_epoch(slot) == Some(goal.epoch);
+        let has_moved_on = |slot: &WorkerSlot| !slot.is_live(now) || self.asks_for_the_goal(slot);
         let repeats = delivery.repeats;
         if set_back >= self.many()
             && repeats < MAX_REPEATS

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use reshuffle_plan::Epoch;
+use reshuffle_plan::Portion;
 use reshuffle_wire::{
-    control::{Order, SenderReport, ToMaster},
+    control::{Order, SenderReport, ToMaster, WorkerReport},
     status::EventKind,
 };
 
@@ -15,11 +15,22 @@ use super::{
 use crate::{LinkId, Outbox, Time};
 
 impl Master {
-    /// The epoch that a worker asks for.
+    /// What a worker asks for.
     /// An ask counts only if the worker made it knowing the present release and roster.
-    pub(super) fn requested_epoch(&self, slot: &WorkerSlot) -> Option<Epoch> {
+    pub(super) fn requested(&self, slot: &WorkerSlot) -> Option<Portion> {
         let known = (self.record.state.serial(), self.record.state.roster.version);
-        slot.report.as_ref().filter(|report| (report.release_serial, report.roster_version) == known)?.asking
+        let report = slot.report.as_ref().filter(|it| (it.release_serial, it.roster_version) == known)?;
+        let checkpoint = match report.resuming {
+            Some(id) => Some(slot.checkpoint.clone().filter(|checkpoint| checkpoint.id() == id)?),
+            None => None,
+        };
+        Some(Portion { epoch: report.asking?, checkpoint })
+    }
+
+    /// Whether a worker asks for what the link works towards.
+    pub(super) fn asks_for_the_goal(&self, slot: &WorkerSlot) -> bool {
+        let coming = self.record.state.coming();
+        self.requested(slot).is_some_and(|asked| Some(asked.id()) == coming.map(|coming| coming.id()))
     }
 
     pub(super) fn on_worker_message(&mut self, now: Time, name: &str, message: ToMaster, out: &mut Outbox) {
@@ -32,7 +43,8 @@ impl Master {
             ToMaster::Worker(mut report) => {
                 report.problem = report.problem.map(clipped);
                 let last = slot.report.take().unwrap_or_default();
-                if (last.asking, last.release_serial) != (report.asking, report.release_serial) {
+                let ask = |report: &WorkerReport| (report.asking, report.resuming, report.release_serial);
+                if ask(&last) != ask(&report) {
                     slot.asked_at = now.saturating_sub(report.asked_ago);
                 }
                 if let Some(problem) = report.problem.as_ref().filter(|_| last.problem.is_none()) {
@@ -48,6 +60,7 @@ impl Master {
                 }
                 slot.report = Some(report);
             }
+            ToMaster::Checkpoint(checkpoint) => slot.checkpoint = Some(checkpoint),
             ToMaster::Vote { round } => slot.votes.answer(round),
             ToMaster::Leaving { term } => self.observe_term(now, term),
             ToMaster::Pong { number } => self.refuse_challenger(now, LinkId(number), name, out),

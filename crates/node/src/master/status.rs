@@ -53,7 +53,7 @@ impl Master {
                 name: name.clone(),
                 member: slot.index.is_some(),
                 presence: slot.presence(now),
-                asking: self.requested_epoch(slot),
+                asking: self.requested(slot).map(|asked| asked.epoch),
                 ready: goal.is_some_and(|goal| slot.is_ready(goal.id)),
                 held_samples: progress.map_or(0, |progress| progress.held_samples),
                 slice_samples: progress.map_or(0, |progress| progress.slice_samples),
@@ -135,14 +135,14 @@ impl Master {
             reasons.extend(names.clone().next().map(|_| format!("{} {what}", some_of(names))));
         };
         name("to be heard from", &|slot| !slot.is_live(now));
-        if let Some(goal) = goal {
-            let has_asked = |slot: &WorkerSlot| self.requested_epoch(slot) == Some(goal.epoch);
-            name(&format!("to ask for epoch {}", goal.epoch), &|slot| slot.is_live(now) && !has_asked(slot));
+        if let Some((goal, coming)) = goal.zip(self.record.state.coming()) {
+            let has_asked = |slot: &WorkerSlot| self.asks_for_the_goal(slot);
+            name(&format!("to ask for {coming}"), &|slot| slot.is_live(now) && !has_asked(slot));
             name("to get their slices", &|slot| {
                 slot.is_live(now) && has_asked(slot) && !slot.is_ready(goal.id)
             });
         } else {
-            name("to ask for an epoch", &|slot| slot.is_live(now) && self.requested_epoch(slot).is_none());
+            name("to ask for an epoch", &|slot| slot.is_live(now) && self.requested(slot).is_none());
         }
         reasons.join("; ")
     }

@@ -5,16 +5,16 @@
 
 use std::{mem, sync::Arc};
 
-use reshuffle_plan::{Budget, DiskLimit, Epoch, SampleId, Share};
+use reshuffle_plan::{Budget, DiskLimit, Portion, SampleId, Share};
 use reshuffle_wire::{
     control::{Directive, Goal, JobState, Release},
-    local::{Lease, NO_LEASE},
+    local::{Lease, NO_LEASE, RestHeader},
 };
 use twox_hash::XxHash3_64;
 
 use super::{
     cache::{DiskPlanInput, Readable, SampleCache},
-    tasks::{DiskPool, EpochPlan, PlanOutcome, PlanTask, Planner, Target, Task},
+    tasks::{DiskPool, EpochPlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task},
 };
 use crate::Memory;
 
@@ -56,7 +56,7 @@ enum Slice {
     Unplanned(Option<Lease>),
     Known {
         lease: Lease,
-        samples: Arc<[SampleId]>,
+        plan: SlicePlan,
     },
 }
 
@@ -91,9 +91,9 @@ impl EpochState {
         matches!(self.phase, Phase::Draining(_))
     }
 
-    /// The epoch that the cache is being filled for. It outlasts a master that comes and sets no goal.
-    pub fn coming_epoch(&self) -> Option<Epoch> {
-        Some(self.target.as_ref()?.goal?.0)
+    /// What the cache is being filled for. It outlasts a master that comes and sets no goal.
+    pub fn coming(&self) -> Option<&Portion> {
+        Some(&self.target.as_ref()?.goal.as_ref()?.0)
     }
 
     pub fn is_member(&self) -> bool {
@@ -112,7 +112,16 @@ impl EpochState {
 
     /// That slice in training order, once it has been worked out.
     pub fn released_samples(&self) -> Option<&Arc<[SampleId]>> {
-        if let Slice::Known { samples, .. } = &self.slice { Some(samples) } else { None }
+        Some(&self.released()?.samples)
+    }
+
+    /// What trainers are told of it, if it is part of the rest of an epoch.
+    pub fn released_rest(&self) -> Option<&RestHeader> {
+        self.released()?.rest.as_ref()
+    }
+
+    fn released(&self) -> Option<&SlicePlan> {
+        if let Slice::Known { plan, .. } = &self.slice { Some(plan) } else { None }
     }
 
     pub fn shortfall(&self) -> Option<&String> {
@@ -131,21 +140,20 @@ impl EpochState {
 
     /// `must_plan_anew` asks for a new plan even if the target is the same.
     pub fn take_directive(&mut self, directive: Directive, must_plan_anew: bool) {
-        let Directive { roster, release, goal } = directive;
+        let coming = directive.coming();
+        let Directive { roster, release, goal, .. } = directive;
         if let Some(roster) = roster {
             self.job.roster = roster;
         }
         self.job.apply_release(release);
         self.goal = goal.filter(Goal::is_reachable);
-        if let Some(goal) = self.goal {
-            self.job.set_coming_epoch(goal.epoch);
+        let goal = coming.zip(self.goal.map(|goal| goal.stream));
+        if let Some((coming, _)) = &goal {
+            self.job.set_coming(coming.clone());
         }
 
-        let target = Target {
-            release: self.job.release.clone(),
-            members: self.job.roster.members.clone(),
-            goal: self.goal.map(|goal| (goal.epoch, goal.stream)),
-        };
+        let target =
+            Target { release: self.job.release.clone(), members: self.job.roster.members.clone(), goal };
         let is_new_release = self.target.as_ref().is_none_or(|old| old.release != target.release);
         let carries_on = self.target.as_ref() == Some(&target) && !must_plan_anew;
         if carries_on || (target.goal.is_none() && !is_new_release) {
@@ -172,7 +180,7 @@ impl EpochState {
             worker: self.name.clone(),
             memory: self.memory,
             target: target.clone(),
-            released: self.released_samples().cloned(),
+            released: self.released().cloned(),
             planner: mem::take(&mut self.planner),
         })));
         self.phase = Phase::Planning { is_outdated: false };
@@ -190,7 +198,7 @@ impl EpochState {
         if self.is_in_effect()
             && let Some(line) = cache.plan().oversized_slice().and_then(|bytes| self.disk_shortfall(bytes))
         {
-            let released = self.released_samples().cloned();
+            let released = self.released().cloned();
             self.phase =
                 Phase::Draining(Box::new(EpochPlan { released, share: Err(line), newcomers: Vec::new() }));
         }
@@ -201,11 +209,10 @@ impl EpochState {
     }
 
     fn turn_cache(&mut self, plan: EpochPlan, cache: &mut SampleCache) {
-        let released = plan.released.as_deref().unwrap_or_default();
+        let released = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
         let mut readable = Readable::AsBefore;
         if let Slice::Unplanned(lease) = self.slice {
-            let known =
-                lease.zip(plan.released.clone()).map(|(lease, samples)| Slice::Known { lease, samples });
+            let known = lease.zip(plan.released.clone()).map(|(lease, plan)| Slice::Known { lease, plan });
             (self.slice, readable) = (known.unwrap_or(Slice::None), Readable::NewSlice(released));
         }
         let least_size =
@@ -219,11 +226,20 @@ impl EpochState {
             tracing::info!("this worker {line}");
         }
         self.newcomers = plan.newcomers;
-        let outgoing_bytes = released.iter().copied().map(least_size).fold(0, u64::saturating_add);
+        let mut outgoing_bytes = released.iter().copied().map(least_size).fold(0, u64::saturating_add);
         let members = &self.target.as_ref().expect("a plan is for a target").members;
         let mut budget = Budget::new(self.disk, &self.job.spec, members.count());
         let share = match share {
-            Ok(share) if self.coming_epoch().is_some() => share,
+            // The rest of an epoch lays no layout, and what is left of the last one will serve the next epoch. Nor
+            // should that make way just because both slices are short.
+            Ok(share) if self.coming().is_some_and(|coming| coming.checkpoint.is_some()) => {
+                if self.released_rest().is_some() {
+                    let mean_bytes = self.job.spec.sizes.bytes() / u64::from(members.count());
+                    outgoing_bytes = outgoing_bytes.max(mean_bytes);
+                }
+                share.also_keeping(cache.plan().held())
+            }
+            Ok(share) if self.coming().is_some() => share,
             // A new master has yet to name a goal, and whatever is held may serve for that.
             Ok(_) => {
                 budget = budget.at_least(cache.store().capacity_bytes(), outgoing_bytes);

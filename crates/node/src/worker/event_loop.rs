@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use reshuffle_plan::{DiskLimit, JobSpec};
+use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec, Portion};
 use reshuffle_store::{Disk, OpenError};
 use reshuffle_wire::{
     control::{Directive, GoalId, GoalProgress, JobState, Order, RoleInfo, ToMaster, WorkerReport},
@@ -47,6 +47,8 @@ pub struct Worker {
     needs: NeedsReporter,
     trainers: TrainerSessions,
     last_report: WorkerReport,
+    /// The last that this master was sent.
+    checkpoint_sent: Option<CheckpointId>,
     /// Whom the master is waiting for, to pass on to trainers.
     waiting_for: String,
 }
@@ -70,6 +72,7 @@ impl Worker {
             needs: NeedsReporter::default(),
             trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of),
             last_report: WorkerReport::default(),
+            checkpoint_sent: None,
             waiting_for: String::new(),
             name,
         })
@@ -96,6 +99,7 @@ impl Worker {
             state.goal = None;
         }
         self.needs.restart(now, None);
+        self.checkpoint_sent = None;
         // Let the last master's stream arrive first, or this one would be asked to send it again.
         if self.storage.cache().is_some_and(|cache| cache.plan().awaits_stream()) {
             self.receiver.transport.probe(out);
@@ -111,7 +115,7 @@ impl Worker {
             self.state = Some(EpochState::new(self.name.clone(), self.disk, self.memory, job));
         }
         let Some(state) = &mut self.state else { return };
-        let turns = directive.goal.is_some_and(|goal| Some(goal.epoch) != state.job.coming_epoch());
+        let turns = directive.coming().is_some_and(|coming| Some(coming) != state.job.coming());
         if directive.roster.is_some() || directive.release.is_some() || turns {
             self.record.note_change();
         }
@@ -222,8 +226,13 @@ impl Worker {
         let decisive = |report: &WorkerReport| {
             let progress =
                 report.progress.map(|it| (it.goal, it.segment_limit, it.ready, it.missed_much, it.set_back));
-            (report.release_serial, report.roster_version, report.asking, progress)
+            (report.release_serial, report.roster_version, report.asking, report.resuming, progress)
         };
+        if let Some(checkpoint) = self.asking().and_then(|asked| asked.checkpoint.clone())
+            && self.checkpoint_sent.replace(checkpoint.id()) != Some(checkpoint.id())
+        {
+            self.master.send(&ToMaster::Checkpoint(checkpoint), out);
+        }
         let report = self.status(now);
         if decisive(&report) != decisive(&self.last_report) || self.master.heartbeat_is_due(now) {
             self.master.report(now, &ToMaster::Worker(report.clone()), out);
@@ -231,15 +240,21 @@ impl Worker {
         }
     }
 
+    fn asking(&self) -> Option<&Portion> {
+        let state =
+            self.state.as_ref().filter(|state| state.is_directed() && self.storage.cache().is_some())?;
+        self.trainers.asking(state)
+    }
+
     fn status(&self, now: Time) -> WorkerReport {
         let (state, cache) = (self.state.as_ref(), self.storage.cache());
         let shortfall = state.and_then(EpochState::shortfall);
+        let (asking, resuming) = self.asking().map(Portion::id).unzip();
         WorkerReport {
             release_serial: state.map_or(0, |state| state.job.serial()),
             roster_version: state.map_or(0, |state| state.job.roster.version),
-            asking: state
-                .filter(|state| state.is_directed() && cache.is_some())
-                .and_then(|state| self.trainers.asking(state)),
+            asking,
+            resuming: resuming.flatten(),
             asked_ago: self.trainers.asked_ago(now),
             has_waiting_trainer: self.trainers.has_waiters(),
             progress: state.zip(cache).and_then(|(state, cache)| self.progress(state, cache)),

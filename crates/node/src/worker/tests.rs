@@ -118,14 +118,18 @@ impl Stage {
         let roster = Roster::first(Membership::numbered(1).unwrap());
         self.order(Order::Direct(Box::new(Directive {
             roster: Some(roster),
-            release: Some((1, 7, None)),
+            release: Some((1, 7.into(), None)),
             goal,
+            checkpoint: None,
         })));
     }
 
     fn ask_for(&mut self, epoch: u64) {
         let rank = LocalRank { index: 0, of: 1 };
-        self.say(TRAINER, &Request::Epoch { epoch, members: None, rank, made_at: Time::ZERO });
+        self.say(
+            TRAINER,
+            &Request::Epoch { epoch, checkpoint: None, members: None, rank, made_at: Time::ZERO },
+        );
     }
 
     fn sent_on(&self, to: LinkId) -> impl Iterator<Item = &[u8]> {
@@ -232,7 +236,8 @@ fn trainers_let_go_of_their_slice_though_a_new_master_has_set_no_goal() {
     let roster = Some(Roster { version: 2, ..Roster::first(members) });
     stage.order(Order::Direct(Box::new(Directive {
         roster,
-        release: Some((1, 7, alone)),
+        release: Some((1, 7.into(), alone)),
+        checkpoint: None,
         goal: to_epoch_8(),
     })));
     stage.welcome();
@@ -247,7 +252,12 @@ fn a_master_that_has_yet_to_name_a_goal_costs_no_side_information() {
     let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
     stage.welcome();
     let roster = Some(Roster::first(Membership::numbered(4).unwrap()));
-    stage.order(Order::Direct(Box::new(Directive { roster, release: Some((1, 7, None)), goal: None })));
+    stage.order(Order::Direct(Box::new(Directive {
+        roster,
+        release: Some((1, 7.into(), None)),
+        goal: None,
+        checkpoint: None,
+    })));
     stage.wait(1000);
     assert_eq!(stage.last_report().disk_used_bytes, u64::from(SAMPLES));
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 /// A reader skips fields that it does not know, and drops them when it saves. So a new field needs a new
 /// version unless it has a default and may be lost. So does a change to the record's keys in etcd.
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RecordError {

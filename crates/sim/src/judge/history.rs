@@ -104,5 +104,6 @@ impl History {
 }
 
 fn as_release(serial: u64, proposed: &ProposedRelease, roster: Option<&Membership>) -> Option<Release> {
-    Some(Release { serial, epoch: proposed.epoch, members: proposed.members.as_ref().or(roster)?.clone() })
+    let members = proposed.members.as_ref().or(roster)?.clone();
+    Some(Release { serial, epoch: proposed.epoch, checkpoint: proposed.checkpoint.clone(), members })
 }

@@ -112,8 +112,8 @@ impl LinkWatch {
         };
         let mut moved_bytes = 0;
         for name in release.members.names() {
-            let before = slices.of(last.epoch, &last.members, name)?;
-            let now = slices.of(release.epoch, &release.members, name)?;
+            let before = slices.of(&last.portion(), &last.members, name)?;
+            let now = slices.of(&release.portion(), &release.members, name)?;
             moved_bytes += slices.corpus.bytes_of(now.iter().filter(|sample| !before.contains(sample)));
         }
         ensure!(

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reshuffle_plan::{Epoch, Membership, Needs};
+use reshuffle_plan::{Checkpoint, Membership, Needs, Portion, PortionId};
 use reshuffle_wire::{
     control::{Directive, Goal, GoalId, JobState, Order, Release, RoleInfo, ToMaster, WorkerReport},
     election::Poll,
@@ -20,8 +20,8 @@ pub struct MasterWatch {
     proposed: Vec<Release>,
     /// All that any record has held.
     releases: Vec<Release>,
-    /// Each serial that a record has held, with each epoch that was to follow.
-    courses: BTreeSet<(u64, Option<Epoch>)>,
+    /// Each serial that a record has held, with each portion that was to follow.
+    courses: BTreeSet<(u64, Option<PortionId>)>,
 }
 
 #[derive(Default)]
@@ -30,6 +30,7 @@ struct Conversation {
     serial: u64,
     members: Option<Membership>,
     goal: Option<Goal>,
+    coming: Option<Portion>,
     report: WorkerReport,
     needs: Option<(GoalId, Needs)>,
 }
@@ -65,7 +66,8 @@ impl MasterWatch {
             Order::Poll(Poll { proposal: Some((serial, Some(release))), .. }) => {
                 let roster = self.conversations.get(&from).and_then(|talk| talk.members.clone());
                 let members = release.members.clone().or(roster).ok_or("a poll came before any roster")?;
-                return self.proposes(from.host, Release { serial: *serial, epoch: release.epoch, members });
+                let (epoch, checkpoint) = (release.epoch, release.checkpoint.clone());
+                return self.proposes(from.host, Release { serial: *serial, epoch, checkpoint, members });
             }
             Order::StartGoal { goal, members, .. } => {
                 let conversation = self.conversations.entry(from).or_default();
@@ -90,25 +92,26 @@ impl MasterWatch {
         Ok(())
     }
 
-    fn directed(&mut self, from: End, Directive { roster, release, goal }: &Directive) -> Verdict {
+    fn directed(&mut self, from: End, directive: &Directive) -> Verdict {
+        let Directive { roster, release, goal, .. } = directive;
         let (conversation, worker) = (self.conversations.entry(from).or_default(), from.peer);
         let is_first = conversation.members.is_none();
-        conversation.goal = *goal;
+        (conversation.goal, conversation.coming) = (*goal, directive.coming());
         conversation.serial = release.as_ref().map_or(conversation.serial, |(serial, ..)| *serial);
         ensure!(
-            goal.is_none_or(|goal| self.courses.contains(&(conversation.serial, Some(goal.epoch)))),
+            directive.coming().is_none_or(|it| self.courses.contains(&(conversation.serial, Some(it.id())))),
             "promise 4: {worker} is turned to {goal:?}, which a new master would not know of"
         );
         if let Some(roster) = roster {
             conversation.members = Some(roster.members.clone());
         }
         let known = conversation.remembered.as_ref().filter(|_| is_first);
-        let Some((serial, epoch, members)) = release.clone() else {
+        let Some((serial, Portion { epoch, checkpoint }, members)) = release.clone() else {
             ensure!(known.is_none(), "promise 4: {worker} is told of no release, but knows of {known:?}");
             return Ok(());
         };
         let members = members.or(conversation.members.clone()).ok_or("a release came before any roster")?;
-        let release = Release { serial, epoch, members };
+        let release = Release { serial, epoch, checkpoint, members };
         ensure!(self.releases.contains(&release), "promise 4: {worker} is told of unsaved {release:?}");
         ensure!(
             known.is_none_or(|known| known.serial <= serial),
@@ -125,7 +128,7 @@ impl MasterWatch {
         state: &JobState,
         history_is_lost: bool,
     ) -> Result<Option<Release>, String> {
-        self.courses.insert((state.serial(), state.coming_epoch()));
+        self.courses.insert((state.serial(), state.coming().map(|coming| coming.id())));
         if before == state.release {
             return Ok(None);
         }
@@ -160,11 +163,13 @@ impl MasterWatch {
             ensure!(!self.with(master, name).any(knows_better), "promise 4: {name} knows past {release:?}");
             let asks = |talk: &&Conversation| {
                 (talk.report.asking, talk.report.release_serial) == (Some(release.epoch), serial)
+                    && talk.report.resuming == release.checkpoint.as_ref().map(Checkpoint::id)
             };
             let holds = |talk: &Conversation| {
                 let ready = talk.report.progress.filter(|progress| progress.ready.is_some());
                 let goal = talk.goal.filter(|goal| Some(goal.id) == ready.map(|progress| progress.goal));
-                goal.is_some_and(|goal| goal.epoch == release.epoch)
+                goal.is_some()
+                    && talk.coming == Some(release.portion())
                     && talk.members.as_ref() == Some(&release.members)
             };
             let mut asking = self.with(master, name).filter(asks).peekable();

@@ -8,6 +8,7 @@ mod history;
 mod link;
 mod master;
 mod quorum;
+mod rest;
 mod slices;
 mod worker;
 

@@ -2,18 +2,29 @@
 
 use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
-use reshuffle_plan::{Arrival, Epoch, JobSpec, Membership, SampleId, Scheme, Stream, WorkerIx};
+use reshuffle_plan::{
+    Arrival, Epoch, JobSpec, Membership, Portion, PortionId, SampleId, Scheme, Stream, WorkerIx,
+};
 use reshuffle_wire::control::Goal;
 
-use super::ensure;
+use super::{ensure, rest};
 use crate::{corpus::MemoryCorpus, scenario::Scenario};
 
 pub type Slice = Rc<[SampleId]>;
 
+/// The slices of one portion under one membership.
+pub struct Dealt {
+    pub slices: Vec<Slice>,
+    /// Not counting padding.
+    pub samples: u32,
+    /// The workers whose slice is padding.
+    pub padded: Vec<WorkerIx>,
+}
+
 pub struct Slices {
     pub spec: JobSpec,
     pub corpus: Arc<MemoryCorpus>,
-    known: BTreeMap<(Epoch, Vec<String>), Vec<Slice>>,
+    known: BTreeMap<(PortionId, Vec<String>), Dealt>,
     /// Only for arrivals; slices come from a fresh one each time.
     planner: Option<(Membership, Box<dyn Scheme>)>,
 }
@@ -29,12 +40,26 @@ impl Slices {
     }
 
     /// In training order, and empty for a worker that is no member.
-    pub fn of(&mut self, epoch: Epoch, members: &Membership, worker: &str) -> Result<Slice, String> {
-        let key = (epoch, members.names().to_vec());
+    pub fn of(&mut self, portion: &Portion, members: &Membership, worker: &str) -> Result<Slice, String> {
+        let slices = &self.dealt(portion, members)?.slices;
+        Ok(members.index_of(worker).map(|index| slices[index as usize].clone()).unwrap_or_default())
+    }
+
+    pub fn dealt(&mut self, portion: &Portion, members: &Membership) -> Result<&Dealt, String> {
+        let key = (portion.id(), members.names().to_vec());
         if !self.known.contains_key(&key) {
-            self.known.insert(key.clone(), self.deal(epoch, members)?);
+            let dealt = match &portion.checkpoint {
+                Some(checkpoint) => {
+                    rest::deal(&self.deal(portion.epoch, &checkpoint.first_members())?, checkpoint, members)
+                }
+                None => {
+                    let (slices, samples) = (self.deal(portion.epoch, members)?, self.spec.sizes.samples());
+                    Dealt { slices, samples, padded: Vec::new() }
+                }
+            };
+            self.known.insert(key.clone(), dealt);
         }
-        Ok(members.index_of(worker).map(|index| self.known[&key][index as usize].clone()).unwrap_or_default())
+        Ok(&self.known[&key])
     }
 
     pub fn arrivals(&mut self, goal: Goal, members: &Membership, worker: WorkerIx) -> Vec<Arrival> {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use reshuffle_node::{HEARTBEAT, Time};
-use reshuffle_plan::{Arrival, Epoch, Membership, Needs, SampleId, Wanted};
+use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Wanted};
 use reshuffle_wire::{
     control::{Directive, FromMaster, Goal, Order, Release, Term, ToMaster, WorkerReport},
     local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
@@ -93,17 +93,18 @@ impl WorkerWatch {
 
     pub fn obeys(&mut self, FromMaster { term, order }: FromMaster, slices: &mut Slices) -> Verdict {
         let Order::Direct(directive) = order else { return Ok(()) };
-        let (Directive { roster, release, goal }, known) = (*directive, &mut self.process);
+        let coming = directive.coming();
+        let (Directive { roster, release, goal, .. }, known) = (*directive, &mut self.process);
         if known.term.0 != term {
             known.term = (term, None);
         }
         known.roster = roster.map(|roster| roster.members).or(known.roster.take());
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         let mut is_new_release = false;
-        if let Some((serial, epoch, members)) = release {
+        if let Some((serial, portion, members)) = release {
             let members = members.unwrap_or_else(|| roster.clone());
-            known.readable = slices.of(epoch, &members, &self.name)?;
-            let release = Release { serial, epoch, members };
+            known.readable = slices.of(&portion, &members, &self.name)?;
+            let release = Release { serial, epoch: portion.epoch, checkpoint: portion.checkpoint, members };
             is_new_release = known.release.replace(release.clone()) != Some(release);
             if is_new_release {
                 self.disk.heard_of_a_release();
@@ -114,10 +115,14 @@ impl WorkerWatch {
         let spare_bytes = spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count());
         let budget = |slice_bytes| self.setup.disk_bytes.unwrap_or(slice_bytes + spare_bytes as u64);
         let readable_bytes = slices.corpus.bytes_of(&*known.readable);
-        if let Some(goal) = goal {
-            known.coming = slices.of(goal.epoch, roster, &self.name)?;
+        if let Some(coming) = coming {
+            known.coming = slices.of(&coming, roster, &self.name)?;
             known.coming_bytes = slices.corpus.bytes_of(&*known.coming);
-            self.disk.set_budget(budget(known.coming_bytes.max(readable_bytes)));
+            let resumes_again = coming.checkpoint.is_some()
+                && known.release.as_ref().is_some_and(|it| it.checkpoint.is_some());
+            let least_bytes =
+                if resumes_again { slices.spec.sizes.bytes() / u64::from(roster.count()) } else { 0 };
+            self.disk.set_budget(budget(known.coming_bytes.max(readable_bytes).max(least_bytes)));
         } else if is_new_release {
             self.disk.suspend_budget(budget(readable_bytes));
         }
@@ -157,7 +162,9 @@ impl WorkerWatch {
         }
         if let Some(epoch) = report.asking {
             let agrees = |wish: &Wish| {
-                wish.0 == epoch && (wish.1.is_none() || wish.1 == known.roster) && !known.meets(wish, name)
+                wish.0.id() == (epoch, report.resuming)
+                    && (wish.1.is_none() || wish.1 == known.roster)
+                    && !known.meets(wish, name)
             };
             ensure!(
                 known.asks.values().filter(|wish| agrees(wish)).count() == usize::from(self.setup.ranks),
@@ -208,8 +215,8 @@ impl WorkerWatch {
 
     pub fn asked(&mut self, at: End, request: Request) {
         let mut later = self.process.requests.iter().filter(|(end, _)| end.peer == at.peer && **end > at);
-        if let (Request::Epoch { epoch, members, rank, .. }, None) = (&request, later.next()) {
-            self.process.asks.insert(rank.index, (*epoch, members.clone()));
+        if let (Request::Epoch { rank, .. }, None) = (&request, later.next()) {
+            self.process.asks.extend(wish_of(&request).map(|wish| (rank.index, wish)));
         }
         self.process.requests.insert(at, (request, 0));
     }
@@ -219,7 +226,7 @@ impl WorkerWatch {
         let (request, listed) = known.requests.get(&from).cloned().ok_or("an answer to no request")?;
         match (response, &request) {
             (Response::Waiting(_), _) => {}
-            (Response::Slice(header), _) => self.check_header(header, &request)?,
+            (Response::Slice(header), _) => self.check_header(header, &request, slices)?,
             (Response::Entries(entries), _) => {
                 for (position, entry) in (listed..).zip(entries) {
                     self.check_entry(position, entry, &request, slices)?;
@@ -249,20 +256,31 @@ impl WorkerWatch {
         Ok(())
     }
 
-    fn check_header(&mut self, header: &SliceHeader, request: &Request) -> Verdict {
+    fn check_header(&mut self, header: &SliceHeader, request: &Request, slices: &mut Slices) -> Verdict {
         let (known, name, epoch) = (&self.process, &self.name, header.epoch);
-        let release = known.release.as_ref().filter(|it| (it.epoch, &it.members) == (epoch, &header.members));
+        let release = known
+            .release
+            .as_ref()
+            .filter(|it| (it.portion(), &it.members) == (header.portion(), &header.members));
         let release =
             release.ok_or_else(|| format!("barrier: {name} hands over epoch {epoch} unreleased"))?;
-        let was_asked_for = match request {
-            Request::Epoch { epoch, members, .. } => known.meets(&(*epoch, members.clone()), name),
-            _ => *request == Request::Reopen { lease: header.lease },
+        let was_asked_for = match wish_of(request) {
+            Some(wish) => known.meets(&wish, name),
+            None => *request == Request::Reopen { lease: header.lease },
         };
         ensure!(was_asked_for, "promise 1: {name} answered {request:?} with {release:?}");
         ensure!(
             header.count as usize == known.readable.len(),
             "promise 1: {name}'s slice has the wrong length"
         );
+        if let Some(rest) = &header.rest {
+            let expected = slices.dealt(&release.portion(), &release.members)?;
+            let is_padding = release.members.index_of(name).is_some_and(|it| expected.padded.contains(&it));
+            ensure!(
+                (rest.samples, rest.is_padding) == (expected.samples, is_padding),
+                "promise 1: {name} tells trainers that its slice is of {rest:?}"
+            );
+        }
         let before = self.leases.insert(header.lease, release.clone());
         ensure!(before.is_none_or(|before| before == *release), "{name} gave two slices one lease");
         Ok(())
@@ -287,6 +305,11 @@ impl WorkerWatch {
     }
 }
 
+fn wish_of(request: &Request) -> Option<Wish> {
+    let Request::Epoch { epoch, checkpoint, members, .. } = request.clone() else { return None };
+    Some((Portion { epoch, checkpoint }, members))
+}
+
 fn wants(needs: &Needs, sample: &SampleId) -> bool {
     match &needs.wanted {
         Wanted::AllBut(skipped) => !skipped.contains(sample),
@@ -296,9 +319,9 @@ fn wants(needs: &Needs, sample: &SampleId) -> bool {
 
 impl Knowledge {
     /// Whether the last release is what the wish is for.
-    fn meets(&self, (epoch, members): &Wish, worker: &str) -> bool {
+    fn meets(&self, (portion, members): &Wish, worker: &str) -> bool {
         self.release.as_ref().is_some_and(|release| {
-            release.epoch == *epoch
+            release.portion() == *portion
                 && release.members.contains(worker)
                 && members.as_ref().is_none_or(|named| *named == release.members)
         })

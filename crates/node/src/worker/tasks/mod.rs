@@ -16,7 +16,7 @@ mod watchdog;
 
 pub use self::{
     decode::{ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, Piece},
-    plan::{EpochPlan, PlanOutcome, PlanTask, Planner, Target},
+    plan::{EpochPlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target},
     task::{CacheDone, DiskPool, Done, InlinePool, MOST_DECODES, Priority, Task},
     watchdog::Watchdog,
 };

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use reshuffle_plan::{Epoch, JobSpec, Membership, SampleId, Scheme, Share, Stream};
-use reshuffle_wire::control::Release;
+use reshuffle_plan::{JobSpec, Membership, Portion, Rest, SampleId, Scheme, Share, Stream, WorkerIx};
+use reshuffle_wire::{control::Release, local::RestHeader};
 
 use crate::Memory;
 
@@ -12,12 +12,17 @@ use crate::Memory;
 pub struct Target {
     pub release: Option<Release>,
     pub members: Membership,
-    pub goal: Option<(Epoch, Stream)>,
+    pub goal: Option<(Portion, Stream)>,
 }
 
-/// The scheme of the last membership that was planned for. It remembers where it was, so the next epoch is quick.
+/// What makes the next plan quick.
 #[derive(Default)]
-pub struct Planner(Option<(Membership, Box<dyn Scheme>)>);
+pub struct Planner {
+    /// The scheme of the last membership that was planned for. It remembers where it was.
+    scheme: Option<(Membership, Box<dyn Scheme>)>,
+    /// Our slice of the last rest of an epoch that was planned for, which is needed again when that is released.
+    rest: Option<(Portion, Membership, SlicePlan)>,
+}
 
 pub struct PlanTask {
     pub spec: JobSpec,
@@ -26,7 +31,7 @@ pub struct PlanTask {
     pub target: Target,
     pub planner: Planner,
     /// This worker's slice of the target's release, if that has been worked out before.
-    pub released: Option<Arc<[SampleId]>>,
+    pub released: Option<SlicePlan>,
 }
 
 pub struct PlanOutcome {
@@ -35,31 +40,42 @@ pub struct PlanOutcome {
 }
 
 pub struct EpochPlan {
-    /// This worker's slice of the release, in training order. Absent if it has none.
-    pub released: Option<Arc<[SampleId]>>,
+    /// This worker's slice of the release. Absent if it has none.
+    pub released: Option<SlicePlan>,
     /// Its part in the stream towards the goal; or why it cannot take part, and the remedy.
     pub share: Result<Share, String>,
     /// The samples of the coming slice that are not in the released one.
     pub newcomers: Vec<SampleId>,
 }
 
+#[derive(Clone)]
+pub struct SlicePlan {
+    /// In training order.
+    pub samples: Arc<[SampleId]>,
+    /// Present if the slice is part of the rest of an epoch.
+    pub rest: Option<RestHeader>,
+}
+
 impl PlanTask {
     pub fn run(mut self) -> PlanOutcome {
         let released = self.released.take().or_else(|| self.released_slice());
         let share = self.share();
-        let mut ours = released.as_deref().unwrap_or_default().to_vec();
+        let mut ours = released.as_ref().map(|released| released.samples.to_vec()).unwrap_or_default();
         ours.sort_unstable();
         let coming = share.iter().flat_map(Share::slice);
         let newcomers = coming.filter(|sample| ours.binary_search(sample).is_err()).collect();
         PlanOutcome { planner: self.planner, plan: EpochPlan { released, share, newcomers } }
     }
 
-    fn released_slice(&mut self) -> Option<Arc<[SampleId]>> {
-        let Release { epoch, members, .. } = self.target.release.as_ref()?;
+    fn released_slice(&mut self) -> Option<SlicePlan> {
+        let release @ Release { epoch, members, .. } = self.target.release.as_ref()?;
         let worker = members.index_of(&self.worker)?;
         self.check_memory(members, Stream::Step).ok()?;
-        let scheme = self.planner.scheme_for(&self.spec, members);
-        Some(reshuffle_plan::slice(scheme, &self.spec, members, *epoch, worker).into())
+        self.planner.slice_of_rest(&self.spec, &release.portion(), members, worker).or_else(|| {
+            let scheme = self.planner.scheme_for(&self.spec, members);
+            let samples = reshuffle_plan::slice(scheme, &self.spec, members, *epoch, worker).into();
+            Some(SlicePlan { samples, rest: None })
+        })
     }
 
     fn share(&mut self) -> Result<Share, String> {
@@ -67,12 +83,15 @@ impl PlanTask {
         if let Some(release) = release {
             self.check_memory(&release.members, Stream::Step)?;
         }
-        let (Some((epoch, stream)), Some(worker)) = (*goal, members.index_of(&self.worker)) else {
+        let (Some((portion, stream)), Some(worker)) = (goal, members.index_of(&self.worker)) else {
             return Ok(Share::NONE);
         };
-        self.check_memory(members, stream)?;
+        self.check_memory(members, *stream)?;
+        if let Some(slice) = self.planner.slice_of_rest(&self.spec, portion, members, worker) {
+            return Ok(Share::of_rest(&slice.samples));
+        }
         let scheme = self.planner.scheme_for(&self.spec, members);
-        Ok(Share::new(scheme, stream, epoch, worker, self.spec.sizes.samples()))
+        Ok(Share::new(scheme, *stream, portion.epoch, worker, self.spec.sizes.samples()))
     }
 
     fn check_memory(&self, members: &Membership, stream: Stream) -> Result<(), String> {
@@ -83,7 +102,32 @@ impl PlanTask {
 
 impl Planner {
     fn scheme_for(&mut self, spec: &JobSpec, members: &Membership) -> &mut dyn Scheme {
-        self.0.take_if(|(built_for, _)| built_for != members);
-        &mut *self.0.get_or_insert_with(|| (members.clone(), reshuffle_plan::scheme(spec, members))).1
+        self.scheme.take_if(|(built_for, _)| built_for != members);
+        &mut *self.scheme.get_or_insert_with(|| (members.clone(), reshuffle_plan::scheme(spec, members))).1
+    }
+
+    /// Absent if the portion is a whole epoch.
+    fn slice_of_rest(
+        &mut self,
+        spec: &JobSpec,
+        portion: &Portion,
+        members: &Membership,
+        worker: WorkerIx,
+    ) -> Option<SlicePlan> {
+        let checkpoint = portion.checkpoint.clone()?;
+        self.rest.take_if(|(of, among, _)| (&*of, &*among) != (portion, members));
+        let (.., slice) = self.rest.get_or_insert_with(|| {
+            // Its tables may take half of the memory, and those of the epoch's first members are needed now.
+            self.scheme = None;
+            let mut rest = Rest::new(spec, portion.epoch, &checkpoint, members);
+            let header =
+                RestHeader { checkpoint, samples: rest.samples(), is_padding: rest.is_padding(worker) };
+            (
+                portion.clone(),
+                members.clone(),
+                SlicePlan { samples: rest.slice(worker).into(), rest: Some(header) },
+            )
+        });
+        Some(slice.clone())
     }
 }

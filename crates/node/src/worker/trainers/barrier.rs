@@ -2,21 +2,33 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use reshuffle_plan::{Epoch, Membership};
-use reshuffle_wire::{control::Release, local::LocalRank};
+use reshuffle_plan::{Membership, Portion};
+use reshuffle_wire::{
+    control::Release,
+    local::{LocalRank, Request},
+};
 
 use crate::{LinkId, Time};
 
 #[derive(Clone, PartialEq)]
 pub struct Ask {
-    pub epoch: Epoch,
+    pub portion: Portion,
     /// Present if the trainer will take the epoch only under this membership.
     pub members: Option<Membership>,
 }
 
 impl Ask {
+    /// Absent unless the request is for an epoch.
+    pub fn of(request: &Request) -> Option<Self> {
+        let Request::Epoch { epoch, checkpoint, members, .. } = request else { return None };
+        Some(Self {
+            portion: Portion { epoch: *epoch, checkpoint: checkpoint.clone() },
+            members: members.clone(),
+        })
+    }
+
     pub fn is_met_by(&self, release: &Release) -> bool {
-        self.epoch == release.epoch && self.accepts(&release.members)
+        self.portion == release.portion() && self.accepts(&release.members)
     }
 
     fn accepts(&self, members: &Membership) -> bool {
@@ -66,10 +78,10 @@ impl Barrier {
         !self.asks.is_empty() && self.asks.len() == usize::from(self.local_ranks)
     }
 
-    /// The epoch that all ranks have asked for, under a membership that they can accept.
-    pub fn asking(&self, roster: &Membership) -> Option<Epoch> {
-        let epoch = self.first_ask().filter(|_| self.all_have_asked())?.epoch;
-        self.asks.values().all(|ask| ask.epoch == epoch && ask.accepts(roster)).then_some(epoch)
+    /// What all ranks have asked for, under a membership that they can accept.
+    pub fn asking(&self, roster: &Membership) -> Option<&Portion> {
+        let portion = &self.first_ask().filter(|_| self.all_have_asked())?.portion;
+        self.asks.values().all(|ask| ask.portion == *portion && ask.accepts(roster)).then_some(portion)
     }
 
     /// How long ago the last rank made its ask.
@@ -82,7 +94,8 @@ impl Barrier {
         self.asks.values().next()
     }
 
-    pub fn ranks_not_asking_for(&self, epoch: Epoch) -> impl Iterator<Item = u16> {
-        (0..self.local_ranks).filter(move |rank| self.asks.get(rank).is_none_or(|ask| ask.epoch != epoch))
+    pub fn ranks_not_asking_for(&self, portion: &Portion) -> impl Iterator<Item = u16> {
+        (0..self.local_ranks)
+            .filter(move |rank| self.asks.get(rank).is_none_or(|ask| ask.portion != *portion))
     }
 }

@@ -16,7 +16,7 @@ mod lookup;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use reshuffle_plan::Epoch;
+use reshuffle_plan::Portion;
 use reshuffle_store::tasks::Listed;
 use reshuffle_wire::{
     control::Release,
@@ -83,7 +83,7 @@ impl TrainerSessions {
 
     /// For the requests that may have to wait.
     pub fn take(&mut self, now: Time, link: LinkId, request: Request, out: &mut Outbox) {
-        if let Request::Epoch { epoch, members, rank, made_at } = &request {
+        if let (Request::Epoch { rank, made_at, .. }, Some(ask)) = (&request, Ask::of(&request)) {
             if rank.index >= rank.of {
                 let line =
                     format!("local rank {} of {} does not exist; count ranks from 0", rank.index, rank.of);
@@ -91,7 +91,7 @@ impl TrainerSessions {
                 return;
             }
             let made_at = now.saturating_sub((self.age_of)(*made_at));
-            self.barrier.ask(*rank, Ask { epoch: *epoch, members: members.clone() }, link, made_at);
+            self.barrier.ask(*rank, ask, link, made_at);
         }
         self.waiters
             .insert(link, Waiter { request, phase: LookupPhase::New, reassure_at: now + REASSURE_EVERY });
@@ -122,8 +122,8 @@ impl TrainerSessions {
         self.lease_file.finish_write(lease);
     }
 
-    /// The epoch that all local ranks have asked for. The master hears of it only once their lease is revoked.
-    pub fn asking(&self, state: &EpochState) -> Option<Epoch> {
+    /// What all local ranks have asked for. The master hears of it only once their lease is revoked.
+    pub fn asking(&self, state: &EpochState) -> Option<&Portion> {
         self.barrier.asking(&state.job.roster.members).filter(|_| self.lease_file.says(NO_LEASE))
     }
 
@@ -167,18 +167,16 @@ impl TrainerSessions {
         let (name, roster) = (&self.name, &state.job.roster.members);
         let first = self.barrier.first_ask()?;
         let silent_ranks: Vec<_> =
-            self.barrier.ranks_not_asking_for(first.epoch).take(16).map(|it| it.to_string()).collect();
-        let missed = state.job.release.as_ref().map(|release| release.epoch);
-        let missed =
-            missed.filter(|&epoch| state.leased().is_none() && *first == Ask { epoch, members: None });
+            self.barrier.ranks_not_asking_for(&first.portion).take(16).map(|it| it.to_string()).collect();
+        let missed = state.job.release.as_ref().map(Release::portion);
+        let missed = missed
+            .filter(|missed| state.leased().is_none() && first.portion == *missed && first.members.is_none());
         if !state.is_member() {
             Some(format!("{name} to become a member (`reshuffle members RUN add {name}`)"))
-        } else if let Some(epoch) = missed {
-            Some(format!(
-                "epoch {epoch} to be redone, since it was released without {name}; or ask for the next"
-            ))
+        } else if let Some(missed) = missed {
+            Some(format!("{missed} to be redone, since it was released without {name}; or ask for the next"))
         } else if !silent_ranks.is_empty() {
-            Some(format!("local rank {} of {name} to ask for epoch {}", silent_ranks.join(", "), first.epoch))
+            Some(format!("local rank {} of {name} to ask for {}", silent_ranks.join(", "), first.portion))
         } else if self.barrier.asking(roster).is_none() {
             let members = some_of(roster.names().iter());
             Some(format!("the membership to become the one asked for (it is {members})"))
@@ -209,8 +207,9 @@ impl TrainerSessions {
             for (&link, waiter) in &mut self.waiters {
                 waiter.phase = LookupPhase::New;
                 // It may have been waiting for the slice before this one, which now takes a release of its own.
-                if let Request::Epoch { epoch, members, rank, .. } = &waiter.request {
-                    self.barrier.renew(*rank, Ask { epoch: *epoch, members: members.clone() }, link);
+                if let (Request::Epoch { rank, .. }, Some(ask)) = (&waiter.request, Ask::of(&waiter.request))
+                {
+                    self.barrier.renew(*rank, ask, link);
                 }
             }
         }
@@ -234,14 +233,14 @@ impl TrainerSessions {
             self.listing.request(Scope::Missing);
         }
         // Until the master makes the epoch asked for its goal, room made here would be filled with the wrong one.
-        let asked = self.asking(state);
-        let slice_use = if asked.is_some() && asked == state.coming_epoch() {
+        let asked = self.asking(state).cloned();
+        let slice_use = if asked.is_some() && asked.as_ref() == state.coming() {
             SliceUse::GivenUp
         } else {
             SliceUse::Reading
         };
         if mem::replace(&mut self.slice_use, slice_use) != slice_use && slice_use == SliceUse::GivenUp {
-            tracing::debug!(epoch = asked, "trainers have given up their slice");
+            tracing::debug!(?asked, "trainers have given up their slice");
             for sample in cache.plan().pinned() {
                 cache.unpin(sample);
             }
@@ -258,8 +257,8 @@ impl TrainerSessions {
         let refuse = |refusal| Some(vec![Response::Refused(refusal)]);
         let open = self.open_lease(state);
         let (release, lease) = match &waiter.request {
-            Request::Epoch { epoch, members, .. } => {
-                let ask = Ask { epoch: *epoch, members: members.clone() };
+            Request::Epoch { .. } => {
+                let ask = Ask::of(&waiter.request)?;
                 let Some(open) = open.filter(|(release, _)| ask.is_met_by(release)) else {
                     waiter.phase = LookupPhase::New;
                     return refuse(Refusal::Removed(self.name.clone())).filter(|_| self.is_removed(state));
@@ -306,6 +305,7 @@ impl TrainerSessions {
             worker: self.name.clone(),
             count: entries.len() as u32,
             corpus_samples: state.job.spec.sizes.samples(),
+            rest: state.released_rest().cloned(),
             data_file: self.files.data.clone(),
             lease_file: self.files.lease.clone(),
         };

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use reshuffle_node::master::Record;
-use reshuffle_plan::Epoch;
+use reshuffle_plan::{Checkpoint, Epoch};
 use reshuffle_wire::{control::Release, status::JobEvent};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -25,6 +25,7 @@ pub type Parts = BTreeMap<String, Vec<u8>>;
 struct Numbers {
     serial: u64,
     epoch: Epoch,
+    checkpoint: Option<Checkpoint>,
 }
 
 pub fn split(record: &Record) -> Parts {
@@ -35,7 +36,8 @@ pub fn split(record: &Record) -> Parts {
     for events in std::mem::take(&mut job.events).chunk_by(|one, next| one.serial == next.serial) {
         parts.insert(format!("{EVENTS}{:020}", events[0].serial), json(&events));
     }
-    let apart = |Release { serial, epoch, members }| (Numbers { serial, epoch }, members);
+    let apart =
+        |Release { serial, epoch, checkpoint, members }| (Numbers { serial, epoch, checkpoint }, members);
     let (numbers, members) = job.state.release.take().map(apart).unzip();
     parts.insert(RELEASE.into(), json(&numbers));
     parts.insert(RELEASED_MEMBERS.into(), json(&members));
@@ -58,9 +60,9 @@ pub fn join(parts: &Parts) -> Result<Option<Record>, RecordError> {
 }
 
 fn with_other_parts(mut record: Record, parts: &Parts) -> Option<Record> {
-    if let Some(Numbers { serial, epoch }) = serde_json::from_slice(parts.get(RELEASE)?).ok()? {
+    if let Some(Numbers { serial, epoch, checkpoint }) = serde_json::from_slice(parts.get(RELEASE)?).ok()? {
         let members = serde_json::from_slice(parts.get(RELEASED_MEMBERS)?).ok()?;
-        record.state.release = Some(Release { serial, epoch, members });
+        record.state.release = Some(Release { serial, epoch, checkpoint, members });
     }
     record.events = series::<Vec<JobEvent>>(parts, EVENTS).flatten().collect();
     record.epochs = series(parts, EPOCHS).collect();
@@ -106,7 +108,12 @@ mod tests {
             corpus: [0; 32],
             classes: String::new(),
         };
-        let release = (serial > 0).then(|| Release { serial, epoch: serial + 7, members: members.clone() });
+        let release = (serial > 0).then(|| Release {
+            serial,
+            epoch: serial + 7,
+            checkpoint: None,
+            members: members.clone(),
+        });
         let state = JobState::new(spec, Roster::first(members), release);
         let event = |number: u64| {
             let text = format!("worker w{number} disconnected");
@@ -120,7 +127,9 @@ mod tests {
     #[test]
     fn the_parts_make_the_record_again() {
         let mut jumping = record_at(3);
-        jumping.state.set_coming_epoch(90);
+        let checkpoint = Some("w0,w9:5".parse().unwrap());
+        jumping.state.release.as_mut().unwrap().checkpoint.clone_from(&checkpoint);
+        jumping.state.set_coming(reshuffle_plan::Portion { epoch: 90, checkpoint });
         for record in [record_at(0), record_at(1), record_at(550), jumping] {
             assert_eq!(join(&split(&record)), Ok(Some(record)));
         }
