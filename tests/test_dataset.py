@@ -141,10 +141,11 @@ def test_a_state_of_an_unknown_version_is_refused(up):
     dataset = dataset_on(up(1))
     dataset.set_epoch(0)
     state = dataset.state_dict(consumed=5)
-    with pytest.raises(reshuffle.StateMismatch, match=r"has version 2, and .* only version 1"):
+    with pytest.raises(reshuffle.StateMismatch, match=r"has version 3, and .* only up to version 2"):
         dataset.load_state_dict({"version": state["version"] + 1})
 
-    del state["version"]
+    for added_since_the_first in ("version", "checkpoint", "trained"):
+        del state[added_since_the_first]
     dataset.load_state_dict(state)
     assert len(dataset) == 96
 

@@ -9,6 +9,7 @@
 PyTorch users want `reshuffle.torch.Dataset`.
 """
 
+from reshuffle._checkpoint import checkpoint
 from reshuffle._progress import Progress
 from reshuffle._row import row
 from reshuffle._slice import Slice
@@ -44,6 +45,7 @@ __all__ = [
     "Unreachable",
     "Unreadable",
     "Worker",
+    "checkpoint",
     "connect",
     "fields",
     "row",

@@ -117,6 +117,21 @@ class Slice(_LazySequence[bytes]):
     def corpus_samples(self) -> int:
         return self._native.corpus_samples
 
+    @cached_property
+    def checkpoint(self) -> str | None:
+        """The checkpoint, if this slice is part of the rest of an epoch after one."""
+        return rest[0] if (rest := self._native.rest) else None
+
+    @cached_property
+    def divided_samples(self) -> int:
+        """How many samples the members divide: the whole corpus, or what the checkpoint has left."""
+        return rest[1] if (rest := self._native.rest) else self.corpus_samples
+
+    @cached_property
+    def is_padding(self) -> bool:
+        """Whether the checkpoint left too few samples to go round, and this slice repeats another's."""
+        return rest[2] if (rest := self._native.rest) else False
+
     @property
     def lease(self) -> int:
         """Names this slice to its worker; see `reopen`."""

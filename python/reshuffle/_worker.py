@@ -50,6 +50,7 @@ class Worker:
         timeout: float | None = None,
         *,
         members: Iterable[str] | None = None,
+        checkpoint: str | None = None,
         progress: bool = True,
         on_wait: Callable[[Progress], None] | None = None,
     ) -> Slice:
@@ -61,6 +62,8 @@ class Worker:
             timeout: Seconds after which to raise `Timeout`, which names whom the epoch waits for.
                 Finding that out can stretch a very short timeout to a second and a half.
             members: Redoes the epoch under this membership. Every one of them must ask the same.
+            checkpoint: Asks only for the samples that are left after this `reshuffle.checkpoint`, divided
+                among the members. Every one of them must ask the same.
             progress: Whether to show a long wait, on a terminal or else in the `reshuffle` log.
             on_wait: Called many times a second while waiting. What it raises ends the wait.
         """
@@ -80,7 +83,8 @@ class Worker:
 
         names = None if members is None else list(members)
         try:
-            return Slice(self.socket, self._native_worker().epoch(epoch, names, timeout, observe))
+            native = self._native_worker().epoch(epoch, checkpoint, names, timeout, observe)
+            return Slice(self.socket, native)
         finally:
             display.clear()
 

@@ -11,19 +11,20 @@ from typing import Any, NamedTuple, TypeVar, cast, get_args
 import torch.distributed as dist
 import torch.utils.data
 
-from reshuffle import Error, Job, Slice, StateMismatch, Timeout, Worker, connect
+from reshuffle import Error, Job, Slice, Timeout, Worker, connect
+from reshuffle.torch import _state
 from reshuffle.torch._checks import ReadChecks
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
-from reshuffle.torch._ranks import MembershipWatch, Ranks
+from reshuffle.torch._ranks import MembershipWatch, Ranks, check_ranks_agree
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._shared import Shared
+from reshuffle.torch._state import Division
 
 T = TypeVar("T")
 
 log = logging.getLogger("reshuffle")
 
 STARTUP_TIMEOUT_S = 60.0
-STATE_VERSION = 1
 
 
 class Cursor(NamedTuple):
@@ -54,6 +55,8 @@ class Dataset(torch.utils.data.Dataset[T]):
             `dropped_keys` and `repeated_keys` say which. "uneven" reads every sample exactly once.
         transform: Turns `(key, sample_bytes)` into an item. Without one, the item is that pair.
         discard: Gives up each sample as it is read, which frees disk space for the next epoch.
+        elastic: Lets a state resume on other machines or ranks than it was saved on: the rest of its epoch is
+            divided among them. Each `set_epoch` is then a collective call, and names `group_workers`.
         timeout: Seconds that `set_epoch` waits before raising `reshuffle.Timeout`.
         group: The ranks that divide the corpus, if not the default process group.
         local: `(local_rank, local_ranks)`, to set them by hand and ignore any process group.
@@ -68,6 +71,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         tail: Tail,
         transform: Callable[[str, bytes], T] | None = None,
         discard: bool = False,
+        elastic: bool = False,
         timeout: float | None = None,
         group: "dist.ProcessGroup | None" = None,
         local: tuple[int, int] | None = None,
@@ -78,6 +82,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         self.transform = transform
         self._tail = tail
         self._discard = discard
+        self._elastic = elastic
         self._timeout = timeout
         self._socket = connect(socket, timeout=STARTUP_TIMEOUT_S).socket
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
@@ -86,6 +91,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         self._checks = ReadChecks() if check_reads else None
         self._slice: Slice | None = None
         self._loaded_state: dict[str, Any] | None = None
+        self._group = group
         self._learn_ranks(group)
 
     def set_epoch(self, epoch: int, *, members: Iterable[str] | None = None) -> None:
@@ -95,26 +101,36 @@ class Dataset(torch.utils.data.Dataset[T]):
 
         Args:
             members: The workers to divide the epoch among, usually `group_workers`. Waits until that is
-                the job's membership. An epoch begun under another membership starts anew.
+                the job's membership. An epoch begun under another membership starts anew, unless the
+                dataset is elastic.
         """
         self._learn_ranks(None)
         ranks = self._ranks
         if self._checks and self._slice:
             rank_counts = ranks.total(len(self._slice.members)), ranks.local_ranks
             self._checks.check_finished_epoch(rank_counts, self._cursor.get().generation)
+        if members is None and self._elastic:
+            members = ranks.by_worker
         if members is not None:
             members = sorted(members)
             ranks.check_membership(epoch, members)
+        checkpoint, state = self._resume_point(epoch, members)
+        if self._elastic and ranks.by_worker:
+            start = state["start"] if state and self._tail != "uneven" else 0
+            check_ranks_agree((epoch, checkpoint, start), self._group)
         worker = self._worker()
         watch = MembershipWatch(worker, ranks) if members is None else None
         part = worker.epoch(
-            epoch, self._timeout, members=members, progress=ranks.local_rank == 0, on_wait=watch
+            epoch,
+            self._timeout,
+            members=members,
+            checkpoint=checkpoint,
+            progress=ranks.local_rank == 0,
+            on_wait=watch,
         )
         ranks.check_membership(epoch, part.members)
 
-        start = 0
-        if (state := self._loaded_state) and state["epoch"] == epoch and members in (None, state["members"]):
-            start = self._resume_index(state, part)
+        start = self._resume_index(state, part) if state else 0
         self._loaded_state = None
         self._report_tail(part)
         self._slice = part
@@ -204,35 +220,26 @@ class Dataset(torch.utils.data.Dataset[T]):
         length = len(self._positions(part))
         if self._checks and consumed:
             self._checks.check_resumable(consumed, length - start, self._cursor.get().generation)
-        # Stop at the end, since steps times batch size overshoots after a short last batch.
-        start = min(start + (consumed or 0), length)
-        # Never move on under "uneven": another rank may have samples left, and all must ask for one epoch.
-        is_over = start == length and self._tail != "uneven"
-        return {
-            "version": STATE_VERSION,
-            **self._slice_identity(part),
-            "start": start,
-            "resume_at": part.epoch + is_over,
-        }
+        return _state.saved(self._division(part), start, consumed, length)
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
 
         Never changes the epoch itself: StatefulDataLoader also loads the state of an epoch that is over.
         """
-        # The first states had no version, and otherwise the same fields.
-        if (version := state.get("version", 1)) != STATE_VERSION:
-            raise StateMismatch(
-                f"the state has version {version}, and this reshuffle reads only version {STATE_VERSION}; "
-                "install the reshuffle that saved it, or skip load_state_dict() to redo its epoch"
-            )
-        self._loaded_state = dict(state)
-        if state and self._cursor.get().has_epoch and (part := self.part).epoch == state["epoch"]:
+        state = self._loaded_state = _state.loaded(state)
+        if not (state and self._cursor.get().has_epoch and (part := self.part).epoch == state["epoch"]):
+            return
+        # A loader process must not ask for an epoch, so there another division can only raise.
+        may_ask = self._elastic and torch.utils.data.get_worker_info() is None
+        if may_ask and Division.saved_in(state) != self._division(part):
+            self.set_epoch(part.epoch, members=part.members)
+        else:
             self._start_at(part, self._resume_index(state, part))
 
     def __getstate__(self) -> dict[str, Any]:
-        """Leaves out the open slice, which the copy reopens when it first reads."""
-        return self.__dict__ | {"_slice": None}
+        """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
+        return self.__dict__ | {"_slice": None, "_group": None}
 
     def _worker(self) -> Worker:
         return Worker(self._socket, self._ranks.local_rank, self._ranks.local_ranks)
@@ -269,8 +276,8 @@ class Dataset(torch.utils.data.Dataset[T]):
     def _positions(self, part: Slice) -> RankPositions:
         ranks, length = self._ranks, None
         if self._tail != "uneven":
-            length = samples_per_rank(self._tail, part.corpus_samples, len(part.members), ranks.per_worker)
-        return RankPositions(ranks.local_rank, ranks.local_ranks, len(part), length)
+            length = samples_per_rank(self._tail, part.divided_samples, len(part.members), ranks.per_worker)
+        return RankPositions(ranks.local_rank, ranks.local_ranks, len(part), length, part.is_padding)
 
     def _read(self, indices: Sequence[int]) -> list[T]:
         fetch = self._checks.current_fetch() if self._checks else None
@@ -291,25 +298,24 @@ class Dataset(torch.utils.data.Dataset[T]):
     def _item(self, key: str, sample: bytes) -> T:
         return cast(T, (key, sample)) if self.transform is None else self.transform(key, sample)
 
-    def _slice_identity(self, part: Slice) -> dict[str, Any]:
-        """The fields of a state that must match, since they fix which sample its count stands for."""
-        return {
-            "job": part.job,
-            "epoch": part.epoch,
-            "members": list(part.members),
-            "local_ranks": self._ranks.per_worker,
-            "tail": self._tail,
-        }
+    def _division(self, part: Slice) -> Division:
+        return Division.of(part, self._ranks.per_worker, self._tail)
 
-    def _resume_index(self, state: Mapping[str, Any], part: Slice) -> int:
+    def _resume_point(self, epoch: int, members: list[str] | None) -> tuple[str | None, _state.State | None]:
+        """The checkpoint whose rest to ask for, if any; and the loaded state, if it is of that very slice."""
+        state = self._loaded_state
+        if not state or state["epoch"] != epoch:
+            return None, None
+        if self._elastic:
+            job, ranks = self._await_job(), self._ranks.per_worker
+            here = Division(job.id, epoch, state["checkpoint"], members or job.members, ranks, self._tail)
+            if here != Division.saved_in(state):
+                return _state.checkpoint_for(state, here), None
+        return (state["checkpoint"], state) if members in (None, state["members"]) else (None, None)
+
+    def _resume_index(self, state: _state.State, part: Slice) -> int:
         """The index at which a saved state resumes. Raises if it was saved for another slice."""
-        for name, value in self._slice_identity(part).items():
-            if state[name] != value:
-                raise StateMismatch(
-                    f"the state was saved with {name} {state[name]}, not {value}, so its position means "
-                    f"nothing here; skip load_state_dict() to redo epoch {part.epoch} from its start"
-                )
-        return min(int(state["start"]), len(self._positions(part)))
+        return min(_state.start_in(state, self._division(part)), len(self._positions(part)))
 
     def _report_tail(self, part: Slice) -> None:
         """Logs what this rank drops or repeats, and warns if that is more than one sample."""

@@ -7,15 +7,15 @@ from typing import Literal
 Tail = Literal["drop", "pad", "uneven"]
 
 
-def samples_per_rank(tail: Tail, corpus_samples: int, members: int, ranks_per_worker: Collection[int]) -> int:
+def samples_per_rank(tail: Tail, samples: int, members: int, ranks_per_worker: Collection[int]) -> int:
     """How many samples every rank of the job takes under "drop" or "pad".
 
     Slices differ by at most one sample, so this needs to know only how many ranks each machine has,
-    and it is the same in every epoch.
+    and it is the same in every whole epoch.
     """
     if tail == "drop":
-        return corpus_samples // (members * max(ranks_per_worker))
-    return -(-corpus_samples // (members * min(ranks_per_worker)))
+        return samples // (members * max(ranks_per_worker))
+    return -(-samples // (members * min(ranks_per_worker)))
 
 
 @dataclass(frozen=True)
@@ -27,6 +27,8 @@ class RankPositions:
     slice_samples: int
     samples_per_rank: int | None
     """None under "uneven", where ranks may differ."""
+    is_padding: bool = False
+    """Whether the whole slice is, since another machine has its samples too."""
 
     def __len__(self) -> int:
         return len(self._unpadded) if self.samples_per_rank is None else self.samples_per_rank
@@ -48,4 +50,4 @@ class RankPositions:
 
     @property
     def _unpadded(self) -> range:
-        return range(self.local_rank, self.slice_samples, self.local_ranks)
+        return range(self.local_rank, 0 if self.is_padding else self.slice_samples, self.local_ranks)

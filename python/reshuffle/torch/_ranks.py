@@ -1,13 +1,14 @@
 """Which trainers read from which worker, and whether that matches the job's membership."""
 
 import os
+import zlib
 from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass
 
 import torch.distributed as dist
 
-from reshuffle import MembershipMismatch, Progress, Timeout, Worker
+from reshuffle import MembershipMismatch, Progress, StateMismatch, Timeout, Worker
 
 # How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
@@ -71,6 +72,23 @@ class Ranks:
                 f"epoch {epoch}'s membership does not match the process group: {'; '.join(problems)}; "
                 "to redo an epoch after such a change, call set_epoch(epoch, members=dataset.group_workers)"
             )
+
+
+def check_ranks_agree(resume: tuple[int, str | None, int], group: "dist.ProcessGroup | None") -> None:
+    """Raises on every rank unless all go on from one (epoch, checkpoint, index). A collective call.
+
+    The workers would wait for ever for all to ask the same, or some ranks would take more steps than others.
+    """
+    epoch, checkpoint, index = resume
+    own = f"epoch {epoch}" + (f" after checkpoint {checkpoint}" if checkpoint else "") + f" at sample {index}"
+    # A checkpoint lists the workers, so every rank's to every rank would be a lot to send.
+    digests = [0] * dist.get_world_size(group)
+    dist.all_gather_object(digests, zlib.crc32(own.encode()), group)
+    if differing := [rank for rank, digest in enumerate(digests) if digest != digests[0]]:
+        raise StateMismatch(
+            f"ranks 0 and {differing[0]} go on from different points (this one from {own:.200}); "
+            "load one rank's state on all of them, and give all the same epoch"
+        )
 
 
 class MembershipWatch:

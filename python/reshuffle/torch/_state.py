@@ -1,0 +1,90 @@
+"""A dataset's saved state, and where it resumes: in the same slice, or in the epoch's rest divided anew."""
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+from reshuffle import Slice, StateMismatch, checkpoint
+from reshuffle._checkpoint import MAX_COUNT
+from reshuffle.torch._positions import Tail
+
+VERSION = 2
+
+State = Mapping[str, Any]
+
+
+class Division(NamedTuple):
+    """The fields of a state that fix which samples its count stands for."""
+
+    job: str
+    epoch: int
+    checkpoint: str | None
+    """Present if the epoch had been divided anew before."""
+    members: list[str]
+    local_ranks: list[int]
+    """For each member, or one number for all."""
+    tail: Tail
+
+    @classmethod
+    def of(cls, part: Slice, local_ranks: list[int], tail: Tail) -> "Division":
+        return cls(part.job, part.epoch, part.checkpoint, list(part.members), local_ranks, tail)
+
+    @classmethod
+    def saved_in(cls, state: State) -> "Division":
+        return cls(*(state[name] for name in cls._fields))
+
+
+def saved(division: Division, start: int, consumed: int | None, length: int) -> dict[str, Any]:
+    """The state of a rank that began at sample `start` of its `length`, and has `consumed` some since."""
+    trained = start + (consumed or 0)
+    # Never move on under "uneven": another rank may have samples left, and all must ask for one epoch.
+    is_over = trained >= length and division.tail != "uneven"
+    return {
+        "version": VERSION,
+        **division._asdict(),
+        # Stop at the end, since steps times batch size overshoots after a short last batch.
+        "start": min(trained, length),
+        # What every rank has trained on, as far as its samples reach. Only a count by the caller tells.
+        "trained": MAX_COUNT if is_over else None if consumed is None else trained,
+        "resume_at": division.epoch + is_over,
+    }
+
+
+def loaded(state: State) -> dict[str, Any]:
+    """A saved state in the present version."""
+    # The first states had no version, and otherwise the fields of version 1.
+    if (version := state.get("version", 1)) not in (1, VERSION):
+        raise StateMismatch(
+            f"the state has version {version}, and this reshuffle reads only up to version {VERSION}; "
+            "install the reshuffle that saved it, or skip load_state_dict() to redo its epoch"
+        )
+    return {"checkpoint": None, "trained": None, **state} if state else {}
+
+
+def start_in(state: State, division: Division) -> int:
+    """The index at which a state resumes, perhaps beyond the end. Raises if it is of another division."""
+    _check(state, division, Division._fields)
+    return int(state["start"] if state["trained"] is None else state["trained"])
+
+
+def checkpoint_for(state: State, division: Division) -> str:
+    """What a state has trained on, for the rest of its epoch to be divided anew."""
+    _check(state, division, ("job",))
+    if state["trained"] is None:
+        raise StateMismatch(
+            "the state does not say how far training had come, so the rest of its epoch cannot be divided "
+            "among other ranks; save state_dict(consumed=N), or skip load_state_dict() to redo the epoch"
+        )
+    # A machine's ranks take turns through its slice, so together they have trained on the start of it.
+    counts = [state["trained"] * ranks for ranks in state["local_ranks"]]
+    trained = counts[0] if len(counts) == 1 else dict(zip(state["members"], counts, strict=True))
+    return checkpoint(state["members"], trained, after=state["checkpoint"], pad=division.tail == "pad")
+
+
+def _check(state: State, division: Division, names: tuple[str, ...]) -> None:
+    for name in names:
+        if state[name] != (value := getattr(division, name)):
+            other_way = "" if name == "job" else ", or make the dataset with elastic=True to divide its rest"
+            raise StateMismatch(
+                f"the state was saved with {name} {state[name]}, not {value}, so its position means nothing "
+                f"here; skip load_state_dict() to redo epoch {division.epoch} from its start{other_way}"
+            )

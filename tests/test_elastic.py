@@ -1,0 +1,188 @@
+"""Resuming the rest of an epoch on other machines or ranks, against real workers."""
+
+import itertools
+import json
+from collections import Counter
+from contextlib import nullcontext
+
+import pytest
+from torch.utils.data import DataLoader
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+import reshuffle
+from cluster import PATIENCE_S, assert_whole, in_parallel, wait_until, write_corpus
+from reshuffle.torch import Dataset
+from test_dataset import keys_of, run_group
+
+
+def set_members(cluster, members):
+    now = set(cluster.status()["members"])
+    for change, names in [("add", set(members) - now), ("remove", now - set(members))]:
+        if names:
+            cluster.command("members", change, *names)
+
+
+def resume(cluster, state, epoch, members, ranks, tail):
+    """A dataset for each rank of each member, all of which have loaded the state and begun the epoch."""
+    set_members(cluster, members)
+    options = {"tail": tail, "elastic": True, "discard": True, "timeout": PATIENCE_S}
+    datasets = [
+        Dataset(cluster.socket(name), local=(rank, ranks), **options)
+        for name in members
+        for rank in range(ranks)
+    ]
+    for dataset in datasets:
+        dataset.load_state_dict(json.loads(json.dumps(state)))
+    in_parallel(lambda dataset: dataset.set_epoch(epoch, members=members), datasets)
+    return datasets
+
+
+def train(datasets, batch, steps=None):
+    """Returns the keys that all have trained on, and the first rank's state."""
+    keys = [keys_of(itertools.islice(DataLoader(dataset, batch), steps)) for dataset in datasets]
+    return [key for own in keys for key in own], datasets[0].state_dict(len(keys[0]))
+
+
+def assert_once_but_for_the_tail(trained, datasets, corpus):
+    dropped = [key for dataset in datasets for key in dataset.dropped_keys]
+    repeated = [key for dataset in datasets for key in dataset.repeated_keys]
+    assert Counter(trained + dropped) == Counter(list(corpus) + repeated)
+    assert len(dropped + repeated) < len(datasets)
+
+
+@pytest.mark.parametrize(
+    ("scheme", "tail", "transport"),
+    [
+        ("ring", "drop", "relay"),
+        ("lookahead", "pad", "multicast"),
+        ("structured", "uneven", "relay"),
+        ("uncoded", "pad", "relay"),
+    ],
+)
+def test_each_sample_is_trained_on_once_however_the_machines_change(up, corpus, scheme, tail, transport):
+    cluster = up(6, "--scheme", scheme, "--transport", transport, "--spare", 1)
+    w = cluster.workers
+    state, trained = {}, []
+    # Fewer machines, the same again, more, and then only other ranks.
+    stages = [(w[:5], 1, 2, 2), (w[1:5], 2, 1, 3), (w[1:5], 2, 1, 1), (w, 1, 3, 1), (w, 2, 2, None)]
+    for members, ranks, batch, steps in stages:
+        datasets = resume(cluster, state, 1, members, ranks, tail)
+        assert len({len(dataset) for dataset in datasets}) == 1 or tail == "uneven"
+        keys, state = train(datasets, batch, steps)
+        trained += keys
+    assert_once_but_for_the_tail(trained, datasets, corpus)
+    assert [figures["is_rest"] for figures in cluster.status()["epochs"]] == [False, True, True, True]
+
+    def printed(*flags):
+        return list(map(json.loads, cluster.command("slice", "--worker", "w0", *flags).splitlines()))
+
+    assert datasets[0].part.keys == printed("--epoch", 1, "--checkpoint", cluster.status()["checkpoint"])
+    datasets = resume(cluster, state, 2, w, 1, tail)
+    assert_whole({dataset.part.worker: dataset.part for dataset in datasets}, corpus)
+    assert datasets[0].part.keys == printed("--epoch", 2)
+
+
+def test_padding_keeps_the_steps_equal_with_fewer_samples_left_than_machines(up, corpus):
+    cluster = up(4)
+    trained, state = train(resume(cluster, {}, 0, ["w0", "w1"], 1, "pad"), 7, 7)
+    datasets = resume(cluster, state, 0, cluster.workers, 2, "pad")
+    assert [len(dataset) for dataset in datasets] == [1] * 8
+    keys, state = train(datasets, 7)
+    assert_once_but_for_the_tail(trained + keys, datasets, corpus)
+
+    # An epoch that is over has no rest.
+    assert [len(dataset) for dataset in resume(cluster, state, 0, ["w0"], 2, "pad")] == [0, 0]
+
+
+def test_only_the_lost_machines_unread_samples_cross_the_link(up, tmp_path):
+    corpus = write_corpus(tmp_path / "large", samples=800, sample_bytes=10_000)
+    # On such disks the next epoch arrives unasked, and the link is then idle.
+    cluster = up(8, "--disk", 6_000_000, corpus=tmp_path / "large")
+    cluster.epoch(0)
+    unread = {name: list(part.keys)[50:] for name, part in cluster.epoch(1).items()}
+    checkpoint = reshuffle.checkpoint(cluster.workers, 50)
+    cluster.kill("w3")
+    cluster.command("members", "remove", "w3")
+    survivors = [name for name in cluster.workers if name != "w3"]
+    wait_until(lambda: sum(it["ready"] for it in cluster.status()["workers"]) == 7, "epoch 2 has arrived")
+
+    parts = cluster.epoch(1, survivors, members=survivors, checkpoint=checkpoint)
+    assert_whole(parts, {key: corpus[key] for keys in unread.values() for key in keys})
+    assert all(list(parts[name].keys)[:50] == unread[name] for name in survivors)
+    cluster.epoch(2, survivors)
+    rest, following = cluster.status()["epochs"][2:]
+    lost_bytes = sum(len(corpus[key]) for key in unread["w3"])
+    assert rest["uncoded_bytes"] == lost_bytes
+    assert 0 < rest["link_bytes"] - rest["abandoned_bytes"] - rest["control_bytes"] <= 1.05 * lost_bytes
+    assert following["payload_bytes"] == 0, "what had come for it was kept"
+
+
+def test_a_new_job_resumes_a_rest_and_then_lays_its_layout_in_one_pass(up, tmp_path):
+    corpus = write_corpus(tmp_path / "large", samples=800, sample_bytes=10_000)
+    cluster = up(8, corpus=tmp_path / "large")
+    parts = cluster.epoch(5, checkpoint=reshuffle.checkpoint(["a", "b"], {"a": 400, "b": 200}))
+    assert sum(map(len, parts.values())) == 200
+    for epoch in (6, 7, 8):
+        assert_whole(cluster.epoch(epoch), corpus)
+    assert all(it["link_bytes"] < it["uncoded_bytes"] / 2 for it in cluster.status()["epochs"][2:])
+
+
+def test_a_rest_is_released_only_to_those_that_all_ask_for_it(up):
+    cluster = up(3)
+    whole = list(cluster.epoch(0)["w2"].keys)
+    ours, other = (reshuffle.checkpoint(cluster.workers, count) for count in (10, 20))
+    for name, checkpoint in [("w0", ours), ("w1", ours), ("w2", other)]:
+        with pytest.raises(reshuffle.Timeout):
+            cluster.connect(name).epoch(0, 0, checkpoint=checkpoint)
+    wait_until(
+        lambda: "w2 to ask for the rest of epoch 0 (checkpoint" in cluster.status()["next"]["waiting_for"],
+        "the master names the one that differs",
+    )
+    assert cluster.epoch(0, checkpoint=ours)["w2"].keys == whole[10:]
+    assert cluster.epoch(0)["w2"].keys == whole
+
+
+def test_a_state_resumes_elsewhere_only_if_asked_and_counted(up):
+    cluster = up(1)
+    (saver,) = resume(cluster, {}, 0, ["w0"], 1, "drop")
+    uncounted = StatefulDataLoader(saver).state_dict()["dataset_state"]
+    for elastic, state, remedy in [
+        (False, saver.state_dict(5), "elastic=True"),
+        (True, uncounted, "consumed=N"),
+    ]:
+        dataset = Dataset(cluster.socket("w0"), tail="drop", local=(0, 2), elastic=elastic)
+        dataset.load_state_dict(state)
+        with pytest.raises(reshuffle.StateMismatch, match=remedy):
+            dataset.set_epoch(0)
+
+
+def test_a_state_may_be_loaded_after_set_epoch(up):
+    cluster = up(1)
+    (saver,) = resume(cluster, {}, 0, ["w0"], 1, "drop")
+    state, whole = saver.state_dict(41), list(saver.part.keys)
+    datasets = resume(cluster, {}, 0, ["w0"], 2, "drop")
+    in_parallel(lambda dataset: dataset.load_state_dict(state), datasets)
+    assert [[key for key, _ in dataset] for dataset in datasets] == [whole[41::2], whole[42::2]]
+
+
+def resume_unequal_ranks(rank, socket):
+    dataset = Dataset(socket, tail="uneven", elastic=True, timeout=PATIENCE_S)
+    dataset.set_epoch(0)
+    untrained = list(dataset.part.keys)[10 if rank == 1 else 20 :]
+    state = dataset.state_dict(consumed=10)
+
+    dataset = Dataset(socket, tail="drop", elastic=True, timeout=PATIENCE_S)
+    dataset.load_state_dict(state | {"trained": 10 + (rank == 2)})
+    with pytest.raises(reshuffle.StateMismatch, match="ranks 0 and 2 go on from different points"):
+        dataset.set_epoch(0)
+
+    dataset.load_state_dict(state)
+    with pytest.warns(UserWarning, match="unequal numbers") if rank == 1 else nullcontext():
+        dataset.set_epoch(0)
+    assert (dataset.part.divided_samples, len(dataset)) == (71, 17)
+    assert list(dataset.part.keys)[:30] == untrained[:30]
+
+
+def test_a_process_group_agrees_on_one_state_whatever_its_ranks_a_machine(up, tmp_path):
+    cluster = up(2)
+    run_group(tmp_path, resume_unequal_ranks, [cluster.socket(name) for name in ("w0", "w1", "w0")])
