@@ -15,6 +15,7 @@ use crate::{
     resize::IndexGrowth,
     space::Extents,
     store::{Store, Verdict},
+    tasks::Source,
     verified::Verified,
 };
 
@@ -99,7 +100,7 @@ impl BlockingStore {
 
     /// Whether the sample is held and intact. A damaged one is dropped.
     pub fn verify(&mut self, sample: SampleId) -> bool {
-        let checked = self.store.begin_check(&[sample], Round::MIN).run(&*self.disk);
+        let checked = self.store.begin_check(&[sample], Source::Device, Round::MIN).run(&*self.disk);
         self.store.finish_check(checked) == [(sample, Verdict::Intact(()))]
     }
 

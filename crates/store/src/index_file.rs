@@ -3,7 +3,6 @@
 use std::io;
 
 use crate::{
-    data,
     disk::{Disk, File, read_padded},
     holdings::Held,
     record::{CELL_BYTES, Record, Slot, Unreadable},
@@ -35,12 +34,6 @@ impl<'a> Reader<'a> {
         }
         let expected = (held.sample, &held.extents, usize::from(held.key_bytes));
         Ok(record.filter(|record| (record.sample, &record.extents, record.key.len()) == expected))
-    }
-
-    /// As [`Self::record_of`], and absent too unless the copy's bytes have its hash. `chunk` is working memory.
-    pub fn intact_record_of(&mut self, held: &Held, chunk: &mut Vec<u8>) -> io::Result<Option<Record>> {
-        let Some(record) = self.record_of(held)? else { return Ok(None) };
-        Ok(data::has_hash(self.disk, &held.extents, &record.hash, chunk)?.then_some(record))
     }
 
     /// Shows `found` every intact record before `end`, and returns how many damaged stretches lie between

@@ -29,6 +29,7 @@ mod header;
 mod holdings;
 mod index;
 mod index_file;
+mod read_back;
 mod record;
 mod recover;
 mod resize;

@@ -13,6 +13,7 @@ use crate::{
     holdings::Held,
     index::Index,
     index_file::{self, Reader},
+    read_back::DeviceReader,
     record::{self, Slot, job_tag},
     space::Space,
     store::{Origin, Recovery, Store},
@@ -47,7 +48,7 @@ impl Store {
         // A killed worker leaves writes that can be read but are not yet durable.
         disk.sync_all()?;
         let (data_bytes, index_bytes) = (disk.len(File::Data)?, disk.len(File::Index)?);
-        disk.reload(File::Index, 0..index_bytes);
+        disk.drop_cached(File::Index);
         let index = Index::new(index_bytes);
         let (claims, damaged) = read_claims(disk, index.space.end(), job, read_errors)?;
 
@@ -157,10 +158,9 @@ fn read_claims(
 }
 
 fn is_intact(disk: &dyn Disk, held: &Held) -> bool {
-    for &(offset, len) in &held.extents {
-        disk.reload(File::Data, offset..offset + len);
-    }
-    matches!(Reader::new(disk).intact_record_of(held, &mut Vec::new()), Ok(Some(_)))
+    let Ok(Some(record)) = Reader::new(disk).record_of(held) else { return false };
+    let mut device = DeviceReader::expecting(disk, held.extents.clone());
+    device.has_hash(&held.extents, &record.hash).unwrap_or(false)
 }
 
 #[cfg(test)]

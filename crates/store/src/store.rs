@@ -19,7 +19,8 @@ use crate::{
     runs::Runs,
     space::{Extents, Space},
     tasks::{
-        CheckTask, Checked, Chunk, Finding, ListTask, Listed, ReadTask, SyncTask, Synced, WriteTask, Written,
+        CheckTask, Checked, Chunk, Finding, ListTask, Listed, ReadTask, Source, SyncTask, Synced, WriteTask,
+        Written,
     },
     verified::Verified,
     writeback::Writeback,
@@ -244,18 +245,23 @@ impl Store {
     }
 
     /// Leaves out the samples that are not written.
-    pub fn begin_check(&self, samples: &[SampleId], round: Round) -> CheckTask {
-        let copies: Vec<_> = samples.iter().filter_map(|&sample| self.written(sample)).collect();
-        // The first check of a draft that was just completed is of its decoding, and not of the device.
-        let is_fresh = |held: &Held| held.verified_in.is_none() && !held.is_recovered;
-        let to_reload = copies.iter().filter(|held| !is_fresh(held)).flat_map(|held| held.extents.clone());
-        CheckTask { to_reload: to_reload.collect(), copies, round }
+    pub fn begin_check(&self, samples: &[SampleId], source: Source, round: Round) -> CheckTask {
+        CheckTask {
+            copies: samples.iter().filter_map(|&sample| self.written(sample)).collect(),
+            source,
+            round,
+        }
     }
 
+    /// The page cache can show that a sample is damaged, but only the device can verify it. The exception is a
+    /// draft that was just completed: its first check is the one that whole samples get as they arrive.
     pub fn finish_check(&mut self, checked: Checked) -> Vec<(SampleId, Verdict)> {
         let verdicts = self.judge(checked.copies);
-        for (sample, _) in verdicts.iter().filter(|(_, verdict)| *verdict == Verdict::Intact(())) {
-            self.held.mark_verified(*sample, checked.round);
+        for &(sample, _) in verdicts.iter().filter(|(_, verdict)| *verdict == Verdict::Intact(())) {
+            let has_just_arrived = |held: Held| held.verified_in.is_none() && !held.is_recovered;
+            if checked.source == Source::Device || self.written(sample).is_some_and(has_just_arrived) {
+                self.held.mark_verified(sample, checked.round);
+            }
         }
         verdicts
     }

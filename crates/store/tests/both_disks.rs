@@ -9,7 +9,7 @@ use common::{JOB, OTHER_JOB, ids, put, sample};
 use reshuffle_plan::{Cohort, Departure};
 use reshuffle_store::{
     BlockingStore, Disk, File, FolderDisk, Header, Label, MemoryDisk, OpenError, Origin, Recovery, Rejected,
-    Round, Store, Verdict, Verified,
+    Round, Store, Verdict, Verified, tasks::Source,
 };
 
 trait Rig: Default {
@@ -181,7 +181,7 @@ fn a_reopened_store_has_verified_nothing(rig: impl Rig) {
     let disk = rig.disk();
     let mut store = Store::open(&*disk, JOB, "w0", 1).unwrap();
     assert_eq!((store.is_durable(0), store.verified_in(0)), (true, None));
-    let checked = store.begin_check(&[0], Round::MAX).run(&*disk);
+    let checked = store.begin_check(&[0], Source::Device, Round::MAX).run(&*disk);
     assert_eq!(store.finish_check(checked), [(0, Verdict::Intact(()))]);
     assert_eq!(store.verified_in(0), Some(Round::MAX));
 }
@@ -199,7 +199,7 @@ fn a_sync_covers_only_what_was_written_before_it_began(rig: impl Rig) {
 fn what_is_read_of_a_removed_copy_counts_for_nothing(rig: impl Rig) {
     let mut store = rig.open();
     put(&mut store, 0, 100);
-    let check = store.begin_check(&[0], Round::MAX);
+    let check = store.begin_check(&[0], Source::Device, Round::MAX);
     store.remove(0);
     put(&mut store, 1, 100);
     put(&mut store, 0, 100);

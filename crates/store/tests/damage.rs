@@ -4,7 +4,9 @@ mod common;
 
 use common::{JOB, OTHER_JOB, ids, open, put, sample};
 use proptest::{prelude::*, sample::Index};
-use reshuffle_store::{BlockingStore, File, Label, MemoryDisk, OpenError, Origin, Recovery};
+use reshuffle_store::{
+    BlockingStore, File, Label, MemoryDisk, OpenError, Origin, Recovery, Round, Verdict, tasks::Source,
+};
 
 const SAMPLES: u32 = 8;
 const SIZE: usize = 50;
@@ -46,6 +48,19 @@ fn damage_while_running_is_noticed_and_mended_by_a_put() {
     assert_eq!(Vec::from_iter((0..SAMPLES).filter(|&id| !store.verify(id))), [0, 3]);
     [0, 3].into_iter().for_each(|id| put(&mut store, id, SIZE));
     assert!((0..SAMPLES).all(|id| store.verify(id)));
+}
+
+#[test]
+fn the_page_cache_vouches_for_no_sample() {
+    let (disk, mut store) = filled();
+    disk.flip_byte_beneath_the_cache(3 * SIZE as u64);
+    let mut check = |source| {
+        let checked = store.begin_check(&[2, 3], source, Round::MAX).run(&disk);
+        let verdicts = store.finish_check(checked).into_iter().map(|(_, verdict)| verdict);
+        (Vec::from_iter(verdicts), store.verified_in(2))
+    };
+    assert_eq!(check(Source::PageCache), (vec![Verdict::Intact(()), Verdict::Intact(())], Some(Round::MIN)));
+    assert_eq!(check(Source::Device), (vec![Verdict::Intact(()), Verdict::Damaged], Some(Round::MAX)));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::{
 };
 
 use common::{JOB, ids, put};
-use reshuffle_store::{BlockingStore, Disk, File, FolderDisk, OpenError};
+use reshuffle_store::{BlockingStore, Disk, File, FolderDisk, OpenError, Round, Verdict, tasks::Source};
 
 fn open(dir: &Path) -> BlockingStore {
     BlockingStore::open(Box::new(FolderDisk::open(dir).unwrap()), JOB, "w0", 1).unwrap()
@@ -69,4 +69,41 @@ fn room_set_aside_is_really_taken() {
     let disk = FolderDisk::open(root.path()).unwrap();
     disk.set_len(File::Data, 1 << 20).unwrap();
     assert!(fs::metadata(disk.data_path()).unwrap().blocks() * 512 >= 1 << 20);
+}
+
+/// How many bytes the kernel asked a device for, on behalf of `read`.
+#[cfg(target_os = "linux")]
+fn bytes_from_the_device(read: impl FnOnce()) -> u64 {
+    let so_far = || -> u64 {
+        let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.lines().find_map(|line| line.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
+    };
+    let before = so_far();
+    read();
+    so_far() - before
+}
+
+/// The kernel caches a file in pieces of up to 2 MiB, so dropping a sample from the cache takes too little or
+/// too much.
+#[test]
+#[cfg(target_os = "linux")]
+fn reading_back_reaches_the_device_and_leaves_the_cache_alone() {
+    const SIZE: usize = 125_000;
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut store = open(dir.path());
+    for id in 0..100 {
+        put(&mut store, id, SIZE);
+    }
+    store.sync().unwrap();
+    let read_all = || drop(fs::read(dir.path().join("reshuffle.data")).unwrap());
+    store.disk().drop_cached(File::Data);
+    assert!(bytes_from_the_device(read_all) >= 100 * SIZE as u64, "the build folder must be on a disk");
+
+    let samples = Vec::from_iter((0..100).step_by(5));
+    let read_back = bytes_from_the_device(|| {
+        let checked = store.begin_check(&samples, Source::Device, Round::MAX).run(store.disk());
+        assert!(store.finish_check(checked).iter().all(|(_, verdict)| *verdict == Verdict::Intact(())));
+    });
+    assert!((20 * SIZE..22 * SIZE).contains(&(read_back as usize)), "{read_back}");
+    assert_eq!(bytes_from_the_device(read_all), 0);
 }

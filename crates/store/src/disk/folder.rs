@@ -16,7 +16,7 @@ use reshuffle_folder::{ClaimError, Folder, Parents, overwrite};
 
 use super::{
     hints,
-    interface::{Disk, File},
+    interface::{Disk, File, read_present},
 };
 use crate::error::OpenError;
 
@@ -31,6 +31,8 @@ const OWN_FILES: [&str; 4] = [DATA, INDEX, HEADER, NEXT_HEADER];
 pub struct FolderDisk {
     dir: PathBuf,
     files: [OpenFile; 2],
+    /// The data file again, for reads that go past the page cache, if the file system has those.
+    direct_data: Option<fs::File>,
     locked_dir: Folder,
     /// Held while the header is replaced, since that changes names in the folder.
     replacing_header: Mutex<()>,
@@ -85,8 +87,9 @@ impl FolderDisk {
         let dir = dir.canonicalize().map_err(unusable)?;
         let open = |name| OpenFile::open(&dir.join(name)).map_err(unusable);
         let files = [open(DATA)?, open(INDEX)?];
+        let direct_data = hints::open_direct(&dir.join(DATA)).map_err(unusable)?;
         let (replacing_header, names_are_durable) = Default::default();
-        Ok(Self { dir, files, locked_dir, replacing_header, parents, names_are_durable })
+        Ok(Self { dir, files, direct_data, locked_dir, replacing_header, parents, names_are_durable })
     }
 
     /// Makes the folder itself durable, and the names of the data file and the index.
@@ -122,6 +125,19 @@ impl Disk for FolderDisk {
         self.handle(file).read_exact_at(into, offset)
     }
 
+    fn read_from_device(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+        match self.direct_data.as_ref().map(|direct| direct.read_at(into, offset)) {
+            Some(Ok(len)) if len == into.len() => return Ok(len),
+            // Only the file's end excuses a short read.
+            Some(Ok(len)) if offset + len as u64 >= self.len(File::Data)? => return Ok(len),
+            Some(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => return Err(error),
+            _ => {}
+        }
+        // The file system has no direct reads, or none of this shape. This way costs the neighbours their cache.
+        hints::drop_cached(self.handle(File::Data), offset..offset + into.len() as u64);
+        read_present(self, File::Data, offset, into)
+    }
+
     fn write_at(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.files[file as usize].change(|handle| handle.write_all_at(bytes, offset))
     }
@@ -145,8 +161,8 @@ impl Disk for FolderDisk {
         hints::start_writeback(self.handle(file), bytes);
     }
 
-    fn reload(&self, file: File, bytes: Range<u64>) {
-        hints::reload(self.handle(file), bytes);
+    fn drop_cached(&self, file: File) {
+        hints::drop_cached(self.handle(file), 0..self.len(file).unwrap_or(0));
     }
 
     fn free_bytes(&self) -> Option<u64> {

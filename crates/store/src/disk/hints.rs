@@ -2,7 +2,7 @@
 
 use std::{mem, os::fd::AsRawFd};
 
-pub(super) use self::system::{allocate, reload, start_writeback};
+pub(super) use self::system::{allocate, drop_cached, open_direct, start_writeback};
 
 /// The room on the file system of an open file or folder, if that keeps count.
 #[allow(clippy::useless_conversion, reason = "the counts are narrower on some systems")]
@@ -18,11 +18,16 @@ pub fn free_bytes(open: &impl AsRawFd) -> Option<u64> {
 
 #[cfg(target_os = "linux")]
 mod system {
-    use std::{fs::File, io, ops::Range, os::fd::AsRawFd};
+    use std::{
+        fs::File,
+        io,
+        ops::Range,
+        os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
+        path::Path,
+    };
 
-    /// The kernel caches a file in aligned pieces of up to the last of these sizes, and drops none that a range
-    /// covers only in part.
-    const FOLIO_BYTES: [u64; 4] = [16 << 10, 128 << 10, 512 << 10, 2 << 20];
+    /// The kernel caches a file in aligned pieces of up to this size, and drops none that a range covers only in part.
+    const FOLIO_BYTES: u64 = 2 << 20;
 
     /// Where the file system cannot set room aside, the caller's file is left with a gap.
     pub fn allocate(file: &File, bytes: Range<u64>) -> io::Result<()> {
@@ -40,50 +45,19 @@ mod system {
         unsafe { libc::sync_file_range(file.as_raw_fd(), offset, len, libc::SYNC_FILE_RANGE_WRITE) };
     }
 
-    /// Drops the clean cached pages that the range touches, and starts to read the range again.
-    pub fn reload(file: &File, bytes: Range<u64>) {
-        // A length of zero would mean the rest of the file.
-        if bytes.is_empty() {
-            return;
-        }
-        // What is dropped around the range must be read again later, so it widens only as far as it has to.
-        for folio_bytes in FOLIO_BYTES {
-            let widened = bytes.start / folio_bytes * folio_bytes..bytes.end.next_multiple_of(folio_bytes);
-            advise(file, widened, libc::POSIX_FADV_DONTNEED);
-            if !may_be_cached(file, bytes.start) && !may_be_cached(file, bytes.end - 1) {
-                break;
-            }
-        }
-        advise(file, bytes, libc::POSIX_FADV_WILLNEED);
-    }
-
-    fn advise(file: &File, bytes: Range<u64>, advice: libc::c_int) {
-        let (offset, len) = signed(bytes);
+    /// Drops the clean cached pages that the range touches, and some around them.
+    pub fn drop_cached(file: &File, bytes: Range<u64>) {
+        let (offset, len) =
+            signed(bytes.start / FOLIO_BYTES * FOLIO_BYTES..bytes.end.next_multiple_of(FOLIO_BYTES));
         // SAFETY: as above.
-        unsafe { libc::posix_fadvise(file.as_raw_fd(), offset, len, advice) };
+        unsafe { libc::posix_fadvise(file.as_raw_fd(), offset, len, libc::POSIX_FADV_DONTNEED) };
     }
 
-    /// Whether the byte is in the page cache, or the kernel will not say.
-    fn may_be_cached(file: &File, offset: u64) -> bool {
-        // SAFETY: the page is mapped only to ask about it, and is never touched. One page takes one byte of answer.
-        unsafe {
-            let page_bytes = libc::sysconf(libc::_SC_PAGESIZE) as u64;
-            let start = (offset / page_bytes * page_bytes) as i64;
-            let page = libc::mmap(
-                std::ptr::null_mut(),
-                1,
-                libc::PROT_READ,
-                libc::MAP_SHARED,
-                file.as_raw_fd(),
-                start,
-            );
-            if page == libc::MAP_FAILED {
-                return true;
-            }
-            let mut answer = 1;
-            libc::mincore(page, 1, &mut answer);
-            libc::munmap(page, 1);
-            answer & 1 == 1
+    /// A handle whose reads go past the page cache. Absent if the file system has none.
+    pub fn open_direct(path: &Path) -> io::Result<Option<File>> {
+        match File::options().read(true).custom_flags(libc::O_DIRECT).open(path) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(None),
+            opened => opened.map(Some),
         }
     }
 
@@ -94,7 +68,7 @@ mod system {
 
 #[cfg(not(target_os = "linux"))]
 mod system {
-    use std::{fs::File, io, ops::Range};
+    use std::{fs::File, io, ops::Range, path::Path};
 
     pub fn allocate(_: &File, _: Range<u64>) -> io::Result<()> {
         Ok(())
@@ -102,5 +76,9 @@ mod system {
 
     pub fn start_writeback(_: &File, _: Range<u64>) {}
 
-    pub fn reload(_: &File, _: Range<u64>) {}
+    pub fn drop_cached(_: &File, _: Range<u64>) {}
+
+    pub fn open_direct(_: &Path) -> io::Result<Option<File>> {
+        Ok(None)
+    }
 }

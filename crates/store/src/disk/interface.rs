@@ -2,6 +2,9 @@
 
 use std::{io, ops::Range};
 
+/// A multiple of the block that a device reads, and that memory must be aligned to for it.
+pub const DEVICE_BLOCK_BYTES: u64 = 4096;
+
 /// The files that are changed in place. A missing file is an empty one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum File {
@@ -20,6 +23,10 @@ pub trait Disk: Send + Sync {
     /// Fills `into`, or fails with `UnexpectedEof` if the file ends first.
     fn read_at(&self, file: File, offset: u64, into: &mut [u8]) -> io::Result<()>;
 
+    /// Reads the data file past any cache, and returns how much of `into` it filled before the file ended. The
+    /// offset, the length and the address must be multiples of [`DEVICE_BLOCK_BYTES`].
+    fn read_from_device(&self, offset: u64, into: &mut [u8]) -> io::Result<usize>;
+
     /// Extends the file if need be. A failed write may have been done in part.
     fn write_at(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
@@ -37,9 +44,9 @@ pub trait Disk: Send + Sync {
     /// Begins to write out the changes in this range, and promises nothing.
     fn start_writeback(&self, _file: File, _bytes: Range<u64>) {}
 
-    /// Makes the next reads of this range come from the device, so that no cache vouches for bytes that the
+    /// Makes the next reads of the file come from the device, so that no cache vouches for bytes that the
     /// device has lost or never got.
-    fn reload(&self, _file: File, _bytes: Range<u64>) {}
+    fn drop_cached(&self, _file: File) {}
 
     /// The room that is left on the file system, if that keeps count. Others may take it at any moment.
     fn free_bytes(&self) -> Option<u64>;
@@ -55,11 +62,16 @@ pub trait Disk: Send + Sync {
 pub(crate) fn read_padded(disk: &dyn Disk, file: File, offset: u64, into: &mut [u8]) -> io::Result<()> {
     match disk.read_at(file, offset, into) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-            let present = disk.len(file)?.saturating_sub(offset).min(into.len() as u64);
-            let (head, padding) = into.split_at_mut(present as usize);
-            padding.fill(0);
-            disk.read_at(file, offset, head)
+            let present = read_present(disk, file, offset, into)?;
+            into[present..].fill(0);
+            Ok(())
         }
         other => other,
     }
+}
+
+/// Fills `into` as far as the file goes, and returns how far that is.
+pub(super) fn read_present(disk: &dyn Disk, file: File, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+    let present = disk.len(file)?.saturating_sub(offset).min(into.len() as u64) as usize;
+    disk.read_at(file, offset, &mut into[..present]).map(|()| present)
 }

@@ -8,7 +8,7 @@ use std::{
 
 use twox_hash::XxHash3_64;
 
-use super::interface::{Disk, File};
+use super::interface::{Disk, File, read_present};
 
 /// A clone is another handle on the same disk: give one to the store and keep one to inject faults.
 /// Drop the store before a crash or a restore, as its process would have died.
@@ -176,6 +176,12 @@ impl MemoryDisk {
         }
     }
 
+    /// Damages a synced byte of the data file on the device alone. Cached reads see it only after a crash.
+    pub fn flip_byte_beneath_the_cache(&self, offset: u64) {
+        let byte = &mut self.state().files[File::Data as usize].durable[offset as usize];
+        *byte = !*byte;
+    }
+
     /// While set, the store's reads of its data and index fail.
     pub fn fail_reads(&self, fail: bool) {
         self.state().reads_fail = fail;
@@ -243,6 +249,17 @@ impl Disk for MemoryDisk {
         let rest = state.files[file as usize].visible.get(offset as usize..).unwrap_or_default();
         into.copy_from_slice(rest.get(..into.len()).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
+    }
+
+    fn read_from_device(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+        let len = read_present(self, File::Data, offset, into)?;
+        // As on Linux, what is not yet synced is written out first.
+        let data = &self.state().files[File::Data as usize];
+        if let (true, Some(durable)) = (data.unsynced.is_empty(), data.durable.get(offset as usize..)) {
+            let len = len.min(durable.len());
+            into[..len].copy_from_slice(&durable[..len]);
+        }
+        Ok(len)
     }
 
     fn write_at(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -7,6 +7,6 @@ mod memory;
 
 pub use folder::FolderDisk;
 pub use hints::free_bytes;
-pub(crate) use interface::read_padded;
+pub(crate) use interface::{DEVICE_BLOCK_BYTES, read_padded};
 pub use interface::{Disk, File};
 pub use memory::{MemoryDisk, Snapshot};

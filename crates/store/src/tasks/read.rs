@@ -2,19 +2,17 @@
 //! sample may be removed meanwhile and its room reused. The store then ignores a check or a listing of it, and
 //! what was decoded with it fails its own hash.
 
-use std::{io, ops::Range};
+use std::io;
 
 use crate::{
     data,
-    disk::{Disk, File},
+    disk::Disk,
     holdings::{Held, Round},
     index_file::Reader,
+    read_back::DeviceReader,
     record::Name,
     space::Extents,
 };
-
-/// Samples that lie closer than this are reloaded together with what is between them.
-const NEAR_BYTES: u64 = 64 << 10;
 
 /// `Ok(None)` says that the sample is damaged, and an error only that the disk would not tell.
 pub(crate) type Finding<T> = io::Result<Option<T>>;
@@ -35,41 +33,42 @@ impl ReadTask {
 #[derive(Debug)]
 pub struct CheckTask {
     pub(crate) copies: Vec<Held>,
-    /// Those of the copies' extents that must come from the device, and not from a cache.
-    pub(crate) to_reload: Extents,
+    pub(crate) source: Source,
     pub(crate) round: Round,
+}
+
+/// Where a check reads from. Either may be damaged while the other is not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// What trainers and decoding get now.
+    PageCache,
+    /// What they get once the cache has let go of it.
+    Device,
 }
 
 #[derive(Debug)]
 pub struct Checked {
     pub(crate) copies: Vec<(Held, Finding<()>)>,
+    pub(crate) source: Source,
     pub(crate) round: Round,
 }
 
 impl CheckTask {
     pub fn run(self, disk: &dyn Disk) -> Checked {
-        for stretch in joined(self.to_reload) {
-            disk.reload(File::Data, stretch);
-        }
+        let Self { copies, source, round } = self;
         let (mut index, mut chunk) = (Reader::new(disk), Vec::new());
-        let check = |held: Held| {
-            let finding = index.intact_record_of(&held, &mut chunk).map(|record| record.map(drop));
-            (held, finding)
+        let mut device = DeviceReader::expecting(disk, copies.iter().flat_map(|held| held.extents.clone()));
+        let mut check = |held: &Held| {
+            let Some(record) = index.record_of(held)? else { return Ok(None) };
+            let is_intact = match source {
+                Source::PageCache => data::has_hash(disk, &held.extents, &record.hash, &mut chunk)?,
+                Source::Device => device.has_hash(&held.extents, &record.hash)?,
+            };
+            Ok(is_intact.then_some(()))
         };
-        Checked { copies: self.copies.into_iter().map(check).collect(), round: self.round }
+        let findings: Vec<_> = copies.iter().map(&mut check).collect();
+        Checked { copies: copies.into_iter().zip(findings).collect(), source, round }
     }
-}
-
-fn joined(mut extents: Extents) -> Vec<Range<u64>> {
-    extents.sort_unstable();
-    let mut stretches = Vec::<Range<u64>>::new();
-    for (offset, len) in extents {
-        match stretches.last_mut() {
-            Some(last) if offset <= last.end + NEAR_BYTES => last.end = offset + len,
-            _ => stretches.push(offset..offset + len),
-        }
-    }
-    stretches
 }
 
 /// Reads the keys and hashes of samples from their records.

@@ -12,7 +12,7 @@ use std::{
 use reshuffle_plan::SampleId;
 use reshuffle_store::{
     Round, Verdict,
-    tasks::{CheckTask, Checked},
+    tasks::{CheckTask, Checked, Source},
 };
 
 use super::contents::Contents;
@@ -79,7 +79,7 @@ impl Checks {
         (self.before_ready, self.afterwards) = (side_information.chain(slice).collect(), rest.into());
     }
 
-    /// Checks a held sample ahead of all others, however recently it was hashed.
+    /// Checks a held sample ahead of all others, however recently it was hashed, and as its readers see it.
     pub fn check_urgently(&mut self, sample: SampleId) {
         self.urgent.insert(sample);
     }
@@ -108,7 +108,7 @@ impl Checks {
         self.urgent.retain(|&sample| store.size_of(sample).is_some());
         let batch = take_batch(self.urgent.extract_if(.., |&sample| store.is_written(sample)), contents);
         self.urgent_running.extend(&batch);
-        (!batch.is_empty()).then(|| store.begin_check(&batch, self.round))
+        (!batch.is_empty()).then(|| store.begin_check(&batch, Source::PageCache, self.round))
     }
 
     pub fn begin_background(&mut self, contents: &Contents) -> Option<CheckTask> {
@@ -123,7 +123,7 @@ impl Checks {
             let batch = take_batch(due, contents);
             if !batch.is_empty() {
                 self.background = phase;
-                return Some(contents.store.begin_check(&batch, self.round));
+                return Some(contents.store.begin_check(&batch, Source::Device, self.round));
             }
         }
         None

@@ -1,0 +1,104 @@
+//! Hashing samples as the device has them. The page cache is neither asked nor disturbed: it would vouch for
+//! bytes that the device has lost, and trainers and decoding need what it holds. See `journal/reading-back.md`.
+
+use std::{io, ops::Range};
+
+use crate::disk::{DEVICE_BLOCK_BYTES, Disk};
+
+/// The longest read. The file system keeps writers out of the file while one is under way.
+const READ_BYTES: u64 = 1 << 20;
+/// Samples that lie closer than this are read together with what is between them.
+const NEAR_BYTES: u64 = 32 << 10;
+
+/// Nothing reads ahead beneath the cache, so this does. It is quickest for samples in the order of their offsets.
+pub(crate) struct DeviceReader<'a> {
+    disk: &'a dyn Disk,
+    /// The stretches of the data file in which the expected samples lie, in order.
+    stretches: Vec<Range<u64>>,
+    /// Moves along those stretches.
+    ahead: Window,
+    /// For pieces that lie out of that order, so that they do not cost what has been read ahead.
+    aside: Window,
+}
+
+impl<'a> DeviceReader<'a> {
+    /// `extents` are those of all the samples that will be hashed.
+    pub fn expecting(disk: &'a dyn Disk, extents: impl IntoIterator<Item = (u64, u64)>) -> Self {
+        let mut extents = Vec::from_iter(extents);
+        extents.sort_unstable();
+        let mut stretches = Vec::<Range<u64>>::new();
+        for (offset, len) in extents {
+            match stretches.last_mut() {
+                Some(last) if offset <= last.end + NEAR_BYTES => last.end = offset + len,
+                _ => stretches.push(offset..offset + len),
+            }
+        }
+        Self { disk, stretches, ahead: Window::default(), aside: Window::default() }
+    }
+
+    /// Bytes beyond the file's end do not have the hash.
+    pub fn has_hash(&mut self, extents: &[(u64, u64)], hash: &[u8; 32]) -> io::Result<bool> {
+        let mut hasher = blake3::Hasher::new();
+        for (nth, &(offset, len)) in extents.iter().enumerate() {
+            let mut rest = offset..offset + len;
+            while !rest.is_empty() {
+                let bytes = self.start_of(rest.clone(), nth == 0)?;
+                if bytes.is_empty() {
+                    return Ok(false);
+                }
+                hasher.update(bytes);
+                rest.start += bytes.len() as u64;
+            }
+        }
+        Ok(hasher.finalize() == *hash)
+    }
+
+    /// At least the first byte of the range, unless the file ends before it.
+    fn start_of(&mut self, range: Range<u64>, is_in_order: bool) -> io::Result<&[u8]> {
+        if is_in_order && !self.ahead.holds(range.start) {
+            let stretch = self.stretches.get(self.stretches.partition_point(|it| it.end <= range.start));
+            // The bad sector may be a neighbour's, so a failure counts only if it recurs below.
+            _ = self.ahead.load(self.disk, range.start..stretch.map_or(range.end, |it| it.end));
+        }
+        if self.ahead.holds(range.start) {
+            return Ok(self.ahead.part(range));
+        }
+        self.aside.load(self.disk, range.clone())?;
+        Ok(if self.aside.holds(range.start) { self.aside.part(range) } else { &[] })
+    }
+}
+
+/// A copy of one range of the data file.
+#[derive(Default)]
+struct Window {
+    range: Range<u64>,
+    /// The copy begins at the first address in here that is a multiple of the device's block.
+    memory: Vec<u8>,
+}
+
+impl Window {
+    /// Reads the blocks that the range touches, as far as one read goes.
+    fn load(&mut self, disk: &dyn Disk, range: Range<u64>) -> io::Result<()> {
+        let start = range.start / DEVICE_BLOCK_BYTES * DEVICE_BLOCK_BYTES;
+        let len = (range.end - start).next_multiple_of(DEVICE_BLOCK_BYTES).min(READ_BYTES) as usize;
+        self.range = start..start;
+        self.memory.resize(self.memory.len().max(len + DEVICE_BLOCK_BYTES as usize), 0);
+        let padding = self.padding();
+        self.range.end += disk.read_from_device(start, &mut self.memory[padding..][..len])? as u64;
+        Ok(())
+    }
+
+    fn holds(&self, offset: u64) -> bool {
+        self.range.contains(&offset)
+    }
+
+    /// As much of the range as is here, which its start must be.
+    fn part(&self, range: Range<u64>) -> &[u8] {
+        let at = |offset: u64| self.padding() + (offset - self.range.start) as usize;
+        &self.memory[at(range.start)..at(range.end.min(self.range.end))]
+    }
+
+    fn padding(&self) -> usize {
+        self.memory.as_ptr().align_offset(DEVICE_BLOCK_BYTES as usize)
+    }
+}
