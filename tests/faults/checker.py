@@ -364,8 +364,15 @@ class Checker:
 
     def _fewest_members(self):
         counts = [len(line["members"]) for line in self.lines["status"]]
-        counts += [len(line["result"]) for line in self.lines["members"]]
+        counts += [len(self._members_left_by(line)) for line in self.lines["members"] if line["remove"]]
         return min(counts + [len(members) for _, members in self.releases])
+
+    def _members_left_by(self, removal):
+        """A command prints the membership as it ends, by when another may have added to it."""
+        meanwhile = [
+            c for c in self.lines["members"] if c["began"] <= removal["t"] and removal["began"] <= c["t"]
+        ]
+        return set(removal["result"]).difference(*(change["add"] for change in meanwhile))
 
     def _steady_budget(self, worker, t, corpus_bytes):
         """The exact budget, if the membership is steady and the disk is the worker's own.
