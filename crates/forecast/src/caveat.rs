@@ -162,14 +162,7 @@ impl Model {
         let sizes = SizeProfile::of(self.sizes.len() as u32, size);
         let slice_bytes = sizes.bytes() as f64 / f64::from(self.workers);
         let job = Job {
-            spec: JobSpec {
-                seed: self.seed,
-                scheme: SchemeKind::Ring,
-                spare: self.spare,
-                sizes,
-                corpus: [0; 32],
-                classes: String::new(),
-            },
+            spec: JobSpec { seed: self.seed, ..JobSpec::of_sizes(SchemeKind::Ring, self.spare, sizes) },
             members: Membership::numbered(self.workers as usize).expect("no more than the job has"),
             sizes: &size,
             key_bytes: self.key_bytes,
@@ -204,14 +197,7 @@ mod tests {
     use super::*;
 
     fn ring(sizes: SizeProfile) -> JobSpec {
-        JobSpec {
-            seed: 0,
-            scheme: SchemeKind::Ring,
-            spare: 2.0,
-            sizes,
-            corpus: [0; 32],
-            classes: String::new(),
-        }
+        JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes)
     }
 
     fn of(workers: u32, samples: u32, size: u64, disk: Option<u64>) -> Option<Caveat> {

@@ -43,14 +43,7 @@ impl Case {
     }
 
     fn spec(self) -> JobSpec {
-        JobSpec {
-            seed: 0,
-            scheme: self.scheme,
-            spare: self.spare,
-            sizes: self.corpus().sizes(),
-            corpus: [0; 32],
-            classes: String::new(),
-        }
+        JobSpec::of_sizes(self.scheme, self.spare, self.corpus().sizes())
     }
 
     fn multicast(self) -> Option<Multicast> {

@@ -134,14 +134,7 @@ impl Rig {
         };
         rig.sender.poll(Time::ZERO, &mut rig.out);
 
-        let spec = Box::new(JobSpec {
-            seed: 0,
-            scheme: SchemeKind::Ring,
-            spare: 2.0,
-            sizes,
-            corpus: [0; 32],
-            classes: String::new(),
-        });
+        let spec = Box::new(JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes));
         let link = LinkSettings { loss: Loss { rate: 0.01, ..Loss::default() }, ..LinkSettings::default() };
         let relays = vec![RelayAddress { address: "r0".into(), incarnation: 2 }];
         for order in [Order::Welcome { spec, link }, Order::Relays(relays)] {

@@ -29,6 +29,11 @@ pub struct JobId(pub [u8; 16]);
 impl JobSpec {
     pub const MAX_SPARE: f64 = 1e6;
 
+    /// A job with seed 0 on no corpus in particular, for planning with no payload.
+    pub fn of_sizes(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> Self {
+        Self { seed: 0, scheme, spare, sizes, corpus: [0; 32], classes: String::new() }
+    }
+
     /// One worker's spare. The layouts and the budget that they must fit both go by this.
     pub(crate) fn spare_bytes(&self, workers: u32) -> u64 {
         (self.spare * self.sizes.bytes() as f64 / f64::from(workers)) as u64

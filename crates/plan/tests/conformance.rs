@@ -18,7 +18,7 @@ struct Job {
 impl Job {
     fn new(kind: SchemeKind, workers: usize, sizes: SizeProfile, spare: f64) -> Self {
         println!("{kind}: {workers} workers, {} samples, spare {spare}", sizes.samples());
-        let spec = JobSpec { seed: 7, scheme: kind, spare, sizes, corpus: [0; 32], classes: String::new() };
+        let spec = JobSpec { seed: 7, ..JobSpec::of_sizes(kind, spare, sizes) };
         let members = Membership::numbered(workers).unwrap();
         Self { scheme: scheme(&spec, &members), spec, members }
     }

@@ -13,7 +13,7 @@ type Slices = BTreeMap<String, Vec<SampleId>>;
 
 fn spec(scheme: SchemeKind, samples: u32) -> JobSpec {
     let sizes = SizeProfile::of(samples, |sample| 100 + u64::from(sample).pow(2) / 50);
-    JobSpec { seed: 7, scheme, spare: 2.0, sizes, corpus: [0; 32], classes: String::new() }
+    JobSpec { seed: 7, ..JobSpec::of_sizes(scheme, 2.0, sizes) }
 }
 
 fn slices(spec: &JobSpec, checkpoint: Option<&Checkpoint>, members: &Membership) -> Slices {

@@ -8,7 +8,7 @@ const WORKERS: u32 = 240;
 const SAMPLES: u32 = 240 * WORKERS;
 
 fn spec(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> JobSpec {
-    JobSpec { seed: 3, scheme, spare, sizes, corpus: [0; 32], classes: String::new() }
+    JobSpec { seed: 3, ..JobSpec::of_sizes(scheme, spare, sizes) }
 }
 
 fn equal() -> SizeProfile {

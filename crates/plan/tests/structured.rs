@@ -6,14 +6,7 @@ use reshuffle_plan::{Epoch, JobSpec, Membership, SEGMENTS, Scheme, SchemeKind, S
 
 fn structured(workers: usize, samples: u32, spare: f64) -> Box<dyn Scheme> {
     let sizes = SizeProfile::of(samples, |_| 16_000);
-    let spec = JobSpec {
-        seed: 0,
-        scheme: SchemeKind::Structured,
-        spare,
-        sizes,
-        corpus: [0; 32],
-        classes: String::new(),
-    };
+    let spec = JobSpec::of_sizes(SchemeKind::Structured, spare, sizes);
     scheme(&spec, &Membership::numbered(workers).unwrap())
 }
 

@@ -6,7 +6,7 @@ use reshuffle_plan::{
 };
 
 fn spec(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> JobSpec {
-    JobSpec { seed: 42, scheme, spare, sizes, corpus: [0; 32], classes: String::new() }
+    JobSpec { seed: 42, ..JobSpec::of_sizes(scheme, spare, sizes) }
 }
 
 fn slices(spec: &JobSpec, members: &Membership, epoch: Epoch) -> Vec<Vec<u32>> {

@@ -82,14 +82,7 @@ mod tests {
     /// As left by a master that made release 1 when the relays had told it of so many bytes.
     fn record_with(link_bytes: u64) -> Record {
         let (members, sizes) = (Membership::numbered(1).unwrap(), SizeProfile::of(1, |_| 1));
-        let spec = JobSpec {
-            seed: 0,
-            scheme: SchemeKind::Ring,
-            spare: 2.0,
-            sizes,
-            corpus: [0; 32],
-            classes: String::new(),
-        };
+        let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes);
         let release = Some(Release { serial: 1, epoch: 0, checkpoint: None, members: members.clone() });
         let state = JobState::new(spec, Roster::first(members), release);
         let mut figures = EpochFigures { serial: 1, control_bytes: CONTROL_BYTES, ..Default::default() };

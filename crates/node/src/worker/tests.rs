@@ -43,14 +43,7 @@ struct Stage {
 }
 
 fn spec() -> JobSpec {
-    JobSpec {
-        seed: 0,
-        scheme: SchemeKind::Ring,
-        spare: 2.0,
-        sizes: SizeProfile::of(SAMPLES, |_| 1),
-        corpus: [0; 32],
-        classes: String::new(),
-    }
+    JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| 1))
 }
 
 fn disk_with_the_corpus() -> MemoryDisk {

@@ -37,14 +37,7 @@ impl Stage {
         let sizes = SizeProfile::of(4, |_| 1);
         let config = MasterConfig {
             incarnation: 1,
-            spec: JobSpec {
-                seed: 0,
-                scheme: SchemeKind::Ring,
-                spare: 0.5,
-                sizes,
-                corpus: [0; 32],
-                classes: String::new(),
-            },
+            spec: JobSpec::of_sizes(SchemeKind::Ring, 0.5, sizes),
             members: Membership::numbered(workers).unwrap(),
             link,
             corpus: Default::default(),

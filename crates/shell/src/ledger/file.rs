@@ -122,14 +122,7 @@ mod tests {
 
     fn record(term: u64) -> Record {
         let sizes = SizeProfile::of(4, |_| 10);
-        let spec = JobSpec {
-            seed: 0,
-            scheme: SchemeKind::Ring,
-            spare: 2.0,
-            sizes,
-            corpus: [0; 32],
-            classes: String::new(),
-        };
+        let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes);
         let roster = Roster::first(Membership::numbered(2).unwrap());
         let (link, corpus, epochs, events) = Default::default();
         Record { term, state: JobState::new(spec, roster, None), link, corpus, epochs, events }

@@ -100,14 +100,7 @@ mod tests {
     /// Of 1,000 workers, with two faults in every epoch. It has forgotten all but the last 199.
     fn record_at(serial: u64) -> Record {
         let (members, sizes) = (Membership::numbered(1000).unwrap(), SizeProfile::of(4, |_| 10));
-        let spec = JobSpec {
-            seed: 0,
-            scheme: SchemeKind::Ring,
-            spare: 2.0,
-            sizes,
-            corpus: [0; 32],
-            classes: String::new(),
-        };
+        let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes);
         let release = (serial > 0).then(|| Release {
             serial,
             epoch: serial + 7,
