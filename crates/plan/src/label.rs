@@ -15,12 +15,22 @@ pub struct Label {
     pub key: Vec<u8>,
 }
 
+/// A hash of a whole label. It is all that a sender says of a sample that comes from another worker.
+pub type Fingerprint = [u8; 16];
+
 impl Label {
     pub const MAX_KEY_BYTES: usize = 4096;
 
     /// The label of a sample whose bytes are at hand.
     pub fn of(sample: SampleId, key: impl Into<Vec<u8>>, bytes: &[u8]) -> Self {
         Self { sample, size: bytes.len() as u64, hash: blake3::hash(bytes).into(), key: key.into() }
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        let (mut hasher, mut fingerprint) = (blake3::Hasher::new(), Fingerprint::default());
+        hasher.update(&self.sample.to_le_bytes()).update(&self.size.to_le_bytes());
+        hasher.update(&self.hash).update(&self.key).finalize_xof().fill(&mut fingerprint);
+        fingerprint
     }
 
     pub fn matches(&self, bytes: &[u8]) -> bool {

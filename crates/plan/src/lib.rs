@@ -23,7 +23,7 @@ mod uncoded;
 
 pub use disk_plan::{Budget, Cohort, Departure, DiskLimit, DiskPlan, Share};
 pub use job::{JobId, JobSpec, SchemeKind};
-pub use label::Label;
+pub use label::{Fingerprint, Label};
 pub use membership::{Membership, MembershipError};
 pub use needs::{Broadcast, Needs, StorageMap, Wanted, bits, peel};
 pub use pace::Pace;

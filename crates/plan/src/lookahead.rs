@@ -71,6 +71,14 @@ impl Scheme for Lookahead {
         self.shuffle.slice_lengths()
     }
 
+    fn slice(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<SampleId> {
+        self.shuffle.samples(epoch, worker).collect()
+    }
+
+    fn owner(&mut self, epoch: Epoch, sample: SampleId) -> WorkerIx {
+        self.shuffle.owner(epoch, sample)
+    }
+
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
         let mut holdings = Vec::new();
         for due in 0..=self.window {

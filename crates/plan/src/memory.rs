@@ -15,7 +15,9 @@ const MOST_COPIES: f64 = 40.0;
 impl JobSpec {
     pub fn worker_memory_bytes(&self, workers: u32, stream: Stream) -> u64 {
         let samples = f64::from(self.sizes.samples());
-        let listed = self.copies(workers) * samples / f64::from(workers);
+        let copies =
+            if matches!(stream, Stream::Owners | Stream::Exchange) { 2.0 } else { self.copies(workers) };
+        let listed = copies * samples / f64::from(workers);
         let held = if stream == Stream::Everything { samples } else { listed.min(samples) };
         (held * HELD_SAMPLE_BYTES + listed * LISTED_COPY_BYTES + self.table_bytes(workers)) as u64
     }

@@ -95,6 +95,10 @@ impl StorageMap {
             Stream::Fill => scheme.holders(epoch, segment, &mut |sample, holders| {
                 emit(self.plain(sample, holders.iter().copied()))
             }),
+            Stream::Owners => scheme.holders(epoch, segment, &mut |sample, holders| {
+                emit(self.plain(sample, holders.iter().copied().take(1)))
+            }),
+            Stream::Exchange => {}
             Stream::Everything => {
                 let edge =
                     |segment| u64::from(self.sizes.samples()) * u64::from(segment) / u64::from(SEGMENTS);

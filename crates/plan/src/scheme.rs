@@ -20,6 +20,10 @@ pub enum Stream {
     Everything,
     /// Nothing: for the [rest](crate::Rest) of an epoch. No two workers want the same sample, so each fetches its own.
     Rest,
+    /// Each sample once, plain, to its owner alone: for the first epoch of workers that pass samples on.
+    Owners,
+    /// Nothing. Each worker copies its slice from those who owned the samples in the last release.
+    Exchange,
 }
 
 /// A stream is cut into this many segments of about equal bytes. They are the unit in which work is
@@ -42,6 +46,9 @@ pub trait Scheme: Send {
 
     /// The length of each worker's slice, which is the same in every epoch.
     fn slice_lengths(&self) -> Vec<u32>;
+
+    /// Whose slice has `sample` in `epoch`.
+    fn owner(&mut self, epoch: Epoch, sample: SampleId) -> WorkerIx;
 
     /// What `worker` holds when `epoch` is released, each sample once, in no particular order.
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding>;

@@ -21,6 +21,10 @@ impl Scheme for Uncoded {
         self.shuffle.slice_lengths()
     }
 
+    fn owner(&mut self, epoch: Epoch, sample: SampleId) -> WorkerIx {
+        self.shuffle.owner(epoch, sample)
+    }
+
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
         self.shuffle.samples(epoch, worker).map(|sample| Holding { sample, due: Some(0) }).collect()
     }

@@ -50,6 +50,10 @@ impl Job {
             });
         }
         assert!(owners.keys().copied().eq(0..samples));
+        // Only some, since late in an era each takes a replay.
+        for (&sample, &owner) in owners.iter().step_by(samples.div_ceil(50) as usize) {
+            assert_eq!(self.scheme.owner(epoch, sample), owner, "epoch {epoch}");
+        }
 
         let mut sliced = 0;
         for (worker, disk) in (0..).zip(&disks) {

@@ -19,8 +19,8 @@ use crate::{
     runs::Runs,
     space::{Extents, Space},
     tasks::{
-        CheckTask, Checked, Chunk, Finding, ListTask, Listed, ReadTask, Source, SyncTask, Synced, WriteTask,
-        Written,
+        CheckTask, Checked, Chunk, Finding, LabelTask, ListTask, Listed, ReadTask, Source, SyncTask, Synced,
+        WriteTask, Written,
     },
     verified::Verified,
     writeback::Writeback,
@@ -269,6 +269,11 @@ impl Store {
     /// Leaves out the samples that are not written.
     pub fn begin_list(&self, samples: impl IntoIterator<Item = SampleId>) -> ListTask {
         ListTask { copies: samples.into_iter().filter_map(|sample| self.written(sample)).collect() }
+    }
+
+    /// Leaves out the samples that are not written.
+    pub fn begin_labelling(&self, samples: &[SampleId]) -> LabelTask {
+        LabelTask { copies: samples.iter().filter_map(|&sample| self.written(sample)).collect() }
     }
 
     pub fn finish_list(&mut self, listed: Listed) -> Vec<(SampleId, Verdict<Name>)> {

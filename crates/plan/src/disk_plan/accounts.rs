@@ -32,6 +32,12 @@ pub struct DiskPlan {
     /// See [`Self::set_capacity`].
     pub(super) capacity_bytes: u64,
     pub(super) used_bytes: u64,
+    /// The part of that which [is idle](Entry::idle_bytes).
+    pub(super) idle_bytes: u64,
+    /// The most that the coming slice and all that is owed can weigh together.
+    pub(super) exchange_bytes: u64,
+    /// See [`Self::keep_room_for_trainers`].
+    pub(super) kept_room_bytes: u64,
     /// A lower bound too, if samples of the readable slice were lost before their size was known.
     pub(super) outgoing_bytes: u64,
     pub(super) pinned_bytes: u64,
@@ -66,7 +72,7 @@ impl DiskPlan {
                 .due
                 .map_or(Place::Lasting, |due| if due == 0 { Place::Slice } else { Place::DueIn(due) });
             (entry.offered, entry.departure) =
-                (share.stream != Stream::Step, Some(Departure::after(holding)));
+                (!matches!(share.stream, Stream::Step | Stream::Exchange), Some(Departure::after(holding)));
         }
         for &last_use in &share.last_uses {
             if let Some(departure) = entries.get_mut(last_use.sample).and_then(|it| it.departure.as_mut()) {
@@ -100,6 +106,9 @@ impl DiskPlan {
             budget,
             capacity_bytes: u64::MAX,
             used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
+            idle_bytes: 0,
+            exchange_bytes: 0,
+            kept_room_bytes: 0,
             outgoing_bytes: outgoing_bytes.max(pinned_bytes),
             pinned_bytes,
             incoming_bytes: slice().map(|entry| entry.size).sum(),
@@ -109,6 +118,7 @@ impl DiskPlan {
             entries,
         };
         plan.choose_wants(share.arrivals);
+        plan.begin_exchange(&share.owed);
         plan.spent = plan.sorted(|entry| entry.held && entry.worth() == Place::None);
         plan
     }
@@ -125,6 +135,9 @@ impl DiskPlan {
     pub fn stored(&mut self, sample: SampleId, size: u64) {
         self.learn_size(sample, size);
         self.update(sample, |entry| entry.held = true);
+        if self.is_pinned(sample) {
+            self.kept_room_bytes = self.kept_room_bytes.saturating_sub(size);
+        }
     }
 
     /// The sample is off the disk, for whatever reason.
@@ -247,6 +260,7 @@ impl DiskPlan {
         let bytes = |entry: Entry| if entry.held { entry.size } else { 0 };
         let missing = |entry: Entry| u32::from(entry.place == Place::Slice && !entry.held);
         self.used_bytes = self.used_bytes - bytes(before) + bytes(after);
+        self.idle_bytes = self.idle_bytes - before.idle_bytes() + after.idle_bytes();
         let pinned = |entry: Entry| if entry.pinned { entry.size } else { 0 };
         self.pinned_bytes = self.pinned_bytes - pinned(before) + pinned(after);
         self.slice_missing = self.slice_missing - missing(before) + missing(after);

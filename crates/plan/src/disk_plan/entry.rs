@@ -29,10 +29,14 @@ pub struct Entry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Place {
     Slice,
+    /// Of the last slice, and its next owner has yet to take it.
+    Owed,
     /// Side information for the step under way.
     Decoding,
     DueIn(u32),
     Lasting,
+    /// Of the last slice, and its next owner has it. It stays until its room is wanted, in case trainers go back.
+    HandedOver,
     None,
 }
 
@@ -55,8 +59,13 @@ impl Entry {
         !self.held && !self.awaited && (self.place == Place::Slice || self.restore)
     }
 
-    /// Only trainers keep it on the disk.
+    /// Only trainers, or its next owner, keep it on the disk.
     pub fn is_outgoing(&self) -> bool {
-        self.held && self.pinned && self.place == Place::None
+        self.held && (self.place == Place::Owed || (self.pinned && self.place >= Place::HandedOver))
+    }
+
+    /// The room that it takes and would give up for nothing.
+    pub fn idle_bytes(&self) -> u64 {
+        if self.held && self.worth() == Place::HandedOver { self.size } else { 0 }
     }
 }

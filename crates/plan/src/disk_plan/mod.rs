@@ -3,11 +3,12 @@
 //!
 //! | module | decides |
 //! |---|---|
-//! | `accounts` | nothing: it holds [`DiskPlan`] itself, to which the next four add their methods |
+//! | `accounts` | nothing: it holds [`DiskPlan`] itself, to which the next five add their methods |
 //! | `wants` | what to await from the stream, and what to fetch plain |
 //! | `room` | what to give up when room is short |
 //! | `segment_limit` | how far the stream may run ahead of the trainers |
 //! | `leeway` | how much further, at the cost of copies, to keep up with trainers that discard |
+//! | `exchange` | what to keep for other workers, where they pass samples on |
 //! | `budget` | how much the disk may hold |
 //! | `cohorts` | which samples should lie side by side |
 
@@ -15,6 +16,7 @@ mod accounts;
 mod budget;
 mod cohorts;
 mod entry;
+mod exchange;
 mod leeway;
 mod room;
 mod sample_map;

@@ -49,17 +49,25 @@ impl DiskPlan {
         self.used_bytes.saturating_add(bytes) <= self.limit()
     }
 
+    /// As [`Self::has_room`], counting the room of samples that have been handed over, but not what is kept for trainers.
+    pub fn has_room_to_spare(&self, bytes: u64) -> bool {
+        (self.used_bytes - self.idle_bytes).saturating_add(self.kept_room_bytes).saturating_add(bytes)
+            <= self.limit()
+    }
+
     /// Whether to fetch `sample` now, with `in_flight` bytes already asked for. While trainers still
-    /// read the old slice, nothing is given up for the sake of the next.
+    /// read the old slice, or peers have yet to take it, nothing is given up for the sake of the next.
     pub fn may_fetch(&self, sample: SampleId, in_flight: u64) -> bool {
-        let fits = || self.has_room(in_flight + self.sizes.bounds(sample).1);
+        let fits = || self.has_room_to_spare(in_flight + self.sizes.bounds(sample).1);
         self.entries.get(sample).is_some() && (self.is_urgent(sample) || fits())
     }
 
     /// Whether trainers wait for it, so that no room will come from them.
     fn is_urgent(&self, sample: SampleId) -> bool {
-        let is_urgent =
-            |entry: &Entry| entry.pinned || (self.outgoing_samples == 0 && entry.place == Place::Slice);
+        let is_urgent = |entry: &Entry| {
+            entry.pinned
+                || (self.outgoing_samples == 0 && self.kept_room_bytes == 0 && entry.place == Place::Slice)
+        };
         self.entries.get(sample).is_some_and(is_urgent)
     }
 

@@ -5,9 +5,9 @@ use crate::{Pace, SEGMENTS, Stream};
 
 impl DiskPlan {
     /// Whether the whole stream may come now: trainers hold no room that they could free, or nothing is
-    /// awaited.
+    /// awaited from it.
     pub fn is_unhindered(&self) -> bool {
-        self.outgoing_samples == 0 || self.awaited == 0
+        self.outgoing_samples == 0 || self.awaited == 0 || self.stream == Stream::Exchange
     }
 
     /// The first segment of the stream that would not fit on the disk, given what trainers still read and the

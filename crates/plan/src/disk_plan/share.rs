@@ -10,12 +10,19 @@ pub struct Share {
     /// Empty unless the stream is a step; the other streams offer every holding.
     pub arrivals: Vec<Arrival>,
     pub last_uses: Vec<LastUse>,
+    /// For an exchange: its last slice. What the coming one lacks of that is kept for its next owners.
+    pub owed: Vec<SampleId>,
 }
 
 impl Share {
     /// For a worker that is no member.
-    pub const NONE: Self =
-        Self { stream: Stream::Step, holdings: Vec::new(), arrivals: Vec::new(), last_uses: Vec::new() };
+    pub const NONE: Self = Self {
+        stream: Stream::Step,
+        holdings: Vec::new(),
+        arrivals: Vec::new(),
+        last_uses: Vec::new(),
+        owed: Vec::new(),
+    };
 
     /// For a worker that cannot take part: it wants nothing, and keeps what it has for when it can.
     pub fn keeping(held: Vec<SampleId>) -> Self {
@@ -50,6 +57,11 @@ impl Share {
         worker: WorkerIx,
         samples: u32,
     ) -> Self {
+        if let Stream::Owners | Stream::Exchange = stream {
+            let holdings =
+                scheme.slice(epoch, worker).into_iter().map(|sample| Holding { sample, due: Some(0) });
+            return Self { stream, holdings: holdings.collect(), ..Self::NONE };
+        }
         let arrivals = if stream == Stream::Step { scheme.arrivals(epoch, worker) } else { Vec::new() };
         let mut holdings = scheme.holdings(epoch, worker);
         if stream == Stream::Everything {
@@ -57,6 +69,6 @@ impl Share {
             holdings.into_iter().for_each(|holding| all[holding.sample as usize] = holding);
             holdings = all;
         }
-        Self { stream, holdings, arrivals, last_uses: scheme.last_uses(stream, epoch, worker) }
+        Self { stream, holdings, arrivals, last_uses: scheme.last_uses(stream, epoch, worker), ..Self::NONE }
     }
 }

@@ -74,6 +74,11 @@ impl DiskPlan {
         samples
     }
 
+    /// Whether the stream, or in an exchange a peer, has yet to bring it.
+    pub fn awaits(&self, sample: SampleId) -> bool {
+        self.is(sample, |entry| entry.awaited)
+    }
+
     pub fn wants(&self, sample: SampleId) -> bool {
         self.is(sample, |e| !e.held && (e.pinned || e.awaited || e.restore || e.place == Place::Slice))
     }

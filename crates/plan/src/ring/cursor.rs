@@ -7,6 +7,7 @@ use super::{
     lane::{Lane, Rings, Slot, shifted},
     shape::Move,
 };
+use crate::Epoch;
 
 /// Some part of a lane's seating in the source epochs of one rotation.
 pub(super) trait Sources: Clone {
@@ -54,6 +55,23 @@ impl<S: Sources> Cursor<S> {
         sources.play(lane, rotation, 1);
         sources
     }
+}
+
+/// One sample's seat in `epoch`. It follows that seat back from ring-mate to ring-mate, to the start of the era, so
+/// it needs no memory, and takes time in proportion to the rotations since.
+pub(super) fn seat_of(lane: &Lane, sample: Slot, epoch: Epoch) -> Slot {
+    let mate_of = |sample, rotation, places: u32| {
+        let rings = lane.rings(rotation);
+        let position = rings.position(sample);
+        rings.sample(shifted(&rings.around(position), position, places as i32))
+    };
+    let (rotation, phase) = lane.clock(epoch);
+    let (Move { source, mate }, era) = (lane.route[phase as usize], lane.era_start(rotation));
+    let mut occupant = mate_of(sample, rotation, mate);
+    for earlier in (era..rotation).rev() {
+        occupant = mate_of(occupant, earlier, lane.last_moves()[source as usize].mate);
+    }
+    lane.fresh_seating(era, source).forward(occupant.into()) as Slot
 }
 
 /// Listing a lane's whole order costs about as much as looking up one of its samples in this many.

@@ -68,6 +68,11 @@ impl Lane<'_> {
         self.mix.map_or(number, |mix| mix.first + mix.order.forward(number - mix.first))
     }
 
+    /// The number of the seat that a sample of this lane's band counts as. It undoes [`Self::sample`].
+    pub fn number_of(&self, sample: SampleId) -> Seat {
+        self.mix.map_or(sample, |mix| mix.first + mix.order.inverse(sample - mix.first))
+    }
+
     pub fn seat(&self, slot: Slot) -> Seat {
         self.first + u32::from(slot)
     }

@@ -81,6 +81,12 @@ impl Scheme for RingScheme {
         slice
     }
 
+    fn owner(&mut self, epoch: Epoch, sample: SampleId) -> WorkerIx {
+        let number = self.lanes.of(sample).number_of(sample);
+        let lane = self.lanes.of(number);
+        self.seats.worker(lane.seat(cursor::seat_of(&lane, lane.slot(number), epoch)))
+    }
+
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
         let mut holdings = Vec::new();
         for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {

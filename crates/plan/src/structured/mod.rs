@@ -67,6 +67,10 @@ impl Scheme for Structured {
         self.rules.shuffle.slice_lengths()
     }
 
+    fn owner(&mut self, epoch: Epoch, sample: SampleId) -> WorkerIx {
+        self.layout(epoch).holders(sample).next().expect("the owner is the first holder")
+    }
+
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
         self.layout(epoch).holdings(worker)
     }

@@ -4,14 +4,16 @@
 
 use std::io;
 
+use reshuffle_plan::Label;
+
 use crate::{
     data,
     disk::Disk,
     holdings::{Held, Round},
     index_file::Reader,
     read_back::DeviceReader,
-    record::Name,
-    space::Extents,
+    record::{Name, Record},
+    space::{Extents, total_len},
 };
 
 /// `Ok(None)` says that the sample is damaged, and an error only that the disk would not tell.
@@ -26,6 +28,25 @@ pub struct ReadTask {
 impl ReadTask {
     pub fn run(&self, disk: &dyn Disk, offset: u64, into: &mut [u8]) -> io::Result<()> {
         data::read(disk, &self.extents, offset, into)
+    }
+}
+
+/// Reads the labels of samples from their records, so that they can be passed on.
+#[derive(Debug)]
+pub struct LabelTask {
+    pub(crate) copies: Vec<Held>,
+}
+
+impl LabelTask {
+    /// Each label, with how to read its sample. Those that cannot be read are left out.
+    pub fn run(mut self, disk: &dyn Disk) -> Vec<(Label, ReadTask)> {
+        self.copies.sort_unstable_by_key(|held| held.slot);
+        let mut index = Reader::new(disk);
+        let label = |held: Held| {
+            let Record { sample, hash, key, extents, .. } = index.record_of(&held).ok()??;
+            Some((Label { sample, size: total_len(&extents), hash, key }, ReadTask { extents }))
+        };
+        self.copies.into_iter().filter_map(label).collect()
     }
 }
 

@@ -1,0 +1,59 @@
+//! Keeping the last slice for its next owners, where workers pass samples on.
+//!
+//! That cannot deadlock while the spare holds a sample. All that is owed is owed to workers that lack something.
+//! So together those hold no more than their coming slices, and one of them has its whole spare free.
+
+use super::{accounts::DiskPlan, entry::Place};
+use crate::{SampleId, Stream};
+
+impl DiskPlan {
+    pub(super) fn begin_exchange(&mut self, last_slice: &[SampleId]) {
+        for &sample in last_slice {
+            if self.is(sample, |entry| entry.held && entry.place == Place::None) {
+                self.update(sample, |entry| entry.place = Place::Owed);
+            }
+        }
+        let kept = self.entries.iter().filter(|(_, entry)| entry.place <= Place::Owed);
+        self.exchange_bytes = kept
+            .map(|(sample, entry)| if entry.held { entry.size } else { self.sizes.bounds(sample).1 })
+            .fold(0, u64::saturating_add);
+    }
+
+    /// A peer will be asked for this sample of the coming slice, so it is not to be fetched until
+    /// [`Self::stop_awaiting`].
+    pub fn await_from_peer(&mut self, sample: SampleId) {
+        if let Some(entry) = self.entries.get_mut(sample).filter(|entry| !entry.awaited) {
+            entry.awaited = true;
+            self.awaited += 1;
+        }
+    }
+
+    /// So much of the readable slice is missing, as after a wipe. If trainers came back for it and pushed out what
+    /// peers have handed over, senders would have to supply that too.
+    pub fn keep_room_for_trainers(&mut self, bytes: u64) {
+        self.kept_room_bytes = if self.stream == Stream::Exchange { bytes } else { 0 };
+    }
+
+    pub fn kept_room_bytes(&self) -> u64 {
+        self.kept_room_bytes
+    }
+
+    /// Whether the coming slice may need the room of what is owed.
+    pub fn needs_receipts(&self) -> bool {
+        self.exchange_bytes > self.limit()
+    }
+
+    /// The sample's next owner will not ask for it again.
+    pub fn hand_over(&mut self, sample: SampleId) {
+        if self.is(sample, |entry| entry.place == Place::Owed) {
+            self.update(sample, |entry| entry.place = Place::HandedOver);
+        }
+    }
+
+    /// Lets all that is owed make way as room is wanted. Its next owners may still come for what is left.
+    pub fn stop_owing(&mut self) {
+        for sample in self.sorted(|entry| entry.place == Place::Owed) {
+            self.hand_over(sample);
+        }
+    }
+}
