@@ -106,7 +106,7 @@ def parse(argv=None):
     parser.add_argument(
         "--only", nargs="+", choices=PARTS, default=list(PARTS), metavar="PART", help="%(choices)s"
     )
-    parser.add_argument("--transport", choices=["relay", "multicast"], default="relay")
+    parser.add_argument("--transport", choices=["relay", "multicast", "peers"], default="relay")
     parser.add_argument("--mtu", type=int, default=9000, help="under multicast")
     parser.add_argument("--standby", action="store_true", help="adds a master, elected through a real etcd")
     parser.add_argument(

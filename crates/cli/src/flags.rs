@@ -13,6 +13,7 @@ use reshuffle_shell::ledger::etcd;
 use reshuffle_wire::{
     control::{LinkSettings, Loss},
     multicast::{MIN_MTU, MulticastSettings},
+    peer::PeerSettings,
     repair::RepairMode,
 };
 
@@ -28,9 +29,9 @@ pub struct JobFlags {
     /// Fixes every epoch's shuffle
     #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
     pub seed: u64,
-    /// ring, lookahead, structured or uncoded
-    #[arg(long, default_value = "ring")]
-    pub scheme: SchemeKind,
+    /// ring, lookahead, structured or uncoded [default: a resumed job's own; else ring, or lookahead under peers]
+    #[arg(long)]
+    pub scheme: Option<SchemeKind>,
     /// Disk beyond its slice that each worker gives to the layout, in slices
     #[arg(long, default_value_t = 2.0, value_parser = spare, allow_negative_numbers = true)]
     pub spare: f64,
@@ -40,6 +41,9 @@ pub struct JobFlags {
     /// Cap on the shared link, such as 800Mbit [default: none]
     #[arg(long, value_parser = units::bits_per_second, allow_hyphen_values = true)]
     pub rate: Option<u64>,
+    /// With --transport peers, a cap on what each worker sends to the others, and on what it receives [default: none]
+    #[arg(long, value_name = "RATE", value_parser = units::bits_per_second, allow_hyphen_values = true)]
+    pub peer_rate: Option<u64>,
     /// Fraction of frames to drop on purpose, for each receiver apart
     #[arg(long, default_value_t = 0.0, value_parser = loss, allow_negative_numbers = true)]
     pub loss: f64,
@@ -65,6 +69,8 @@ pub enum Transport {
     Relay,
     /// The switches do, by IP multicast, and no relay runs
     Multicast,
+    /// Senders send the corpus once, and then workers pass samples on to each other. No relay runs
+    Peers,
 }
 
 #[derive(clap::Args, Clone, Debug)]
@@ -89,11 +95,23 @@ pub struct MulticastFlags {
 }
 
 impl JobFlags {
+    pub fn scheme(&self) -> SchemeKind {
+        // Nothing is coded between peers, so the shuffles may as well be independent.
+        let default =
+            if self.transport == Transport::Peers { SchemeKind::Lookahead } else { SchemeKind::Ring };
+        self.scheme.unwrap_or(default)
+    }
+
+    /// The same flags for a job that may have a record. It keeps its scheme unless one is named.
+    pub fn resuming(&self, recorded: Option<SchemeKind>) -> Self {
+        Self { scheme: self.scheme.or(recorded), ..self.clone() }
+    }
+
     pub fn spec(&self, manifest: &Manifest) -> JobSpec {
         let (sizes, corpus) = (manifest.sizes().clone(), manifest.digest());
         JobSpec {
             seed: self.seed,
-            scheme: self.scheme,
+            scheme: self.scheme(),
             spare: self.spare,
             sizes,
             corpus,
@@ -129,6 +147,8 @@ impl JobFlags {
             loss,
             repair: self.repair,
             multicast: self.multicast(spec),
+            peers: (self.transport == Transport::Peers)
+                .then_some(PeerSettings { bits_per_second: self.peer_rate }),
         }
     }
 
@@ -136,7 +156,6 @@ impl JobFlags {
     pub fn to_args(&self) -> Vec<String> {
         let mut flags = vec![
             ("--seed", self.seed.to_string()),
-            ("--scheme", self.scheme.to_string()),
             ("--spare", self.spare.to_string()),
             ("--loss", self.loss.to_string()),
             ("--loss-burst", self.loss_burst.to_string()),
@@ -154,6 +173,11 @@ impl JobFlags {
             ]);
             flags.extend(multicast_port.map(|port| ("--multicast-port", port.to_string())));
         }
+        if self.transport == Transport::Peers {
+            flags.push(("--transport", "peers".into()));
+            flags.extend(self.peer_rate.map(|rate| ("--peer-rate", rate.to_string())));
+        }
+        flags.extend(self.scheme.map(|scheme| ("--scheme", scheme.to_string())));
         flags.extend(self.rate.map(|rate| ("--rate", rate.to_string())));
         flags.extend(self.loss_for.iter().map(|(name, loss)| ("--loss-for", format!("{name}={loss}"))));
         flags.into_iter().flat_map(|(flag, value)| [flag.to_owned(), value]).collect()

@@ -1,11 +1,13 @@
 //! The four kinds of node, each a [`Machine`]: messages and the time go in, messages come out. The same
 //! code runs on real sockets in `reshuffle-shell` and on simulated ones in `reshuffle-sim`.
 
+mod listener;
 mod machine;
 pub mod master;
 mod master_link;
 mod memory;
 mod names;
+mod pacer;
 pub mod relay;
 mod relay_links;
 pub mod sender;

@@ -30,6 +30,12 @@ pub trait Machine {
     /// A message without its length. A link that a peer opened is first heard of this way.
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox);
 
+    /// As [`Self::receive`], from a caller at the address that [`Action::Listen`] gave. A worker must not take that
+    /// for one of its trainers.
+    fn receive_from_peer(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        self.receive(now, link, body, out);
+    }
+
     /// The link broke or could not be made. Not called for links that the machine itself closed.
     fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox);
 
@@ -66,6 +72,9 @@ pub enum Action {
     /// Nothing more is received from the link. What was sent before still goes out if it can.
     Close(LinkId),
     Exit(Exit),
+    /// Listens for workers, unless the node does already. The link brings one
+    /// [`Listening`](reshuffle_wire::peer::Listening), and is then gone.
+    Listen(LinkId),
     /// Opens the node's multicast sockets, in place of any before. The link's first message is a
     /// [`SocketReport`](reshuffle_wire::multicast::SocketReport), and each later one is a datagram.
     OpenMulticast {
@@ -123,6 +132,12 @@ impl Outbox {
 
     pub fn dial_relay(&mut self, address: &str) -> LinkId {
         self.dial(Role::Relay, address)
+    }
+
+    pub(crate) fn listen(&mut self) -> LinkId {
+        let link = self.new_link();
+        self.actions.push(Action::Listen(link));
+        link
     }
 
     pub(crate) fn open_multicast(&mut self, socket: MulticastSocket) -> LinkId {

@@ -16,6 +16,8 @@ pub struct Connection {
     phase: Phase,
     /// This node opened it, rather than the peer.
     pub is_dialled: bool,
+    /// It was accepted by the listener for workers.
+    pub is_from_peer: bool,
     pub incoming: Incoming,
     pub outgoing: Outgoing,
     /// A whole message has come, so the machine has had the chance to hang up on a bad peer.
@@ -44,6 +46,7 @@ impl Connection {
         Self {
             phase,
             is_dialled,
+            is_from_peer: false,
             incoming: Incoming::default(),
             outgoing: Outgoing::default(),
             has_spoken: false,

@@ -22,5 +22,5 @@ mod socket;
 mod stream;
 
 pub use disk_threads::DiskThreads;
-pub use network::{MulticastOptions, Network};
+pub use network::{InterfaceOptions, Network};
 pub use sender_threads::SenderThreads;

@@ -48,6 +48,10 @@ impl Links {
         self.connections.contains_key(&link)
     }
 
+    pub fn is_from_peer(&self, link: LinkId) -> bool {
+        self.connections.get(&link).is_some_and(|connection| connection.is_from_peer)
+    }
+
     /// The role that whoever dialled this link has proved.
     pub fn caller(&self, link: LinkId) -> Option<Role> {
         self.connections.get(&link)?.caller()
@@ -68,11 +72,13 @@ impl Links {
         self.handshakes.next_deadline()
     }
 
-    pub fn add_accepted(&mut self, now: Time, link: LinkId, stream: Box<dyn Stream>) {
+    pub fn add_accepted(&mut self, now: Time, link: LinkId, stream: Box<dyn Stream>, is_from_peer: bool) {
         if stream.is_handshaking() {
             self.handshakes.start(link, now);
         }
-        self.add(link, Connection::accepted(stream));
+        let mut connection = Connection::accepted(stream);
+        connection.is_from_peer = is_from_peer;
+        self.add(link, connection);
     }
 
     /// Adds a link on which messages can be queued at once. They wait for [`Self::open`].

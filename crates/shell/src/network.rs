@@ -12,7 +12,11 @@ use std::{
 use bytes::Bytes;
 use mio::{Events, Interest, Poll, Token, Waker};
 use reshuffle_node::{Action, Exit, LinkId, Machine, Memory, MulticastSocket, Outbox, Time};
-use reshuffle_wire::{access::Role, message::LENGTH_BYTES};
+use reshuffle_wire::{
+    access::Role,
+    message::{self, LENGTH_BYTES},
+    peer::Listening,
+};
 
 use crate::{
     inspector::{Inspector, Snapshot, Traffic},
@@ -27,6 +31,7 @@ use crate::{
 /// Every other token is the id of a link.
 const WAKER: Token = Token(usize::MAX);
 const LISTENER: Token = Token(usize::MAX - 1);
+const LISTENER_FOR_WORKERS: Token = Token(usize::MAX - 2);
 /// Keeps a flood of callers from starving the links.
 const ACCEPTS_PER_TURN: usize = 256;
 const CHECK_WORK_EVERY: Duration = Duration::from_millis(20);
@@ -37,17 +42,19 @@ pub struct Network {
     poll: Poll,
     waker: Arc<Waker>,
     listener: Option<Listener>,
-    /// The listener may have callers waiting.
+    /// Under multicast and peers, with its address.
+    listener_for_workers: Option<(Listener, SocketAddr)>,
+    /// Answers to [`Action::Listen`] that the machine has yet to get.
+    listening: Vec<(LinkId, Listening)>,
+    /// A listener may have callers waiting.
     has_callers: bool,
     security: Security,
     resolver: Resolver,
     links: Links,
     multicast: Option<MulticastLink>,
-    multicast_options: MulticastOptions,
-    /// Of the master that was dialled last. By default, multicast goes the same way.
+    interface_options: InterfaceOptions,
+    /// Of the master that was dialled last. By default, workers are reached the same way.
     master_host: Option<IpAddr>,
-    /// Where workers dial a sender that multicasts.
-    address_for_workers: Option<SocketAddr>,
     out: Outbox,
     /// The same moment by the monotonic clock and as Unix time.
     started: (Instant, Time),
@@ -56,11 +63,11 @@ pub struct Network {
     traffic: Traffic,
 }
 
-/// What the operator may choose for one node, in case its job uses multicast.
+/// What the operator may choose for one node, in case its job uses multicast or peers.
 #[derive(Clone, Debug, Default)]
-pub struct MulticastOptions {
+pub struct InterfaceOptions {
     pub interface: Option<String>,
-    /// The TCP port on which a sender listens for workers. Zero takes a free one.
+    /// The TCP port on which it listens for workers. Zero takes a free one.
     pub port_for_workers: u16,
 }
 
@@ -71,14 +78,15 @@ impl Network {
         Ok(Self {
             poll,
             listener: None,
+            listener_for_workers: None,
+            listening: Vec::new(),
             has_callers: false,
             security,
             resolver: Resolver::new(waker.clone()),
             links: Links::default(),
             multicast: None,
-            multicast_options: MulticastOptions::default(),
+            interface_options: InterfaceOptions::default(),
             master_host: None,
-            address_for_workers: None,
             out: Outbox::default(),
             started: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
             next_warning_at: Time::ZERO,
@@ -94,8 +102,8 @@ impl Network {
         self
     }
 
-    pub fn set_multicast_options(&mut self, options: MulticastOptions) {
-        self.multicast_options = options;
+    pub fn set_interface_options(&mut self, options: InterfaceOptions) {
+        self.interface_options = options;
     }
 
     /// Listens on TCP, and returns the address that was bound.
@@ -142,6 +150,7 @@ impl Network {
             let wake_at = poll_machine_at.min(self.links.next_deadline()).min(self.resolver.next_deadline());
             let has_work = self.links.has_work(|link| machine.reads_from(link))
                 || self.has_callers
+                || !self.listening.is_empty()
                 || self.multicast.as_ref().is_some_and(MulticastLink::has_work);
             self.wait(
                 &mut events,
@@ -190,7 +199,7 @@ impl Network {
         for event in events.iter() {
             match event.token() {
                 WAKER => {}
-                LISTENER => self.has_callers = true,
+                LISTENER | LISTENER_FOR_WORKERS => self.has_callers = true,
                 Token(link) => match self.multicast.as_mut().filter(|it| it.id.0 == link as u64) {
                     Some(multicast) => multicast.note_readable(),
                     None => self.links.note_event(LinkId(link as u64), event),
@@ -198,20 +207,23 @@ impl Network {
             }
         }
         if self.has_callers {
-            self.has_callers = self.accept();
+            self.has_callers = self.accept(false) | self.accept(true);
         }
         Ok(())
     }
 
     /// Accepts one turn's worth of callers. Returns whether more may be waiting.
-    fn accept(&mut self) -> bool {
+    fn accept(&mut self, is_from_peer: bool) -> bool {
         for _ in 0..ACCEPTS_PER_TURN {
-            let Some(listener) = &self.listener else { return false };
+            let for_workers = self.listener_for_workers.as_ref().map(|(listener, _)| listener);
+            let Some(listener) = (if is_from_peer { for_workers } else { self.listener.as_ref() }) else {
+                return false;
+            };
             match listener.accept(&self.security) {
                 Ok(stream) => {
                     let link = self.out.new_link();
                     match self.register(link, stream) {
-                        Ok(stream) => self.links.add_accepted(self.now(), link, stream),
+                        Ok(stream) => self.links.add_accepted(self.now(), link, stream, is_from_peer),
                         Err(error) => tracing::debug!(%error, "dropped a caller that cannot be polled"),
                     }
                 }
@@ -241,6 +253,9 @@ impl Network {
             self.connect(&dial, address);
         }
 
+        for (link, listening) in std::mem::take(&mut self.listening) {
+            machine.receive(now, link, message::encode(&listening).slice(LENGTH_BYTES..), &mut self.out);
+        }
         let mut messages = Vec::new();
         for link in self.links.readable() {
             if !machine.reads_from(link) {
@@ -281,6 +296,9 @@ impl Network {
             return Ok(());
         }
         match self.security.check(self.links.caller(link), &body) {
+            Ok(()) if self.links.is_from_peer(link) => {
+                machine.receive_from_peer(now, link, body, &mut self.out)
+            }
             Ok(()) => machine.receive(now, link, body, &mut self.out),
             Err(forbidden) => {
                 let error = SecurityError::Forbidden(forbidden).into();
@@ -301,20 +319,35 @@ impl Network {
         self.carry_out(now)
     }
 
+    /// The address of the interface that the operator has named, or else the one from which the master is reached.
+    fn own_address(&self) -> io::Result<IpAddr> {
+        match &self.interface_options.interface {
+            Some(name) => Ok(Interface::named(name)?.address.into()),
+            None => address_towards(self.master_host.ok_or(io::ErrorKind::NotConnected)?),
+        }
+    }
+
+    /// Returns where workers can dial this node.
+    fn listen_for_workers(&mut self) -> io::Result<SocketAddr> {
+        if let Some((_, address)) = self.listener_for_workers {
+            return Ok(address);
+        }
+        let wanted = SocketAddr::from((self.own_address()?, self.interface_options.port_for_workers));
+        let (mut listener, address) = Listener::tcp(&wanted.to_string(), &self.security)?;
+        self.poll.registry().register(listener.source(), LISTENER_FOR_WORKERS, Interest::READABLE)?;
+        self.listener_for_workers = Some((listener, address));
+        Ok(address)
+    }
+
     fn open_multicast(&mut self, link: LinkId, socket: MulticastSocket) -> io::Result<MulticastLink> {
-        let interface = match &self.multicast_options.interface {
+        let interface = match &self.interface_options.interface {
             Some(name) => Interface::named(name)?,
-            None => Interface::with_address(address_towards(
-                self.master_host.ok_or(io::ErrorKind::NotConnected)?,
-            )?)?,
+            None => Interface::with_address(self.own_address()?)?,
         };
-        let own_address = SocketAddr::from((interface.address, self.multicast_options.port_for_workers));
-        self.security.permit(own_address)?;
+        self.security.permit((interface.address, 0).into())?;
         match socket {
             MulticastSocket::Send { port, ttl, group } => {
-                let address =
-                    self.address_for_workers.map_or_else(|| self.listen(&own_address.to_string()), Ok)?;
-                self.address_for_workers = Some(address);
+                let address = self.listen_for_workers()?;
                 MulticastLink::sending(link, &interface, (group, port, ttl), address.to_string())
             }
             MulticastSocket::Receive { port, groups, receiver } => {
@@ -358,6 +391,10 @@ impl Network {
                 Action::Close(link) => {
                     self.multicast.take_if(|multicast| multicast.id == link);
                     self.links.close(now, link);
+                }
+                Action::Listen(link) => {
+                    let address = self.listen_for_workers().map(|it| it.to_string());
+                    self.listening.push((link, Listening(address.map_err(|error| error.to_string()))));
                 }
                 Action::OpenMulticast { link, socket } => {
                     let opened = self.open_multicast(link, socket);

@@ -10,6 +10,7 @@
 //!
 //! Seeds from 1000000000 on run over multicast, and the others through relays.
 
+mod bad_peer;
 mod clients;
 mod corpus;
 mod datagrams;
@@ -35,5 +36,5 @@ mod world;
 pub use self::{
     faults::Fault,
     run::{Outcome, Sweep, replay, run, sweep},
-    scenario::FIRST_MULTICAST_SEED,
+    scenario::{FIRST_MULTICAST_SEED, FIRST_PEERS_SEED},
 };

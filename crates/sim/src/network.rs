@@ -47,6 +47,11 @@ pub struct End {
 }
 
 impl End {
+    /// Whether one worker has accepted it from another.
+    pub fn is_from_peer(self) -> bool {
+        !self.dialled && matches!((self.host, self.peer), (Host::Worker(_), Host::Worker(_)))
+    }
+
     pub fn other(self) -> Self {
         Self { host: self.peer, peer: self.host, dialled: !self.dialled, ..self }
     }

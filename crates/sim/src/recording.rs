@@ -13,6 +13,7 @@ pub enum Step {
     Accept,
     Receive { link: u8 },
     Close { link: u8 },
+    ReceiveFromPeer { link: u8 },
 }
 
 /// A value in postcard's encoding, which steps, files and a relay's messages use.

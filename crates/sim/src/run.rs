@@ -107,6 +107,12 @@ fn check_the_accounts(world: &World) -> Verdict {
             figures.epoch
         );
     }
+    let recorded = Vec::from_iter(record.epochs.iter().map(|figures| figures.peer_bytes));
+    let sent = &world.judge.peers.bytes_by_release;
+    ensure!(
+        recorded == *sent,
+        "accounts: workers sent each other {sent:?} bytes, and the record has {recorded:?}"
+    );
     Ok(())
 }
 

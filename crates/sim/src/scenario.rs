@@ -7,13 +7,18 @@ use reshuffle_wire::{
     block::MAX_PAYLOAD_BYTES,
     control::{LinkSettings, Loss},
     multicast::MulticastSettings,
+    peer::PeerSettings,
     repair::RepairMode,
 };
 
-use crate::{corpus::MemoryCorpus, fabric::FabricFaults, faults::Fault, network::Host, random::Random};
+use crate::{
+    bad_peer::Misconduct, corpus::MemoryCorpus, fabric::FabricFaults, faults::Fault, network::Host,
+    random::Random,
+};
 
-/// Jobs from this seed on use multicast.
+/// Jobs from this seed on use multicast, and from the next on peers.
 pub const FIRST_MULTICAST_SEED: u64 = 1_000_000_000;
+pub const FIRST_PEERS_SEED: u64 = 2_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultMix {
@@ -31,6 +36,7 @@ pub struct Scenario {
     pub spec: JobSpec,
     pub link: LinkSettings,
     pub fabric: FabricFaults,
+    pub bad_peer: Option<(usize, Misconduct)>,
     pub masters: usize,
     /// As with etcd. Otherwise each master has a record of its own.
     pub shares_a_ledger: bool,
@@ -71,7 +77,30 @@ impl Scenario {
             32.. => Self::rival_masters(random),
             _ => Self::random_faults(random),
         };
-        if seed < FIRST_MULTICAST_SEED { scenario } else { scenario.over_multicast(random) }
+        match seed {
+            ..FIRST_MULTICAST_SEED => scenario,
+            FIRST_MULTICAST_SEED..FIRST_PEERS_SEED => scenario.over_multicast(random),
+            // The bytes between peers are judged only where there is no fault.
+            _ if random.one_in(8) => Self::faultless(random).between_peers(random),
+            _ => scenario.between_peers(random),
+        }
+    }
+
+    pub fn between_peers(mut self, random: &mut Random) -> Self {
+        let slice_bits = 8 * self.spec.sizes.bytes() / self.members as u64;
+        let bits_per_second = random.one_in(4).then(|| (slice_bits * random.pick(&[1, 10])).max(100_000));
+        (self.relays, self.link.peers) = (0, Some(PeerSettings { bits_per_second }));
+        match self.fault_mix {
+            FaultMix::None => {
+                (self.spec.scheme, self.spec.spare) =
+                    (random.pick(&SchemeKind::ALL), random.pick(&[0.1, 0.1, 0.3, 1.1, 2.0]));
+            }
+            FaultMix::Random if random.one_in(3) => {
+                self.bad_peer = Some((random.below(self.workers.len()), random.pick(&Misconduct::ALL)));
+            }
+            FaultMix::Random | FaultMix::MasterCrashes => {}
+        }
+        self
     }
 
     pub fn over_multicast(mut self, random: &mut Random) -> Self {
@@ -112,6 +141,7 @@ impl Scenario {
             },
             link: LinkSettings::default(),
             fabric: FabricFaults::default(),
+            bad_peer: None,
             masters: 1,
             shares_a_ledger: true,
             senders: random.pick(&[1, 1, 2, 3]),
@@ -302,6 +332,7 @@ impl fmt::Display for Scenario {
             f,
             "{masters} masters with {ledgers}, {senders} senders, {relays} relays, evicting after {evict_after:?}"
         )?;
-        write!(f, "{members} members of {:?}\n{:?}\n{:?}", self.workers, self.link, self.fabric)
+        writeln!(f, "{members} members of {:?}\n{:?}", self.workers, self.link)?;
+        write!(f, "{:?}\nbad peer: {:?}", self.fabric, self.bad_peer)
     }
 }

@@ -7,6 +7,7 @@ use reshuffle_wire::{
     control::{FromMaster, ToMaster},
     local::{Request, Response},
     message,
+    peer::{FromPeer, ToPeer},
     relay::{FromRelay, ToRelay},
 };
 use twox_hash::XxHash3_64;
@@ -73,6 +74,8 @@ impl Trace {
                 shown::<ToRelay>(body)
             }
             (Host::Relay(_) | Host::Sender(_), _) => shown::<FromRelay>(body),
+            (Host::Worker(_), Host::Worker(_)) if at.is_from_peer() => shown::<ToPeer>(body),
+            (Host::Worker(_), Host::Worker(_)) => shown::<FromPeer>(body),
             (Host::Trainer(..), _) => shown::<Request>(body),
             _ => shown::<Response>(body),
         };

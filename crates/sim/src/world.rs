@@ -13,6 +13,7 @@ use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
 use reshuffle_wire::{
     control::{JobState, ToMaster},
     message::{self, LENGTH_BYTES},
+    peer::Listening,
 };
 
 use crate::{
@@ -76,6 +77,8 @@ pub struct Process {
     pub paused_until: Time,
     pub inbox: VecDeque<(End, Packet)>,
     pub socket: Option<Socket>,
+    /// The link to its listener, and the message on that, until it has been read.
+    listening: Option<(LinkId, Bytes)>,
     out: Outbox,
     turn_at: Time,
 }
@@ -89,7 +92,7 @@ impl Process {
 
     pub fn new(machine: Option<Box<dyn Machine>>) -> Self {
         let (ends, paused_until, inbox, out) = Default::default();
-        Self { machine, ends, paused_until, inbox, socket: None, out, turn_at: Time::MAX }
+        Self { machine, ends, paused_until, inbox, socket: None, listening: None, out, turn_at: Time::MAX }
     }
 }
 
@@ -209,6 +212,10 @@ impl World {
             return Ok(());
         }
         self.judge.takes_a_turn(host, now);
+        if let Some((link, body)) = self.processes.get_mut(&host).and_then(|process| process.listening.take())
+        {
+            self.call(host, |machine, out| machine.receive(now, link, body, out))?;
+        }
         // Like the shell, it may leave some of what has arrived for after the next poll.
         let batch = if self.random.one_in(4) { self.random.below(4) } else { usize::MAX };
         for _ in 0..batch {
@@ -217,10 +224,17 @@ impl World {
             let Some(link) = *self.network.link(end) else { continue };
             let place = self.processes[&host].place_of(link);
             if let Packet::Message(body) = packet {
-                self.trace.record(now, host, Step::Receive { link: place }, &body);
+                let step = match end.is_from_peer() {
+                    true => Step::ReceiveFromPeer { link: place },
+                    false => Step::Receive { link: place },
+                };
+                self.trace.record(now, host, step, &body);
                 self.trace.received(now, end, &body);
                 self.judge.received(end, &body)?;
-                self.call(host, |machine, out| machine.receive(now, link, body, out))?;
+                self.call(host, |machine, out| match end.is_from_peer() {
+                    true => machine.receive_from_peer(now, link, body, out),
+                    false => machine.receive(now, link, body, out),
+                })?;
             } else {
                 self.trace.record(now, host, Step::Close { link: place }, &[]);
                 self.trace.closed(now, end);
@@ -285,6 +299,11 @@ impl World {
             match action {
                 Action::Dial { link, address, .. } => self.dial(host, link, &address),
                 Action::Send { link, head, tail } => self.send(host, link, head, &tail)?,
+                Action::Listen(link) => {
+                    let body = message::encode(&Listening(Ok(host.to_string()))).slice(LENGTH_BYTES..);
+                    self.processes.entry(host).and_modify(|it| it.listening = Some((link, body)));
+                    self.wake(host, self.now);
+                }
                 Action::OpenMulticast { link, socket } => self.open_multicast(host, link, socket),
                 Action::Multicast { group, burst, .. } => self.multicast(host, group, &burst)?,
                 Action::Close(link) => {
@@ -343,7 +362,9 @@ impl World {
         assert_eq!(whole.first_chunk().map(|&prefix| message::body_length(prefix)), Some(Ok(body.len())));
         self.judge.sent(self.now, end, &body).inspect_err(|_| self.trace.unsent(self.now, end, &body))?;
         self.injection.overhear(end, &body);
-        self.transmit(end.other(), Packet::Message(body));
+        if let Some(body) = self.as_a_bad_peer_sends(end, body) {
+            self.transmit(end.other(), Packet::Message(body));
+        }
         Ok(())
     }
 

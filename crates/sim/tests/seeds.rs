@@ -1,4 +1,4 @@
-use reshuffle_sim::{FIRST_MULTICAST_SEED, Fault, run, sweep};
+use reshuffle_sim::{FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, Fault, run, sweep};
 
 #[test]
 fn the_promises_hold_under_every_kind_of_fault() {
@@ -8,6 +8,11 @@ fn the_promises_hold_under_every_kind_of_fault() {
 #[test]
 fn the_promises_hold_over_multicast() {
     assert_all_pass(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + 750);
+}
+
+#[test]
+fn the_promises_hold_between_peers() {
+    assert_all_pass(FIRST_PEERS_SEED..FIRST_PEERS_SEED + 750);
 }
 
 fn assert_all_pass(seeds: std::ops::Range<u64>) {
@@ -22,7 +27,10 @@ fn assert_all_pass(seeds: std::ops::Range<u64>) {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in (0..20).chain(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + 10) {
+    for seed in (0..20)
+        .chain(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + 10)
+        .chain(FIRST_PEERS_SEED..FIRST_PEERS_SEED + 10)
+    {
         let first = run(seed);
         assert_eq!(first, std::thread::spawn(move || run(seed)).join().unwrap());
         assert_ne!(first, run(seed + 1));

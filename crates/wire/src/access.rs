@@ -68,8 +68,7 @@ const READ_STATUS: Permission = Permission { act: "read the status", roles: Role
 pub const READ_METRICS: Permission = Permission { act: "read the metrics", roles: Role::READERS };
 pub const CHECK_NETWORK: Permission =
     Permission { act: "join a test of the network", roles: &[Role::Worker] };
-const CALL_OTHERS: Permission =
-    Permission { act: "call a node that is no master, relay or sender", roles: &[] };
+const CALL_OTHERS: Permission = Permission { act: "call an operator or a monitor", roles: &[] };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the {caller}'s credentials may not {act}")]
@@ -91,8 +90,8 @@ pub fn check(caller: Role, listener: Role, body: &[u8]) -> Result<(), Forbidden>
     let needed = match listener {
         Role::Master => decode_head(body).map(|(message, _)| needed_at_master(&message)),
         Role::Relay => decode_head(body).map(|(message, _)| needed_at_relay(&message)),
-        Role::Sender => Ok(ACT_AS_WORKER),
-        Role::Worker | Role::Operator | Role::Monitor => Ok(CALL_OTHERS),
+        Role::Sender | Role::Worker => Ok(ACT_AS_WORKER),
+        Role::Operator | Role::Monitor => Ok(CALL_OTHERS),
     };
     needed.map_or(Ok(()), |permission| permission.check(caller))
 }
@@ -132,6 +131,7 @@ fn needed_at_relay(message: &ToRelay) -> Permission {
         | ToRelay::DiskIsBusy
         | ToRelay::Probe { .. }
         | ToRelay::Repair(_)
+        | ToRelay::AskFingerprints { .. }
         | ToRelay::Fetch { .. } => ACT_AS_WORKER,
         ToRelay::Ping => USE_RELAY,
     }

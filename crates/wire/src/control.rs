@@ -85,7 +85,7 @@ pub enum ToMaster {
     AskStanding,
     /// A node's last word to a master that it leaves for one of this term.
     Leaving { term: Term },
-    /// As `Tallies`, from a sender that multicasts.
+    /// As `Tallies`, from a sender that workers dial.
     SenderTallies([(u64, Tally); 2]),
     /// From a worker, before the first report on this link that [names it](WorkerReport::resuming).
     Checkpoint(Checkpoint),
@@ -130,6 +130,12 @@ pub struct WorkerReport {
     /// Its trainers wait for samples of the released slice, and its file system is full.
     #[serde(default)]
     pub is_starved: bool,
+    /// Where other workers dial it, if they pass samples on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+    /// What this process has received from them since the release.
+    #[serde(default)]
+    pub peer_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -145,13 +151,16 @@ pub struct GoalProgress {
     pub missed_much: bool,
     /// Much that the stream brought had to make way for trainers that went back. It would take that again.
     pub set_back: bool,
+    /// In an exchange: nothing is on its way, and there is no room to ask for more.
+    #[serde(default)]
+    pub awaits_room: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SenderReport {
-    /// Or, under multicast, is ready to send.
+    /// Or, where no relay runs, is ready to send.
     pub reaches_a_relay: bool,
-    /// Under multicast, where workers dial it.
+    /// Where workers dial it, if no relay runs.
     pub address: Option<String>,
     /// Under multicast, it has lately sent as fast as its part of the cap allows.
     #[serde(default)]
@@ -161,7 +170,7 @@ pub struct SenderReport {
     pub is_blocked: bool,
 }
 
-/// What the master tells a relay, or a sender that multicasts.
+/// What the master tells a relay, or a sender that workers dial.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayAssignment {
     /// This relay's part of the cap.
@@ -189,7 +198,7 @@ pub enum Order {
     Refused(String),
     /// The first order to every node.
     Welcome { spec: Box<JobSpec>, link: LinkSettings },
-    /// To workers and senders: the relays to connect to. Under multicast it lists the senders, to workers.
+    /// To workers and senders: the relays to connect to. Where none runs it lists the senders, to workers.
     Relays(Vec<RelayAddress>),
 
     /// To a worker.
@@ -229,6 +238,11 @@ pub enum Order {
     Poll(Poll),
     /// To a worker that has restarted: its vote counts again, with any master.
     CaughtUp,
+
+    /// To a worker: the names and addresses of other workers, where those are new to this link.
+    Peers(Vec<(String, String)>),
+    /// To a worker: the exchange for this goal has stalled for want of room, so what it keeps for others may go.
+    StopOwing { goal: GoalId },
 }
 
 /// The job's state and goal, as a worker is told them. Names are the bulk of it, so a roster or a release that

@@ -5,7 +5,7 @@
 //! [`frame`]s, and frames that were lost are made good by [`repair`].
 //!
 //! Each kind of link has a module of messages: [`control`] to and from the master, with [`election`] and
-//! [`status`]; [`relay`], with [`multicast`]; and [`local`], between trainer and worker. [`message`] encodes them, [`version`]
+//! [`status`]; [`relay`], with [`multicast`]; [`peer`], between workers; and [`local`], between trainer and worker. [`message`] encodes them, [`version`]
 //! names their versions, and [`access`] says which role may send which.
 
 pub mod access;
@@ -19,6 +19,7 @@ pub mod key;
 pub mod local;
 pub mod message;
 pub mod multicast;
+pub mod peer;
 pub mod pool;
 pub mod relay;
 pub mod repair;

@@ -1,8 +1,8 @@
 //! The messages to and from a relay: with senders on one side, and with workers on the other.
-//! Under multicast there is no relay, and workers exchange the same messages with each sender.
+//! Under multicast and peers there is no relay, and workers exchange the same messages with each sender.
 
 use bytes::Bytes;
-use reshuffle_plan::{JobId, SampleId};
+use reshuffle_plan::{Fingerprint, JobId, SampleId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::address::{Address, AddressBook, Receivers, address_of, aliases};
@@ -17,6 +17,7 @@ use crate::{
 };
 
 pub const MAX_FETCH_SAMPLES: usize = 1024;
+pub const MAX_FINGERPRINTS: usize = 4096;
 pub const MAX_ANNOUNCEMENTS: usize = 256;
 /// A worker says `Consumed` after so many bytes.
 pub const ACK_BYTES: u64 = 256 << 10;
@@ -56,6 +57,13 @@ pub enum ToRelay {
 
     /// From a worker, a few times a second while it does not read because its disk has fallen behind.
     DiskIsBusy,
+
+    /// From a worker that copies these samples from its peers, to a sender. Always answered by `Fingerprints`.
+    AskFingerprints {
+        number: u64,
+        #[serde(deserialize_with = "at_most::<_, _, MAX_FINGERPRINTS>")]
+        samples: Vec<SampleId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -153,6 +161,13 @@ pub enum FromRelay {
     Key { sender: Incarnation, key: [u8; 20], mtu: u16 },
     /// From a multicast sender: blocks that it has sent to this worker. Their bytes count towards `Consumed`.
     Announced(#[serde(deserialize_with = "at_most::<_, _, MAX_ANNOUNCEMENTS>")] Vec<Announcement>),
+
+    /// From a sender: one for each sample that was asked about, in order, or none if it is too busy.
+    Fingerprints {
+        number: u64,
+        #[serde(deserialize_with = "at_most::<_, _, MAX_FINGERPRINTS>")]
+        fingerprints: Vec<Fingerprint>,
+    },
 }
 
 impl Message for FromRelay {

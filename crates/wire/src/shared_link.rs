@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{multicast::MulticastSettings, repair::RepairMode};
+use crate::{multicast::MulticastSettings, peer::PeerSettings, repair::RepairMode};
 
 /// How the shared link behaves. Unlike the spec, this may differ from one run of a job to the next.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -11,8 +11,17 @@ pub struct LinkSettings {
     pub bits_per_second: Option<u64>,
     pub loss: Loss,
     pub repair: RepairMode,
-    /// Absent if relays carry the stream.
+    /// At most one of these two is present. With neither, relays carry the stream.
     pub multicast: Option<MulticastSettings>,
+    #[serde(default)]
+    pub peers: Option<PeerSettings>,
+}
+
+impl LinkSettings {
+    /// If not, workers dial the senders, which do a relay's work themselves.
+    pub fn uses_relays(&self) -> bool {
+        self.multicast.is_none() && self.peers.is_none()
+    }
 }
 
 /// Frame loss that is inflicted on each receiver apart: by the relays, or under multicast by the worker itself.

@@ -82,6 +82,9 @@ pub struct EpochFigures {
     pub overflows: u64,
     /// The samples that changed owner.
     pub uncoded_bytes: u64,
+    /// What workers received from each other. None of it is in `link_bytes`.
+    #[serde(default)]
+    pub peer_bytes: u64,
     pub period_s: f64,
     pub wait_s: f64,
     pub released_unix_s: f64,

@@ -12,7 +12,7 @@ pub struct Protocol {
     pub version: u8,
 }
 
-/// Control messages, and a relay's links.
+/// Control messages, a relay's links, and those between workers.
 ///
 /// A new field of a control message needs no new version if both ends can do without it: see
 /// [`crate::control`]. Any other change to a message or its meaning does.

@@ -12,6 +12,8 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use reshuffle_corpus::{CorpusError, Location, Manifest, default_staging_root};
 use reshuffle_folder::{ClaimError, Folder};
+use reshuffle_plan::SchemeKind;
+use reshuffle_shell::ledger::FileLedger;
 
 use crate::{corpus::CorpusSpec, host, indexing};
 
@@ -98,6 +100,12 @@ impl RunFolder {
         let name = format!("up-{:016x}", host::random());
         fs::write(&path, &name).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(name)
+    }
+
+    /// Absent for a new job. A record that cannot be read is for its master to report.
+    pub fn recorded_scheme(&self) -> Option<SchemeKind> {
+        let record = Self::master_dirs(&self.path).iter().find_map(|dir| FileLedger::read(dir).ok()?)?;
+        Some(record.state.spec.scheme)
     }
 
     pub fn manifest(&self) -> PathBuf {

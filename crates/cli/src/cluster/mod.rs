@@ -68,6 +68,7 @@ impl Cluster {
         masters::check_election(nodes)?;
         let folder = RunFolder::claim(dir)?;
         let workers_before = workers_of_last_run(&folder)?;
+        let job = &job.resuming(folder.recorded_scheme());
         let corpus = &folder.with_staging(corpus);
         let manifest = folder.index(corpus)?;
         indexing::stage(corpus, &manifest)?;

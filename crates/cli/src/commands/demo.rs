@@ -56,7 +56,13 @@ pub fn run(args: Args) -> Result<()> {
     let mut rows = Vec::new();
     for scheme in [SchemeKind::Uncoded, args.scheme] {
         println!("\nReshuffling {EPOCHS} times with `{scheme}`, checking every sample delivered:");
-        let outcome = bench::measure(None, &corpus, &JobFlags { scheme, ..job.clone() }, &nodes, &training)?;
+        let outcome = bench::measure(
+            None,
+            &corpus,
+            &JobFlags { scheme: Some(scheme), ..job.clone() },
+            &nodes,
+            &training,
+        )?;
         rows.push((
             scheme,
             outcome.status.epochs[0].period_s,

@@ -74,6 +74,7 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(record) = &record {
         corpus.check_against(&record.corpus)?;
     }
+    let job = args.job.resuming(record.as_ref().map(|record| record.state.spec.scheme));
     // A replacement is in a hurry, and need not list the corpus again: senders hash all that they read.
     let recorded = record.map(|record| record.state.spec.corpus);
     let open_manifest = || match Manifest::open(&manifest_path) {
@@ -83,14 +84,14 @@ pub fn run(args: Args) -> Result<()> {
     let manifest =
         if etcd_urls.is_empty() { open_manifest() } else { network.reject_callers_during(open_manifest)? }?;
     let members = args.workers.or(args.members).context("give --workers or --members")?;
-    let spec = args.job.spec(&manifest);
+    let spec = job.spec(&manifest);
     let config = MasterConfig {
         incarnation: identity.incarnation,
         members,
-        link: args.job.link(&spec),
+        link: job.link(&spec),
         spec,
         corpus: corpus.to_record(&manifest_path),
-        evict_after: args.job.evict_after,
+        evict_after: job.evict_after,
     };
     // A damaged label is for the senders to report. It must not keep a replacement from taking over.
     let key_bytes = KeyBytes::of(&manifest.some_keys().unwrap_or_default());

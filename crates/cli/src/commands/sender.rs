@@ -3,7 +3,7 @@ use std::num::NonZeroU16;
 use anyhow::Result;
 use reshuffle_corpus::{Manifest, default_staging_root};
 use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
-use reshuffle_shell::{MulticastOptions, SenderThreads};
+use reshuffle_shell::{InterfaceOptions, SenderThreads};
 use reshuffle_wire::access::Role;
 
 use super::node;
@@ -19,10 +19,10 @@ pub struct Args {
     /// Threads that read, hash and encode [default: what suits the corpus]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroU16>,
-    /// The interface for multicast [default: the one over which the master is reached]
+    /// The interface for multicast and peers [default: the one over which the master is reached]
     #[arg(long, value_name = "NAME")]
     interface: Option<String>,
-    /// Under multicast, the TCP port on which workers reach this sender [default: a free one]
+    /// Under multicast and peers, the TCP port on which workers reach this sender [default: a free one]
     #[arg(long, value_name = "PORT")]
     port_for_workers: Option<u16>,
     #[command(flatten)]
@@ -32,7 +32,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (identity, mut network, masters) = args.node.begin(Role::Sender, args.name)?;
     let port_for_workers = args.port_for_workers.unwrap_or(0);
-    network.set_multicast_options(MulticastOptions { interface: args.interface, port_for_workers });
+    network.set_interface_options(InterfaceOptions { interface: args.interface, port_for_workers });
     let (corpus, manifest) = args.corpus.resolve()?;
     let corpus = corpus.staged_by_default_in(default_staging_root());
     // Every sample is hashed as it is read, so a manifest that exists needs no listing now.

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use reshuffle_node::worker::{TrainerFiles, Worker, WorkerConfig};
 use reshuffle_plan::DiskLimit;
-use reshuffle_shell::{DiskThreads, MulticastOptions};
+use reshuffle_shell::{DiskThreads, InterfaceOptions};
 use reshuffle_store::{FolderDisk, OpenError};
 use reshuffle_wire::{
     access::Role,
@@ -43,16 +43,20 @@ pub struct Args {
     /// Let trainers of other users in the folder's group read from this worker [default: only its own user]
     #[arg(long)]
     allow_group: bool,
-    /// The interface for multicast [default: the one over which the master is reached]
+    /// The interface for multicast and peers [default: the one over which the master is reached]
     #[arg(long, value_name = "NAME")]
     interface: Option<String>,
+    /// Under peers, the TCP port on which other workers reach this one [default: a free one]
+    #[arg(long, value_name = "PORT")]
+    port_for_workers: Option<u16>,
     #[command(flatten)]
     node: node::FollowerFlags,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let (identity, mut network, masters) = args.node.begin(Role::Worker, args.name)?;
-    network.set_multicast_options(MulticastOptions { interface: args.interface, ..Default::default() });
+    let port_for_workers = args.port_for_workers.unwrap_or(0);
+    network.set_interface_options(InterfaceOptions { interface: args.interface, port_for_workers });
     umask(Mode::from_raw_mode(if args.allow_group { 0o027 } else { 0o077 }));
     let disk = retry_while_disk_is_full(|| {
         let is_busy = |error: &OpenError| matches!(error, OpenError::InUse(_));

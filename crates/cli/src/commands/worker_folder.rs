@@ -45,6 +45,10 @@ impl<M: Machine> Machine for Watched<M> {
         self.worker.receive(now, link, body, out);
     }
 
+    fn receive_from_peer(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        self.worker.receive_from_peer(now, link, body, out);
+    }
+
     fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
         self.worker.closed(now, link, out);
     }

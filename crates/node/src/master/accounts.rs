@@ -10,6 +10,8 @@ use super::Record;
 pub struct Accounts {
     /// The master's own orders to workers since the last release.
     pub control_bytes: u64,
+    /// What each worker's process has received from other workers since then.
+    pub peer_bytes: BTreeMap<Incarnation, u64>,
     /// Relays report running totals, so a new master gets the whole epoch's from those that live.
     /// A dead relay's stay for as long as this master does.
     tallies: BTreeMap<(u64, Incarnation), Tally>,
@@ -62,6 +64,7 @@ impl Accounts {
 
     pub fn close(&mut self, figures: &mut EpochFigures) {
         figures.control_bytes = std::mem::take(&mut self.control_bytes);
+        figures.peer_bytes = std::mem::take(&mut self.peer_bytes).into_values().fold(0, u64::saturating_add);
         figures.set_tally(self.total(figures.serial));
         self.tallies.retain(|&(serial, _), _| serial == figures.serial);
     }

@@ -113,7 +113,7 @@ impl Master {
             RoleInfo::Sender { .. } => NodeKind::Sender(SenderReport::default()),
             RoleInfo::Relay { address } => NodeKind::Relay { address: clipped(address) },
         };
-        if self.record.link.multicast.is_some() == matches!(kind, NodeKind::Sender(_)) {
+        if self.record.link.uses_relays() != matches!(kind, NodeKind::Sender(_)) {
             self.relay_rates.join(link);
         }
         let old_links =

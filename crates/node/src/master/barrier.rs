@@ -133,6 +133,7 @@ impl Master {
             over_at: None,
             lagging_since: None,
             missed_since: None,
+            stalled_since: None,
             repeats,
         });
         self.update_senders_and_relays(out);
@@ -161,6 +162,8 @@ impl Master {
         let follows = |laid_out: Epoch| epoch > 0 && matches!(epoch.checked_sub(laid_out), Some(0 | 1));
         if checkpoint.is_some() {
             Stream::Rest
+        } else if self.record.link.peers.is_some() {
+            if state.release.is_some() { Stream::Exchange } else { Stream::Owners }
         } else if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk, &state.spec, workers))
         {
             Stream::Everything

@@ -22,6 +22,9 @@ impl Master {
     /// Hands senders the segments that workers have room for, and notes when the stream is over.
     pub(super) fn drive_stream(&mut self, now: Time, out: &mut Outbox) {
         let Some(goal) = self.goal() else { return };
+        if goal.stream == Stream::Exchange {
+            return self.watch_exchange(now, goal, out);
+        }
         if self.may_jump() {
             // Handing out no more is not enough to rest the link, as senders have seconds of work in hand.
             return self.take_work_back(|_| true);

@@ -12,6 +12,7 @@
 //! | `roster`, `eviction` | who the members are |
 //! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is released |
 //! | `delivery`, `segments`, `relay_rates` | who sends which part of the stream, and how fast |
+//! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
 //! | `repeat`, `outage` | when a stream is sent again |
 //! | `orders`, `status` | what goes out |
 //! | `record`, `accounts`, `restore` | what is saved, and how it is got back from the workers |
@@ -22,6 +23,7 @@ mod barrier;
 mod delivery;
 mod election;
 mod eviction;
+mod exchange;
 mod namesakes;
 mod orders;
 mod outage;
@@ -52,6 +54,7 @@ pub use self::record::{Ledger, Record};
 use self::{
     accounts::Accounts,
     election::Election,
+    exchange::Directory,
     outage::TotalOutage,
     peers::{Node, Peer, WorkerSlot},
     quorum::Electorate,
@@ -97,6 +100,7 @@ pub struct Master {
     nodes: BTreeMap<LinkId, Node>,
     relays: Vec<RelayAddress>,
     relay_rates: RelayRates,
+    directory: Directory,
     delivery: Option<Delivery>,
     goals_set: u64,
     outage: TotalOutage,
@@ -128,6 +132,8 @@ struct Delivery {
     lagging_since: Option<Time>,
     /// Since when a worker that missed much of the stream has been waiting to hear what to do.
     missed_since: Option<Time>,
+    /// Since when an exchange has stood still for want of room, and how many samples workers held then.
+    stalled_since: Option<(Time, u64)>,
     /// How many times the stream has been sent before.
     repeats: u32,
 }
@@ -168,6 +174,7 @@ impl Master {
             nodes: BTreeMap::new(),
             relays: Vec::new(),
             relay_rates: RelayRates::default(),
+            directory: Directory::default(),
             delivery: None,
             goals_set: 0,
             outage: TotalOutage::default(),
@@ -257,6 +264,7 @@ impl Master {
         self.welcome_newcomers(now, out);
         self.update_senders_and_relays(out);
         self.drive_stream(now, out);
+        self.announce_addresses(now, out);
         self.update_workers(out);
         self.catch_workers_up(out);
         self.poll_workers(now, out);

@@ -67,11 +67,11 @@ impl Master {
     }
 
     /// Sends relays their rates, and senders the goal, the relays and the workers' needs.
-    /// Under multicast the senders stand in for the relays.
+    /// Where no relay runs, the senders stand in for them.
     pub(super) fn update_senders_and_relays(&mut self, out: &mut Outbox) {
-        let is_multicast = self.record.link.multicast.is_some();
+        let uses_relays = self.record.link.uses_relays();
         let listed = self.nodes.values().filter_map(|node| {
-            let address = node.kind.address_for_workers(is_multicast)?.clone();
+            let address = node.kind.address_for_workers(uses_relays)?.clone();
             Some(RelayAddress { address, incarnation: node.incarnation })
         });
         self.relays = listed.collect();
@@ -80,12 +80,12 @@ impl Master {
         let (workers, relays) = (state.roster.members.count(), self.relays.len() as u32);
         for (&link, node) in self.nodes.iter_mut().filter(|(_, node)| node.told.welcome) {
             let (told, is_sender) = (&mut node.told, matches!(node.kind, NodeKind::Sender(_)));
-            if is_sender && !is_multicast {
+            if is_sender && uses_relays {
                 orders.extend(news_of_relays(told, &self.relays).map(|order| (link, order)));
             }
             let bits_per_second = self.record.link.bits_per_second.map(|cap| self.relay_rates.of(link, cap));
             let assignment = RelayAssignment { bits_per_second, serial, epoch, workers, relays };
-            if is_sender == is_multicast && told.assignment.replace(assignment) != Some(assignment) {
+            if is_sender != uses_relays && told.assignment.replace(assignment) != Some(assignment) {
                 orders.push((link, Order::RelayAssignment(assignment)));
             }
             if let Some(goal) = goal.filter(|goal| is_sender && !told.has_goal(goal.id)) {

@@ -96,6 +96,8 @@ pub struct Told {
     /// The ballot of the last standing, and its serial if it lacked a quorum.
     pub standing: Option<(Ballot, Option<u64>)>,
     pub relays: Vec<RelayAddress>,
+    /// The number of the first change of a worker's address that it has not carried.
+    pub addresses: u64,
     /// Roster version, release serial and goal.
     pub directive: Option<(u64, u64, Option<GoalId>)>,
     pub stream_over: Option<GoalId>,
@@ -121,10 +123,10 @@ pub enum NodeKind {
 
 impl NodeKind {
     /// Where workers dial it for the stream, if that is its part under this transport.
-    pub fn address_for_workers(&self, is_multicast: bool) -> Option<&String> {
+    pub fn address_for_workers(&self, uses_relays: bool) -> Option<&String> {
         match self {
-            Self::Sender(report) => report.address.as_ref().filter(|_| is_multicast),
-            Self::Relay { address } => Some(address).filter(|_| !is_multicast),
+            Self::Sender(report) => report.address.as_ref().filter(|_| !uses_relays),
+            Self::Relay { address } => Some(address).filter(|_| uses_relays),
         }
     }
 

@@ -58,6 +58,14 @@ impl Master {
                 if identity != 0 && slot.store_identity.replace(identity).is_some_and(|old| old != identity) {
                     self.record.note(now, format!("worker {name} came back with another disk"));
                 }
+                if let Some(address) = report.address.take() {
+                    self.directory.set(name, &clipped(address));
+                }
+                if let Some(process) =
+                    slot.incarnation.filter(|_| report.release_serial == self.record.state.serial())
+                {
+                    self.accounts.peer_bytes.insert(process, report.peer_bytes);
+                }
                 slot.report = Some(report);
             }
             ToMaster::Checkpoint(checkpoint) => slot.checkpoint = Some(checkpoint),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reshuffle_plan::SEGMENTS;
+use reshuffle_plan::{SEGMENTS, Stream};
 use reshuffle_wire::{
     control::{Order, SenderReport},
     status::{NextEpoch, NodeStatus, Presence, Status, WorkerStatus},
@@ -28,8 +28,14 @@ impl Master {
         let (goal, delivery) = (self.goal(), self.delivery.as_ref());
         status.next = Some(NextEpoch {
             epoch: goal.map(|goal| goal.epoch),
-            sent: delivery
-                .map_or(0.0, |delivery| delivery.over_at.map_or(delivery.segments.share_sent(), |_| 1.0)),
+            sent: match goal.filter(|goal| goal.stream == Stream::Exchange) {
+                Some(goal) => {
+                    let (held, all) = self.exchange_progress(goal);
+                    held as f64 / all.max(1) as f64
+                }
+                None => delivery
+                    .map_or(0.0, |delivery| delivery.over_at.map_or(delivery.segments.share_sent(), |_| 1.0)),
+            },
             link_bytes: self
                 .accounts
                 .total(self.record.state.serial() + 1)
@@ -115,7 +121,7 @@ impl Master {
         let mut reasons = Vec::new();
         reasons.extend(self.senders().next().is_none().then(|| "a sender to start".to_owned()));
         let has_relay = self.nodes.values().any(|node| matches!(node.kind, NodeKind::Relay { .. }));
-        let lacks_relay = !has_relay && self.record.link.multicast.is_none();
+        let lacks_relay = !has_relay && self.record.link.uses_relays();
         reasons.extend(lacks_relay.then(|| "a relay to start".to_owned()));
         reasons.extend(
             self.senders()

@@ -172,6 +172,10 @@ impl Encoder {
         Self { corpus, sender, blocks_made, buffers: Pool::keeping(BUFFER_POOL_BYTES), block, scratch }
     }
 
+    pub(super) fn corpus(&self) -> &dyn Corpus {
+        &*self.corpus
+    }
+
     pub fn reads_ahead(&self) -> bool {
         self.corpus.remote().is_some()
     }

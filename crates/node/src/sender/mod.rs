@@ -13,6 +13,7 @@
 mod assignment;
 mod encode;
 mod fetches;
+mod fingerprints;
 mod multicast;
 mod planner;
 mod pool;
@@ -22,6 +23,7 @@ mod relay_transport;
 mod repair;
 mod stream;
 mod transport;
+mod unicast;
 
 use std::time::Duration;
 
@@ -36,12 +38,14 @@ use reshuffle_wire::{
 use self::{
     encode::BatchKind,
     fetches::{Fetch, FetchServer},
+    fingerprints::FingerprintServer,
     multicast::MulticastTransport,
     read_errors::ReadErrors,
     relay_transport::RelayTransport,
     repair::RepairCache,
     stream::StreamSender,
     transport::{Event, Transport},
+    unicast::UnicastTransport,
 };
 pub use self::{
     encode::{Batch, Encoder},
@@ -74,11 +78,12 @@ pub struct Sender {
     /// Absent until a master has welcomed this sender.
     spec: Option<JobSpec>,
     transport: Box<dyn Transport>,
-    /// What the transport was made for.
-    multicast: Option<MulticastSettings>,
+    /// What the transport was made for: multicast with these settings, and whether relays.
+    made_for: (Option<MulticastSettings>, bool),
     pool: Box<dyn TaskPool>,
     stream: StreamSender,
     fetches: FetchServer,
+    fingerprints: FingerprintServer,
     repairs: RepairCache,
     read_errors: ReadErrors,
     /// How much of the stream goes before the next answer to a fetch.
@@ -90,7 +95,7 @@ impl Sender {
     pub fn new(config: SenderConfig, pool: Box<dyn TaskPool>) -> Self {
         Self {
             incarnation: config.identity.incarnation,
-            multicast: None,
+            made_for: (None, true),
             corpus: config.corpus,
             sizes: config.sizes,
             memory: config.memory,
@@ -100,6 +105,7 @@ impl Sender {
             pool,
             stream: StreamSender::new(config.memory.bytes / 2),
             fetches: FetchServer::new(),
+            fingerprints: FingerprintServer::default(),
             repairs: RepairCache::default(),
             read_errors: ReadErrors::default(),
             stream_turn_bytes: 0,
@@ -114,7 +120,7 @@ impl Sender {
         link: &LinkSettings,
         out: &mut Outbox,
     ) -> Result<(), String> {
-        if self.multicast == link.multicast {
+        if self.made_for == (link.multicast, link.uses_relays()) {
             return Ok(());
         }
         self.transport.shut_down(out);
@@ -122,9 +128,10 @@ impl Sender {
             Some(settings) => {
                 Box::new(MulticastTransport::new(spec.id(), self.incarnation, settings, self.memory, out)?)
             }
-            None => Box::new(RelayTransport::new(self.incarnation)),
+            None if link.uses_relays() => Box::new(RelayTransport::new(self.incarnation)),
+            None => Box::new(UnicastTransport::new(spec.id(), self.incarnation, self.memory, out)),
         };
-        self.multicast = link.multicast;
+        self.made_for = (link.multicast, link.uses_relays());
         Ok(())
     }
 
@@ -168,6 +175,9 @@ impl Sender {
                     self.fetches.accept(Fetch { id, from, wanted }, transport, out)
                 }
                 Event::Repair { asker, request } => self.repairs.answer(asker, request, transport, out),
+                Event::AskFingerprints { id, samples } => {
+                    self.fingerprints.accept(id, samples, transport, out)
+                }
             }
         }
     }
@@ -177,6 +187,7 @@ impl Sender {
             match task {
                 Task::Plan(task) => self.stream.planned(*task, self.transport.mtu()),
                 Task::Encode(batch) => self.collect_batch(now, batch, out),
+                Task::Fingerprint(task) => self.fingerprints.finish(*task, &mut *self.transport, out),
             }
         }
     }
@@ -215,6 +226,7 @@ impl Sender {
         let pool = &mut *self.pool;
         self.read_errors.submit(now, pool);
         self.repairs.submit(pool);
+        self.fingerprints.submit(pool);
         if self.read_errors.is_paused(now) {
             return;
         }

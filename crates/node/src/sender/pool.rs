@@ -2,12 +2,14 @@
 
 use super::{
     encode::{Batch, Encoder},
+    fingerprints::FingerprintTask,
     planner::PlanTask,
 };
 
 pub enum Task {
     Plan(Box<PlanTask>),
     Encode(Box<Batch>),
+    Fingerprint(Box<FingerprintTask>),
 }
 
 impl Task {
@@ -16,6 +18,7 @@ impl Task {
         match self {
             Self::Plan(task) => task.run(),
             Self::Encode(batch) => encoder.advance(batch),
+            Self::Fingerprint(task) => task.run(encoder.corpus()),
         }
     }
 }

@@ -4,7 +4,7 @@
 //! and brings back the workers' requests. It knows nothing of schemes, epochs or the corpus.
 
 use bytes::Bytes;
-use reshuffle_plan::JobSpec;
+use reshuffle_plan::{Fingerprint, JobSpec, SampleId};
 use reshuffle_wire::{
     control::{LinkSettings, Order, ToMaster},
     frame::BlockId,
@@ -54,6 +54,8 @@ pub enum Event {
     Fetch { id: FetchId, from: Address, wanted: FetchList },
     /// A worker has lost frames. It waits until [`Transport::end_repair`].
     Repair { asker: Asker, request: RepairRequest },
+    /// A worker copies these samples from its peers. It waits until [`Transport::send_fingerprints`].
+    AskFingerprints { id: FetchId, samples: Vec<SampleId> },
 }
 
 /// Whether the answer to a fetch can be sent now.
@@ -130,6 +132,9 @@ pub trait Transport {
 
     /// Tells the worker, behind the fetch's bursts, that no more will come.
     fn end_fetch(&mut self, fetch: FetchId, out: &mut Outbox);
+
+    /// Answers an [`Event::AskFingerprints`], if this transport has any.
+    fn send_fingerprints(&mut self, _asked: FetchId, _fingerprints: Vec<Fingerprint>, _out: &mut Outbox) {}
 
     /// Sends a burst ahead of all others. It needs no room, since a worker's whole block waits for it.
     fn send_repair(&mut self, asker: Asker, burst: Burst, out: &mut Outbox);

@@ -14,7 +14,7 @@ use twox_hash::XxHash3_64;
 
 use super::{
     cache::{DiskPlanInput, Readable, SampleCache},
-    tasks::{DiskPool, EpochPlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task},
+    tasks::{DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task},
 };
 use crate::Memory;
 
@@ -35,6 +35,8 @@ pub struct EpochState {
     shortfall: Option<String>,
     /// The samples of the coming slice that were not ours before.
     newcomers: Vec<SampleId>,
+    /// Of the plan that the cache follows.
+    exchange: Option<Arc<ExchangePlan>>,
 }
 
 enum Phase {
@@ -74,6 +76,7 @@ impl EpochState {
             slice: Slice::None,
             shortfall: None,
             newcomers: Vec::new(),
+            exchange: None,
         }
     }
 
@@ -122,6 +125,11 @@ impl EpochState {
 
     fn released(&self) -> Option<&SlicePlan> {
         if let Slice::Known { plan, .. } = &self.slice { Some(plan) } else { None }
+    }
+
+    /// The exchange that the cache is planned for, unless that plan is out of date.
+    pub fn exchange(&self) -> Option<&Arc<ExchangePlan>> {
+        self.exchange.as_ref().filter(|_| self.is_in_effect())
     }
 
     pub fn shortfall(&self) -> Option<&String> {
@@ -199,8 +207,12 @@ impl EpochState {
             && let Some(line) = cache.plan().oversized_slice().and_then(|bytes| self.disk_shortfall(bytes))
         {
             let released = self.released().cloned();
-            self.phase =
-                Phase::Draining(Box::new(EpochPlan { released, share: Err(line), newcomers: Vec::new() }));
+            self.phase = Phase::Draining(Box::new(EpochPlan {
+                released,
+                share: Err(line),
+                newcomers: Vec::new(),
+                exchange: None,
+            }));
         }
         match mem::replace(&mut self.phase, Phase::InEffect) {
             Phase::Draining(plan) if cache.is_drained() => self.turn_cache(*plan, cache),
@@ -226,6 +238,7 @@ impl EpochState {
             tracing::info!("this worker {line}");
         }
         self.newcomers = plan.newcomers;
+        self.exchange = plan.exchange.filter(|_| share.is_ok()).map(Arc::new);
         let mut outgoing_bytes = released.iter().copied().map(least_size).fold(0, u64::saturating_add);
         let members = &self.target.as_ref().expect("a plan is for a target").members;
         let mut budget = Budget::new(self.disk, &self.job.spec, members.count());

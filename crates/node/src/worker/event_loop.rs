@@ -20,6 +20,7 @@ use super::{
     job_record::{JobRecord, RecordSaver},
     needs::NeedsReporter,
     receive::Receiver,
+    serve::PeerServer,
     storage::Storage,
     tasks::{DiskPool, Done, Task, Watchdog},
     trainers::TrainerSessions,
@@ -44,6 +45,7 @@ pub struct Worker {
     storage: Storage,
     record: RecordSaver,
     receiver: Receiver,
+    server: PeerServer,
     needs: NeedsReporter,
     trainers: TrainerSessions,
     last_report: WorkerReport,
@@ -69,6 +71,7 @@ impl Worker {
             storage: Storage::UNTRIED,
             record: RecordSaver::default(),
             receiver: Receiver::new(),
+            server: PeerServer::new(),
             needs: NeedsReporter::default(),
             trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of),
             last_report: WorkerReport::default(),
@@ -82,12 +85,22 @@ impl Worker {
         match order {
             Order::Welcome { spec, link } => {
                 self.receiver.transport.configure(&link, &self.name, out);
+                if let Some(settings) = link.peers {
+                    self.receiver.peers.configure(settings);
+                    self.server.configure(settings, out);
+                }
                 self.welcome(now, *spec, out);
             }
             Order::Relays(relays) => self.receiver.transport.set_relays(now, relays, out),
             Order::Direct(directive) => self.take_directive(now, *directive),
             Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.end_is_announced(),
             Order::FetchTheRest { goal } if self.goal_id() == Some(goal) => self.receiver.fetch_the_rest(),
+            Order::Peers(addresses) => self.receiver.peers.learn_addresses(addresses),
+            Order::StopOwing { goal } if self.goal_id() == Some(goal) => {
+                if let Some(cache) = self.storage.cache_mut() {
+                    cache.stop_owing();
+                }
+            }
             Order::WaitingFor(line) => self.waiting_for = line,
             _ => {}
         }
@@ -118,6 +131,9 @@ impl Worker {
         let turns = directive.coming().is_some_and(|coming| Some(coming) != state.job.coming());
         if directive.roster.is_some() || directive.release.is_some() || turns {
             self.record.note_change();
+        }
+        if directive.release.as_ref().is_some_and(|release| release.0 != state.job.serial()) {
+            self.receiver.peers.received_bytes = 0;
         }
         // Trainers that went back to their old slice may have evicted what the stream had brought. If so, plan
         // anew even for the same goal, so that those samples are wanted again.
@@ -171,6 +187,7 @@ impl Worker {
             Done::Plan(planned) => self.state.as_mut().expect(BEGUN).finish_planning(*planned),
             Done::Cache(done) => self.storage.cache_mut().expect(BEGUN).finish(now, done),
             Done::List(listed) => self.trainers.finish_list(listed, self.storage.cache_mut().expect(BEGUN)),
+            Done::Serve(served) => self.server.finish(now, served, out),
             Done::SaveRecord(outcome) => self.record.finish(now, outcome),
             Done::WriteLease(lease) => self.trainers.finish_lease_write(lease),
         }
@@ -199,6 +216,7 @@ impl Worker {
         if let Some(line) = state.shortfall().filter(|_| state.is_at_the_start()) {
             out.fail(format!("worker {worker} {line}"));
         }
+        self.receiver.peers.follow(now, || spec.id(), state.exchange(), cache, out);
         self.receiver.poll_transport(now, || ToRelay::hello_worker(spec.id(), worker.clone()), cache, out);
 
         // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
@@ -213,6 +231,7 @@ impl Worker {
             }
         }
         due.extend(cache.poll(now, mode, pool));
+        due.extend(self.server.poll(now, state.exchange().map(|exchange| exchange.id), cache, pool, out));
         if state.is_in_effect() {
             due.extend(self.needs.wake_at(cache));
         } else if state.awaits_drain() && cache.is_drained() {
@@ -226,7 +245,14 @@ impl Worker {
         let decisive = |report: &WorkerReport| {
             let progress =
                 report.progress.map(|it| (it.goal, it.segment_limit, it.ready, it.missed_much, it.set_back));
-            (report.release_serial, report.roster_version, report.asking, report.resuming, progress)
+            (
+                report.release_serial,
+                report.roster_version,
+                report.asking,
+                report.resuming,
+                progress,
+                report.address.is_some(),
+            )
         };
         if let Some(checkpoint) = self.asking().and_then(|asked| asked.checkpoint.clone())
             && self.checkpoint_sent.replace(checkpoint.id()) != Some(checkpoint.id())
@@ -266,6 +292,8 @@ impl Worker {
             is_blocked: shortfall.is_some(),
             unicast_cause: self.receiver.transport.unicast_cause(),
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
+            address: self.server.address(),
+            peer_bytes: self.receiver.peers.received_bytes,
         }
     }
 
@@ -285,6 +313,7 @@ impl Worker {
             ready: is_ready.then(moved_bytes),
             missed_much: self.receiver.missed_much(),
             set_back: cache.plan().was_set_back(),
+            awaits_room: self.receiver.awaits_room(cache),
         })
     }
 
@@ -335,9 +364,18 @@ impl Machine for Worker {
             self.storage.cache_mut().filter(|_| self.receiver.transport.is_multicast(link))
         {
             self.receiver.transport.receive_multicast(now, body, cache, out);
+        } else if self.receiver.peers.has(link) {
+            let cache = self.storage.cache_mut().expect("peers are dialled only once the cache is open");
+            self.receiver.peers.receive(now, link, &body, cache, out);
+        } else if let Some(listener) = self.server.listener_on(link) {
+            listener.receive(&body, out);
         } else {
             self.hear_trainer(now, link, &body, out);
         }
+    }
+
+    fn receive_from_peer(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        self.server.receive(now, link, &body, self.spec.as_ref(), self.storage.cache_mut(), out);
     }
 
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
@@ -346,13 +384,16 @@ impl Machine for Worker {
         } else if self.receiver.transport.has(link) {
             self.receiver.transport.closed(now, link);
         } else {
+            self.receiver.peers.closed(now, link);
+            self.server.closed(link);
             self.trainers.hung_up(link);
         }
     }
 
-    /// A disk that is slower than the stream holds the relays back, and nobody else.
+    /// A disk that is slower than the stream holds back those who send it samples, and nobody else.
     fn reads_from(&self, link: LinkId) -> bool {
-        !(self.storage.cache().is_some_and(SampleCache::backlog_is_full) && self.receiver.transport.has(link))
+        !(self.storage.cache().is_some_and(SampleCache::backlog_is_full)
+            && (self.receiver.transport.has(link) || self.receiver.peers.has(link)))
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {

@@ -22,6 +22,7 @@
 //! | `epoch` | what the master's orders mean: which slice trainers may read, and which comes next |
 //! | `job_record` | this worker's copy of the job record |
 //! | `receive` | the transport, the end of a stream, and fetching what the stream did not bring |
+//! | `serve` | passing samples on to other workers |
 //! | `needs` | when the master is told what this worker lacks, and how far the stream may go |
 //! | `trainers` | the local trainers: the barrier, and the answers to their requests |
 //! | `event_loop` | the order in which all of these take their turn, and the report to the master |
@@ -38,6 +39,7 @@ mod event_loop;
 mod job_record;
 mod needs;
 mod receive;
+mod serve;
 mod storage;
 mod tasks;
 #[cfg(test)]

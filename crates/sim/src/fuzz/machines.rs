@@ -7,6 +7,7 @@ use reshuffle_plan::SchemeKind;
 use reshuffle_wire::{
     frame::{Frame, frames},
     message,
+    peer::Listening,
     relay::FromRelay,
 };
 
@@ -29,7 +30,8 @@ static JOBS: LazyLock<Vec<Scenario>> = LazyLock::new(|| {
     let with_relays = (0..).zip(SchemeKind::ALL).map(small_job);
     let over_multicast =
         with_relays.clone().map(|job| job.over_multicast(&mut Random::new(0, "small fabric")));
-    with_relays.chain(over_multicast).collect()
+    let between_peers = with_relays.clone().map(|job| job.between_peers(&mut Random::new(0, "small peers")));
+    with_relays.chain(over_multicast).chain(between_peers).collect()
 });
 const JOBS_WITH_RELAYS: usize = SchemeKind::ALL.len();
 
@@ -51,8 +53,8 @@ pub fn examples(host: Host) -> Vec<Pieces> {
         [vec![vec![job as u8]], with_bare_frames(world.trace.recorded)].concat()
     };
     let with_relays = (0..8).map(|seed| seed % JOBS_WITH_RELAYS);
-    let over_multicast = (JOBS_WITH_RELAYS..JOBS.len()).filter(|_| !matches!(host, Host::Relay(_)));
-    (0..).zip(with_relays.chain(over_multicast)).map(record).collect()
+    let without_relays = (JOBS_WITH_RELAYS..JOBS.len()).filter(|_| !matches!(host, Host::Relay(_)));
+    (0..).zip(with_relays.chain(without_relays)).map(record).collect()
 }
 
 fn with_bare_frames(mut steps: Pieces) -> Pieces {
@@ -85,13 +87,22 @@ pub fn feed(host: Host, pieces: &Pieces) {
                 let body = keys.seal(body).unwrap_or_else(|| resealed(body));
                 machine.receive(now, open[usize::from(link) % open.len()], body.into(), &mut out)
             }
+            Step::ReceiveFromPeer { link } => machine.receive_from_peer(
+                now,
+                open[usize::from(link) % open.len()],
+                body.to_vec().into(),
+                &mut out,
+            ),
             Step::Close { link } => {
                 machine.closed(now, open.remove(usize::from(link) % open.len()), &mut out)
             }
         }
-        for action in out.actions.drain(..) {
+        for action in std::mem::take(&mut out.actions) {
             match action {
                 Action::Dial { link, .. } | Action::OpenMulticast { link, .. } => open.push(link),
+                Action::Listen(link) => {
+                    machine.receive(now, link, body_of(&Listening(Ok(host.to_string()))).into(), &mut out);
+                }
                 Action::Close(closed) => open.retain(|&link| link != closed),
                 Action::Send { .. } | Action::Multicast { .. } => {}
                 Action::Exit(why) => {

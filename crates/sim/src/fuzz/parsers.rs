@@ -12,6 +12,7 @@ use reshuffle_wire::{
     frame::{BlockId, Sharding, frames},
     local::{Request, Response},
     message::{LENGTH_BYTES, Message, decode, decode_head},
+    peer::{FromPeer, ToPeer},
     pool::Pool,
     relay::{FromRelay, ToRelay},
     repair::{Assembler, RepairMode, SentBlock},
@@ -48,6 +49,8 @@ pub fn feed_message(body: &[u8]) {
     survives_a_round_trip::<FromMaster>(body);
     survives_a_round_trip::<ToRelay>(body);
     survives_a_round_trip::<FromRelay>(body);
+    survives_a_round_trip::<ToPeer>(body);
+    survives_a_round_trip::<FromPeer>(body);
     survives_a_round_trip::<Request>(body);
     survives_a_round_trip::<Response>(body);
 }

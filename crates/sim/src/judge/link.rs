@@ -23,7 +23,8 @@ use crate::{
 const AHEAD_OF_THE_CAP: Duration = Duration::from_millis(100);
 
 pub struct LinkWatch {
-    promises_half: bool,
+    is_faultless: bool,
+    has_peers: bool,
     last: Option<Release>,
     /// Since the last release.
     link_bytes: u64,
@@ -41,10 +42,11 @@ pub struct LinkWatch {
 impl LinkWatch {
     pub fn new(scenario: &Scenario) -> Self {
         let (last, link_bytes, payload_by_release, payload_bytes, assembler, free_at) = Default::default();
-        let promises_half = scenario.fault_mix == FaultMix::None;
-        let cap_bits_per_second = scenario.link.bits_per_second.filter(|_| promises_half);
+        let is_faultless = scenario.fault_mix == FaultMix::None;
+        let cap_bits_per_second = scenario.link.bits_per_second.filter(|_| is_faultless);
         Self {
-            promises_half,
+            is_faultless,
+            has_peers: scenario.link.peers.is_some(),
             last,
             link_bytes,
             payload_by_release,
@@ -104,10 +106,11 @@ impl LinkWatch {
         }
     }
 
-    pub fn released(&mut self, release: Release, slices: &mut Slices) -> Verdict {
+    pub fn released(&mut self, release: Release, peer_bytes: u64, slices: &mut Slices) -> Verdict {
+        let payload_bytes = self.payload_bytes - self.payload_by_release.last().unwrap_or(&0);
         self.payload_by_release.push(self.payload_bytes);
         let link_bytes = std::mem::take(&mut self.link_bytes);
-        let Some(last) = self.last.replace(release.clone()).filter(|_| self.promises_half) else {
+        let Some(last) = self.last.replace(release.clone()).filter(|_| self.is_faultless) else {
             return Ok(());
         };
         let mut moved_bytes = 0;
@@ -115,6 +118,18 @@ impl LinkWatch {
             let before = slices.of(&last.portion(), &last.members, name)?;
             let now = slices.of(&release.portion(), &release.members, name)?;
             moved_bytes += slices.corpus.bytes_of(now.iter().filter(|sample| !before.contains(sample)));
+        }
+        if self.has_peers {
+            let epoch = release.epoch;
+            ensure!(
+                payload_bytes == 0,
+                "peers: senders sent {payload_bytes} bytes of samples for epoch {epoch}"
+            );
+            // It can be less, since a sample may come back to a worker that has not yet needed its room.
+            ensure!(
+                peer_bytes <= moved_bytes + moved_bytes / 20,
+                "peers: {moved_bytes} bytes changed owner for epoch {epoch}, and workers sent {peer_bytes}"
+            );
         }
         ensure!(
             link_bytes * 2 <= moved_bytes,

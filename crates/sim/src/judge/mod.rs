@@ -7,6 +7,7 @@ mod fence;
 mod history;
 mod link;
 mod master;
+mod peers;
 mod quorum;
 mod rest;
 mod slices;
@@ -22,8 +23,8 @@ use reshuffle_wire::{
 
 pub use self::link::LinkWatch;
 use self::{
-    fence::Fence, history::History, master::MasterWatch, quorum::QuorumWatch, slices::Slices,
-    worker::WorkerWatch,
+    fence::Fence, history::History, master::MasterWatch, peers::PeerWatch, quorum::QuorumWatch,
+    slices::Slices, worker::WorkerWatch,
 };
 use crate::{
     clients::Folder,
@@ -52,6 +53,7 @@ pub struct Judge {
     pub history: History,
     workers: Vec<WorkerWatch>,
     pub link: LinkWatch,
+    pub peers: PeerWatch,
 }
 
 impl Judge {
@@ -65,11 +67,13 @@ impl Judge {
             history: History::new(scenario.first_members()),
             workers: folders.iter().enumerate().map(watch).collect(),
             link: LinkWatch::new(scenario),
+            peers: PeerWatch::new(scenario),
         }
     }
 
     pub fn started(&mut self, host: Host, scenario: &Scenario) {
         self.fence.started(host);
+        self.peers.started(host);
         match host {
             Host::Master(_) => _ = self.quorums.insert(host, QuorumWatch::new(scenario)),
             Host::Worker(worker) => self.workers[worker].restart(scenario),
@@ -100,6 +104,12 @@ impl Judge {
             (Host::Worker(worker), Host::Trainer(..)) => {
                 self.workers[worker].answered(from, &read(body), &mut self.slices)
             }
+            (Host::Worker(worker), Host::Worker(_)) => {
+                if !from.is_from_peer() {
+                    self.workers[worker].told_peer(&read(body))?;
+                }
+                self.peers.sent(now, from, body)
+            }
             _ => Ok(()),
         }
     }
@@ -126,6 +136,7 @@ impl Judge {
 
     pub fn closed(&mut self, at: End) {
         self.fence.closed(at);
+        self.peers.closed(at);
         match (at.host, at.peer) {
             (Host::Master(_), _) => self.masters.closed(at),
             (Host::Worker(worker), Host::Master(_)) => self.workers[worker].lost_master(),
@@ -147,7 +158,7 @@ impl Judge {
         };
         self.quorums[&master].released(master, &release, state)?;
         self.history.released(&release)?;
-        self.link.released(release, &mut self.slices)
+        self.link.released(release, self.peers.released(), &mut self.slices)
     }
 
     pub fn term_seen_by(&self, node: Host) -> Term {

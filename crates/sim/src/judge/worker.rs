@@ -11,6 +11,7 @@ use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Wante
 use reshuffle_wire::{
     control::{Directive, FromMaster, Goal, Order, Release, Term, ToMaster, WorkerReport},
     local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
+    peer::ToPeer,
 };
 
 use super::{Verdict, disk::DiskWatch, ensure, slices::Slices};
@@ -29,6 +30,7 @@ pub struct WorkerWatch {
     name: String,
     setup: WorkerSetup,
     only_master_fails: bool,
+    nothing_fails: bool,
     pub disk: DiskWatch,
     /// The release that each lease has stood for.
     leases: BTreeMap<Lease, Release>,
@@ -71,6 +73,7 @@ impl WorkerWatch {
             name,
             setup: scenario.workers[worker],
             only_master_fails: scenario.fault_mix == FaultMix::MasterCrashes,
+            nothing_fails: scenario.fault_mix == FaultMix::None,
             disk,
             leases,
             durable_term: 0,
@@ -177,6 +180,16 @@ impl WorkerWatch {
             self.disk.check_read_back(known.coming.iter().copied(), "acknowledged")?;
         }
         Ok(())
+    }
+
+    /// Under faults a receipt may also stand for a sample that has been left to the senders.
+    pub fn told_peer(&mut self, message: &ToPeer) -> Verdict {
+        match message {
+            ToPeer::Receipt(samples) if self.nothing_fails => {
+                self.disk.check_durable(samples.iter().copied(), "gave a receipt for")
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn lost_power(&mut self) -> Verdict {

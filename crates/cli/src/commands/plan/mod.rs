@@ -104,7 +104,7 @@ pub fn run(args: Args) -> Result<()> {
         // No scheme looks at the digest.
         spec: JobSpec {
             seed: flags.seed,
-            scheme: flags.scheme,
+            scheme: flags.scheme(),
             spare: flags.spare,
             sizes: corpus.profile,
             corpus: [0; 32],
@@ -132,10 +132,10 @@ pub fn run(args: Args) -> Result<()> {
         let forecast = args.forecast(&job.with(scheme, flags.spare))?;
         anyhow::Ok(Row { scheme, forecast })
     };
-    let chosen = plan(flags.scheme)?;
+    let chosen = plan(flags.scheme())?;
     let all_schemes = SchemeKind::ALL.into_iter().rev();
     let rows =
-        all_schemes.map(|scheme| if scheme == flags.scheme { Ok(chosen.clone()) } else { plan(scheme) });
+        all_schemes.map(|scheme| if scheme == flags.scheme() { Ok(chosen.clone()) } else { plan(scheme) });
     let training = args.train_s.map(|it| Training { epoch_s: it.as_secs_f64(), epochs: args.train_epochs });
     let idle = training.map(|training| idle_times(&job, &chosen.forecast, training)).transpose()?;
     let out = &mut stdout();

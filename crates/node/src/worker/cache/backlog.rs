@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use reshuffle_plan::Mask;
-use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
+use reshuffle_wire::{message::Malformed, pool::Pool};
 
 use super::contents::Contents;
 use crate::{
@@ -74,15 +74,13 @@ impl Backlog {
         self.buffers.take(bytes)
     }
 
-    pub fn accept(&mut self, bytes: Vec<u8>, contents: &Contents) -> Result<(), Malformed> {
-        let (header, payload_start) = Header::parse(&bytes)?;
-        for label in &header.labels {
+    pub fn accept(&mut self, block: ArrivedBlock, contents: &Contents) -> Result<(), Malformed> {
+        for label in &block.header.labels {
             let (least, most) = contents.sizes.bounds(label.sample);
             if !(least..=most).contains(&label.size) {
                 return Err(Malformed("label"));
             }
         }
-        let block = ArrivedBlock { header, bytes, payload_start };
         self.bytes += block.memory_bytes();
         self.waiting_bytes += block.memory_bytes();
         self.accepted += 1;

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use reshuffle_plan::{Budget, DiskPlan, Needs, SEGMENTS, SampleId, Share, SizeProfile};
 use reshuffle_store::{Name, Store, Verdict, tasks::Listed};
-use reshuffle_wire::message::Malformed;
+use reshuffle_wire::{block::Header, message::Malformed};
 
 pub use self::checks::READ_ERRORS_MAY_LAST;
 use self::{
@@ -38,7 +38,7 @@ use self::{
     reservation::{Reservation, is_out_of_room},
     syncs::Syncs,
 };
-use super::tasks::{CacheDone, DiskPool, Piece, Priority, Task};
+use super::tasks::{ArrivedBlock, BlockBytes, CacheDone, DiskPool, Piece, Priority, Task};
 use crate::{Memory, Time, machine::ms};
 
 /// The most that one write takes out of the backlog.
@@ -125,6 +125,13 @@ impl SampleCache {
         assert!(self.is_drained(), "a plan is changed only between writes");
         let contents = &mut self.contents;
         contents.lose(&contents.store.drafts().collect::<Vec<_>>());
+        let missing_bytes = match new.readable {
+            Readable::NewSlice(slice) => {
+                let missing = slice.iter().filter(|&&sample| contents.store.size_of(sample).is_none());
+                missing.map(|&sample| contents.sizes.estimate(sample)).sum()
+            }
+            Readable::AsBefore => contents.plan.kept_room_bytes(),
+        };
         let (new_slice, still_pinned) = match new.readable {
             Readable::NewSlice(slice) => {
                 self.checks.begin_round();
@@ -135,6 +142,7 @@ impl SampleCache {
         let (held, pinned) = (contents.store.samples(), new_slice.iter().chain(&still_pinned).copied());
         contents.plan =
             DiskPlan::new(new.share, &contents.sizes, new.budget, held, pinned, new.outgoing_bytes);
+        contents.plan.keep_room_for_trainers(missing_bytes);
         let to_remove = [contents.plan.take_spent(), contents.plan.shed_excess()].concat();
         contents.store.remove_all(&to_remove);
         // What trainers wait for stays pinned even where it is not held.
@@ -158,6 +166,11 @@ impl SampleCache {
 
     /// Takes a whole block from a transport, which should bring no more while [`Self::backlog_is_full`].
     pub fn accept(&mut self, block: Vec<u8>) -> Result<(), Malformed> {
+        let (header, payload_start) = Header::parse(&block)?;
+        self.accept_parsed(ArrivedBlock { header, bytes: BlockBytes::Own(block), payload_start })
+    }
+
+    pub fn accept_parsed(&mut self, block: ArrivedBlock) -> Result<(), Malformed> {
         self.backlog.accept(block, &self.contents)
     }
 
@@ -195,6 +208,29 @@ impl SampleCache {
         self.contents.note_shortage();
     }
 
+    /// See [`DiskPlan::await_from_peer`].
+    pub fn await_from_peer(&mut self, sample: SampleId) {
+        self.contents.plan.await_from_peer(sample);
+    }
+
+    /// No peer will bring this sample, so if it is still missing it must be fetched.
+    pub fn stop_awaiting(&mut self, sample: SampleId) {
+        if self.plan().awaits(sample) {
+            self.contents.plan.stop_awaiting(sample);
+            self.contents.note_shortage();
+        }
+    }
+
+    /// See [`DiskPlan::hand_over`].
+    pub fn hand_over(&mut self, sample: SampleId) {
+        self.contents.plan.hand_over(sample);
+    }
+
+    /// See [`DiskPlan::stop_owing`].
+    pub fn stop_owing(&mut self) {
+        self.contents.plan.stop_owing();
+    }
+
     /// Trainers want to read this sample, so it is kept, or fetched if need be.
     pub fn pin(&mut self, sample: SampleId) {
         if !self.plan().is_pinned(sample) {
@@ -206,6 +242,14 @@ impl SampleCache {
     pub fn unpin(&mut self, sample: SampleId) {
         self.contents.plan.unpin(sample);
         self.contents.changes += 1;
+    }
+
+    /// Trainers will read no more of their slice.
+    pub fn unpin_all(&mut self) {
+        for sample in self.plan().pinned() {
+            self.unpin(sample);
+        }
+        self.contents.plan.keep_room_for_trainers(0);
     }
 
     /// Reads a sample back at once, if it is held. It is dropped if it has gone bad.

@@ -42,6 +42,7 @@ pub struct Fetcher {
 
 struct Fetch {
     samples: Vec<SampleId>,
+    most_bytes: u64,
     asked_at: Time,
     /// Once the transport has brought all that it will: what the disk must get through before we know the result.
     ended_at: Option<Mark>,
@@ -52,17 +53,33 @@ impl Fetcher {
         self.fetches.get_mut(&id).expect("only our fetches end").ended_at = Some(cache.mark());
     }
 
-    /// The stream will bring no more of any draft.
+    /// The room that is promised to the fetches under way.
+    pub fn reserved_bytes(&self) -> u64 {
+        self.fetches.values().map(|fetch| fetch.most_bytes).fold(0, u64::saturating_add)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.fetches.is_empty()
+    }
+
+    pub fn lacks_room(&self, cache: &SampleCache) -> bool {
+        self.to_fetch.front().is_some_and(|&sample| !cache.plan().may_fetch(sample, 0))
+    }
+
+    /// Neither the stream nor a peer will bring more of the drafts that are not awaited.
     pub fn complete_drafts(&mut self, cache: &SampleCache) {
-        for sample in cache.store().drafts().filter(|sample| !self.fetching.contains(sample)) {
+        let is_left = |sample: &SampleId| !self.fetching.contains(sample) && !cache.plan().awaits(*sample);
+        for sample in cache.store().drafts().filter(is_left) {
             self.to_complete.entry(sample).or_default();
         }
     }
 
-    /// Returns when to be polled again, if nothing happens before.
+    /// `copying_bytes` is the room that is promised to what peers are sending. Returns when to be polled again, if
+    /// nothing happens before.
     pub fn poll(
         &mut self,
         now: Time,
+        copying_bytes: u64,
         cache: &SampleCache,
         transport: &mut RelayTransport,
         out: &mut Outbox,
@@ -81,11 +98,12 @@ impl Fetcher {
         while now >= self.fetch_at
             && self.fetches.len() < at_once
             && transport.can_fetch()
-            && let Some(wanted) = self.next_gap(cache).or_else(|| self.next_batch(cache))
+            && let Some(wanted) = self.next_gap(cache).or_else(|| self.next_batch(copying_bytes, cache))
         {
             tracing::debug!(samples = wanted.samples.len(), span = ?wanted.span, "fetching plain");
             self.fetching.extend(&wanted.samples);
-            let fetch = Fetch { samples: wanted.samples.clone(), asked_at: now, ended_at: None };
+            let most_bytes = most_bytes(&wanted.samples, cache);
+            let fetch = Fetch { samples: wanted.samples.clone(), most_bytes, asked_at: now, ended_at: None };
             self.fetches.insert(transport.fetch(wanted, out), fetch);
         }
         let list_at = self.to_fetch_throttle.due_at(cache.shortages());
@@ -112,7 +130,7 @@ impl Fetcher {
             fetch.samples.iter().filter_map(|&sample| cache.store().size_of(sample)).sum(),
         );
         if missing == fetch.samples.len() {
-            self.fetch_at = now + self.backoff.prolong(most_bytes(&fetch.samples, cache));
+            self.fetch_at = now + self.backoff.prolong(fetch.most_bytes);
         } else {
             (self.backoff, self.fetch_at) = (FetchBackoff::default(), now);
         }
@@ -124,12 +142,12 @@ impl Fetcher {
         Some(FetchList { samples: vec![sample], span: Some(gap.start..gap.end.min(gap.start + GAP_BYTES)) })
     }
 
-    fn next_batch(&mut self, cache: &SampleCache) -> Option<FetchList> {
+    fn next_batch(&mut self, copying_bytes: u64, cache: &SampleCache) -> Option<FetchList> {
         self.to_fetch.front()?;
         let most_samples = if self.backoff.is_long() { 1 } else { MAX_FETCH_SAMPLES };
         let batch_bytes =
             (self.window.window_bytes() / FETCHES_AT_ONCE as u64).clamp(LEAST_FETCH_BYTES, MOST_FETCH_BYTES);
-        let in_flight = most_bytes(&self.fetching, cache);
+        let in_flight = copying_bytes.saturating_add(self.reserved_bytes());
         let (mut samples, mut bytes) = (Vec::new(), 0);
         while bytes < batch_bytes
             && samples.len() < most_samples

@@ -5,23 +5,26 @@
 //! | `multicast` | the groups, and the blocks that come as datagrams |
 //! | `relays` | the connections that blocks travel by or are announced on. It is the transport |
 //! | `fetch` | which samples to ask for plain, and how many at once |
+//! | `peers` | copying samples from their last owners, where that takes the place of a stream |
 //! | this one | when the stream has truly ended |
 
 mod backoff;
 mod fetch;
 mod multicast;
+mod peers;
 mod relays;
 #[cfg(test)]
 mod tests;
 
 use reshuffle_wire::relay::ToRelay;
 
-use self::{fetch::Fetcher, relays::RelayTransport};
+use self::{fetch::Fetcher, peers::PeerTransport, relays::RelayTransport};
 use super::cache::{Mark, SampleCache};
 use crate::{Outbox, Time};
 
 pub struct Receiver {
     pub transport: RelayTransport,
+    pub peers: PeerTransport,
     fetcher: Fetcher,
     stream: StreamPhase,
 }
@@ -45,7 +48,12 @@ enum StreamPhase {
 
 impl Receiver {
     pub fn new() -> Self {
-        Self { transport: RelayTransport::new(), fetcher: Fetcher::default(), stream: StreamPhase::Flowing }
+        Self {
+            transport: RelayTransport::new(),
+            peers: PeerTransport::default(),
+            fetcher: Fetcher::default(),
+            stream: StreamPhase::Flowing,
+        }
     }
 
     /// A stream has begun, or begun again under a new master.
@@ -59,6 +67,12 @@ impl Receiver {
 
     pub fn missed_much(&self) -> bool {
         self.stream == StreamPhase::MissedMuch
+    }
+
+    /// In an exchange: whether nothing is on its way, and there is no room to ask for more.
+    pub fn awaits_room(&self, cache: &SampleCache) -> bool {
+        let is_idle = self.peers.is_exchanging() && self.peers.is_idle() && self.fetcher.is_idle();
+        is_idle && (self.peers.lacks_room() || self.fetcher.lacks_room(cache))
     }
 
     /// The master will not send the stream again.
@@ -95,12 +109,13 @@ impl Receiver {
             tracing::debug!(phase = ?next, "the end of the stream");
             self.stream = next;
         }
+        let ask_at = self.peers.poll(now, self.fetcher.reserved_bytes(), cache, &mut self.transport, out);
         // At every poll: a worker that awaited nothing did not probe, so a late stripe may still begin a draft.
-        if self.stream == StreamPhase::Ended {
+        if self.stream == StreamPhase::Ended || self.peers.is_exchanging() {
             self.fetcher.complete_drafts(cache);
         }
-        let fetch_at = self.fetcher.poll(now, cache, &mut self.transport, out);
-        fetch_at.into_iter().chain(self.transport.due_at()).min()
+        let fetch_at = self.fetcher.poll(now, self.peers.reserved_bytes(), cache, &mut self.transport, out);
+        fetch_at.into_iter().chain(ask_at).chain(self.transport.due_at()).min()
     }
 
     fn next_phase(&mut self, now: Time, cache: &mut SampleCache, out: &mut Outbox) -> Option<StreamPhase> {

@@ -7,11 +7,12 @@
 //! behind whatever it has queued for us, so once the answer is in, what is missing will not come.
 //!
 //! Under multicast the links go to the senders, which answer as relays do. They only announce the stream's blocks,
-//! whose frames come by way of `multicast`.
+//! whose frames come by way of `multicast`. Under peers they go to the senders too, and also bring fingerprints.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use bytes::Bytes;
+use reshuffle_plan::{Fingerprint, SampleId};
 use reshuffle_wire::{
     access::Role,
     control::{LinkSettings, RelayAddress},
@@ -26,7 +27,7 @@ use crate::{LinkId, Outbox, Time, machine::ms, relay_links::RelayLinks, worker::
 
 const SAY_BUSY_EVERY: Duration = ms(200);
 
-/// Probes and fetches share one series of numbers.
+/// All requests share one series of numbers.
 pub type RequestId = u64;
 
 pub struct RelayTransport {
@@ -34,6 +35,7 @@ pub struct RelayTransport {
     last_request: RequestId,
     /// Present under multicast.
     member: Option<GroupMember>,
+    uses_relays: bool,
     say_busy_at: Time,
 }
 
@@ -47,6 +49,8 @@ struct Connection {
     acked_bytes: u64,
     probe: Option<Request>,
     fetches: Vec<Request>,
+    /// The last request for fingerprints, with its answer once that has come.
+    fingerprints: Option<(RequestId, Option<Vec<Fingerprint>>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,17 +70,26 @@ impl Request {
 
 impl RelayTransport {
     pub fn new() -> Self {
-        Self { links: RelayLinks::new(), last_request: 0, member: None, say_busy_at: Time::ZERO }
+        Self {
+            links: RelayLinks::new(),
+            last_request: 0,
+            member: None,
+            uses_relays: true,
+            say_busy_at: Time::ZERO,
+        }
     }
 
     /// Takes a master's word on how the stream travels.
     pub fn configure(&mut self, link: &LinkSettings, worker: &str, out: &mut Outbox) {
-        if self.member.as_ref().map(|member| member.settings) != link.multicast {
+        if self.member.as_ref().map(|member| member.settings) != link.multicast
+            || self.uses_relays != link.uses_relays()
+        {
             if let Some(socket) = self.member.as_ref().and_then(GroupMember::link) {
                 out.close(socket);
             }
             self.member = link.multicast.map(|settings| GroupMember::new(settings, worker));
-            self.links.start_over(if self.member.is_some() { Role::Sender } else { Role::Relay }, out);
+            self.uses_relays = link.uses_relays();
+            self.links.start_over(if self.uses_relays { Role::Relay } else { Role::Sender }, out);
         }
         if let Some(member) = &mut self.member {
             member.set_loss(&link.loss);
@@ -162,6 +175,25 @@ impl RelayTransport {
         id
     }
 
+    /// There must be a sender: see [`Self::can_fetch`]. The first sample picks it, so that all get equally many.
+    pub fn ask_fingerprints(&mut self, samples: Vec<SampleId>, out: &mut Outbox) -> RequestId {
+        self.last_request += 1;
+        let (id, senders) = (self.last_request, self.links.confirmed().count());
+        let link =
+            self.links.confirmed().nth(samples[0] as usize % senders).expect("there are so many senders");
+        link.state.fingerprints = Some((id, None));
+        out.send(link.id, &ToRelay::AskFingerprints { number: id, samples });
+        id
+    }
+
+    /// Absent while the answer may still come. It is empty if its sender has gone.
+    pub fn take_fingerprints(&mut self, id: RequestId) -> Option<Vec<Fingerprint>> {
+        let mut requests = self.links.confirmed().filter_map(|link| link.state.fingerprints.as_mut());
+        requests
+            .find(|(asked, _)| *asked == id)
+            .map_or(Some(Vec::new()), |(_, answer)| answer.as_mut().map(mem::take))
+    }
+
     /// `Consumed` only paces the relay. It says nothing of what is on the disk.
     pub fn receive(
         &mut self,
@@ -200,7 +232,9 @@ impl RelayTransport {
         if let Some(member) = &mut self.member {
             member.join_if_due(now, out);
         }
-        self.links.poll(now, out, hello, |it| it.probe.is_some() || !it.fetches.is_empty());
+        self.links.poll(now, out, hello, |it| {
+            it.probe.is_some() || !it.fetches.is_empty() || matches!(it.fingerprints, Some((_, None)))
+        });
         let mut ended: Vec<_> = self.links.take_lost().into_iter().flat_map(|it| it.fetches).collect();
         ended.extend(self.links.overheard().flat_map(|it| it.fetches.drain(..)));
         for link in self.links.confirmed() {
@@ -261,6 +295,11 @@ impl Connection {
             (FromRelay::SenderGone { sender }, _) => self.assembler.answered(BlockId::all_from(sender)),
             (FromRelay::Probed { number }, _) => mark_answered(now, number, self.probe.as_mut_slice()),
             (FromRelay::Fetched { number }, _) => mark_answered(now, number, &mut self.fetches),
+            (FromRelay::Fingerprints { number, fingerprints }, _) => {
+                if let Some((_, answer)) = self.fingerprints.as_mut().filter(|(asked, _)| *asked == number) {
+                    *answer = Some(fingerprints);
+                }
+            }
             _ => return Err(Malformed("message from a relay").into()),
         }
         Ok(())

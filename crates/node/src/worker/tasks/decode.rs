@@ -21,8 +21,24 @@ pub struct DecodeTask {
 
 pub struct ArrivedBlock {
     pub header: Header,
-    pub bytes: Vec<u8>,
+    pub bytes: BlockBytes,
     pub payload_start: usize,
+}
+
+pub enum BlockBytes {
+    /// Any block. It is decoded in place.
+    Own(Vec<u8>),
+    /// A block of one sample, which needs no decoding, and so can stay in the message that brought it.
+    Plain(Bytes),
+}
+
+impl BlockBytes {
+    pub fn as_slice(&self) -> &[u8] {
+        match self {
+            Self::Own(bytes) => bytes,
+            Self::Plain(bytes) => bytes,
+        }
+    }
 }
 
 pub struct BlockToDecode {
@@ -62,6 +78,16 @@ pub enum Piece {
 }
 
 impl Piece {
+    /// From what a block has yielded of one of its samples.
+    fn of(header: &Header, index: usize, bytes: Bytes) -> Self {
+        let label = header.labels[index].clone();
+        if header.stripes() > 1 {
+            return Self::Stripe { label, offset: header.span(index).start, bytes };
+        }
+        Verified::check(label, bytes)
+            .map_or_else(|| Self::WrongHash(header.labels[index].clone()), Self::Whole)
+    }
+
     pub fn label(&self) -> &Label {
         match self {
             Self::Whole(sample) => sample.label(),
@@ -73,13 +99,17 @@ impl Piece {
 impl ArrivedBlock {
     /// What it counts for in the bound on the backlog.
     pub fn memory_bytes(&self) -> u64 {
-        (self.bytes.capacity() + size_of::<DecodedBlock>()) as u64
+        let bytes = match &self.bytes {
+            BlockBytes::Own(bytes) => bytes.capacity(),
+            BlockBytes::Plain(bytes) => bytes.len(),
+        };
+        (bytes + size_of::<DecodedBlock>()) as u64
     }
 }
 
 impl DecodeTask {
     pub fn run(self, disk: &dyn Disk) -> Decoded {
-        let longest = self.blocks.iter().map(|it| it.block.bytes.len()).max().unwrap_or(0);
+        let longest = self.blocks.iter().map(|it| it.block.bytes.as_slice().len()).max().unwrap_or(0);
         let mut scratch = self.buffers.take(longest);
         let blocks =
             self.blocks.into_iter().map(|block| block.decode(disk, &mut scratch, &self.buffers)).collect();
@@ -91,7 +121,16 @@ impl DecodeTask {
 impl BlockToDecode {
     fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, buffers: &Pool) -> DecodedBlock {
         let memory_bytes = self.block.memory_bytes();
-        let Self { block: ArrivedBlock { header, mut bytes, payload_start }, wants, side_information } = self;
+        let Self { block: ArrivedBlock { header, bytes, payload_start }, wants, side_information } = self;
+        let is_stripe = header.stripes() > 1;
+        let mut bytes = match bytes {
+            BlockBytes::Own(bytes) => bytes,
+            BlockBytes::Plain(bytes) => {
+                let piece = |index| Piece::of(&header, index, bytes.slice(payload_start..));
+                let pieces = bits(wants).map(piece).collect();
+                return DecodedBlock { pieces, is_stripe, suspects: Vec::new(), memory_bytes };
+            }
+        };
         let samples: SmallVec<[_; 3]> = header.labels.iter().map(|label| label.sample).collect();
         let holds = side_information.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(it.is_some()));
 
@@ -108,15 +147,10 @@ impl BlockToDecode {
             bits(wants).map(|index| (index, block.decoded_range(index))).collect();
         let Block { header, .. } = block;
 
-        let (payload, is_stripe) = (buffers.share(bytes).slice(payload_start..), header.stripes() > 1);
-        let piece = |(index, range): (usize, Option<Range<usize>>)| {
-            let label = header.labels[index].clone();
-            match range.map(|range| payload.slice(range)) {
-                None => Piece::Undecodable(label),
-                Some(bytes) if is_stripe => Piece::Stripe { label, offset: header.span(index).start, bytes },
-                Some(bytes) => Verified::check(label, bytes)
-                    .map_or_else(|| Piece::WrongHash(header.labels[index].clone()), Piece::Whole),
-            }
+        let payload = buffers.share(bytes).slice(payload_start..);
+        let piece = |(index, range): (usize, Option<Range<usize>>)| match range {
+            Some(range) => Piece::of(&header, index, payload.slice(range)),
+            None => Piece::Undecodable(header.labels[index].clone()),
         };
         let pieces: SmallVec<_> = ranges.into_iter().map(piece).collect();
         let has_failed = reading.is_err() || pieces.iter().any(|piece| matches!(piece, Piece::WrongHash(_)));

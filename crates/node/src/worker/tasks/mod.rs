@@ -5,18 +5,21 @@
 //! | task | at once |
 //! |---|---|
 //! | decode | up to [`MOST_DECODES`] |
+//! | serve another worker | up to [`MOST_SERVES`] |
 //! | open, write, grow or shrink | 1 |
 //! | check | 1 urgent, and 1 in the background |
 //! | sync; list; plan; save the record; write the lease | 1 of each |
 
 mod decode;
 mod plan;
+mod serve;
 mod task;
 mod watchdog;
 
 pub use self::{
-    decode::{ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, Piece},
-    plan::{EpochPlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target},
-    task::{CacheDone, DiskPool, Done, InlinePool, MOST_DECODES, Priority, Task},
+    decode::{ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, Piece},
+    plan::{EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target},
+    serve::{ServeTask, Served},
+    task::{CacheDone, DiskPool, Done, InlinePool, MOST_DECODES, MOST_SERVES, Priority, Task},
     watchdog::Watchdog,
 };

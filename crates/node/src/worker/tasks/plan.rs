@@ -1,9 +1,10 @@
 //! Working out this worker's part in an epoch from the seed. Late in a job a new planner takes seconds for that.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use reshuffle_plan::{JobSpec, Membership, Portion, Rest, SampleId, Scheme, Share, Stream, WorkerIx};
-use reshuffle_wire::{control::Release, local::RestHeader};
+use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
+use twox_hash::XxHash3_64;
 
 use crate::Memory;
 
@@ -46,6 +47,22 @@ pub struct EpochPlan {
     pub share: Result<Share, String>,
     /// The samples of the coming slice that are not in the released one.
     pub newcomers: Vec<SampleId>,
+    /// Present if workers pass samples on to reach the goal.
+    pub exchange: Option<ExchangePlan>,
+}
+
+pub struct ExchangePlan {
+    pub id: ExchangeId,
+    /// In the order in which to visit them.
+    pub sources: Vec<Source>,
+}
+
+/// Another worker, and the samples of its released slice that are in our coming one.
+pub struct Source {
+    pub name: String,
+    /// If not, it may be gone for good.
+    pub is_member: bool,
+    pub samples: Vec<SampleId>,
 }
 
 #[derive(Clone)]
@@ -59,12 +76,43 @@ pub struct SlicePlan {
 impl PlanTask {
     pub fn run(mut self) -> PlanOutcome {
         let released = self.released.take().or_else(|| self.released_slice());
-        let share = self.share();
+        let mut share = self.share();
         let mut ours = released.as_ref().map(|released| released.samples.to_vec()).unwrap_or_default();
         ours.sort_unstable();
         let coming = share.iter().flat_map(Share::slice);
-        let newcomers = coming.filter(|sample| ours.binary_search(sample).is_err()).collect();
-        PlanOutcome { planner: self.planner, plan: EpochPlan { released, share, newcomers } }
+        let newcomers: Vec<_> = coming.filter(|sample| ours.binary_search(sample).is_err()).collect();
+        let exchange = share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers));
+        PlanOutcome { planner: self.planner, plan: EpochPlan { released, share, newcomers, exchange } }
+    }
+
+    /// Each worker begins with the next one in the membership, and goes round. So all are visited by equally many
+    /// at a time, and each gives samples away about as fast as it gets them.
+    ///
+    /// After the rest of an epoch, the owners are those of the whole epoch. They have kept what they had room for.
+    fn exchange(&mut self, share: &mut Share, newcomers: &[SampleId]) -> Option<ExchangePlan> {
+        let Target { release: Some(release), members, goal: Some((portion, Stream::Exchange)) } =
+            &self.target
+        else {
+            return None;
+        };
+        let scheme = self.planner.scheme_for(&self.spec, &release.members);
+        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+        for &sample in newcomers {
+            by_owner.entry(scheme.owner(release.epoch, sample)).or_default().push(sample);
+        }
+        if let Some(us) = release.members.index_of(&self.worker) {
+            by_owner.remove(&us);
+            share.owed = scheme.slice(release.epoch, us);
+        }
+        let source = |(owner, samples): (u32, _)| {
+            let name = release.members.names()[owner as usize].clone();
+            Source { is_member: members.contains(&name), name, samples }
+        };
+        let mut sources: Vec<_> = by_owner.into_iter().map(source).collect();
+        let before_us = sources.partition_point(|source| source.name < self.worker);
+        sources.rotate_left(before_us);
+        let named = postcard::to_stdvec(&(release, members, portion)).expect("writing to a Vec cannot fail");
+        Some(ExchangePlan { id: XxHash3_64::oneshot(&named), sources })
     }
 
     fn released_slice(&mut self) -> Option<SlicePlan> {

@@ -15,10 +15,12 @@ use reshuffle_wire::local::Lease;
 use super::{
     decode::{DecodeTask, Decoded},
     plan::{PlanOutcome, PlanTask},
+    serve::{ServeTask, Served},
 };
 use crate::worker::config::WriteLease;
 
 pub const MOST_DECODES: usize = 3;
+pub const MOST_SERVES: usize = 4;
 
 /// Runs tasks without blocking the caller, in any order, and has the worker polled when one ends.
 pub trait DiskPool {
@@ -37,6 +39,7 @@ pub enum Task {
     Shrink(ShrinkTask),
     Check(Priority, CheckTask),
     List(ListTask),
+    Serve(ServeTask),
     SaveRecord(Header),
     WriteLease(WriteLease, Lease),
 }
@@ -47,6 +50,7 @@ pub enum Done {
     Plan(Box<PlanOutcome>),
     Cache(CacheDone),
     List(Listed),
+    Serve(Served),
     SaveRecord(io::Result<()>),
     WriteLease(Lease),
 }
@@ -69,7 +73,7 @@ pub enum Priority {
 }
 
 impl Task {
-    pub const MOST_AT_ONCE: usize = MOST_DECODES + 8;
+    pub const MOST_AT_ONCE: usize = MOST_DECODES + MOST_SERVES + 8;
 
     /// Blocks.
     pub fn run(self, disk: &dyn Disk) -> Done {
@@ -85,6 +89,7 @@ impl Task {
             Self::Shrink(task) => Done::Cache(CacheDone::Shrink(task.run(disk))),
             Self::Check(priority, task) => Done::Cache(CacheDone::Check(priority, task.run(disk))),
             Self::List(task) => Done::List(task.run(disk)),
+            Self::Serve(task) => Done::Serve(task.run(disk)),
             Self::SaveRecord(header) => Done::SaveRecord(header.write(disk)),
             Self::WriteLease(write, lease) => {
                 write(lease);

@@ -21,6 +21,7 @@ enum Access {
     Decode,
     Check,
     List,
+    Serve,
     Write,
     Sync,
     SaveRecord,
@@ -28,8 +29,16 @@ enum Access {
 }
 
 impl Access {
-    const ALL: [Self; 7] =
-        [Self::Decode, Self::Check, Self::List, Self::Write, Self::Sync, Self::SaveRecord, Self::WriteLease];
+    const ALL: [Self; 8] = [
+        Self::Decode,
+        Self::Check,
+        Self::List,
+        Self::Serve,
+        Self::Write,
+        Self::Sync,
+        Self::SaveRecord,
+        Self::WriteLease,
+    ];
 
     fn of_task(task: &Task) -> Option<Self> {
         match task {
@@ -38,6 +47,7 @@ impl Access {
             Task::Check(..) => Some(Self::Check),
             Task::List(_) => Some(Self::List),
             Task::Open { .. } | Task::Write(_) | Task::Grow(_) | Task::Shrink(_) => Some(Self::Write),
+            Task::Serve(_) => Some(Self::Serve),
             Task::Sync(_) => Some(Self::Sync),
             Task::SaveRecord(_) => Some(Self::SaveRecord),
             Task::WriteLease(..) => Some(Self::WriteLease),
@@ -54,6 +64,7 @@ impl Access {
                 Some(Self::Write)
             }
             Done::Cache(CacheDone::Sync(_)) => Some(Self::Sync),
+            Done::Serve(_) => Some(Self::Serve),
             Done::SaveRecord(_) => Some(Self::SaveRecord),
             Done::WriteLease(_) => Some(Self::WriteLease),
         }

@@ -241,9 +241,7 @@ impl TrainerSessions {
         };
         if mem::replace(&mut self.slice_use, slice_use) != slice_use && slice_use == SliceUse::GivenUp {
             tracing::debug!(?asked, "trainers have given up their slice");
-            for sample in cache.plan().pinned() {
-                cache.unpin(sample);
-            }
+            cache.unpin_all();
         }
     }
 

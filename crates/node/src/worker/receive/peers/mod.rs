@@ -1,0 +1,353 @@
+//! Copying the coming slice from its last owners, under `--transport peers`. Whatever they do not give is left to
+//! `fetch`, so each sample is asked of a peer only until it has had one answer.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `wanted` | the samples, and the fingerprints that judge them |
+//! | `owner` | what each last owner has yet to give, and how long to wait for it |
+//! | `visit` | one connection |
+//! | this one | whom to visit next, and how much to ask for at once |
+
+mod owner;
+mod visit;
+mod wanted;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use reshuffle_plan::{JobId, Membership};
+use reshuffle_wire::{
+    access::Role,
+    peer::{MAX_CALLERS, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, PeerSettings, ToPeer},
+};
+
+use self::{
+    owner::Owner,
+    visit::{Answer, Obstacle, Visit},
+    wanted::WantedList,
+};
+use super::relays::RelayTransport;
+use crate::{
+    LinkId, Outbox, Time,
+    machine::ms,
+    pacer::Pacer,
+    worker::{cache::SampleCache, tasks::ExchangePlan},
+};
+
+/// So many owners are copied from at once.
+const OWNERS_AT_ONCE: usize = 4;
+/// With those that only wait for a receipt, or that lag.
+const MOST_VISITS: usize = MAX_CALLERS / 2;
+/// An owner that lags by this much no longer keeps others from their turn.
+const PASSED_OVER_AFTER: Duration = ms(1000);
+/// What may be on its way from the owners that keep up.
+const WINDOW_BYTES: u64 = 8 << 20;
+/// Under a cap, a request is no longer than this, so that the cap holds over short spans too.
+const REQUEST_TAKES: Duration = ms(20);
+/// An owner keeps up if each answer takes no longer than this, plus its bytes at that rate.
+const ANSWER_MAY_TAKE: Duration = ms(200);
+const LEAST_BYTES_PER_SECOND: u64 = 512 << 10;
+/// A longer gap between two polls was our own pause, and not an owner's.
+const LONGEST_TURN: Duration = ms(500);
+
+#[derive(Default)]
+pub struct PeerTransport {
+    addresses: BTreeMap<String, String>,
+    pacer: Pacer,
+    exchange: Option<Exchange>,
+    /// All that peers have sent since this was last reset.
+    pub received_bytes: u64,
+}
+
+struct Exchange {
+    job: JobId,
+    plan: Arc<ExchangePlan>,
+    wanted: WantedList,
+    /// The owners that are not being visited, in their order.
+    waiting: VecDeque<Owner>,
+    visits: BTreeMap<LinkId, Visit>,
+    unwritten: VecDeque<Answer>,
+    /// As of the last poll.
+    lacks_room: bool,
+    polled_at: Time,
+}
+
+impl PeerTransport {
+    pub fn configure(&mut self, settings: PeerSettings) {
+        self.pacer.bits_per_second = settings.bits_per_second;
+    }
+
+    pub fn learn_addresses(&mut self, addresses: Vec<(String, String)>) {
+        self.addresses.extend(addresses);
+        while self.addresses.len() > Membership::MAX_WORKERS {
+            self.addresses.pop_last();
+        }
+    }
+
+    /// Turns to the exchange that the cache is planned for, if that has changed.
+    pub fn follow(
+        &mut self,
+        now: Time,
+        job: impl FnOnce() -> JobId,
+        plan: Option<&Arc<ExchangePlan>>,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
+        let is_outdated =
+            |exchange: &mut Exchange| plan.is_none_or(|plan| !Arc::ptr_eq(plan, &exchange.plan));
+        for link in self.exchange.take_if(is_outdated).into_iter().flat_map(|old| old.visits.into_keys()) {
+            out.close(link);
+        }
+        if let (None, Some(plan)) = (&self.exchange, plan) {
+            self.exchange = Some(Exchange::new(now, job(), plan.clone(), cache));
+        }
+    }
+
+    pub fn is_exchanging(&self) -> bool {
+        self.exchange.is_some()
+    }
+
+    pub fn has(&self, link: LinkId) -> bool {
+        self.exchange.as_ref().is_some_and(|exchange| exchange.visits.contains_key(&link))
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        body: &Bytes,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
+        let Some(exchange) = &mut self.exchange else { return };
+        let Some(visit) = exchange.visits.get_mut(&link) else { return };
+        self.received_bytes += body.len() as u64;
+        match visit.receive(body, &exchange.wanted, cache) {
+            Ok(None) => {}
+            Ok(Some(answer)) => {
+                visit.owner.lag = visit.owner.lag.saturating_sub(time_for(answer.genuine_bytes, &self.pacer));
+                exchange.unwritten.push_back(answer);
+            }
+            Err(_) => {
+                tracing::debug!(owner = visit.owner.name, "a peer is busy, or broke the protocol");
+                out.close(link);
+                self.closed(now, link);
+            }
+        }
+    }
+
+    pub fn closed(&mut self, now: Time, link: LinkId) {
+        let Some(exchange) = &mut self.exchange else { return };
+        if let Some(mut owner) = exchange.visits.remove(&link).map(Visit::end) {
+            owner.put_off(now);
+            exchange.waiting.push_back(owner);
+        }
+    }
+
+    /// The room that is promised to what has been asked for and is not yet written.
+    pub fn reserved_bytes(&self) -> u64 {
+        self.exchange.as_ref().map_or(0, Exchange::reserved_bytes)
+    }
+
+    /// Whether nothing is under way here that could bring the slice or another worker any further.
+    pub fn is_idle(&self) -> bool {
+        self.exchange.as_ref().is_none_or(|exchange| {
+            let is_idle = |visit: &Visit| !visit.awaits_owner() && visit.owner.receipts.is_empty();
+            exchange.unwritten.is_empty() && exchange.visits.values().all(is_idle)
+        })
+    }
+
+    pub fn lacks_room(&self) -> bool {
+        self.exchange.as_ref().is_some_and(|exchange| exchange.lacks_room)
+    }
+
+    /// `fetching_bytes` is the room that fetches have been promised. Returns when to be polled again, if nothing
+    /// happens before.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        fetching_bytes: u64,
+        cache: &mut SampleCache,
+        senders: &mut RelayTransport,
+        out: &mut Outbox,
+    ) -> Option<Time> {
+        let exchange = self.exchange.as_mut()?;
+        exchange.wanted.poll(now, senders, out);
+        while let Some(answer) = exchange.unwritten.pop_front_if(|answer| cache.has_written(answer.mark)) {
+            for sample in answer.ended {
+                cache.stop_awaiting(sample);
+            }
+        }
+        exchange.end_visits(now, &self.pacer, cache, out);
+        exchange.lacks_room = false;
+        exchange.ask(now, fetching_bytes, &mut self.pacer, cache, out);
+        exchange.begin_visits(now, fetching_bytes, &self.addresses, cache, out);
+        if exchange.owners_wait_for_a_sync(fetching_bytes, cache) {
+            cache.sync_soon();
+        }
+        Some(self.pacer.free_at()).filter(|&at| at > now)
+    }
+}
+
+impl Exchange {
+    fn new(now: Time, job: JobId, plan: Arc<ExchangePlan>, cache: &mut SampleCache) -> Self {
+        let mut wanted = WantedList::default();
+        let waiting = plan.sources.iter().map(|source| Owner::new(source, &mut wanted, cache)).collect();
+        let (visits, unwritten) = Default::default();
+        Self { job, plan, wanted, waiting, visits, unwritten, lacks_room: false, polled_at: now }
+    }
+
+    fn reserved_bytes(&self) -> u64 {
+        let asked = self.visits.values().flat_map(Visit::requests).map(|request| request.room_bytes);
+        asked.chain(self.unwritten.iter().map(|answer| answer.room_bytes)).fold(0, u64::saturating_add)
+    }
+
+    /// Counts the owners' lag, sends receipts, and ends the visits that are over or lag too far.
+    fn end_visits(&mut self, now: Time, pacer: &Pacer, cache: &mut SampleCache, out: &mut Outbox) {
+        let waited = now.saturating_sub(mem::replace(&mut self.polled_at, now)).min(LONGEST_TURN);
+        for visit in self.visits.values_mut() {
+            // While the cache is full, it is we who do not read.
+            if visit.awaits_owner() && !cache.backlog_is_full() {
+                visit.owner.lag += waited;
+            }
+            visit.send_receipts(cache, out);
+        }
+        let ends = |_: &_, visit: &mut Visit| {
+            visit.is_over() || visit.owner.lags_too_far(visit.allowance(|bytes| time_for(bytes, pacer)))
+        };
+        for (link, visit) in self.visits.extract_if(.., ends) {
+            out.close(link);
+            leave_to_senders(visit.end(), &self.wanted, cache);
+        }
+    }
+
+    fn ask(
+        &mut self,
+        now: Time,
+        fetching_bytes: u64,
+        pacer: &mut Pacer,
+        cache: &SampleCache,
+        out: &mut Outbox,
+    ) {
+        let mut reserved_bytes = fetching_bytes.saturating_add(self.reserved_bytes());
+        let keeping_up = self.visits.values().filter(|visit| visit.owner.lag < PASSED_OVER_AFTER);
+        let mut open_bytes: u64 = keeping_up.flat_map(Visit::requests).map(|request| request.bytes).sum();
+        let most_bytes = pacer.bytes_in(REQUEST_TAKES, MAX_REQUEST_BYTES);
+        // One request for each owner, and then a second.
+        for _ in 0..MAX_OPEN_REQUESTS {
+            for visit in self.visits.values_mut().filter(|visit| visit.can_ask()) {
+                if open_bytes >= WINDOW_BYTES || now < pacer.free_at() || cache.backlog_is_full() {
+                    return;
+                }
+                if let Some(request) = visit.ask(most_bytes, reserved_bytes, &self.wanted, cache, out) {
+                    pacer.charge(now, request.bytes);
+                    open_bytes += request.bytes;
+                    reserved_bytes = reserved_bytes.saturating_add(request.room_bytes);
+                } else {
+                    self.lacks_room |=
+                        obstacle(&visit.owner, &self.wanted, cache, reserved_bytes) == Some(Obstacle::Room);
+                }
+            }
+        }
+    }
+
+    fn begin_visits(
+        &mut self,
+        now: Time,
+        fetching_bytes: u64,
+        addresses: &BTreeMap<String, String>,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
+        let reserved_bytes = fetching_bytes.saturating_add(self.reserved_bytes());
+        let has_turn = |visit: &&Visit| !visit.owner.parts.is_empty() && visit.owner.lag < PASSED_OVER_AFTER;
+        while self.visits.len() < MOST_VISITS
+            && self.visits.values().filter(has_turn).count() < OWNERS_AT_ONCE
+            && let Some(next) = self.waiting.iter().position(|owner| now >= owner.visit_at)
+        {
+            if let Some(obstacle) = obstacle(&self.waiting[next], &self.wanted, cache, reserved_bytes) {
+                self.lacks_room |= obstacle == Obstacle::Room;
+                break;
+            }
+            self.visit(now, next, addresses, cache, out);
+        }
+        // Receipts do not wait their turn while room is short, since their owners may be as short of it.
+        while self.lacks_room
+            && self.visits.len() < MOST_VISITS
+            && let Some(next) =
+                self.waiting.iter().position(|it| now >= it.visit_at && !it.receipts.is_empty())
+        {
+            self.visit(now, next, addresses, cache, out);
+        }
+    }
+
+    /// Dials the owner at this place in the line, unless it cannot be.
+    fn visit(
+        &mut self,
+        now: Time,
+        place: usize,
+        addresses: &BTreeMap<String, String>,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
+        let mut owner = self.waiting.remove(place).expect("the place is in the line");
+        match addresses.get(&owner.name) {
+            _ if owner.is_settled() || owner.lags_too_far(Duration::ZERO) => {
+                leave_to_senders(owner, &self.wanted, cache);
+            }
+            Some(address) => {
+                let link = out.dial(Role::Worker, address);
+                out.send(link, &ToPeer::Hello { job: self.job, exchange: self.plan.id });
+                self.visits.insert(link, Visit::new(owner, link));
+            }
+            None => {
+                owner.put_off(now);
+                self.waiting.push_back(owner);
+            }
+        }
+    }
+
+    /// A receipt waits for a sync. That is hastened once receipts stand for about half of the free room, by our
+    /// own disk, so that the other half keeps the copying going meanwhile. Or once they take up all connections.
+    fn owners_wait_for_a_sync(&self, fetching_bytes: u64, cache: &SampleCache) -> bool {
+        let mut receipts = self.visits.values().flat_map(|visit| &visit.owner.receipts).peekable();
+        if receipts.peek().is_none() {
+            return false;
+        }
+        let bytes = receipts.map(|receipt| receipt.bytes).fold(fetching_bytes, u64::saturating_add);
+        self.lacks_room
+            || self.visits.len() + OWNERS_AT_ONCE > MOST_VISITS
+            || !cache.plan().has_room_to_spare(bytes.saturating_add(self.reserved_bytes()))
+    }
+}
+
+fn obstacle(
+    owner: &Owner,
+    wanted: &WantedList,
+    cache: &SampleCache,
+    reserved_bytes: u64,
+) -> Option<Obstacle> {
+    owner.parts.front()?.obstacle(wanted, cache, reserved_bytes)
+}
+
+/// Whatever the owner has yet to give will be fetched.
+fn leave_to_senders(owner: Owner, wanted: &WantedList, cache: &mut SampleCache) {
+    if !owner.parts.is_empty() {
+        tracing::info!(owner = owner.name, "a peer is gone or slow; its samples will come from a sender");
+    }
+    for part in owner.parts {
+        cache.stop_awaiting(wanted.sample(part.index));
+    }
+}
+
+/// How long an answer of so many bytes may take. Under a cap, an owner divides that among all its callers.
+fn time_for(bytes: u64, pacer: &Pacer) -> Duration {
+    let callers = 2 * MAX_CALLERS as u64;
+    let bytes_per_second = pacer.bytes_in(Duration::from_secs(1), callers * LEAST_BYTES_PER_SECOND) / callers;
+    ANSWER_MAY_TAKE + Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64)
+}

@@ -1,0 +1,100 @@
+//! A worker that serves the others badly, for the whole of a job. Its machine is the real one, and only what it
+//! sends to its callers is changed.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reshuffle_wire::{
+    block::Header,
+    message::{self, LENGTH_BYTES},
+    peer::FromPeer,
+};
+
+use crate::{
+    network::{End, Host},
+    random::Random,
+    world::World,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Misconduct {
+    WrongBytes,
+    /// With a hash that fits them.
+    WrongBytesAndHash,
+    WrongKey,
+    SendsTwice,
+    Garbles,
+    AlwaysBusy,
+    NeverAnswers,
+    /// Each answer takes seconds.
+    Trickles,
+    /// It says that it needs no receipts, and then stalls for want of them.
+    RefusesReceipts,
+}
+
+impl Misconduct {
+    #[rustfmt::skip]
+    pub const ALL: [Self; 9] = [
+        Self::WrongBytes, Self::WrongBytesAndHash, Self::WrongKey, Self::SendsTwice, Self::Garbles,
+        Self::AlwaysBusy, Self::NeverAnswers, Self::Trickles, Self::RefusesReceipts,
+    ];
+}
+
+impl World {
+    /// What goes in the place of a message, if anything.
+    pub fn as_a_bad_peer_sends(&mut self, from: End, body: Bytes) -> Option<Bytes> {
+        let is_serving = |&(worker, _): &_| from.is_from_peer() && from.host == Host::Worker(worker);
+        let Some((_, misconduct)) = self.scenario.bad_peer.filter(is_serving) else { return Some(body) };
+        let (message, mut tail) = message::decode_head(&body).expect("nodes send only well-formed messages");
+        let (message, tail) = match (misconduct, message) {
+            (Misconduct::AlwaysBusy, _) => (FromPeer::Busy, Vec::new()),
+            (Misconduct::RefusesReceipts, FromPeer::Welcome { .. }) => {
+                (FromPeer::Welcome { needs_receipts: false }, Vec::new())
+            }
+            (Misconduct::NeverAnswers, FromPeer::Blocks(_)) => return None,
+            (Misconduct::Garbles, _) => return Some(with_a_bit_flipped(&body, &mut self.random).into()),
+            (Misconduct::Trickles, _) => {
+                self.network.stall(from.other(), self.now + Duration::from_secs(3));
+                return Some(body);
+            }
+            (_, FromPeer::Blocks(lengths)) => {
+                let blocks = lengths.iter().flat_map(|&length| tail.split_off(..length as usize));
+                let blocks: Vec<_> =
+                    blocks.flat_map(|block| forged(block, misconduct, &mut self.random)).collect();
+                (FromPeer::Blocks(blocks.iter().map(|block| block.len() as u32).collect()), blocks.concat())
+            }
+            _ => return Some(body),
+        };
+        Some([&message::encode_head(&message, tail.len())[LENGTH_BYTES..], &tail].concat().into())
+    }
+}
+
+/// The blocks that go in the place of one.
+fn forged(block: &[u8], misconduct: Misconduct, random: &mut Random) -> Vec<Vec<u8>> {
+    let (mut header, start) = Header::parse(block).expect("nodes send only well-formed blocks");
+    let mut payload = block[start..].to_vec();
+    match misconduct {
+        Misconduct::SendsTwice => return vec![block.to_vec(); 2],
+        _ if random.one_in(2) => {}
+        Misconduct::WrongBytes => payload = with_a_bit_flipped(&payload, random),
+        Misconduct::WrongBytesAndHash => {
+            payload = with_a_bit_flipped(&payload, random);
+            header.labels[0].hash = blake3::hash(&payload).into();
+        }
+        Misconduct::WrongKey => header.labels[0].key.push(b'!'),
+        _ => {}
+    }
+    let mut forged = Vec::new();
+    header.write(&mut forged);
+    forged.extend(payload);
+    vec![forged]
+}
+
+fn with_a_bit_flipped(bytes: &[u8], random: &mut Random) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    if !bytes.is_empty() {
+        let at = random.below(bytes.len());
+        bytes[at] ^= 1;
+    }
+    bytes
+}

@@ -1,0 +1,78 @@
+//! What passes between workers: how much, how fast, and over how many connections.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reshuffle_node::Time;
+use reshuffle_wire::{
+    message,
+    peer::{FromPeer, MAX_CALLERS},
+};
+
+use super::{Verdict, ensure};
+use crate::{
+    network::{End, Host},
+    scenario::Scenario,
+};
+
+/// A worker's reads may end together, and its requests be answered together, whatever their pace.
+const ANSWERS_AT_ONCE: u64 = 4;
+
+#[derive(Default)]
+pub struct PeerWatch {
+    bits_per_second: Option<u64>,
+    largest_sample: u64,
+    /// Since the last release.
+    bytes: u64,
+    pub bytes_by_release: Vec<u64>,
+    /// The connections that each worker has spoken on and not closed.
+    open: BTreeMap<Host, BTreeSet<End>>,
+    /// When all that each worker has served would have left it at the cap.
+    free_at: BTreeMap<Host, f64>,
+}
+
+impl PeerWatch {
+    pub fn new(scenario: &Scenario) -> Self {
+        let bits_per_second = scenario.link.peers.and_then(|peers| peers.bits_per_second);
+        Self { bits_per_second, largest_sample: scenario.spec.sizes.largest(), ..Self::default() }
+    }
+
+    pub fn started(&mut self, worker: Host) {
+        self.open.remove(&worker);
+        self.free_at.remove(&worker);
+    }
+
+    pub fn sent(&mut self, now: Time, from: End, body: &[u8]) -> Verdict {
+        let open = self.open.entry(from.host).or_default();
+        open.insert(from);
+        ensure!(open.len() <= 2 * MAX_CALLERS, "bounds: {} has {} peers connected", from.host, open.len());
+        if !from.is_from_peer() {
+            return Ok(());
+        }
+        self.bytes += body.len() as u64;
+        let (Some(rate), Ok((FromPeer::Blocks(_), blocks))) =
+            (self.bits_per_second, message::decode_head(body))
+        else {
+            return Ok(());
+        };
+        let seconds_for = |bytes| 8.0 * bytes as f64 / rate as f64;
+        let (now, free_at) = (now.as_secs_f64(), self.free_at.entry(from.host).or_default());
+        let ahead = *free_at - now;
+        ensure!(
+            ahead <= ANSWERS_AT_ONCE as f64 * (0.05 + seconds_for(self.largest_sample + 100)),
+            "--peer-rate: {} is {ahead:.3} s ahead of its cap",
+            from.host
+        );
+        *free_at = free_at.max(now) + seconds_for(blocks.len() as u64);
+        Ok(())
+    }
+
+    pub fn closed(&mut self, at: End) {
+        self.open.entry(at.host).and_modify(|open| _ = open.remove(&at));
+    }
+
+    /// Returns the bytes since the last release.
+    pub fn released(&mut self) -> u64 {
+        self.bytes_by_release.push(self.bytes);
+        std::mem::take(&mut self.bytes)
+    }
+}

@@ -1,0 +1,94 @@
+//! The messages between two workers, under `--transport peers`. The one that wants samples dials their last owner.
+//!
+//! ```text
+//! Hello ->        <- Welcome, or Busy
+//! Send  ->        <- Blocks
+//! Receipt ->
+//! ```
+//!
+//! Neither trusts the other. A block is used only if its label has the fingerprint that a sender gave for it.
+
+use reshuffle_plan::{JobId, SampleId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    message::{DecodeError, Message, at_most, read_compact, write_compact},
+    version,
+};
+
+pub const MAX_REQUEST_SAMPLES: usize = 1024;
+/// A worker turns further callers away.
+pub const MAX_CALLERS: usize = 32;
+/// A caller may have so many `Send`s unanswered.
+pub const MAX_OPEN_REQUESTS: usize = 2;
+/// A `Send` names samples of at most so many bytes together, or else just one.
+pub const MAX_REQUEST_BYTES: u64 = 1 << 20;
+
+/// The operator's choices, which the master passes on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerSettings {
+    /// The cap on what each worker sends to the others, and on what it receives from them.
+    pub bits_per_second: Option<u64>,
+}
+
+/// A hash of the last release, the goal's epoch and its members. Workers with the same agree on who owes what.
+pub type ExchangeId = u64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToPeer {
+    /// The first message. It is welcomed once the owner has come to the same exchange.
+    Hello { job: JobId, exchange: ExchangeId },
+    /// Asks for this stripe of each sample. Answered by `Blocks`, in the order of asking.
+    Send {
+        #[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")]
+        samples: Vec<SampleId>,
+        stripe: u32,
+    },
+    /// The caller holds these durably, or has turned to a sender for them.
+    Receipt(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<SampleId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromPeer {
+    /// An owner with room for both of its slices needs no receipts.
+    Welcome { needs_receipts: bool },
+    /// The owner has too many callers, and hangs up.
+    Busy,
+    /// Its tail is plain [blocks](crate::block) of these lengths. Samples that the owner lacks are left out.
+    Blocks(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<u32>),
+}
+
+/// The only message on a node's link to its own listener: where workers can dial it, or why they cannot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listening(pub Result<String, String>);
+
+impl Message for ToPeer {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend(version::NODES.header());
+        write_compact(self, out);
+    }
+
+    fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        read_compact(version::NODES.strip_header(body)?)
+    }
+}
+
+impl Message for FromPeer {
+    fn write(&self, out: &mut Vec<u8>) {
+        write_compact(self, out);
+    }
+
+    fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        read_compact(body)
+    }
+}
+
+impl Message for Listening {
+    fn write(&self, out: &mut Vec<u8>) {
+        write_compact(self, out);
+    }
+
+    fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        read_compact(body)
+    }
+}

@@ -1,0 +1,116 @@
+"""Jobs whose workers pass samples on to each other. Bytes are judged, and no speed."""
+
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from cluster import PATIENCE_S, Cluster, assert_whole, in_parallel, wait_until, write_corpus
+
+PEERS = ["--transport", "peers"]
+
+
+def figures(cluster, epoch):
+    return next(it for it in reversed(cluster.status()["epochs"]) if it["epoch"] == epoch)
+
+
+def slice_bytes(corpus, cluster):
+    return sum(map(len, corpus.values())) / len(cluster.workers)
+
+
+def await_ready(cluster, names):
+    wait_until(
+        lambda: all(cluster.worker_status(name).get("ready") for name in names), "the slices are whole"
+    )
+
+
+@pytest.mark.parametrize(("scheme", "spare"), [("lookahead", 2), ("ring", 0.1)])
+def test_senders_send_the_corpus_once_under_tls(tmp_path, scheme, spare):
+    corpus = write_corpus(tmp_path / "corpus", 600, 30_000)
+    subprocess.run(["reshuffle", "credentials", tmp_path / "keys"], check=True)
+    flags = [*PEERS, "--scheme", scheme, "--spare", spare, "--senders", 2, "--credentials", tmp_path / "keys"]
+    with Cluster(tmp_path / "corpus", tmp_path / "run", 5, *flags) as cluster:
+        assert cluster.named("relay") == []
+        # Steps, a jump, and going back.
+        for epoch in [0, 1, 2, 9, 3]:
+            parts = cluster.epoch(epoch)
+            assert_whole(parts, corpus)
+        expected = cluster.command("slice", "--epoch", 3, "--worker", "w1")
+        assert [f'"{key}"' for key in parts["w1"].keys] == expected.splitlines()
+    first, *later = cluster.status()["epochs"]
+    corpus_bytes = sum(map(len, corpus.values()))
+    assert (first["payload_bytes"], first["peer_bytes"]) == (corpus_bytes, 0)
+    for step in later[:2]:
+        assert step["payload_bytes"] == 0
+        assert step["link_bytes"] < corpus_bytes / 100
+        assert 0.5 < step["peer_bytes"] / step["uncoded_bytes"] < 1.01
+
+
+def test_the_next_epoch_arrives_while_trainers_read_and_large_samples_go_in_stripes(tmp_path):
+    corpus = write_corpus(tmp_path / "corpus", 12, 7_000_000)
+    with Cluster(tmp_path / "corpus", tmp_path / "run", 3, *PEERS, "--spare", 1.5) as cluster:
+        parts = cluster.epoch(0)
+        await_ready(cluster, cluster.workers)
+        assert_whole(parts, corpus)
+        assert_whole(cluster.epoch(1), corpus)
+        assert figures(cluster, 1)["payload_bytes"] == 0
+
+
+def test_a_wiped_worker_costs_its_two_slices_and_a_paused_one_what_it_owes(tmp_path):
+    corpus = write_corpus(tmp_path / "corpus", 600, 10_000)
+    with Cluster(tmp_path / "corpus", tmp_path / "run", 6, *PEERS, "--spare", 0.1) as cluster:
+        cluster.epoch(0)
+        cluster.kill("w2")
+        shutil.rmtree(cluster.nodes["w2"]["dir"])
+        cluster.restart("w2")
+        assert_whole(cluster.epoch(0), corpus)
+        assert_whole(cluster.epoch(1), corpus)
+        assert 1.5 < figures(cluster, 1)["link_bytes"] / slice_bytes(corpus, cluster) < 2.5
+
+        cluster.signal("w4", signal.SIGSTOP)
+        others = [name for name in cluster.workers if name != "w4"]
+        cluster.command("members", "remove", "w4")
+        assert_whole(cluster.epoch(2, others), corpus)
+        assert 0.5 < figures(cluster, 2)["link_bytes"] / slice_bytes(corpus, cluster) < 1.5
+
+
+def test_samples_larger_than_the_spare_cost_sends_and_no_deadlock(tmp_path):
+    corpus = write_corpus(tmp_path / "corpus", 16, 100_000)
+    with Cluster(tmp_path / "corpus", tmp_path / "run", 4, *PEERS, "--spare", 0) as cluster:
+        for epoch in range(3):
+            assert_whole(cluster.epoch(epoch), corpus)
+
+
+def test_the_cap_on_each_worker_holds(tmp_path):
+    write_corpus(tmp_path / "corpus", 300, 10_000)
+    with Cluster(tmp_path / "corpus", tmp_path / "run", 3, *PEERS, "--peer-rate", "4Mbit") as cluster:
+        for epoch in range(2):
+            in_parallel(
+                lambda name, epoch=epoch: cluster.connect(name).epoch(epoch, PATIENCE_S), cluster.workers
+            )
+        step = figures(cluster, 1)
+        assert step["payload_bytes"] == 0
+        assert 8 * step["peer_bytes"] / 3 / step["period_s"] < 4.2e6
+
+
+def test_a_job_keeps_its_scheme_and_its_slices_under_every_transport(tmp_path):
+    corpus = write_corpus(tmp_path / "corpus", 90, 20_000)
+    for epoch, transport in enumerate(["peers", "relay", "peers", "multicast", "peers"]):
+        with Cluster(tmp_path / "corpus", tmp_path / "run", 3, "--transport", transport) as cluster:
+            assert_whole(cluster.epoch(epoch), corpus)
+            assert cluster.status()["spec"]["scheme"] == "lookahead"
+
+
+def test_running_nodes_follow_a_new_master_to_peers_and_back(tmp_path):
+    corpus = write_corpus(tmp_path / "corpus", 90, 20_000)
+    with Cluster(tmp_path / "corpus", tmp_path / "run", 3) as cluster:
+        assert_whole(cluster.epoch(0), corpus)
+        argv = cluster.nodes["m0"]["argv"]
+        for epoch, flags in [(10, PEERS), (20, ["--transport", "multicast"]), (30, PEERS), (40, [])]:
+            cluster.kill("m0")
+            cluster.nodes["m0"]["argv"] = argv + flags
+            cluster.restart("m0")
+            assert_whole(cluster.epoch(epoch), corpus)
+            assert flags != PEERS or figures(cluster, epoch)["peer_bytes"] > 0
+            assert cluster.status()["spec"]["scheme"] == "ring"
