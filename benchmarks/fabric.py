@@ -175,18 +175,21 @@ class Fabric:
 
     def set_port_mtu(self, worker, mtu):
         run(f"ip link set {worker} mtu {mtu}")
+        self._send_singly(SENDER)
+        self._send_singly(worker)
 
     def set_host_mtu(self, worker, mtu):
         """Unlike a port's alone, TCP learns of this one."""
         self.set_port_mtu(worker, mtu)
         run(f"ip -n {worker} link set eth0 mtu {mtu}")
-        # A virtual port lets a burst pass in one piece, whatever the size of its datagrams.
-        run(f"ip link set {worker} gso_max_segs 1")
+
+    def _send_singly(self, host):
+        """Otherwise a burst crosses the bridge in one piece, whatever the size of its packets."""
+        run(f"ip -n {host} link set eth0 gso_max_segs 1")
 
     def lose_datagrams(self, worker, share):
         """Drops each UDP datagram at its port by a draw of its own."""
-        # Otherwise a burst crosses the bridge in one piece, and would be dropped whole.
-        run(f"ip -n {SENDER} link set eth0 gso_max_segs 1")
+        self._send_singly(SENDER)
         classic_bpf = [
             "48 0 0 23",  # load the IP protocol
             "21 0 3 17",  # unless it is UDP, keep

@@ -62,12 +62,14 @@ def test_senders_back_off_when_a_switch_carries_a_quarter_of_their_rate():
 
 
 def test_workers_that_multicast_does_not_reach_are_served_and_named():
-    unicast = on_fabric("--block w3=224.0.0.0/4 --host-mtu w5=1500 --block w7=239.192.2.0/23")["unicast"]
+    faults = "--block w3=224.0.0.0/4 --host-mtu w5=1500 --block w7=239.192.2.0/23 --port-mtu w9=1500"
+    unicast = on_fabric(faults)["unicast"]
 
-    assert sorted(unicast) == ["w3", "w5", "w7"]
+    assert sorted(unicast) == ["w3", "w5", "w7", "w9"]
     assert "no multicast arrives" in unicast["w3"]
     assert "its MTU is 1500" in unicast["w5"]
     assert "table of groups" in unicast["w7"]
+    assert "a switch's MTU is below 9000" in unicast["w9"]
 
 
 def test_status_names_a_worker_that_cannot_join(tmp_path):

@@ -15,6 +15,7 @@ use reshuffle_node::{Action, Exit, LinkId, Machine, Memory, MulticastSocket, Out
 use reshuffle_wire::{
     access::Role,
     message::{self, LENGTH_BYTES},
+    multicast::CONNECTION_MTU,
     peer::Listening,
 };
 
@@ -434,8 +435,10 @@ impl Network {
         if let (Role::Master, Ok(address)) = (dial.peer, &address) {
             self.master_host = Some(address.ip());
         }
+        // Only a master can say whether the job multicasts, and its link carries little.
+        let mtu = (dial.peer == Role::Master || self.multicast.is_some()).then_some(CONNECTION_MTU);
         let stream = address
-            .and_then(|address| socket::connect(dial, address, &self.security))
+            .and_then(|address| socket::connect(dial, address, mtu, &self.security))
             .and_then(|stream| self.register(dial.link, stream));
         match stream {
             Ok(stream) => self.links.open(dial.link, stream),

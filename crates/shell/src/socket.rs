@@ -17,6 +17,8 @@ use crate::{
 
 /// Long, since a thousand workers may find a new master at the same instant.
 const BACKLOG: i32 = 4096;
+/// Without options, which TCP takes out of the segment by itself.
+const IP_TCP_HEADER_BYTES: u16 = 40;
 
 pub enum Listener {
     Tcp(TcpListener),
@@ -59,10 +61,24 @@ impl Listener {
     }
 }
 
-/// Starts to connect to `address`, which is what the dial's name resolved to.
-pub fn connect(dial: &Dial, address: SocketAddr, security: &Security) -> io::Result<Box<dyn Stream>> {
+/// Starts to connect to `address`, which is what the dial's name resolved to. Neither end will send a packet beyond
+/// `mtu`, if there is one.
+pub fn connect(
+    dial: &Dial,
+    address: SocketAddr,
+    mtu: Option<u16>,
+    security: &Security,
+) -> io::Result<Box<dyn Stream>> {
     security.permit(address)?;
-    security.dialled(with_options(TcpStream::connect(address)?)?, dial)
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    if let Some(mtu) = mtu {
+        socket.set_tcp_mss((mtu - IP_TCP_HEADER_BYTES).into())?;
+    }
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
+        _ => {}
+    }
+    security.dialled(with_options(TcpStream::from_std(socket.into()))?, dial)
 }
 
 fn with_options(stream: TcpStream) -> io::Result<TcpStream> {

@@ -17,10 +17,16 @@ pub const IP_UDP_HEADER_BYTES: usize = 28;
 pub const ETHERNET_HEADER_BYTES: usize = 14;
 /// Every IPv4 host takes packets of this size.
 pub const MIN_MTU: u16 = 576;
+/// A worker's connections keep to packets that pass any switch or tunnel. A switch's port with a smaller MTU than its
+/// host drops larger ones without a word, and they must serve the worker when datagrams do not.
+pub const CONNECTION_MTU: u16 = 1280;
 /// An announcement is a quarter the size of the headers that carry it. So it waits this long for others, unless
 /// the blocks come to so many bytes that the headers do not matter.
 pub const ANNOUNCE_WITHIN: Duration = Duration::from_millis(25);
 pub const ANNOUNCE_AT_BYTES: u64 = 128 << 10;
+/// The plaintext of a datagram that goes with frames that are sent again over a connection. If it arrives where
+/// blocks do not, their size is what stops them.
+pub const SHORT_DATAGRAM: &[u8] = &[0];
 /// So many blocks of a sender share the link, a few datagrams at a time.
 pub const BLOCKS_TAKING_TURNS: usize = 8;
 const IP_TCP_HEADER_BYTES: usize = 52;
@@ -89,6 +95,7 @@ pub fn datagram_wire_bytes(datagram_bytes: usize) -> u64 {
 /// acknowledgement.
 pub fn connection_wire_bytes(message_bytes: usize, mtu: u16) -> u64 {
     let sealed = message_bytes + message_bytes.div_ceil(TLS_RECORD_BYTES) * TLS_RECORD_OVERHEAD_BYTES;
-    let segments = sealed.div_ceil(usize::from(mtu.max(MIN_MTU)) - IP_TCP_HEADER_BYTES).max(1);
+    let segments =
+        sealed.div_ceil(usize::from(mtu.clamp(MIN_MTU, CONNECTION_MTU)) - IP_TCP_HEADER_BYTES).max(1);
     (sealed + segments * (IP_TCP_HEADER_BYTES + ETHERNET_HEADER_BYTES)) as u64
 }

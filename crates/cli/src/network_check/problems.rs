@@ -126,7 +126,7 @@ fn low_rate(test: &Measurements) -> Option<Problem> {
     } else if !is_short {
         return None;
     } else if test.sender_cpu_s > BUSY_SENDER * test.stream_s {
-        "one core here can send no faster. Divide the rate among more senders, or raise the MTU".into()
+        "this test sends on one core, which can go no faster. Divide the rate among more senders, or raise the MTU".into()
     } else {
         "the sender's link is no faster, or its machine is busy. Lower --rate".into()
     };

@@ -85,9 +85,11 @@ impl LinkWatch {
         self.link_bytes += if counts { (LENGTH_BYTES + body.len()) as u64 } else { 0 };
     }
 
-    pub fn multicast(&mut self, now: Time, datagram_bytes: usize, frame: Frame<'_>) -> Verdict {
+    pub fn multicast(&mut self, now: Time, datagram_bytes: usize, plaintext: &[u8]) -> Verdict {
         self.link_bytes += datagram_bytes as u64;
-        self.count_payload(frame);
+        for frame in frames(plaintext).flatten() {
+            self.count_payload(frame);
+        }
         if let Some(cap) = self.cap_bits_per_second {
             let takes =
                 Duration::from_secs_f64(8.0 * datagram_wire_bytes(datagram_bytes) as f64 / cap as f64);

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use reshuffle_multicast::{
     datagram::{MAX_RECEIVERS, ReceiverId, Sealer, overhead_bytes},
     framing::receiver_id,
-    groups::{GroupTable, Groups},
+    groups::{EVERYBODY, GroupTable, Groups},
 };
-use reshuffle_wire::multicast::{IP_UDP_HEADER_BYTES, datagram_wire_bytes};
+use reshuffle_wire::multicast::{IP_UDP_HEADER_BYTES, SHORT_DATAGRAM, datagram_wire_bytes};
 use rustc_hash::FxHashMap;
 
 use crate::{Action, LinkId, Outbox};
@@ -78,6 +78,13 @@ impl DatagramSender {
         });
         let (places, ids): (Vec<_>, Vec<_>) = links.iter().map(|link| workers[link]).unzip();
         Rc::new(Route { links, ids, group: self.groups.address(table.smallest_with(&places)) })
+    }
+
+    /// Sends a [`SHORT_DATAGRAM`] for one worker, and returns its bytes on the wire.
+    pub fn send_short(&mut self, link: LinkId, out: &mut Outbox) -> u64 {
+        let ids = Vec::from_iter(self.names.get(&link).map(|name| receiver_id(name)));
+        let route = Route { links: vec![link], ids, group: self.groups.address(EVERYBODY) };
+        self.send(&route, SHORT_DATAGRAM.into(), SHORT_DATAGRAM.len(), out)
     }
 
     /// Sends frames of one block, and returns their bytes on the wire. They lie end to end, and all but the last

@@ -447,8 +447,13 @@ impl Transport for MulticastTransport {
         }
     }
 
-    fn send_repair(&mut self, asker: Asker, burst: Burst, _: &mut Outbox) {
+    fn send_repair(&mut self, asker: Asker, burst: Burst, out: &mut Outbox) {
         let is_for_the_asker = matches!(&burst.to, Receivers::These(these) if these[..] == [asker.address]);
+        if let Some(open) = self.open.as_mut().filter(|_| is_for_the_asker) {
+            let wire_bytes = open.datagrams.send_short(asker.link, out);
+            self.counters.count(Purpose::Repair, 0, wire_bytes);
+            self.queue.charge(wire_bytes);
+        }
         self.queue.push_repair(match is_for_the_asker {
             true => Content::Unicast { burst, purpose: Purpose::Repair },
             false => Content::multicast(burst, None),

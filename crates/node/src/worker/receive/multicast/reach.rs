@@ -3,36 +3,25 @@
 
 use std::collections::VecDeque;
 
-use reshuffle_wire::frame::Sharding;
-
 const REMEMBERED_BLOCKS: usize = 64;
 /// Fewer that failed are taken for ordinary loss.
 const LEAST_FAILED_BLOCKS: usize = 8;
 
-/// How much of an announced block came as datagrams.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What came by multicast.
+#[derive(Clone, Copy, Debug)]
 pub enum Heard {
-    Nothing,
-    /// That is the one that may be short.
-    OnlyTheLastFrame,
-    Enough,
-}
-
-impl Heard {
-    pub fn of(sharding: Sharding, missing: &[u16]) -> Self {
-        let last = sharding.originals - 1;
-        match missing.len() {
-            count if count > last.into() => Self::Nothing,
-            count if count == usize::from(last) && !missing.contains(&last) => Self::OnlyTheLastFrame,
-            _ => Self::Enough,
-        }
-    }
+    /// Some of an announced block, whose frames have so many bytes.
+    Block(usize),
+    NothingOfBlock(usize),
+    ShortDatagram,
 }
 
 #[derive(Default)]
 pub struct Reach {
     join: Join,
-    recent: VecDeque<Heard>,
+    /// For each recent block, the bytes of a frame, and whether any frame came.
+    recent: VecDeque<(usize, bool)>,
+    blocks_since_short_datagram: Option<usize>,
     /// Of the last sender whose block failed.
     senders_mtu: u16,
 }
@@ -62,13 +51,22 @@ impl Reach {
 
     pub fn record(&mut self, heard: Heard, senders_mtu: u16) {
         let Join::Done { .. } = self.join else { return };
+        let block = match heard {
+            Heard::Block(frame_bytes) => (frame_bytes, true),
+            Heard::NothingOfBlock(frame_bytes) => {
+                self.senders_mtu = senders_mtu;
+                (frame_bytes, false)
+            }
+            Heard::ShortDatagram => return self.blocks_since_short_datagram = Some(0),
+        };
         if self.recent.len() == REMEMBERED_BLOCKS {
             self.recent.pop_front();
         }
-        self.recent.push_back(heard);
-        if heard != Heard::Enough {
-            self.senders_mtu = senders_mtu;
-        }
+        self.recent.push_back(block);
+        self.blocks_since_short_datagram = self
+            .blocks_since_short_datagram
+            .map(|blocks| blocks + 1)
+            .filter(|&blocks| blocks < REMEMBERED_BLOCKS);
     }
 
     /// Why much of the stream has to come by unicast, with the remedy.
@@ -82,21 +80,20 @@ impl Reach {
             }
             Join::Done { mtu } => *mtu,
         };
-        let count = |kind| self.recent.iter().filter(|&&heard| heard == kind).count();
-        let (nothing, only_last, senders_mtu) =
-            (count(Heard::Nothing), count(Heard::OnlyTheLastFrame), self.senders_mtu);
-        if nothing + only_last < LEAST_FAILED_BLOCKS.max(self.recent.len() / 4) {
+        let frame_bytes = |has_come| self.recent.iter().filter(move |it| it.1 == has_come).map(|it| it.0);
+        if frame_bytes(false).count() < LEAST_FAILED_BLOCKS.max(self.recent.len() / 4) {
             return None;
         }
+        let (longest_heard, senders_mtu) = (frame_bytes(true).max(), self.senders_mtu);
         Some(if mtu < senders_mtu {
             format!(
                 "its MTU is {mtu}, and a sender's {senders_mtu}; raise it, or give the master --mtu {mtu}"
             )
-        } else if only_last > nothing && count(Heard::Enough) * 8 < self.recent.len() {
+        } else if self.blocks_since_short_datagram.is_some() && longest_heard < frame_bytes(false).min() {
             format!(
                 "only short datagrams arrive, so a switch's MTU is below {senders_mtu}; raise it, or lower --mtu"
             )
-        } else if nothing == self.recent.len() {
+        } else if longest_heard.is_none() {
             "no multicast arrives; check its firewall and --interface, the IGMP querier, and --ttl".into()
         } else {
             "many blocks never arrive, so a switch's table of groups may be full; lower --max-groups. \

@@ -13,7 +13,7 @@ use reshuffle_wire::{
     block::Header,
     frame::{BlockId, Frame, Incarnation, frames},
     message::Malformed,
-    multicast::Announcement,
+    multicast::{Announcement, SHORT_DATAGRAM},
     repair::{Assembler, RepairRequest},
 };
 
@@ -55,6 +55,10 @@ impl DatagramStream {
     /// Opens a datagram in place, and returns its frame if it has one. Fails if it is another sender's.
     pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<Option<Frame<'a>>, Rejected> {
         match self.opener.open(datagram) {
+            Ok(opened) if opened.plaintext == SHORT_DATAGRAM => {
+                self.heard.push(Heard::ShortDatagram);
+                Ok(None)
+            }
             Ok(opened) => Ok(frames(opened.plaintext).next().and_then(Result::ok)),
             Err(Rejected::OtherKey) => Err(Rejected::OtherKey),
             Err(_) => Ok(None),
@@ -83,7 +87,7 @@ impl DatagramStream {
         self.assembler.recycle(cache.buffer(block.len()));
         match self.awaited.remove(&number) {
             Some(Awaited { announcement, has_asked, .. }) => {
-                self.heard.extend((!has_asked).then_some(Heard::Enough));
+                self.heard.extend((!has_asked).then_some(Heard::Block(frame.sharding.shard_bytes)));
                 deliver(block, announcement, cache);
             }
             None => self.unannounced.complete(number, block),
@@ -99,7 +103,7 @@ impl DatagramStream {
         let (number, sharding) =
             (announcement.number, announcement.sharding().ok_or(Malformed("announcement"))?);
         if let Some(block) = self.unannounced.announced(number, sharding.block_bytes) {
-            self.heard.push(Heard::Enough);
+            self.heard.push(Heard::Block(sharding.shard_bytes));
             deliver(block, announcement, cache);
         } else {
             self.assembler.expect(now, self.id(number), sharding);
@@ -133,7 +137,12 @@ impl DatagramStream {
         for request in &requests {
             if let Some(awaited) = self.awaited.get_mut(&request.block.number).filter(|it| !it.has_asked) {
                 awaited.has_asked = true;
-                self.heard.extend(awaited.announcement.sharding().map(|it| Heard::of(it, &request.missing)));
+                self.heard.extend(awaited.announcement.sharding().map(|sharding| {
+                    match request.missing.len() < sharding.originals.into() {
+                        true => Heard::Block(sharding.shard_bytes),
+                        false => Heard::NothingOfBlock(sharding.shard_bytes),
+                    }
+                }));
             }
         }
         let sender = self.sender;
