@@ -93,8 +93,11 @@ impl Sharding {
 
     /// How many parity shards the block can have: enough for a tenth of the frames lost at every receiver.
     /// Beyond that, repair falls back to resending.
+    ///
+    /// A full queue in a switch drops a burst of datagrams for all its receivers, and that may be all of a short block.
+    /// Parity makes it good once, where resending would do so for each.
     pub fn parities(&self) -> u16 {
-        (self.originals / 4).max(4).next_power_of_two()
+        (self.originals / 4).max(if self.is_for_datagrams() { 128 } else { 4 }).next_power_of_two()
     }
 
     pub fn bytes_of(&self, shard: u16) -> usize {

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use super::{RepairRequest, parity::Basis};
+use super::{NO_PARITY, RepairRequest, parity::Basis};
 use crate::frame::{BlockId, Frame, Sharding};
 
 /// Past these limits the oldest unfinished block is given up; its samples are fetched later.
@@ -22,8 +22,6 @@ const MAX_PARTIAL_BLOCKS: usize = 1024;
 const MAX_FRUITLESS_REQUESTS: u32 = 6;
 /// Parity comes as datagrams too. After this many requests in vain, frames are asked for over the connection.
 const MAX_FRUITLESS_PARITY_REQUESTS: u32 = 2;
-/// As `parity_from`, it asks for the lost frames themselves.
-const NO_PARITY: u16 = u16::MAX;
 const REMEMBERED_BLOCKS: usize = 1024;
 
 #[derive(Default)]
@@ -52,6 +50,8 @@ struct Partial {
     awaits_answer: bool,
     /// Requests since the last useful frame.
     fruitless_requests: u32,
+    /// If no datagram of it comes, parity would not come either.
+    doubts_datagrams: bool,
     /// One past the last parity shard that was asked for.
     parity_asked_to: u16,
 }
@@ -85,6 +85,13 @@ impl Assembler {
         if self.partial.get(&block).is_none_or(|partial| partial.sharding != sharding) {
             self.close(block);
             self.open(now, block, sharding);
+        }
+    }
+
+    /// If none of this block's datagrams comes, its frames are asked for over the connection at once.
+    pub fn doubt_datagrams(&mut self, block: BlockId) {
+        if let Some(partial) = self.partial.get_mut(&block) {
+            partial.doubts_datagrams = true;
         }
     }
 
@@ -158,6 +165,7 @@ impl Assembler {
             opened_at: now,
             awaits_answer: sharding.is_for_datagrams(),
             fruitless_requests: 0,
+            doubts_datagrams: false,
             parity_asked_to: 0,
         };
         self.partial.insert(block, partial);
@@ -199,7 +207,7 @@ impl Partial {
         // Shrink it while it waits: it may have a far longer block's memory, which the limits do not count.
         self.bytes.shrink_to(2 * self.bytes.len());
         let hears_no_datagrams = self.sharding.is_for_datagrams()
-            && (self.shards_needed == self.sharding.originals
+            && ((self.doubts_datagrams && self.shards_needed == self.sharding.originals)
                 || self.fruitless_requests >= MAX_FRUITLESS_PARITY_REQUESTS);
         let parity_from =
             if hears_no_datagrams { NO_PARITY } else { self.parity_from.max(self.parity_asked_to) };

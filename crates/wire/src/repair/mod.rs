@@ -25,6 +25,9 @@ pub enum RepairMode {
     Resend,
 }
 
+/// As a request's `parity_from`, it asks for the lost frames themselves.
+pub const NO_PARITY: u16 = u16::MAX;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RepairRequest {
     pub block: BlockId,

@@ -14,7 +14,7 @@ use reshuffle_wire::{
     frame::{BlockId, Frame, Incarnation, frames},
     message::Malformed,
     multicast::{Announcement, SHORT_DATAGRAM},
-    repair::{Assembler, RepairRequest},
+    repair::{Assembler, NO_PARITY, RepairRequest},
 };
 
 use super::{
@@ -23,6 +23,12 @@ use super::{
     unannounced::Unannounced,
 };
 use crate::{Time, worker::cache::SampleCache};
+
+/// A block of which nothing came was either dropped by a full queue, and then one lot of parity serves all its
+/// receivers, or multicast does not bring it here. After parity has failed so often in a row, the latter is assumed.
+const MAX_UNANSWERED_WHOLE_LOSSES: u32 = 4;
+/// Parity is then still tried for one block in so many.
+const TRY_PARITY_EVERY: u32 = 32;
 
 /// The blocks of one sender. They go by their numbers.
 pub struct DatagramStream {
@@ -36,6 +42,8 @@ pub struct DatagramStream {
     reordering: Reordering,
     /// When the sender said that it had sent all of a block, earliest first.
     answers: VecDeque<(Time, u32)>,
+    /// Blocks of which nothing came, since parity last came for such a one.
+    unanswered_whole_losses: u32,
     /// How the latest blocks came, until it is passed on.
     heard: Vec<Heard>,
 }
@@ -43,13 +51,34 @@ pub struct DatagramStream {
 struct Awaited {
     announcement: Announcement,
     announced_at: Time,
-    has_asked: bool,
+    loss: BlockLoss,
+}
+
+/// What its requests have shown so far.
+#[derive(Clone, Copy, PartialEq)]
+enum BlockLoss {
+    Partial,
+    /// No datagram has come, and parity is asked for.
+    Whole,
+    /// No datagram has come, and the frames are asked for over the connection.
+    Unreached,
 }
 
 impl DatagramStream {
     pub fn new(sender: Incarnation, mtu: u16, opener: Opener) -> Self {
         let (assembler, unannounced, awaited, reordering, answers, heard) = Default::default();
-        Self { sender, mtu, opener, assembler, unannounced, awaited, reordering, answers, heard }
+        Self {
+            sender,
+            mtu,
+            opener,
+            assembler,
+            unannounced,
+            awaited,
+            reordering,
+            answers,
+            unanswered_whole_losses: 0,
+            heard,
+        }
     }
 
     /// Opens a datagram in place, and returns its frame if it has one. Fails if it is another sender's.
@@ -70,6 +99,8 @@ impl DatagramStream {
         // Parity is sent only once it is asked for, so its delay says nothing of the network.
         if frame.shard < frame.sharding.originals {
             self.reordering.arrived(now, frame.block.number);
+        } else if self.awaited.get(&frame.block.number).is_some_and(|it| it.loss == BlockLoss::Whole) {
+            self.unanswered_whole_losses = 0;
         }
         self.accept(now, frame, cache);
     }
@@ -86,8 +117,10 @@ impl DatagramStream {
         let Some(block) = self.assembler.accept(now, frame) else { return };
         self.assembler.recycle(cache.buffer(block.len()));
         match self.awaited.remove(&number) {
-            Some(Awaited { announcement, has_asked, .. }) => {
-                self.heard.extend((!has_asked).then_some(Heard::Block(frame.sharding.shard_bytes)));
+            Some(Awaited { announcement, loss, .. }) => {
+                self.heard.extend(
+                    (loss != BlockLoss::Unreached).then_some(Heard::Block(frame.sharding.shard_bytes)),
+                );
                 deliver(block, announcement, cache);
             }
             None => self.unannounced.complete(number, block),
@@ -107,7 +140,11 @@ impl DatagramStream {
             deliver(block, announcement, cache);
         } else {
             self.assembler.expect(now, self.id(number), sharding);
-            self.awaited.insert(number, Awaited { announcement, announced_at: now, has_asked: false });
+            if self.unanswered_whole_losses >= MAX_UNANSWERED_WHOLE_LOSSES && number % TRY_PARITY_EVERY != 0 {
+                self.assembler.doubt_datagrams(self.id(number));
+            }
+            self.awaited
+                .insert(number, Awaited { announcement, announced_at: now, loss: BlockLoss::Partial });
             self.reordering.overtaken(now, number);
             self.answered(now, number);
         }
@@ -135,15 +172,7 @@ impl DatagramStream {
         }
         let requests = if is_any_due { self.assembler.requests() } else { Vec::new() };
         for request in &requests {
-            if let Some(awaited) = self.awaited.get_mut(&request.block.number).filter(|it| !it.has_asked) {
-                awaited.has_asked = true;
-                self.heard.extend(awaited.announcement.sharding().map(|sharding| {
-                    match request.missing.len() < sharding.originals.into() {
-                        true => Heard::Block(sharding.shard_bytes),
-                        false => Heard::NothingOfBlock(sharding.shard_bytes),
-                    }
-                }));
-            }
+            self.note_request(request);
         }
         let sender = self.sender;
         self.awaited.retain(|&number, _| self.assembler.is_open(BlockId { sender, number }));
@@ -151,6 +180,25 @@ impl DatagramStream {
             reach.record(heard, self.mtu);
         }
         requests
+    }
+
+    fn note_request(&mut self, request: &RepairRequest) {
+        let Some(Awaited { announcement, loss, .. }) = self.awaited.get_mut(&request.block.number) else {
+            return;
+        };
+        let Some(sharding) =
+            announcement.sharding().filter(|it| request.missing.len() == usize::from(it.originals))
+        else {
+            return;
+        };
+        if *loss == BlockLoss::Partial {
+            self.unanswered_whole_losses = self.unanswered_whole_losses.saturating_add(1);
+            *loss = BlockLoss::Whole;
+        }
+        if *loss == BlockLoss::Whole && request.parity_from == NO_PARITY {
+            self.heard.push(Heard::NothingOfBlock(sharding.shard_bytes));
+            *loss = BlockLoss::Unreached;
+        }
     }
 
     pub fn due_at(&self) -> Option<Time> {
