@@ -81,6 +81,7 @@ def stores_in(folder):
 class Job:
     def __init__(self, fabric, options, master_flags):
         self.fabric, self._commands, self._processes = fabric, {}, {}
+        self._killed_sender_ticks = 0
         fabrics.run(f"reshuffle credentials {CREDENTIALS}")
         RUN.mkdir(exist_ok=True)
         corpus = f"synthetic:samples={options.samples},size={options.sample_size},sigma={options.sigma}"
@@ -118,6 +119,8 @@ class Job:
         self._processes[name] = subprocess.Popen(self._commands[name], stdout=subprocess.DEVNULL)
 
     def restart(self, name, wipes):
+        if name.startswith("s"):
+            self._killed_sender_ticks += cpu_ticks(self._processes[name].pid)
         self._processes[name].kill()
         self._processes[name].wait()
         if wipes:
@@ -151,19 +154,19 @@ class Job:
         ports = [row for row in rows if row[0] in self.fabric.workers]
         from_workers, to_workers = (sum(int(row[column]) for row in ports) for column in (1, 9))
         machine = Path("/proc/stat").read_text().split()[1:9]
-        sender = self._processes["s0"].pid
+        senders = [process.pid for name, process in self._processes.items() if name.startswith("s")]
         return {
             "link": link_bytes,
             "to_workers": to_workers,
             "from_workers": from_workers,
             "ticks": time.monotonic() * os.sysconf("SC_CLK_TCK"),
             "busy_ticks": sum(map(int, machine[:3] + machine[5:])),
-            "sender_ticks": cpu_ticks(f"/proc/{sender}/stat"),
+            "sender_ticks": self._killed_sender_ticks + sum(map(cpu_ticks, senders)),
         }
 
 
-def cpu_ticks(stat):
-    user, system = Path(stat).read_text().split()[13:15]
+def cpu_ticks(pid):
+    user, system = Path(f"/proc/{pid}/stat").read_text().split()[13:15]
     return int(user) + int(system)
 
 
@@ -251,7 +254,7 @@ def describe(report):
         f"gain by tc {report['gain_by_tc']:.3f}, with {report['tc_bytes_an_epoch']:,} bytes an epoch; "
         f"our count is {report['own_count_over_tc']:.4f} of that",
         f"median period {report['median_period_s']:.2f} s, with {report['busy_cores']:.1f} cores busy, "
-        f"{report['sender_cores']:.1f} of them in s0",
+        f"{report['sender_cores']:.1f} of them in senders",
         f"a port carries {report['port_share']:.1%} of the stream on average, "
         f"and workers send {report['sent_over_delivered']:.2%} of the bytes that change owner",
     ]

@@ -118,7 +118,7 @@ def describe(reports, planned):
         f"repair {median('repair_share'):.2%}",
         f"port {median('port_share'):.1%}",
         f"workers send {median('sent_over_delivered'):.2%}",
-        f"cores {median('busy_cores'):.1f} (s0 {median('sender_cores'):.1f})",
+        f"cores {median('busy_cores'):.1f} (senders {median('sender_cores'):.1f})",
     ]
     return ", ".join(filter(None, parts))
 
