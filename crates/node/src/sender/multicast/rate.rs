@@ -28,6 +28,10 @@ const FAST_RECOVERY_AFTER: Duration = ms(3000);
 const FAST_RECOVERY: f64 = 1.05;
 /// A cut has made no difference if loss and delivery are both within this share of what they were.
 const UNCHANGED_WITHIN: f64 = 0.3;
+/// Loss is incurable once so many cuts, or cuts to this share of the rate, have left it unchanged. One small cut says
+/// little, since other senders may have yet to make theirs.
+const CONCLUSIVE_CUTS: u32 = 3;
+const CONCLUSIVE_SHARE: f64 = 0.4;
 /// Then loss that a cut did not cure is put to the test again.
 const TOLERATE_FOR: Duration = ms(20_000);
 /// How much of a worker's history is kept from one interval to the next.
@@ -46,8 +50,7 @@ pub struct RateController {
     expected_loss: f64,
     /// What a cut did not cure, and until when that holds.
     incurable: (f64, Time),
-    /// The last cut, until its effect is known.
-    on_trial: Option<Cut>,
+    trial: Option<Trial>,
     cut_at: Time,
     /// The interval before lost too much. One alone may be a stall that has passed.
     was_lossy: bool,
@@ -60,10 +63,24 @@ pub struct RateController {
     sent_at: Time,
 }
 
+/// The latest cuts, until it is known whether they help.
 #[derive(Clone, Copy)]
-struct Cut {
-    loss: f64,
+struct Trial {
+    loss_before: f64,
     limit_before: Option<f64>,
+    cuts: u32,
+    /// What they have left of the rate.
+    share: f64,
+}
+
+impl Trial {
+    fn has_made_no_difference(&self, loss: f64) -> bool {
+        (loss - self.loss_before).abs() <= UNCHANGED_WITHIN * self.loss_before.min(1.0 - self.loss_before)
+    }
+
+    fn is_conclusive(&self) -> bool {
+        self.cuts >= CONCLUSIVE_CUTS || self.share <= CONCLUSIVE_SHARE
+    }
 }
 
 #[derive(Default)]
@@ -137,7 +154,7 @@ impl RateController {
         }
         let interval = mem::replace(&mut self.interval, Interval { began_at: now, ..Interval::default() });
         if let Some(loss) = self.common_loss(&interval)
-            && (self.on_trial.is_none() || interval.began_at >= self.cut_at + SETTLE_FOR)
+            && (self.trial.is_none() || interval.began_at >= self.cut_at + SETTLE_FOR)
         {
             self.judge(now, loss, &interval);
         }
@@ -166,18 +183,20 @@ impl RateController {
         let measured = 8.0 * interval.sent_bytes as f64 / interval.busy.as_secs_f64().max(1e-3);
         let at_most = |rate: Option<u64>| rate.map_or(measured, |rate| measured.min(rate as f64));
         let incurable_loss = if now < self.incurable.1 { self.incurable.0 } else { 0.0 };
-        let is_unchanged =
-            |cut: &Cut| (loss - cut.loss).abs() <= UNCHANGED_WITHIN * cut.loss.min(1.0 - cut.loss);
         let is_lossy = loss > TOLERATED_LOSS + 1.5 * incurable_loss.max(self.expected_loss);
         let was_lossy = mem::replace(&mut self.was_lossy, is_lossy);
-        if let Some(cut) = self.on_trial.take().filter(is_unchanged) {
+        let trial = self.trial.take().filter(|trial| trial.has_made_no_difference(loss));
+        if let Some(trial) = trial.filter(Trial::is_conclusive) {
             tracing::debug!(loss, "a lower rate has not cured the loss");
-            (self.limit, self.incurable) = (cut.limit_before, (loss, now + TOLERATE_FOR));
+            (self.limit, self.incurable) = (trial.limit_before, (loss, now + TOLERATE_FOR));
         } else if is_lossy && was_lossy {
-            let delivered = at_most(interval.lossy_rate) * (1.0 - loss).max(DEEPEST_CUT);
-            let limit = delivered.max(LEAST_BITS_PER_SECOND);
+            let delivered = (1.0 - loss).max(DEEPEST_CUT);
+            let limit = (at_most(interval.lossy_rate) * delivered).max(LEAST_BITS_PER_SECOND);
             tracing::debug!(loss, bits_per_second = limit, "workers at large lose frames; slowing down");
-            (self.on_trial, self.cut_at) = (Some(Cut { loss, limit_before: self.limit.replace(limit) }), now);
+            let trial =
+                trial.unwrap_or(Trial { loss_before: loss, limit_before: self.limit, cuts: 0, share: 1.0 });
+            self.trial = Some(Trial { cuts: trial.cuts + 1, share: trial.share * delivered, ..trial });
+            (self.limit, self.cut_at) = (Some(limit), now);
             self.announced = Default::default();
         } else if !is_lossy {
             let growth = if now < self.cut_at + FAST_RECOVERY_AFTER { RECOVERY } else { FAST_RECOVERY };
@@ -242,6 +261,18 @@ mod tests {
                 mean_rate_if_requests_take(delay, &mut RateController::default(), |_, rate| 1.0 - 0.5 / rate);
             assert!((0.475..0.55).contains(&rate), "{rate} after {delay:?}");
         }
+    }
+
+    #[test]
+    fn it_does_so_though_another_sender_takes_up_what_its_first_cut_frees() {
+        let calls = Cell::new(0);
+        let loss_at = |_, rate: f64| match calls.replace(calls.get() + 1) / 900 {
+            0..2 => 0.3,
+            _ => 1.0 - 0.7 / rate,
+        };
+        let controller = &mut RateController::default();
+        assert!((0.66..0.77).contains(&mean_rate(controller, loss_at)));
+        assert_eq!(controller.incurable.0, 0.0);
     }
 
     #[test]
