@@ -2,7 +2,7 @@
 
 Relays only imitate a broadcast: together they send the whole corpus every epoch. On a fabric that everything crosses, the switch
 has to do the copying. This entry has first the parts of that which need no node, built for `reshuffle check-network`, and then
-[the transport](#the-transport).
+[the transport](#the-transport). [A review](multicast-reviewed.md) has since changed how it backs off and repairs, and has newer figures.
 
 Figures up to there are single runs of `make fabric` on a 32-core AMD EPYC VM that was busy with other work (load 50 to 220). Shares and
 bytes do not depend on that; rates and CPU times do. Nothing ran on a real switch.

@@ -1,0 +1,67 @@
+# Multicast, read by a second person and measured
+
+[The first entry](multicast.md) has the design. This one has what a review of it found, and the figures since. All of it is from a Linux bridge;
+nothing ran on a real switch.
+
+## A narrow link behind a switch
+
+Backing off had no test on real sockets. The first one, with two senders at four times what a switch carries, failed within its first few runs.
+There were three causes. Figures are the gain of single runs on an overloaded machine, where 5.7 would be perfect:
+
+    make fabric-job ARGS='--workers 12 --samples 2880 --sample-size 30000 --link 400Mbit --switch-rate 100Mbit --senders 2 --epochs 3'
+
+| | gain |
+|---|---|
+| with only the first mended | 2.6, 4.1, 4.1, 5.2, 5.4, 5.7, and one run under 3 |
+| with all three | 5.3, 5.5, 5.6 |
+
+1. **A request counted as loss only if it came within 100 to 200 ms.** Behind a long queue, or after TCP had to send an announcement again, none did. Now each worker's first
+   request for a block counts when it comes. The cut starts from the rate at which that block went: from the present rate, a model with 600 ms of delay ran 13% too fast. Two lossy intervals in a
+   row are needed, since one may be a stall that has passed.
+2. **Repair multiplied the load by six.** A full queue drops a burst for all its receivers. That was often all of a short block, or more than its parity (a quarter) covered, so each receiver
+   had it sent over TLS, into the link that was already too narrow.
+
+   | option | a dropped burst costs | why not |
+   |---|---|---|
+   | as it was | 6 times its bytes | |
+   | multicast the frames again, once a second worker asks | 2 times | needs rounds of its own; a worker cannot tell such a frame from a late one |
+   | **128 frames of parity for any block, even one of which nothing came** | once | |
+
+   Parity already merges requests and counts rounds. The price is that a worker which multicast does not reach would ask for it in vain. So after four such blocks
+   it asks over TLS at once, and tries parity for one block in 32.
+3. **One sender's cut changed nothing while the other took up the room.** It then called the loss incurable, and put up with it for 20 s. That verdict now takes three cuts, or one to 0.4 of the rate.
+
+## A port with a small MTU
+
+The documents said that unicast cannot serve a worker whose port has a smaller MTU than its host, since TCP's full segments vanish too. `check-network` had already met that, and cured it for itself.
+A worker's connections now keep to packets of 1,280 bytes, which costs 4% on what goes by unicast.
+
+The worker was then served, and `status` gave the wrong cause. The rule took "only a block's last frame arrives" for a small MTU. But frames are cut evenly, so the last is not short; the rule had only ever
+fired on congestion. Now a datagram of one byte goes with every repair over TLS. If those arrive, and all blocks that do are shorter than all that do not, it is the MTU.
+
+## Late datagrams
+
+A worker asked for a datagram 20 ms after its announcement, however busy its machine. The wait now follows twice the longest delay that it has seen lately, up to 500 ms. We considered judging by order, as TCP does,
+but datagrams take 32 source ports, and so overtake each other too. At a load of 130 to 1,600 on 32 cores, the scaled job with a killed master or sender spent 0.00% and 0.01% on repair.
+
+## Memory that nobody had counted
+
+Both are computed for the reference job with 20 senders, where a worker is said to need 256 MB.
+
+- **Two workers may share a 16-bit receiver id;** among 240 the chance is 35%. Each then took in a good part of the other's blocks and kept them, waiting for an announcement: up to 2.5 GB.
+  Longer ids would cost 0.8% at MTU 1500. A shorter timeout fails a worker whose busy disk leaves announcements unread. But only eight blocks take turns on the link, so a block is given up once eight times
+  its size, begun after it, has been announced.
+- **What a stalled worker has yet to read waits in its own memory,** not at a relay: 35 MB for each sender. The senders now divide 256 MiB.
+
+## An idle sender
+
+The master divided the cap evenly, and took it only from a sender that could not read the corpus. Now each says whether it sent 95% of its share in the last 100 ms, and the master's rule for relays does the rest.
+It is a field of the report and not a message, so an idle job is silent. An idle sender keeps an eighth of a busy one's share, for repairs and fetches.
+
+## What the tests could not see
+
+- **The fuzzer never got past the seal.** A changed datagram failed it, so nothing that a worker with the key could send was tried. Examples now hold bare frames, which are sealed as they are fed.
+- **No planted bug was in this transport, and `make planted-bugs` ran none of its seeds.** The simulation also did not check `--rate`, and held the accounts only between two bounds.
+- **The drills counted bytes in front of a relay.** Under multicast they run in a network namespace, and `tc` counts. All eight passed at once, within the same limits.
+- **Loss was inflicted inside the workers.** `--port-loss` has the bridge drop single datagrams, by a draw for each port.
+- **The warnings at a job's start assumed a relay's headers.** At MTU 1500 any jump costs over 1.05 passes, and now it says so.
