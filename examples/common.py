@@ -38,9 +38,9 @@ def accuracy(model, digits):
     return (guesses == torch.tensor([int(label) for label, _ in rows])).float().mean().item()
 
 
-def parse_options(description):
+def make_parser(description):
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("digits", type=Path, help="the folder that examples/digits.py wrote")
     parser.add_argument("output", type=Path, help="a folder for checkpoints, which all machines can read")
     parser.add_argument("--epochs", type=int, default=3)
-    return parser.parse_args()
+    return parser

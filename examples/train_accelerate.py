@@ -5,7 +5,7 @@ docs/accelerate.md has the commands.
 
 import torch
 from accelerate import Accelerator
-from common import BATCH, SAVE_EVERY_STEPS, accuracy, decode, make_model, make_optimizer, parse_options
+from common import BATCH, SAVE_EVERY_STEPS, accuracy, decode, make_model, make_optimizer, make_parser
 from torch.utils.data import DataLoader
 
 import reshuffle.accelerate
@@ -13,9 +13,9 @@ import reshuffle.torch
 
 
 def main():
-    options = parse_options(__doc__)
+    options = make_parser(__doc__).parse_args()
     accelerator = Accelerator(cpu=not torch.cuda.is_available())
-    dataset = reshuffle.torch.Dataset(tail="pad", transform=decode)  # reshuffle
+    dataset = reshuffle.torch.Dataset(tail="pad", transform=decode, elastic=True)  # reshuffle
     loader = reshuffle.accelerate.prepare(accelerator, DataLoader(dataset, BATCH, num_workers=1))  # reshuffle
 
     model = make_model()

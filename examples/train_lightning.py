@@ -4,7 +4,7 @@ import os
 
 import lightning
 import torch
-from common import BATCH, SAVE_EVERY_STEPS, accuracy, decode, make_model, make_optimizer, parse_options
+from common import BATCH, SAVE_EVERY_STEPS, accuracy, decode, make_model, make_optimizer, make_parser
 from lightning.pytorch.callbacks import ModelCheckpoint
 from torch.utils.data import DataLoader
 
@@ -30,8 +30,8 @@ class Classifier(lightning.LightningModule):
 
 
 def main():
-    options = parse_options(__doc__)
-    dataset = reshuffle.torch.Dataset(tail="pad", transform=decode)  # reshuffle
+    options = make_parser(__doc__).parse_args()
+    dataset = reshuffle.torch.Dataset(tail="pad", transform=decode, elastic=True)  # reshuffle
     data = reshuffle.lightning.DataModule(DataLoader(dataset, BATCH, num_workers=1))  # reshuffle
 
     classifier = Classifier()

@@ -7,7 +7,7 @@ commands.
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from common import decode, make_optimizer, parse_options
+from common import decode, make_optimizer, make_parser
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 from torch.distributed.device_mesh import init_device_mesh
@@ -62,10 +62,10 @@ class Stage:
 
 
 def main():
-    options = parse_options(__doc__)
+    options = make_parser(__doc__).parse_args()
     dist.init_process_group("gloo")
     mesh = init_device_mesh("cpu", (2, dist.get_world_size() // 4, 2), mesh_dim_names=("pp", "dp", "tp"))
-    dataset = reshuffle.torch.Dataset(tail="pad", transform=decode)  # reshuffle
+    dataset = reshuffle.torch.Dataset(tail="pad", transform=decode, elastic=True)  # reshuffle
     loader = DataLoader(dataset, BATCH, drop_last=True)  # a pipeline's batches all have one shape
     loader = reshuffle.torch.EpochLoader(loader, dp_rank=mesh.get_local_rank("dp"))  # reshuffle
 

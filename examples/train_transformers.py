@@ -4,7 +4,7 @@ docs/transformers.md has the commands.
 """
 
 import torch
-from common import BATCH, SAVE_EVERY_STEPS, accuracy, decode, make_model, make_optimizer, parse_options
+from common import BATCH, SAVE_EVERY_STEPS, accuracy, decode, make_model, make_optimizer, make_parser
 from transformers import TrainingArguments
 
 import reshuffle.torch
@@ -26,8 +26,8 @@ def to_features(key, sample):
 
 
 def main():
-    options = parse_options(__doc__)
-    dataset = reshuffle.torch.Dataset(tail="pad", transform=to_features)  # reshuffle
+    options = make_parser(__doc__).parse_args()
+    dataset = reshuffle.torch.Dataset(tail="pad", transform=to_features, elastic=True)  # reshuffle
 
     classifier = Classifier()
     arguments = TrainingArguments(

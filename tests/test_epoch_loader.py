@@ -87,6 +87,13 @@ def test_a_state_from_any_batch_resumes_at_the_next(open_dataset, order, names_t
         assert rest == order[read:]
 
 
+def test_a_state_from_between_two_machines_turns_needs_those_machines(open_dataset):
+    loader = EpochLoader(DataLoader(open_dataset(), 8))
+    layout = json.dumps({"batch_size": 8, "workers": [["w0", "w1"]]})
+    with pytest.raises(reshuffle.StateMismatch, match="same machines and batch size"):
+        loader.load_state_dict(loader.state_dict() | {"turn": 1, "layout": layout})
+
+
 def test_loaders_that_a_count_could_not_resume_are_refused(open_dataset):
     dataset = open_dataset()
     for options in ({"shuffle": True}, {"in_order": False}, {"batch_sampler": [[0]]}):

@@ -52,18 +52,22 @@ def example(digits, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("name", "checkpoint_after"),
-    [("train_lightning", 35), ("train_transformers", 35), ("train_accelerate", 34)],
+    ("name", "second_checkpoint_after"),
+    [("train_lightning", 25), ("train_transformers", 25), ("train_accelerate", 27)],
 )
-def test_every_sample_is_trained_on_once_an_epoch_across_a_resume(
-    up, digits, example, name, checkpoint_after
+def test_every_sample_is_trained_on_once_an_epoch_across_resumes(
+    up, digits, example, name, second_checkpoint_after
 ):
-    cluster, launch = up(2, corpus=digits / "train"), example(name)
+    """One resume on the same three machines, and one on two of them with two ranks each."""
+    cluster, launch = up(3, corpus=digits / "train"), example(name)
     sockets = [cluster.socket(worker) for worker in cluster.workers]
-    before = launch(sockets, 2, checkpoint_after)
-    after = launch(sockets, 2)
-    assert before[0][-1]["epoch"] == after[0][0]["epoch"] == 1
-    assert_each_once(before + after, digits, EPOCHS, padding=3)
+    first = launch(sockets, 1, checkpoint_after=15)
+    second = launch(sockets, 1, second_checkpoint_after)
+    cluster.kill("w2")
+    cluster.command("members", "remove", "w2")
+    third = launch(sockets[:2], 2)
+    assert (second[0][0]["epoch"], second[0][-1]["epoch"], third[0][0]["epoch"]) == (0, 1, 1)
+    assert_each_once(first + second + third, digits, EPOCHS, padding=[0, 3, 3])
 
 
 def test_ranks_with_one_data_parallel_rank_get_the_same_batches(up, digits, example):
