@@ -83,6 +83,7 @@ fn run_master(mut network: Network, job: Job, observer: Observer) -> Result<()> 
         incarnation: 1,
         spec: job.spec.clone(),
         members: job.members.clone(),
+        launch: None,
         link: Default::default(),
         corpus: Default::default(),
         evict_after: Duration::from_secs(24 * 3600),

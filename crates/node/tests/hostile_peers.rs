@@ -76,6 +76,7 @@ impl Victim {
             TrainerFiles { data: "data".into(), lease: "lease".into(), write_lease: Arc::new(drop) };
         let (identity, masters) = (Identity { name: "w0".into(), incarnation: 1 }, vec!["m0".into()]);
         let config = WorkerConfig {
+            launch: None,
             identity,
             masters,
             disk: Default::default(),

@@ -41,6 +41,7 @@ impl Scenario {
             incarnation,
             spec: self.spec.clone(),
             members: self.first_members(),
+            launch: None,
             link: self.link.clone(),
             corpus: Default::default(),
             evict_after: self.evict_after,
@@ -71,6 +72,7 @@ impl Scenario {
             fresh_store_identity: u64::from(identity.incarnation) + 1,
             identity,
             masters: self.master_addresses(),
+            launch: None,
             disk: match self.workers[worker] {
                 WorkerSetup { disk_bytes: None, own_spare: Some(spare), .. } => DiskLimit::OwnSpare(spare),
                 WorkerSetup { disk_bytes, .. } => disk_bytes.into(),

@@ -21,7 +21,7 @@ use crate::{
     version,
 };
 pub use crate::{
-    job_state::{JobState, Release, Roster, RunId, Term},
+    job_state::{JobState, Launch, LaunchId, Release, Roster, RunId, Term},
     shared_link::{LinkSettings, Loss, Tally},
 };
 
@@ -95,7 +95,7 @@ pub enum ToMaster {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a hello holds it in a box")]
 pub enum RoleInfo {
-    Worker { disk: DiskLimit, remembered: Option<JobState> },
+    Worker { disk: DiskLimit, remembered: Option<JobState>, launch: Option<LaunchId> },
     Sender { corpus: [u8; 32] },
     Relay { address: String },
 }

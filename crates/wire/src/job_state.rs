@@ -10,6 +10,9 @@ pub type Term = u64;
 /// Tells two runs of a job with the same corpus and settings apart. It is random, and chosen by the first master.
 pub type RunId = u32;
 
+/// Tells the launches of a job by `reshuffle run` apart. A later one has a higher id.
+pub type LaunchId = u64;
+
 /// What the master decides and must not forget. Workers keep a copy, from which it can be restored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobState {
@@ -31,9 +34,14 @@ impl JobState {
         self.release.as_ref().map_or(0, |release| release.serial)
     }
 
+    /// The last release, unless there has been a launch since.
+    pub fn release_since_launch(&self) -> Option<&Release> {
+        self.release.as_ref().filter(|release| release.serial > self.roster.launch.after_serial)
+    }
+
     /// Of two copies, the one with the greater key is the later.
-    pub fn key(&self) -> (u64, Term, u64) {
-        (self.serial(), self.roster.term, self.roster.version)
+    pub fn key(&self) -> (LaunchId, u64, Term, u64) {
+        (self.roster.launch.id, self.serial(), self.roster.term, self.roster.version)
     }
 
     /// Applies the release in a [directive](crate::control::Directive), if it has one. The directive's roster
@@ -78,8 +86,28 @@ pub struct Roster {
     pub removed: Vec<String>,
     /// Those that were removed for their silence and not by an operator, while they still have a vote.
     pub evicted: Vec<String>,
-    /// Who votes on the first release, if the members have changed before it.
+    /// Who votes on the first release of the job or of a launch, if the members have changed before it.
     pub first_members: Option<Membership>,
+    #[serde(default)]
+    pub launch: Launch,
+}
+
+/// The last launch that has taken effect. It is all zeroes if there has been none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Launch {
+    pub id: LaunchId,
+    /// Of the last release before it.
+    pub after_serial: u64,
+    /// That release had other members than the launch.
+    pub has_other_members: bool,
+}
+
+impl Launch {
+    /// Whether the release was made for the machines of an earlier launch. The trainers of this one did not
+    /// begin that epoch, and get it anew.
+    pub fn overrules(&self, release: &Release) -> bool {
+        self.has_other_members && release.serial <= self.after_serial
+    }
 }
 
 impl Roster {
@@ -92,6 +120,7 @@ impl Roster {
             removed: Vec::new(),
             evicted: Vec::new(),
             first_members: None,
+            launch: Launch::default(),
         }
     }
 }

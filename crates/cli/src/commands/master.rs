@@ -15,7 +15,7 @@ use reshuffle_shell::{
         etcd::{Candidate, Etcd, Leadership, WhileLeading},
     },
 };
-use reshuffle_wire::access::Role;
+use reshuffle_wire::{access::Role, control::LaunchId};
 
 use super::node;
 use crate::{
@@ -45,6 +45,9 @@ pub struct Args {
     /// The first members by name, separated by commas
     #[arg(long, value_name = "NAMES", value_parser = flags::named_workers, conflicts_with = "workers")]
     members: Option<Membership>,
+    /// The launch that it is started for, whose --members replace any others. `reshuffle run` gives this
+    #[arg(long, value_name = "ID", requires = "members", hide = true)]
+    launch: Option<LaunchId>,
     #[command(flatten)]
     etcd: EtcdFlag,
     /// The job's name in etcd. Jobs with the same corpus and settings that share an etcd each need their own
@@ -76,9 +79,10 @@ pub fn run(args: Args) -> Result<()> {
     }
     let job = args.job.resuming(record.as_ref().map(|record| record.state.spec.scheme));
     // A replacement is in a hurry, and need not list the corpus again: senders hash all that they read.
+    // And a launch has only just listed it.
     let recorded = record.map(|record| record.state.spec.corpus);
     let open_manifest = || match Manifest::open(&manifest_path) {
-        Ok(manifest) if recorded == Some(manifest.digest()) => Ok(manifest),
+        Ok(manifest) if recorded == Some(manifest.digest()) || args.launch.is_some() => Ok(manifest),
         _ => indexing::index(&corpus.location, &manifest_path, &corpus.index_options()),
     };
     let manifest =
@@ -88,6 +92,7 @@ pub fn run(args: Args) -> Result<()> {
     let config = MasterConfig {
         incarnation: identity.incarnation,
         members,
+        launch: args.launch,
         link: job.link(&spec),
         spec,
         corpus: corpus.to_record(&manifest_path),
@@ -112,7 +117,7 @@ pub fn run(args: Args) -> Result<()> {
     let job = args.etcd_job.unwrap_or_else(|| format!("{:032x}", u128::from_be_bytes(config.spec.id().0)));
     let etcd = Etcd::new(etcd_urls, &job).map_err(|line| anyhow!(line))?;
     tracing::info!("the job's keys in etcd are under /reshuffle/{job}/");
-    lead_when_elected(network, &config, Candidate::new(etcd, args.name, config.spec.clone(), ledger))
+    lead_when_elected(network, &config, Candidate::new(etcd, args.name, &config, ledger))
 }
 
 fn lead_alone(

@@ -14,6 +14,7 @@ use reshuffle_shell::{DiskThreads, InterfaceOptions};
 use reshuffle_store::{FolderDisk, OpenError};
 use reshuffle_wire::{
     access::Role,
+    control::LaunchId,
     local::{Lease, NO_LEASE},
 };
 use rustix::{fs::Mode, process::umask};
@@ -49,6 +50,9 @@ pub struct Args {
     /// Under peers, the TCP port on which other workers reach this one [default: a free one]
     #[arg(long, value_name = "PORT")]
     port_for_workers: Option<u16>,
+    /// The launch that it is started for. `reshuffle run` gives this
+    #[arg(long, value_name = "ID", hide = true)]
+    launch: Option<LaunchId>,
     #[command(flatten)]
     node: node::FollowerFlags,
 }
@@ -85,6 +89,7 @@ pub fn run(args: Args) -> Result<()> {
     let config = WorkerConfig {
         identity,
         masters,
+        launch: args.launch,
         disk: args.own_spare.map_or(args.disk.into(), DiskLimit::OwnSpare),
         memory: host::memory(),
         fresh_store_identity: host::random().max(1),

@@ -162,7 +162,11 @@ impl Job {
         [
             (
                 Role::Worker,
-                control::RoleInfo::Worker { disk: reshuffle_plan::DiskLimit::JobSpare, remembered: None },
+                control::RoleInfo::Worker {
+                    disk: reshuffle_plan::DiskLimit::JobSpare,
+                    remembered: None,
+                    launch: None,
+                },
             ),
             (Role::Sender, control::RoleInfo::Sender { corpus: self.status().spec.corpus }),
             (Role::Relay, control::RoleInfo::Relay { address: "127.0.0.1:1".into() }),

@@ -35,7 +35,9 @@ impl Master {
                     None => self.on_hello(now, link, hello, out),
                 }
             }
-            request @ ToMaster::ChangeMembers { .. } if self.gathering_until.is_some() => {
+            request @ ToMaster::ChangeMembers { .. }
+                if self.gathering_until.is_some() && self.pending_launch().is_none() =>
+            {
                 self.deferred.retain(|(asker, _)| *asker != link);
                 self.deferred.push((link, request));
             }
@@ -91,7 +93,9 @@ impl Master {
                     difference(&state.spec, spec)
                 )))
             }
-            RoleInfo::Worker { remembered: Some(state), .. } => self.objection_to_run(now, name, state, out),
+            RoleInfo::Worker { remembered, launch, .. } => self
+                .objection_to_launch(name, *launch, remembered.as_ref())
+                .or_else(|| self.objection_to_run(now, name, remembered.as_ref()?, out)),
             _ => None,
         }
     }
@@ -100,7 +104,7 @@ impl Master {
         let Hello { term_seen, name, incarnation, role, voter } = hello;
         self.observe_term(now, term_seen);
         let kind = match role {
-            RoleInfo::Worker { disk, remembered } => {
+            RoleInfo::Worker { disk, remembered, .. } => {
                 if let Some(state) = remembered {
                     self.restore_if_later(now, &name, state, out);
                 }

@@ -104,7 +104,8 @@ impl Master {
     }
 
     fn is_quorum(&self, counts: impl Fn(&WorkerSlot) -> bool) -> bool {
-        self.electorate.is_quorum(self.workers.values().filter(|slot| counts(slot)))
+        self.pending_launch().is_none()
+            && self.electorate.is_quorum(self.workers.values().filter(|slot| counts(slot)))
     }
 
     pub(super) fn standing(&self, now: Time) -> Standing {

@@ -9,7 +9,7 @@
 //! |---|---|
 //! | `admission`, `namesakes`, `reports` | what comes in. It is kept in the types of `peers` |
 //! | `election`, `quorum` | whether this master leads, and the vote on each release |
-//! | `roster`, `eviction` | who the members are |
+//! | `roster`, `eviction`, `launch` | who the members are |
 //! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is released |
 //! | `delivery`, `segments`, `relay_rates` | who sends which part of the stream, and how fast |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
@@ -24,6 +24,7 @@ mod delivery;
 mod election;
 mod eviction;
 mod exchange;
+mod launch;
 mod namesakes;
 mod orders;
 mod outage;
@@ -44,7 +45,9 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use reshuffle_plan::{JobId, JobSpec, Membership};
 use reshuffle_wire::{
-    control::{FromMaster, Goal, JobState, LinkSettings, Order, RelayAddress, Roster, RunId, ToMaster},
+    control::{
+        FromMaster, Goal, JobState, LaunchId, LinkSettings, Order, RelayAddress, Roster, RunId, ToMaster,
+    },
     frame::Incarnation,
     message,
     status::CorpusPaths,
@@ -55,6 +58,7 @@ use self::{
     accounts::Accounts,
     election::Election,
     exchange::Directory,
+    launch::OwnLaunch,
     outage::TotalOutage,
     peers::{Node, Peer, WorkerSlot},
     quorum::Electorate,
@@ -78,6 +82,8 @@ pub struct MasterConfig {
     pub spec: JobSpec,
     /// The first membership. A job that has a record, or workers that remember one, ignores it.
     pub members: Membership,
+    /// The launch that this master is started for, if any. Then `members` replace those of any earlier one.
+    pub launch: Option<LaunchId>,
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
     pub evict_after: Duration,
@@ -87,6 +93,7 @@ pub struct Master {
     record: Record,
     ledger: Box<dyn Ledger>,
     job: JobId,
+    launch: Option<OwnLaunch>,
     election: Election,
     electorate: Electorate,
     evict_after: Duration,
@@ -146,10 +153,12 @@ impl Master {
         mut ledger: Box<dyn Ledger>,
         now: Time,
     ) -> Result<Self, Exit> {
-        let MasterConfig { incarnation, spec, members, link, corpus, evict_after } = config;
+        let MasterConfig { incarnation, spec, members, launch, link, corpus, evict_after } = config;
+        let own_launch = launch.map(|id| OwnLaunch { id, members: members.clone() });
         let (term, state, epochs, events) = match found {
             Some(record) => {
                 record.check_job(&spec)?;
+                record.check_launch(launch)?;
                 // Term 1 is the first master's, even if it died before it had won that.
                 (record.term.max(1), record.state, record.epochs, record.events)
             }
@@ -162,6 +171,7 @@ impl Master {
         ledger.save(&record).map_err(Exit::Deposed)?;
         let mut master = Self {
             job: record.state.spec.id(),
+            launch: own_launch,
             election: Election::new(incarnation, term),
             electorate: Electorate::default(),
             record,
@@ -222,6 +232,10 @@ impl Master {
         self.workers.iter().filter(|(_, slot)| slot.index.is_some())
     }
 
+    fn is_ready_to_act(&self) -> bool {
+        self.gathering_until.is_none() && self.pending_launch().is_none()
+    }
+
     fn decide(&mut self, now: Time, out: &mut Outbox) {
         // A master that was itself paused must not blame the silence on everybody else.
         if now > self.decided_at + peers::SILENT_AFTER {
@@ -231,9 +245,10 @@ impl Master {
         }
         (self.decided_at, self.has_news) = (now, false);
         self.watch_peers(now, out);
+        self.launch_if_all_have_come(now, out);
         let all_have_reported = self.members().all(|(_, slot)| slot.report.is_some());
         self.gathering_until.take_if(|until| now >= *until || all_have_reported);
-        if self.gathering_until.is_none() {
+        if self.is_ready_to_act() {
             self.campaign_if_followed(now, out);
             for (link, request) in std::mem::take(&mut self.deferred) {
                 self.on_first_message(now, link, request, out);

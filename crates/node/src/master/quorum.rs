@@ -1,7 +1,8 @@
 //! Whose word a master needs before it releases an epoch or evicts a member.
 //!
-//! The voters are the members of the last release, or else the first members. A quorum is more than half of them, counting only those
-//! that have caught up. After a power cut none has, so hearing every one of them is a quorum too.
+//! The voters are the members of the last release, or else the first members of the job or of its last launch.
+//! A quorum is more than half of them, counting only those that have caught up. After a power cut none has, so
+//! hearing every one of them is a quorum too.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +22,7 @@ impl Electorate {
     pub fn of(state: &JobState) -> Self {
         let roster = &state.roster;
         let kept: BTreeSet<_> = roster.members.names().iter().chain(&roster.evicted).cloned().collect();
-        let released = state.release.as_ref().map(|release| &release.members);
+        let released = state.release_since_launch().map(|release| &release.members);
         let voters = released.or(roster.first_members.as_ref()).unwrap_or(&roster.members);
         let voters = voters.names().iter().cloned().collect();
         let required = if kept.is_disjoint(&voters) { kept } else { &kept & &voters };

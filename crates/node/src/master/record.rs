@@ -2,7 +2,7 @@
 
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
-    control::{JobState, LinkSettings, Term},
+    control::{JobState, LaunchId, LinkSettings, Term},
     status::{CorpusPaths, EpochFigures, EventKind, JobEvent, Status},
 };
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,17 @@ impl Record {
             "the job record belongs to another job ({}); give the same settings, or a new --dir",
             difference(&self.state.spec, spec)
         )))
+    }
+
+    /// Fails for a master that is left over from an earlier launch than the record's.
+    pub fn check_launch(&self, launch: Option<LaunchId>) -> Result<(), Exit> {
+        if launch.is_some_and(|id| id < self.state.roster.launch.id) {
+            return Err(Exit::Fatal(
+                "a later launch has taken the job over; if there has been none, set this machine's clock"
+                    .into(),
+            ));
+        }
+        Ok(())
     }
 
     pub(super) fn add_epoch(&mut self, figures: EpochFigures) {

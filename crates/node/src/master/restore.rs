@@ -30,7 +30,9 @@ impl Master {
     ) -> Option<Order> {
         let (theirs, ours) = (remembered.release.as_ref()?.epoch, self.record.state.release.as_ref()?.epoch);
         let run = remembered.roster.run;
-        if run == self.record.state.roster.run {
+        // A launch settles which run goes on, and the samples of any other serve it just as well.
+        let is_overruled = remembered.roster.launch.id < self.record.state.roster.launch.id;
+        if run == self.record.state.roster.run || is_overruled || self.pending_launch().is_some() {
             return None;
         }
         if self.record.epochs.is_empty() && !self.hears_quorum(now) && is_plausible(remembered) {
@@ -64,7 +66,8 @@ impl Master {
         if !is_plausible(&remembered) {
             return;
         }
-        if remembered.serial() > state.serial() {
+        let progress = |state: &JobState| (state.roster.launch.id, state.serial());
+        if progress(&remembered) > progress(state) {
             self.restore(now, name, remembered, out);
         // A roster that a quorum has not heard of was never confirmed, and must not overrule a leader's.
         } else if remembered.key() > state.key() && !self.election.is_won() {
@@ -76,8 +79,10 @@ impl Master {
         let state = &mut self.record.state;
         let has_other_members = state.roster.members != restored.roster.members;
         (state.roster, state.release, state.jump) = (restored.roster, restored.release, restored.jump);
+        let serial = state.serial();
+        self.record.epochs.retain(|figures| figures.serial <= serial);
         self.record.note_as(EventKind::Recovery, now, "restored the job record from a worker".into());
-        if has_other_members {
+        if has_other_members && self.launch.is_none() {
             let members = some_of(self.record.state.roster.members.names().iter());
             let line = format!(
                 "the members are {members}, as the folder of worker {name} says; \
@@ -99,6 +104,6 @@ impl Master {
 }
 
 fn is_plausible(state: &JobState) -> bool {
-    let (serial, term, version) = state.key();
-    serial.max(term).max(version) < MAX_COUNT
+    let (launch, serial, term, version) = state.key();
+    launch.max(serial).max(term).max(version) < MAX_COUNT
 }

@@ -32,6 +32,9 @@ impl Master {
         remove: &[String],
         out: &mut Outbox,
     ) -> Result<(), String> {
+        if let Some(awaited) = self.awaited_by_launch(now) {
+            return Err(format!("the job waits for {awaited}; to go on without them, launch it again"));
+        }
         let old = &self.record.state.roster;
         for name in add.iter().chain(remove) {
             Membership::check_name(name).map_err(|error| error.to_string())?;
@@ -71,9 +74,18 @@ impl Master {
         let has_a_vote = |name: &&String| self.electorate.voters().contains(*name);
         let evicted = old.evicted.iter().filter(gone).filter(has_a_vote).cloned().collect();
         let first_members = old.first_members.as_ref().unwrap_or(&old.members);
-        let first_members = self.record.state.release.is_none().then(|| first_members.clone());
+        let first_members = self.record.state.release_since_launch().is_none().then(|| first_members.clone());
         let (term, version) = (self.election.highest_term(), old.version + 1);
-        Ok(Roster { run: old.run, term, version, members, removed, evicted, first_members })
+        Ok(Roster {
+            run: old.run,
+            term,
+            version,
+            members,
+            removed,
+            evicted,
+            first_members,
+            launch: old.launch,
+        })
     }
 
     pub(super) fn adopt_roster(&mut self, now: Time, roster: Roster, by: &str, out: &mut Outbox) {

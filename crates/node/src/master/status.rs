@@ -107,7 +107,7 @@ impl Master {
     }
 
     fn stepped_down(&self, now: Time) -> Option<String> {
-        (self.is_superseded() && self.gathering_until.is_none() && !self.is_idle_standby()).then(|| {
+        (self.is_superseded() && self.is_ready_to_act() && !self.is_idle_standby()).then(|| {
             let cause = match (self.record.term, self.election.highest_term()) {
                 (0, _) => "the job has had another master".into(),
                 (_, term) => format!("superseded by a master of term {term}"),
@@ -118,6 +118,9 @@ impl Master {
 
     /// Everything that stands between now and the next release, most alarming first.
     fn waiting_for(&self, now: Time) -> String {
+        if let Some(awaited) = self.awaited_by_launch(now) {
+            return awaited;
+        }
         let mut reasons = Vec::new();
         reasons.extend(self.senders().next().is_none().then(|| "a sender to start".to_owned()));
         let has_relay = self.nodes.values().any(|node| matches!(node.kind, NodeKind::Relay { .. }));

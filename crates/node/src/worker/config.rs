@@ -3,13 +3,15 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use reshuffle_plan::DiskLimit;
-use reshuffle_wire::local::Lease;
+use reshuffle_wire::{control::LaunchId, local::Lease};
 
 use crate::{Identity, Memory};
 
 pub struct WorkerConfig {
     pub identity: Identity,
     pub masters: Vec<String>,
+    /// The launch that it was started for, if any. Masters of other launches will not have it.
+    pub launch: Option<LaunchId>,
     pub disk: DiskLimit,
     pub memory: Memory,
     /// Random, and not zero. It becomes the store's identity if the disk is not this worker's own.

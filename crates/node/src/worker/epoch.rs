@@ -151,6 +151,10 @@ impl EpochState {
         let coming = directive.coming();
         let Directive { roster, release, goal, .. } = directive;
         if let Some(roster) = roster {
+            // What an earlier launch released may be no part of this one's history. If it is, it comes again here.
+            if roster.launch != self.job.roster.launch {
+                (self.job.release, self.job.jump) = (None, None);
+            }
             self.job.roster = roster;
         }
         self.job.apply_release(release);

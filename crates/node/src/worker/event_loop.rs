@@ -7,7 +7,7 @@ use bytes::Bytes;
 use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec, Portion};
 use reshuffle_store::{Disk, OpenError};
 use reshuffle_wire::{
-    control::{Directive, GoalId, GoalProgress, JobState, Order, RoleInfo, ToMaster, WorkerReport},
+    control::{Directive, GoalId, GoalProgress, JobState, LaunchId, Order, RoleInfo, ToMaster, WorkerReport},
     local::{JobSummary, Progress, Refusal, Request, Response},
     message,
     relay::ToRelay,
@@ -33,6 +33,7 @@ const TICK: Duration = ms(100);
 /// (`state`). The last two come in either order, and [`Self::advance`] does what they allow so far.
 pub struct Worker {
     name: String,
+    launch: Option<LaunchId>,
     disk: DiskLimit,
     memory: Memory,
     fresh_store_identity: u64,
@@ -61,6 +62,7 @@ impl Worker {
         let WorkerConfig { identity, masters, disk: limit, memory, fresh_store_identity, .. } = config;
         let (name, record) = (identity.name.clone(), JobRecord::read(disk)?);
         Ok(Self {
+            launch: config.launch,
             disk: limit,
             memory,
             fresh_store_identity,
@@ -398,7 +400,7 @@ impl Machine for Worker {
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         let remembered = || self.state.as_ref().map(|state| state.job.clone());
-        let role = || RoleInfo::Worker { disk: self.disk, remembered: remembered() };
+        let role = || RoleInfo::Worker { disk: self.disk, remembered: remembered(), launch: self.launch };
         let master_due = self.master.poll(now, out, role);
         self.pool.set_time(now);
         while let Some(done) = self.pool.finished() {

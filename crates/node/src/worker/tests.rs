@@ -59,6 +59,7 @@ impl Stage {
     fn start(disk: &MemoryDisk, is_stuck: fn(&Task) -> bool) -> Result<Self, OpenError> {
         let (data, lease) = Default::default();
         let config = WorkerConfig {
+            launch: None,
             identity: Identity { name: "w0".into(), incarnation: 1 },
             masters: vec!["m0".into()],
             disk: Default::default(),

@@ -12,7 +12,8 @@ use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
 };
 
-pub const WORKER: RoleInfo = RoleInfo::Worker { disk: reshuffle_plan::DiskLimit::JobSpare, remembered: None };
+pub const WORKER: RoleInfo =
+    RoleInfo::Worker { disk: reshuffle_plan::DiskLimit::JobSpare, remembered: None, launch: None };
 
 struct AnyLedger;
 
@@ -39,6 +40,7 @@ impl Stage {
             incarnation: 1,
             spec: JobSpec::of_sizes(SchemeKind::Ring, 0.5, sizes),
             members: Membership::numbered(workers).unwrap(),
+            launch: None,
             link,
             corpus: Default::default(),
             evict_after: Duration::from_secs(600),

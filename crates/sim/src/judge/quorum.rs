@@ -100,7 +100,7 @@ impl QuorumWatch {
         match message {
             ToMaster::Hello { role, .. } => {
                 heard.before_hello = (heard.ago, heard.silence);
-                if let RoleInfo::Worker { disk, remembered } = &**role {
+                if let RoleInfo::Worker { disk, remembered, .. } = &**role {
                     heard.disk_bytes = disk.fixed_bytes();
                     heard.run = remembered.as_ref().map(|state| state.roster.run);
                     self.remembered.extend(remembered.iter().map(|state| state.roster.clone()));

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_plan::{Membership, Portion};
 use reshuffle_wire::{
-    control::Release,
+    control::{Launch, Release},
     local::{LocalRank, Request},
 };
 
@@ -27,7 +27,10 @@ impl Ask {
         })
     }
 
-    pub fn is_met_by(&self, release: &Release) -> bool {
+    pub fn is_met_by(&self, release: &Release, launch: Launch) -> bool {
+        if self.members.is_none() && launch.overrules(release) {
+            return false;
+        }
         self.portion == release.portion() && self.accepts(&release.members)
     }
 

@@ -168,7 +168,7 @@ impl TrainerSessions {
         let first = self.barrier.first_ask()?;
         let silent_ranks: Vec<_> =
             self.barrier.ranks_not_asking_for(&first.portion).take(16).map(|it| it.to_string()).collect();
-        let missed = state.job.release.as_ref().map(Release::portion);
+        let missed = state.job.release_since_launch().map(Release::portion);
         let missed = missed
             .filter(|missed| state.leased().is_none() && first.portion == *missed && first.members.is_none());
         if !state.is_member() {
@@ -214,7 +214,9 @@ impl TrainerSessions {
             }
         }
         let is_removed = self.is_removed(state);
-        self.barrier.withdraw(|ask| is_removed || leased.is_some_and(|(release, _)| ask.is_met_by(release)));
+        let launch = state.job.roster.launch;
+        let is_met = |ask: &Ask| leased.is_some_and(|(release, _)| ask.is_met_by(release, launch));
+        self.barrier.withdraw(|ask| is_removed || is_met(ask));
         self.lease_file.set(self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
     }
 
@@ -257,7 +259,8 @@ impl TrainerSessions {
         let (release, lease) = match &waiter.request {
             Request::Epoch { .. } => {
                 let ask = Ask::of(&waiter.request)?;
-                let Some(open) = open.filter(|(release, _)| ask.is_met_by(release)) else {
+                let launch = state.job.roster.launch;
+                let Some(open) = open.filter(|(release, _)| ask.is_met_by(release, launch)) else {
                     waiter.phase = LookupPhase::New;
                     return refuse(Refusal::Removed(self.name.clone())).filter(|_| self.is_removed(state));
                 };

@@ -6,8 +6,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use reshuffle_node::{Exit, master::Record};
+use reshuffle_node::{
+    Exit,
+    master::{MasterConfig, Record},
+};
 use reshuffle_plan::JobSpec;
+use reshuffle_wire::control::LaunchId;
 
 use super::{
     ANSWER_WITHIN, Etcd, EtcdLedger, FileLedger,
@@ -23,6 +27,7 @@ pub struct Candidate {
     etcd: Etcd,
     name: String,
     spec: JobSpec,
+    launch: Option<LaunchId>,
     folder: FileLedger,
     /// Nobody has been seen to lead since we did, so our copy of the record is the newest.
     led_last: bool,
@@ -46,11 +51,13 @@ pub struct Leadership {
 }
 
 impl Candidate {
-    pub fn new(etcd: Etcd, name: String, spec: JobSpec, folder: FileLedger) -> Self {
-        Self { etcd, name, spec, folder, led_last: false, vacant_since: None, mirrored_at: None }
+    pub fn new(etcd: Etcd, name: String, config: &MasterConfig, folder: FileLedger) -> Self {
+        let (spec, launch) = (config.spec.clone(), config.launch);
+        Self { etcd, name, spec, launch, folder, led_last: false, vacant_since: None, mirrored_at: None }
     }
 
-    /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another job or version.
+    /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another job or
+    /// version, or of a later launch.
     pub fn win(&mut self) -> Result<Leadership, Exit> {
         self.newest(None)?;
         let mut logged = String::new();
@@ -75,10 +82,12 @@ impl Candidate {
         }
     }
 
-    /// Takes the lead if it is vacant. Returns nothing if this master must stand by for now.
+    /// Takes the lead if it is vacant, or held by a master that is left over from an earlier launch.
+    /// Returns nothing if this master must stand by for now.
     fn try_to_win(&mut self) -> Result<Option<Leadership>, Failure> {
         let vacant_since = self.vacant_since.take().unwrap_or_else(Instant::now);
-        if self.etcd.leading_lease(ANSWER_WITHIN).map_err(Failure::EtcdUnavailable)?.is_some() {
+        let leader = self.etcd.leader(ANSWER_WITHIN).map_err(Failure::EtcdUnavailable)?;
+        if leader.as_ref().is_some_and(|leader| leader.launch >= self.launch) {
             return self.mirror_if_due().map(|()| None);
         }
         // After a wipe the last leader has the best copy, so it is given time to come first.
@@ -88,7 +97,7 @@ impl Candidate {
             return Ok(None);
         }
         let lease = Arc::new(Lease::grant(&self.etcd).map_err(Failure::EtcdUnavailable)?);
-        if !self.etcd.claim(&self.name, &lease).map_err(Failure::EtcdUnavailable)? {
+        if !self.etcd.claim(&self.name, self.launch, &lease, leader).map_err(Failure::EtcdUnavailable)? {
             return Ok(None);
         }
         lease.renew_soon();
@@ -142,6 +151,7 @@ impl Candidate {
     fn newest(&self, shared: Option<Record>) -> Result<Option<Record>, Exit> {
         let records: Vec<_> = self.local_record().into_iter().chain(shared).collect();
         records.iter().try_for_each(|record| record.check_job(&self.spec))?;
+        records.iter().try_for_each(|record| record.check_launch(self.launch))?;
         let term = records.iter().map(|record| record.term).max().unwrap_or(0);
         let progress = |record: &Record| (record.state.key(), record.term);
         Ok(records.into_iter().max_by_key(progress).map(|record| Record { term, ..record }))

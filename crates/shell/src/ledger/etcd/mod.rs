@@ -14,6 +14,7 @@ mod resolver;
 use std::{sync::Arc, time::Duration};
 
 use reshuffle_node::master::{Ledger, Record};
+use reshuffle_wire::control::LaunchId;
 use serde_json::{Value, json};
 
 pub use self::{
@@ -30,6 +31,13 @@ use super::FileLedger;
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// etcd's default limit is 128.
 const CHANGES_A_TRANSACTION: usize = 120;
+/// In the value of the leader's key, between its name and its launch.
+const OF_LAUNCH: &str = " of launch ";
+
+struct Leader {
+    lease: u64,
+    launch: Option<LaunchId>,
+}
 
 /// One job's keys in one etcd.
 #[derive(Clone)]
@@ -55,16 +63,34 @@ impl Etcd {
 
     /// The id of the lease that holds the leader's key, if any does.
     fn leading_lease(&self, timeout: Duration) -> Result<Option<u64>, String> {
-        let answer =
-            self.gateway.call("kv/range", &json!({ "key": to_base64(&self.leader_key) }), timeout)?;
-        Ok(answer["kvs"].get(0).map(|leader| parse_u64(&leader["lease"])))
+        Ok(self.leader(timeout)?.map(|leader| leader.lease))
     }
 
-    /// Makes `name` the leader, unless there is one.
-    fn claim(&self, name: &str, lease: &Lease) -> Result<bool, String> {
+    fn leader(&self, timeout: Duration) -> Result<Option<Leader>, String> {
+        let answer =
+            self.gateway.call("kv/range", &json!({ "key": to_base64(&self.leader_key) }), timeout)?;
+        Ok(answer["kvs"].get(0).map(|pair| {
+            let value = String::from_utf8_lossy(&from_base64(&pair["value"])).into_owned();
+            let launch = value.split_once(OF_LAUNCH).and_then(|(_, id)| id.parse().ok());
+            Leader { lease: parse_u64(&pair["lease"]), launch }
+        }))
+    }
+
+    /// Makes `name` the leader, if `predecessor` still is, or there still is none.
+    fn claim(
+        &self,
+        name: &str,
+        launch: Option<LaunchId>,
+        lease: &Lease,
+        predecessor: Option<Leader>,
+    ) -> Result<bool, String> {
         let key = to_base64(&self.leader_key);
+        let name = launch.map_or(name.to_owned(), |id| format!("{name}{OF_LAUNCH}{id}"));
         self.transact(
-            json!({ "key": key, "target": "CREATE", "create_revision": "0" }),
+            match predecessor {
+                Some(leader) => self.is_led_by(leader.lease),
+                None => json!({ "key": key, "target": "CREATE", "create_revision": "0" }),
+            },
             vec![json!({ "request_put": { "key": key, "value": to_base64(name), "lease": lease.id.to_string() } })],
         )
     }
@@ -90,9 +116,12 @@ impl Etcd {
                 None => json!({ "request_delete_range": { "key": key } }),
             }
         });
-        let leads =
-            json!({ "key": to_base64(&self.leader_key), "target": "LEASE", "lease": lease.to_string() });
-        self.transact(leads, operations.collect())
+        self.transact(self.is_led_by(lease), operations.collect())
+    }
+
+    /// The comparison that holds while this lease has the leader's key.
+    fn is_led_by(&self, lease: u64) -> Value {
+        json!({ "key": to_base64(&self.leader_key), "target": "LEASE", "lease": lease.to_string() })
     }
 
     /// Carries out the operations if the comparison holds, and returns whether it did.
