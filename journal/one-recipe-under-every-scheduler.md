@@ -1,6 +1,6 @@
 # One recipe under every scheduler
 
-Many machines are to be run by the schedulers that users have.
+Many machines are to be run by the schedulers that users have. (`reshuffle run` has since [replaced](one-line-on-every-machine.md) `deploy/torchrun.sh`.)
 
 **Slurm.** The obvious script has one `srun` step for each role. But Slurm restarts no step, the steps must `--overlap`
 with training, and none of it would serve those who have only torchrun. So `deploy/torchrun.sh` does one machine's whole

@@ -9,6 +9,7 @@ import pytest
 
 from cluster import Cluster, write_corpus
 from faults.power import Disks
+from launches import Site
 
 
 @pytest.hookimpl(optionalhook=True)
@@ -66,3 +67,11 @@ def up(tmp_path, request):
     for cluster in clusters:
         cluster.stop()
         print(cluster.log.read_text(errors="replace")[-10_000:])
+
+
+@pytest.fixture
+def site(tmp_path):
+    """Starts machines under `reshuffle run`, on the folder of `corpus`. A failure shows their logs."""
+    site = Site(tmp_path)
+    yield site
+    site.close()

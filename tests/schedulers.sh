@@ -89,12 +89,12 @@ check_ending() {
 check_unit
 start_slurm
 python "$repository/examples/digits.py" digits >/dev/null
-export RECIPE=$repository/deploy/torchrun.sh LOCAL_DISK=$scratch/local XDG_CACHE_HOME=$scratch/cache
+export LOCAL_DISK=$scratch/local XDG_CACHE_HOME=$scratch/cache
 export RESHUFFLE_CORPUS=digits/train OMP_NUM_THREADS=1
 
 job=$(submit --checkpoint whole.pt --step-s 0.05)
 await "grep 'epoch 1: saved' slurm-$job.out"
-kill -KILL "$(pgrep -f '^reshuffle worker --name w1 ')"
+kill -KILL "$(pgrep -f '^[^ ]*/reshuffle worker --name w1 ')"
 check_ending "$job" COMPLETED
 grep -q 'accuracy 0\.9' "slurm-$job.out" || fail "the model did not learn"
 grep -q 'worker w1 restarted' "reshuffle-$job.html" || fail "the report lacks the fault"
@@ -112,3 +112,16 @@ job=$(RESHUFFLE_CORPUS=nowhere submit --checkpoint never.pt)
 check_ending "$job" FAILED
 grep -q 'error: .*nowhere' "slurm-$job.out" || fail "the job did not say what was wrong"
 echo "ok: a missing corpus fails the job instead of holding the machines"
+
+# No recipe: the one line under srun. The master's machine is then lost, and the two that are left go on.
+reshuffle credentials credentials 2>/dev/null
+launch() {
+    srun --label --nodelist "$1" --ntasks-per-node 1 reshuffle run --credentials credentials --dir local -- \
+        python -m torch.distributed.run "$repository/examples/train.py" digits --checkpoint lost.pt --epochs "$2" \
+        >"$1.out" 2>&1 || fail "the launch on $1 failed"
+}
+launch n1,n2,n3 2
+launch n2,n3 4
+grep -q 'epoch 3: .* on w1 w2$' n2,n3.out || fail "the survivors did not keep their names"
+await "! grep -qx reshuffle /proc/[0-9]*/comm"
+echo "ok: without the master's machine, the other two went on under their names"

@@ -11,18 +11,10 @@ from pathlib import Path
 import torch
 
 from cluster import PATIENCE_S, free_port, wait_until
+from launches import family
 
 EXAMPLES = Path(__file__).parent.parent / "examples"
 TRAINING_SAMPLES = 1497
-
-
-def family(pid):
-    """A process and its descendants. Torchrun puts each rank in a session of its own."""
-    children = []
-    for thread in Path(f"/proc/{pid}/task").glob("*"):
-        with contextlib.suppress(OSError):
-            children += (thread / "children").read_text().split()
-    return [pid] + [descendant for child in children for descendant in family(int(child))]
 
 
 class Training:

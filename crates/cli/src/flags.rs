@@ -269,6 +269,11 @@ pub struct MetricsFlag {
     pub metrics: Option<String>,
 }
 
+/// The flags that have a value, for a node's command line.
+pub fn to_args(flags: impl IntoIterator<Item = (&'static str, Option<String>)>) -> Vec<String> {
+    flags.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?])).flatten().collect()
+}
+
 pub fn location() -> impl TypedValueParser<Value = Location> {
     OsStringValueParser::new().try_map(|text: OsString| Location::from_os_str(&text))
 }

@@ -1,12 +1,14 @@
 //! What a process asks of the machine that it runs on.
 
-use std::{fs, io, path::Path, thread, time::Duration};
+use std::{fs, io, os::unix::process::CommandExt, path::Path, process::Command, thread, time::Duration};
 
 use anyhow::Context;
 use reshuffle_node::Memory;
 use rustix::{
     fs::{Mode, OFlags},
-    process::{Resource, Rlimit, getrlimit, setrlimit},
+    process::{
+        Resource, Rlimit, Signal, getpid, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
+    },
 };
 
 const RETRY_FULL_DISK_EVERY: Duration = Duration::from_secs(1);
@@ -48,6 +50,17 @@ pub fn retry_while_busy<T, E>(
 pub fn allow_many_files() {
     let limit = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// Has the kernel kill the process that `command` starts, once the thread that starts it has ended.
+pub fn die_with_this_thread(command: &mut Command) -> &mut Command {
+    let parent = getpid();
+    let die_with_parent = move || {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+    };
+    // SAFETY: the closure makes two system calls and allocates nothing, as is required after a fork.
+    unsafe { command.pre_exec(die_with_parent) }
 }
 
 pub fn ignores_signal(signal: libc::c_int) -> bool {

@@ -7,6 +7,7 @@ mod corpus;
 mod flags;
 mod host;
 mod indexing;
+mod launch;
 mod logging;
 mod monitor;
 mod network_check;
@@ -45,6 +46,8 @@ enum Command {
     Demo(demo::Args),
     /// Start every node of a job on this machine, and stay in the foreground
     Up(up::Args),
+    /// On each machine of a job: start its nodes, run a command, and stop them when that has ended
+    Run(Box<commands::run::Args>),
     /// Show the job now, and each past epoch
     Status(status::Args),
     /// Write one HTML page with plots of bytes, waits, repair and faults by epoch
@@ -71,6 +74,8 @@ enum Command {
     Relay(relay::Args),
     /// Run one worker
     Worker(worker::Args),
+    #[command(name = launch::keeper::SUBCOMMAND, hide = true)]
+    Keeper(launch::keeper::Args),
 }
 
 fn main() -> ExitCode {
@@ -78,7 +83,10 @@ fn main() -> ExitCode {
         logging::start(cli.logs);
         dispatch(cli.command)
     });
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    let error = match outcome {
+        Ok(code) => return code,
+        Err(error) => error,
+    };
     // The reader of a pipe has seen enough, as with `| head`.
     if error
         .downcast_ref::<std::io::Error>()
@@ -99,8 +107,10 @@ fn parse() -> anyhow::Result<Cli> {
     })
 }
 
-fn dispatch(command: Command) -> anyhow::Result<()> {
-    match command {
+fn dispatch(command: Command) -> anyhow::Result<ExitCode> {
+    let outcome = match command {
+        Command::Run(args) => return commands::run::run(*args).map(ExitCode::from),
+        Command::Keeper(args) => return launch::keeper::run(args).map(ExitCode::from),
         Command::Demo(args) => demo::run(args),
         Command::Up(args) => up::run(args),
         Command::Status(args) => status::run(args),
@@ -116,7 +126,8 @@ fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Sender(args) => sender::run(args),
         Command::Relay(args) => relay::run(args),
         Command::Worker(args) => worker::run(args),
-    }
+    };
+    outcome.map(|()| ExitCode::SUCCESS)
 }
 
 /// Turns clap's error into one line, like any other. Help is printed whole, and ends the program.

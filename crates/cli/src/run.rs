@@ -1,4 +1,4 @@
-//! The `RUN` argument: the folder of `reshuffle up`, a master's own folder, or masters' addresses.
+//! The `RUN` argument: the folder of `reshuffle up` or `run`, a master's own folder, or masters' addresses.
 
 use std::{
     io::ErrorKind,
@@ -18,7 +18,7 @@ use reshuffle_wire::{
     status::{Status, with_run},
 };
 
-use crate::{cluster::RunFolder, flags, security::SecurityFlags};
+use crate::{cluster::RunFolder, flags, host::path_text, launch::MachineFolder, security::SecurityFlags};
 
 /// How long a master is waited for: enough for one that has just started to hear from its workers first.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
@@ -32,6 +32,10 @@ pub struct Run {
 }
 
 impl Run {
+    pub fn in_folder(dir: &Path, security: &SecurityFlags) -> Result<Self> {
+        Ok(Self { run: path_text(dir)?, security: security.clone() })
+    }
+
     /// Asks whichever master leads.
     pub fn ask(&self, request: &ToMaster) -> Result<Status> {
         self.try_to_ask(request)?
@@ -83,7 +87,11 @@ impl Run {
 
     fn master_dirs(&self) -> Vec<PathBuf> {
         let path = Path::new(&self.run);
-        RunFolder::master_dirs(path).into_iter().chain([path.to_owned()]).collect()
+        RunFolder::master_dirs(path)
+            .into_iter()
+            .chain(MachineFolder::master_dirs(path))
+            .chain([path.to_owned()])
+            .collect()
     }
 
     fn addresses(&self) -> Result<Vec<String>> {

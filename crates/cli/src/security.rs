@@ -29,6 +29,12 @@ impl SecurityFlags {
         }
     }
 
+    /// Whether a node of this role could be started. Fails on a part that is there and cannot be used.
+    pub fn has(&self, role: Role) -> Result<bool> {
+        let has_no_part = self.credentials.as_ref().is_some_and(|dir| !dir.join(role.name()).exists());
+        if has_no_part { Ok(false) } else { self.load(&[role]).map(|_| true) }
+    }
+
     /// The flags for the command line of a node, which is given only its own role's part.
     pub fn to_args(&self, role: Role) -> Result<Vec<String>> {
         Ok(match self.load(&[role])? {

@@ -146,14 +146,14 @@ impl Outbox {
         link
     }
 
-    pub(crate) fn dial(&mut self, peer: Role, address: &str) -> LinkId {
+    pub fn dial(&mut self, peer: Role, address: &str) -> LinkId {
         let link = self.new_link();
         self.actions.push(Action::Dial { link, address: address.to_owned(), peer });
         link
     }
 
     /// Returns how many bytes that was.
-    pub(crate) fn send(&mut self, link: LinkId, value: &impl Message) -> u64 {
+    pub fn send(&mut self, link: LinkId, value: &impl Message) -> u64 {
         let message = message::encode(value);
         let bytes = message.len() as u64;
         self.send_parts(link, message, []);
@@ -164,11 +164,11 @@ impl Outbox {
         self.actions.push(Action::Send { link, head, tail: tail.into_iter().collect() });
     }
 
-    pub(crate) fn close(&mut self, link: LinkId) {
+    pub fn close(&mut self, link: LinkId) {
         self.actions.push(Action::Close(link));
     }
 
-    pub(crate) fn fail(&mut self, line: impl ToString) {
+    pub fn fail(&mut self, line: impl ToString) {
         self.actions.push(Action::Exit(Exit::Fatal(line.to_string())));
     }
 }

@@ -15,7 +15,7 @@ use reshuffle_wire::access::Role;
 const MAX_AWAITED_BYTES: usize = 2 << 20;
 
 /// A non-blocking stream of bytes.
-pub trait Stream: Read + Write {
+pub trait Stream: Read + Write + Send {
     /// The socket to register with the poll.
     fn source(&mut self) -> &mut dyn Source;
 

@@ -71,12 +71,12 @@ pub fn body_length(prefix: [u8; LENGTH_BYTES]) -> Result<usize, Malformed> {
     Some(u32::from_le_bytes(prefix) as usize).filter(|&n| n <= MAX_MESSAGE_BYTES).ok_or(Malformed("length"))
 }
 
-pub(crate) fn write_named(value: &impl Serialize, out: &mut Vec<u8>) {
+pub fn write_named(value: &impl Serialize, out: &mut Vec<u8>) {
     rmp_serde::encode::write_named(out, value).expect("writing to a Vec cannot fail");
 }
 
 /// Skips the fields that `T` does not have.
-pub(crate) fn read_named<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+pub fn read_named<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
     let mut decoder = rmp_serde::Deserializer::new(&mut bytes);
     decoder.set_max_depth(MAX_NESTING);
     let value = T::deserialize(&mut decoder).map_err(|_| Malformed("message"))?;

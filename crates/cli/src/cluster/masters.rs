@@ -57,7 +57,17 @@ pub fn metrics_address(nodes: &NodeFlags, master: usize) -> Result<String> {
 /// is down.
 fn free_ports() -> impl Iterator<Item = u16> {
     let candidates = (0..1000).map(|_| 10_000 + (host::random() % 22_000) as u16);
-    candidates.filter(|&port| claim(port) && TcpListener::bind(("127.0.0.1", port)).is_ok())
+    candidates.filter(|&port| claim_if_free(port))
+}
+
+/// Reserves a port for a master: the one that is preferred, or any other if that is taken.
+pub fn claim_port(preferred: u16) -> Result<u16> {
+    let port = claim_if_free(preferred).then_some(preferred).or_else(|| free_ports().next());
+    port.ok_or_else(|| anyhow!("found no free port for the master; give another --port"))
+}
+
+fn claim_if_free(port: u16) -> bool {
+    claim(port) && TcpListener::bind(("127.0.0.1", port)).is_ok()
 }
 
 /// Reserves the port among the jobs on this machine, by a name that the kernel frees when this process ends.

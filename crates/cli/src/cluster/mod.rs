@@ -30,8 +30,11 @@ use reshuffle_wire::{
 };
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use self::process::Process;
-pub use self::{folder::RunFolder, process::NodeEntry};
+pub use self::{
+    folder::RunFolder,
+    masters::claim_port,
+    process::{NodeEntry, Process},
+};
 use crate::{
     corpus::CorpusSpec,
     flags::{JobFlags, NodeFlags, Transport},
@@ -215,23 +218,12 @@ impl Cluster {
         self.ask(&ToMaster::AskStatus)
     }
 
-    /// Says when the job comes to wait for somebody to act, and when it goes on. A thread does the asking,
-    /// since a master may be slow to answer.
     pub fn announce_when_blocked(&self) {
-        let (masters, security, mut told) = (self.masters.clone(), self.security.clone(), None);
-        let run = self.folder.path.display().to_string();
-        thread::spawn(move || {
-            loop {
-                thread::sleep(ASK_IF_BLOCKED_EVERY);
-                let status = operator::ask(&masters, &ToMaster::AskStatus, &security, ASK_WITHIN);
-                let Some(next) = status.ok().and_then(|status| status.with_run(&run).next) else { continue };
-                if next.blocked != told {
-                    told = next.blocked;
-                    let line = told.as_ref().map(|why| format!("the job waits: {why}"));
-                    logging::notice(line.as_deref().unwrap_or("the job goes on"));
-                }
-            }
-        });
+        announce_when_blocked(
+            self.masters.clone(),
+            self.security.clone(),
+            self.folder.path.display().to_string(),
+        );
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &NodeEntry> {
@@ -256,6 +248,24 @@ impl Cluster {
             .and_then(|()| fs::rename(&next, &path))
             .with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// Says when the job comes to wait for somebody to act, and when it goes on. A thread does the asking, since a
+/// master may be slow to answer. `run` is how an operator's command would name the job.
+pub fn announce_when_blocked(masters: Vec<String>, security: Security, run: String) {
+    let mut told = None;
+    thread::spawn(move || {
+        loop {
+            thread::sleep(ASK_IF_BLOCKED_EVERY);
+            let status = operator::ask(&masters, &ToMaster::AskStatus, &security, ASK_WITHIN);
+            let Some(next) = status.ok().and_then(|status| status.with_run(&run).next) else { continue };
+            if next.blocked != told {
+                told = next.blocked;
+                let line = told.as_ref().map(|why| format!("the job waits: {why}"));
+                logging::notice(line.as_deref().unwrap_or("the job goes on"));
+            }
+        }
+    });
 }
 
 /// How many workers the folder's `cluster.json` lists, if it has a readable one. Fails if another version of

@@ -8,13 +8,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use serde::Serialize;
 
-use crate::{REFUSED, logging};
+use crate::{REFUSED, host, logging};
 
 /// A node's entry in `cluster.json`.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct NodeEntry {
     pub role: &'static str,
     pub name: String,
@@ -46,14 +45,8 @@ impl Process {
         let mut command = Command::new(&argv[0]);
         // In a group of its own, so that Ctrl-C reaches us alone and the nodes are stopped in good order.
         command.args(&argv[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0);
-        let parent = getpid();
-        let die_with_parent = move || {
-            set_parent_process_death_signal(Some(Signal::KILL))?;
-            if getppid() == Some(parent) { Ok(()) } else { Err(std::io::ErrorKind::Interrupted.into()) }
-        };
-        // SAFETY: the closure makes two system calls and allocates nothing, as is required after a fork.
-        let child = unsafe { command.pre_exec(die_with_parent) }.spawn();
-        let child = child
+        let child = host::die_with_this_thread(&mut command)
+            .spawn()
             .with_context(|| format!("cannot start {name}; raise the limits on processes and open files"))?;
         description.pid = child.id();
         Ok(Self { description, child, ended: false })

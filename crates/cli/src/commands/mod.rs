@@ -11,6 +11,7 @@ pub mod node;
 pub mod plan;
 pub mod relay;
 pub mod report;
+pub mod run;
 pub mod sender;
 pub mod slice;
 pub mod status;

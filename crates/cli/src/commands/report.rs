@@ -1,7 +1,7 @@
 use std::{
     fs,
     io::{Write, stdout},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Result, anyhow};
@@ -18,12 +18,14 @@ pub struct Args {
 }
 
 pub fn run(Args { run, output }: Args) -> Result<()> {
-    let page = report::render(&run.status()?)?;
     if output.as_os_str() == "-" {
-        return Ok(stdout().write_all(page.as_bytes())?);
+        return Ok(stdout().write_all(report::render(&run.status()?)?.as_bytes())?);
     }
-    let shown = output.display();
-    fs::write(&output, page)
-        .map_err(|error| anyhow!("cannot write {shown}: {error}; give another --output"))?;
-    Ok(writeln!(stdout(), "{shown}")?)
+    write(&run, &output)?;
+    Ok(writeln!(stdout(), "{}", output.display())?)
+}
+
+pub fn write(run: &Run, output: &Path) -> Result<()> {
+    fs::write(output, report::render(&run.status()?)?)
+        .map_err(|error| anyhow!("cannot write {}: {error}; give another --output", output.display()))
 }

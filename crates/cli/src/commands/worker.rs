@@ -34,13 +34,8 @@ pub struct Args {
     /// A folder of its own, for its samples. Trainers connect to DIR/worker.sock
     #[arg(long)]
     dir: PathBuf,
-    /// The most sample bytes that it may hold [default: its slice plus the job's spare]
-    #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
-    disk: Option<u64>,
-    /// Instead of --disk: hold its slice, whatever its size in each epoch, plus so many slices
-    #[arg(long, value_name = "SLICES", value_parser = flags::spare, allow_negative_numbers = true)]
-    #[arg(conflicts_with = "disk")]
-    own_spare: Option<f64>,
+    #[command(flatten)]
+    disk: DiskFlags,
     /// Let trainers of other users in the folder's group read from this worker [default: only its own user]
     #[arg(long)]
     allow_group: bool,
@@ -55,6 +50,25 @@ pub struct Args {
     launch: Option<LaunchId>,
     #[command(flatten)]
     node: node::FollowerFlags,
+}
+
+#[derive(clap::Args)]
+pub struct DiskFlags {
+    /// The most sample bytes that the worker may hold [default: its slice plus the job's spare]
+    #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
+    disk: Option<u64>,
+    /// Instead of --disk: hold its slice, whatever its size in each epoch, plus so many slices
+    #[arg(long, value_name = "SLICES", value_parser = flags::spare, allow_negative_numbers = true)]
+    #[arg(conflicts_with = "disk")]
+    own_spare: Option<f64>,
+}
+
+impl DiskFlags {
+    /// The same flags again, for a worker's command line.
+    pub fn to_args(&self) -> Vec<String> {
+        let (disk, own_spare) = (self.disk.map(|it| it.to_string()), self.own_spare.map(|it| it.to_string()));
+        flags::to_args([("--disk", disk), ("--own-spare", own_spare)])
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -90,7 +104,7 @@ pub fn run(args: Args) -> Result<()> {
         identity,
         masters,
         launch: args.launch,
-        disk: args.own_spare.map_or(args.disk.into(), DiskLimit::OwnSpare),
+        disk: args.disk.own_spare.map_or(args.disk.disk.into(), DiskLimit::OwnSpare),
         memory: host::memory(),
         fresh_store_identity: host::random().max(1),
         trainer_files: TrainerFiles {

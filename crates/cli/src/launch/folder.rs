@@ -1,0 +1,162 @@
+//! The folder that one `reshuffle run` keeps its nodes' data in, from launch to launch.
+//!
+//! ```text
+//! DIR/run-0/launch.json  launch.lock  manifest  logs/NAME.log  master/job.json  worker/
+//! ```
+//!
+//! A second `run` on the same machine takes `DIR/run-1`, and so on.
+
+use std::{
+    env,
+    fs::{self, DirBuilder, File, TryLockError},
+    io::{self, ErrorKind},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use reshuffle_folder::{ClaimError, Folder, overwrite};
+use reshuffle_wire::access::Role;
+
+use super::rendezvous::protocol::LastLaunch;
+use crate::{host, logging};
+
+const LAST_LAUNCH: &str = "launch.json";
+const NEXT_LAST_LAUNCH: &str = "launch.json.next";
+const LOCK: &str = "launch.lock";
+const LOGS: &str = "logs";
+const NODES_WITH_FOLDERS: [Role; 2] = [Role::Master, Role::Worker];
+
+pub struct MachineFolder {
+    pub path: PathBuf,
+    handle: Folder,
+    /// A lock on a folder holds only on one machine. This one also keeps out others that share the file system.
+    _lock: File,
+}
+
+impl MachineFolder {
+    /// Takes the first folder under `root` that neither another `run` nor any node holds. Of several, it prefers
+    /// the one that this rank had last.
+    pub fn claim(root: Option<&Path>, rank: Option<u32>) -> Result<Self> {
+        let root = root.map_or_else(default_root, |root| Ok(std::path::absolute(root)?))?;
+        let paths = || (0..).map(|number| root.join(format!("run-{number}")));
+        let was_ours = |path: &PathBuf| read_last_launch(path).is_some_and(|last| last.rank == rank);
+        for path in paths().take_while(|path| path.exists()).filter(was_ours).chain(paths()) {
+            match Self::claim_exactly(&path) {
+                Ok(folder) => return Ok(folder),
+                Err(ClaimError::InUse) => {}
+                Err(ClaimError::Foreign(name)) => {
+                    bail!("{} holds {name:?}, which is not ours; give another --dir", path.display())
+                }
+                Err(ClaimError::Unusable(error)) => {
+                    bail!("cannot use {}: {error}; give --dir a folder that you can write to", path.display())
+                }
+            }
+        }
+        unreachable!("the numbers never run out")
+    }
+
+    fn claim_exactly(path: &Path) -> Result<Self, ClaimError> {
+        let handle = Folder::claim(path, |_| path.join(LOCK).exists())?;
+        let lock = overwrite(&path.join(LOCK), &[])?;
+        // Not every shared file system has locks, and the folder's own is enough for a local one.
+        if let Err(TryLockError::WouldBlock) = lock.try_lock() {
+            return Err(ClaimError::InUse);
+        }
+        let folder = Self { path: path.into(), handle, _lock: lock };
+        for role in NODES_WITH_FOLDERS.into_iter().filter(|&role| folder.node_dir(role).exists()) {
+            folder.lock_node_dir(role)?;
+        }
+        Ok(folder)
+    }
+
+    /// The nodes of a `run` that was just killed take a moment to follow it.
+    fn lock_node_dir(&self, role: Role) -> Result<Folder, ClaimError> {
+        let lock = || Folder::claim(&self.node_dir(role), |_| true);
+        host::retry_while_busy(lock, |error| matches!(error, ClaimError::InUse))
+    }
+
+    pub fn last_launch(&self) -> Option<LastLaunch> {
+        read_last_launch(&self.path)
+    }
+
+    /// Records a new launch. If that is of another job, the earlier one's data goes first.
+    pub fn begin(&self, launch: &LastLaunch) -> Result<()> {
+        let shown = self.path.display();
+        if self.last_launch().is_none_or(|last| last.job.id != launch.job.id) {
+            self.remove_data()
+                .with_context(|| format!("cannot remove the earlier job's data from {shown}"))?;
+        }
+        let (current, next) = (self.path.join(LAST_LAUNCH), self.path.join(NEXT_LAST_LAUNCH));
+        let json = serde_json::to_vec(launch)?;
+        host::retry_while_disk_is_full(|| {
+            let write = || overwrite(&next, &json)?.sync_data();
+            self.handle.swap_in(&current, &next, write).with_context(|| format!("cannot write in {shown}"))
+        })
+    }
+
+    fn remove_data(&self) -> Result<()> {
+        if self.node_dir(Role::Worker).exists() {
+            logging::notice(&format!("replacing the data of an earlier job in {}", self.path.display()));
+        }
+        // From here on the folder is no job's, even if the rest is cut short.
+        unless_missing(fs::remove_file(self.path.join(LAST_LAUNCH)))?;
+        for role in NODES_WITH_FOLDERS {
+            let _lock = self.lock_node_dir(role).map_err(|error| match error {
+                ClaimError::Unusable(error) => error.into(),
+                _ => anyhow!("a {role} is running there; stop it, or give another --dir"),
+            })?;
+            fs::remove_dir_all(self.node_dir(role))?;
+        }
+        unless_missing(fs::remove_dir_all(self.path.join(LOGS)))?;
+        Ok(self.handle.sync()?)
+    }
+
+    /// Keeps a manifest for the nodes, which a later `reshuffle index` cannot change under them.
+    pub fn keep_manifest(&self, from: &Path) -> Result<()> {
+        let own = self.manifest();
+        unless_missing(fs::remove_file(&own))
+            .and_then(|()| {
+                fs::hard_link(from.canonicalize()?, &own).or_else(|_| fs::copy(from, &own).map(drop))
+            })
+            .with_context(|| format!("cannot copy the manifest to {}", own.display()))
+    }
+
+    pub fn manifest(&self) -> PathBuf {
+        self.path.join("manifest")
+    }
+
+    pub fn node_dir(&self, role: Role) -> PathBuf {
+        self.path.join(role.name())
+    }
+
+    pub fn log(&self, node: &str) -> PathBuf {
+        self.path.join(LOGS).join(format!("{node}.log"))
+    }
+
+    /// The masters' folders under a `--dir`.
+    pub fn master_dirs(root: &Path) -> impl Iterator<Item = PathBuf> {
+        let runs = fs::read_dir(root).into_iter().flatten().flatten().map(|entry| entry.path());
+        runs.filter(|run| run.join(LOCK).exists()).map(|run| run.join(Role::Master.name()))
+    }
+}
+
+/// A damaged one counts as none: the samples can be sent again.
+fn read_last_launch(path: &Path) -> Option<LastLaunch> {
+    serde_json::from_slice(&fs::read(path.join(LAST_LAUNCH)).ok()?).ok()
+}
+
+fn unless_missing(removal: io::Result<()>) -> io::Result<()> {
+    removal.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Anybody can make a folder of that name, so it is checked to be ours.
+fn default_root() -> Result<PathBuf> {
+    let user = rustix::process::geteuid().as_raw();
+    let root = std::path::absolute(env::temp_dir().join(format!("reshuffle-{user}")))?;
+    let made =
+        DirBuilder::new().recursive(true).mode(0o700).create(&root).and_then(|()| root.symlink_metadata());
+    let owner = made.map_err(|error| anyhow!("cannot use {}: {error}; give --dir", root.display()))?.uid();
+    ensure!(owner == user, "{} belongs to another user; give --dir", root.display());
+    Ok(root)
+}

@@ -1,0 +1,143 @@
+//! A machine's link to the head. It has a thread of its own, so that the machine is heard while it indexes.
+
+use std::{
+    net::SocketAddr,
+    sync::mpsc::{self, Receiver, Sender},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use reshuffle_node::{LinkId, Machine, Outbox, Time};
+use reshuffle_shell::{Network, security::Security};
+use reshuffle_wire::{
+    access::Role,
+    control::LaunchId,
+    message::{self, DecodeError},
+};
+
+use super::{
+    HEARTBEAT_EVERY, SILENT_AFTER, TICK,
+    protocol::{Arrival, FromHead, Stage, ToHead},
+};
+
+const REDIAL_AFTER: Duration = Duration::from_millis(200);
+const LAST_REPORT_WITHIN: Duration = Duration::from_secs(1);
+
+pub struct Attendee {
+    stages: Sender<Stage>,
+    news: Receiver<FromHead>,
+    heard_at: Instant,
+    is_dismissed: bool,
+}
+
+impl Attendee {
+    pub fn start(head: SocketAddr, arrival: Arrival, security: Security) -> Result<Self> {
+        let ((stages, new_stages), (pass_on, news)) = (mpsc::channel(), mpsc::channel());
+        let mut network = Network::new(security)?;
+        let mut link = HeadLink {
+            head,
+            arrival,
+            launch: None,
+            stage: Stage::Waiting,
+            new_stages,
+            pass_on,
+            link: None,
+            deadline: Time::ZERO,
+            heartbeat_at: Time::ZERO,
+        };
+        thread::spawn(move || {
+            // It ends early on credentials that the head does not accept.
+            let line = network.run(&mut link).map_or_else(|error| error.to_string(), |exit| exit.to_string());
+            _ = link.pass_on.send(FromHead::Abort(line));
+        });
+        Ok(Self { stages, news, heard_at: Instant::now(), is_dismissed: false })
+    }
+
+    pub fn report(&self, stage: Stage) {
+        _ = self.stages.send(stage);
+    }
+
+    /// Waits a moment for the head's next word.
+    pub fn next(&mut self) -> Option<FromHead> {
+        let news = self.news.try_recv().inspect_err(|_| thread::sleep(TICK)).ok()?;
+        self.heard_at = Instant::now();
+        self.is_dismissed |= matches!(news, FromHead::Over | FromHead::Abort(_));
+        Some(news)
+    }
+
+    /// Whether the head has said its last word.
+    pub fn is_dismissed(&self) -> bool {
+        self.is_dismissed
+    }
+
+    /// Reports a last stage, and gives the head a moment to hear of it.
+    pub fn leave(&mut self, stage: Stage) {
+        self.report(stage);
+        let deadline = Instant::now() + LAST_REPORT_WITHIN;
+        while !self.is_dismissed && Instant::now() < deadline {
+            self.next();
+        }
+    }
+
+    pub fn silence(&self) -> Duration {
+        self.heard_at.elapsed()
+    }
+}
+
+struct HeadLink {
+    head: SocketAddr,
+    arrival: Arrival,
+    launch: Option<LaunchId>,
+    stage: Stage,
+    new_stages: Receiver<Stage>,
+    pass_on: Sender<FromHead>,
+    link: Option<LinkId>,
+    /// When to dial, and to give up the link if there is one.
+    deadline: Time,
+    heartbeat_at: Time,
+}
+
+impl Machine for HeadLink {
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        let news = match message::decode(&body) {
+            Ok(news) => news,
+            Err(DecodeError::OtherVersion(other)) => FromHead::Abort(other.to_string()),
+            Err(DecodeError::Malformed(_)) => return,
+        };
+        self.deadline = now + SILENT_AFTER;
+        match &news {
+            FromHead::Start(start) => self.launch = Some(start.launch),
+            FromHead::Over | FromHead::Abort(_) => {
+                out.close(link);
+                (self.link, self.deadline) = (None, Time::MAX);
+            }
+            _ => {}
+        }
+        _ = self.pass_on.send(news);
+    }
+
+    fn closed(&mut self, now: Time, _: LinkId, _: &mut Outbox) {
+        (self.link, self.deadline) = (None, now + REDIAL_AFTER);
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        if let Some(stage) = self.new_stages.try_iter().last() {
+            (self.stage, self.heartbeat_at) = (stage, now);
+        }
+        if now >= self.deadline {
+            let link = out.dial(Role::Worker, &self.head.to_string());
+            if let Some(silent) = self.link.replace(link) {
+                out.close(silent);
+            }
+            out.send(link, &ToHead::Arrive(Box::new(self.arrival.clone()), self.launch));
+            (self.deadline, self.heartbeat_at) = (now + SILENT_AFTER, now);
+        }
+        if let Some(link) = self.link.filter(|_| now >= self.heartbeat_at) {
+            out.send(link, &ToHead::Report(self.stage.clone()));
+            self.heartbeat_at = now + HEARTBEAT_EVERY;
+        }
+        now + TICK
+    }
+}

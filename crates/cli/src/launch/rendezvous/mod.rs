@@ -1,0 +1,20 @@
+//! The machines of a launch meet at its head, which knows no more of the job than they tell it.
+//!
+//! Every machine is an [`Attendee`], and the head also runs the [`Head`]. Both ends show the worker's credentials,
+//! which every machine has, so any machine can be the head.
+
+mod assignment;
+mod attendee;
+mod head;
+pub mod protocol;
+mod running;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+pub use self::{attendee::Attendee, head::Head};
+
+const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
+const SILENT_AFTER: Duration = Duration::from_secs(5);
+const TICK: Duration = Duration::from_millis(20);

@@ -1,0 +1,184 @@
+//! What the machines of a launch say to its head, and it to them. As on every link, each side sends how things
+//! stand, so a link that breaks is simply made again.
+
+use std::net::{IpAddr, SocketAddr};
+
+use reshuffle_plan::{JobId, Membership, SchemeKind};
+use reshuffle_wire::{
+    access::Role,
+    control::LaunchId,
+    message::{DecodeError, Message, read_named, write_named},
+    version,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::launch::place::MachineCount;
+
+#[derive(Serialize, Deserialize)]
+pub enum ToHead {
+    /// The first message on a link, with the launch that the machine is already in, if any.
+    Arrive(Box<Arrival>, Option<LaunchId>),
+    /// Also the heartbeat.
+    Report(Stage),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromHead {
+    Alive,
+    /// Completes "waiting for ...".
+    Wait(String),
+    /// All machines have come. Answered by [`Stage::Prepared`].
+    Prepare {
+        roles: Roles,
+        earlier_jobs: Vec<Job>,
+    },
+    Start(Box<Start>),
+    /// To the machine that acts as the operator.
+    Roll(Roll),
+    /// Nobody needs this machine any more.
+    Over,
+    /// The launch cannot go on, for this reason.
+    Abort(String),
+}
+
+/// One `reshuffle run`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Arrival {
+    /// Random, to tell this process from another on the same machine.
+    pub incarnation: u64,
+    pub host: String,
+    pub rank: Option<u32>,
+    pub settings: Settings,
+    /// Its own address on the way to the head, and the head's as it has looked that up.
+    pub address: IpAddr,
+    pub head_address: IpAddr,
+    /// The nodes, besides a worker, for which it has credentials. A master takes the operator's as well.
+    pub may_run: Vec<NodeKind>,
+    pub last: Option<LastLaunch>,
+}
+
+/// What all machines of a launch must agree on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub machines: MachineCount,
+    pub masters: usize,
+    pub senders: usize,
+    pub relays: usize,
+    /// The corpus and the job's flags.
+    pub job: Vec<String>,
+}
+
+/// The nodes that only some machines run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeKind {
+    Master,
+    Sender,
+    Relay,
+}
+
+impl NodeKind {
+    pub const ALL: [Self; 3] = [Self::Master, Self::Sender, Self::Relay];
+
+    pub fn role(self) -> Role {
+        match self {
+            Self::Master => Role::Master,
+            Self::Sender => Role::Sender,
+            Self::Relay => Role::Relay,
+        }
+    }
+}
+
+/// The nodes that one machine runs besides its worker, each with its number among those of its kind.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roles(pub Vec<(NodeKind, usize)>);
+
+impl Roles {
+    pub fn has(&self, kind: NodeKind) -> bool {
+        self.0.iter().any(|(own, _)| *own == kind)
+    }
+
+    pub fn reads_the_corpus(&self) -> bool {
+        self.has(NodeKind::Master) || self.has(NodeKind::Sender)
+    }
+
+    /// The first master's machine does what an operator would.
+    pub fn is_operator(&self) -> bool {
+        self.0.contains(&(NodeKind::Master, 0))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    pub id: JobId,
+    pub scheme: SchemeKind,
+}
+
+/// What a machine's folder remembers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LastLaunch {
+    pub id: LaunchId,
+    pub job: Job,
+    pub worker: String,
+    pub members: Membership,
+    pub rank: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stage {
+    Waiting,
+    /// It has indexed the corpus, and has a port if it is to run a master.
+    Prepared {
+        job: Job,
+        master_port: Option<u16>,
+    },
+    Running,
+    /// Its command has ended with code 0.
+    Succeeded,
+    /// Its command has ended otherwise.
+    Failed,
+    /// It was stopped by a signal, and takes its nodes with it.
+    Left,
+    /// It cannot do its part, for this reason, and takes its nodes with it.
+    Broken(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Start {
+    pub launch: LaunchId,
+    pub job: Job,
+    pub members: Membership,
+    pub masters: Vec<SocketAddr>,
+    /// The job cannot outlive the head, which has every master.
+    pub needs_the_head: bool,
+    /// These are the machine's own.
+    pub worker: String,
+    pub address: IpAddr,
+    pub roles: Roles,
+}
+
+/// What has become of the machines since the start, by their workers' names.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roll {
+    /// With their incarnations.
+    pub joined: Vec<(u64, String)>,
+    /// Their commands have ended, and the launcher puts no others in their place.
+    pub ended: Vec<String>,
+}
+
+macro_rules! versioned_message {
+    ($type:ty) => {
+        impl Message for $type {
+            fn write(&self, out: &mut Vec<u8>) {
+                out.extend(version::NODES.header());
+                write_named(self, out);
+            }
+
+            fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+                read_named(version::NODES.strip_header(body)?)
+            }
+        }
+    };
+}
+
+versioned_message!(ToHead);
+versioned_message!(FromHead);

@@ -1,0 +1,230 @@
+//! The head's part once the launch has started: taking in machines that come later, and saying when each may go.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use reshuffle_node::{LinkId, Time};
+use reshuffle_wire::control::LaunchId;
+
+use super::{
+    SILENT_AFTER, assignment,
+    head::{Answers, Caller},
+    protocol::{Arrival, FromHead, NodeKind, Roles, Roll, Stage, Start},
+};
+use crate::launch::place::MachineCount;
+
+/// A machine that lives dials again many times within this.
+const GONE_WITHOUT_LINK_FOR: Duration = Duration::from_secs(3);
+
+pub struct Running {
+    /// The incarnation of the head's own machine.
+    own: u64,
+    count: MachineCount,
+    patience: Duration,
+    /// By incarnation.
+    machines: BTreeMap<u64, Participant>,
+    /// The kinds of node that the launch began with.
+    needed: Vec<NodeKind>,
+}
+
+pub struct Participant {
+    incarnation: u64,
+    host: String,
+    rank: Option<u32>,
+    start: Start,
+    has_joined_late: bool,
+    stage: Stage,
+    heard_at: Time,
+    /// When it last had a link, and that link if it still has.
+    linked_at: Time,
+    link: Option<LinkId>,
+}
+
+impl Participant {
+    pub fn new(now: Time, arrival: &Arrival, start: Start) -> Self {
+        Self {
+            incarnation: arrival.incarnation,
+            host: arrival.host.clone(),
+            rank: arrival.rank,
+            start,
+            has_joined_late: false,
+            stage: Stage::Running,
+            heard_at: now,
+            linked_at: now,
+            link: None,
+        }
+    }
+
+    /// Its `reshuffle run` has ended, and so have its nodes. Silence does not show that.
+    fn is_gone(&self, now: Time) -> bool {
+        matches!(self.stage, Stage::Left | Stage::Broken(_)) || now >= self.linked_at + GONE_WITHOUT_LINK_FOR
+    }
+
+    fn is_absent(&self, now: Time) -> bool {
+        self.is_gone(now) || now >= self.heard_at + SILENT_AFTER
+    }
+}
+
+impl Running {
+    pub fn new(own: u64, count: MachineCount, patience: Duration, machines: Vec<Participant>) -> Self {
+        let is_run = |kind: &NodeKind| machines.iter().any(|machine| machine.start.roles.has(*kind));
+        let needed = NodeKind::ALL.into_iter().filter(is_run).collect();
+        let machines = machines.into_iter().map(|machine| (machine.incarnation, machine)).collect();
+        Self { own, count, patience, machines, needed }
+    }
+
+    pub fn id(&self) -> LaunchId {
+        self.head().start.launch
+    }
+
+    fn head(&self) -> &Participant {
+        &self.machines[&self.own]
+    }
+
+    /// Adds to `answers`, or returns the last word to each machine.
+    pub fn decide(
+        &mut self,
+        now: Time,
+        callers: &[(LinkId, &Caller)],
+        answers: &mut Answers,
+    ) -> Option<Answers> {
+        let newcomers = self.update_machines(now, callers);
+        if let Some(last_word) = self.last_word(now) {
+            let links = self.machines.values().filter_map(|machine| machine.link);
+            return Some(links.map(|link| (link, last_word.clone())).collect());
+        }
+        for (link, caller) in newcomers {
+            if caller.has_started() {
+                answers.push((link, FromHead::Abort("another machine has taken this one's place".into())));
+            } else if let Err(awaited) = self.take_in(now, &caller.arrival) {
+                answers.push((link, FromHead::Wait(awaited.into())));
+            }
+        }
+        for (link, caller) in callers {
+            let machine = self.machines.get(&caller.arrival.incarnation);
+            answers.extend(
+                machine.and_then(|machine| self.answer(machine, caller)).map(|answer| (*link, answer)),
+            );
+        }
+        None
+    }
+
+    /// Takes in what the machines of the launch say, and returns the other callers.
+    fn update_machines<'a>(
+        &mut self,
+        now: Time,
+        callers: &[(LinkId, &'a Caller)],
+    ) -> Vec<(LinkId, &'a Caller)> {
+        for machine in self.machines.values_mut() {
+            machine.link = None;
+        }
+        let mut others = Vec::new();
+        for &(link, caller) in callers {
+            let Some(machine) = self.machines.get_mut(&caller.arrival.incarnation) else {
+                others.push((link, caller));
+                continue;
+            };
+            (machine.link, machine.linked_at, machine.heard_at) = (Some(link), now, caller.heard_at);
+            if !matches!(caller.stage, Stage::Waiting | Stage::Prepared { .. }) {
+                machine.stage = caller.stage.clone();
+            }
+        }
+        others
+    }
+
+    fn answer(&self, machine: &Participant, caller: &Caller) -> Option<FromHead> {
+        let serves_others = machine.incarnation == self.own || machine.start.roles != Roles::default();
+        match machine.stage {
+            _ if !caller.has_started() => Some(FromHead::Start(Box::new(machine.start.clone()))),
+            Stage::Left | Stage::Broken(_) => Some(FromHead::Over),
+            // Its launcher should learn of the failure at once. Senders can stand in for its worker.
+            Stage::Failed if !serves_others => Some(FromHead::Over),
+            _ => machine.start.roles.is_operator().then(|| FromHead::Roll(self.roll())),
+        }
+    }
+
+    /// Whether its command is over, and the launcher will not go on without it or start it again.
+    fn has_ended(&self, machine: &Participant) -> bool {
+        machine.stage == Stage::Succeeded || machine.stage == Stage::Failed && self.count.is_fixed()
+    }
+
+    fn roll(&self) -> Roll {
+        let joined = self.machines.values().filter(|machine| machine.has_joined_late);
+        Roll {
+            joined: joined.map(|machine| (machine.incarnation, machine.start.worker.clone())).collect(),
+            ended: self
+                .machines
+                .values()
+                .filter(|machine| self.has_ended(machine))
+                .map(|machine| machine.start.worker.clone())
+                .collect(),
+        }
+    }
+
+    /// Ends the launch once no command runs, or once those that do could only wait for ever.
+    fn last_word(&self, now: Time) -> Option<FromHead> {
+        let machines = || self.machines.values();
+        // After a failure the launcher is waiting to launch again, most likely without the silent machine.
+        let has_failed = machines().any(|machine| machine.stage == Stage::Failed);
+        let patience = if has_failed { SILENT_AFTER } else { self.patience.max(SILENT_AFTER) };
+        let is_at_work = |machine: &Participant| {
+            machine.stage == Stage::Running && !machine.is_gone(now) && now < machine.heard_at + patience
+        };
+        if !machines().any(is_at_work) {
+            return Some(FromHead::Over);
+        }
+        for machine in machines() {
+            let is_vital = self.count.is_fixed() || machine.start.roles != Roles::default();
+            if let (Stage::Broken(line), true) = (&machine.stage, is_vital) {
+                return Some(FromHead::Abort(format!("on {}: {line}", machine.host)));
+            }
+        }
+        let is_run = |kind| machines().any(|machine| machine.start.roles.has(kind) && !machine.is_gone(now));
+        let lost = self.needed.iter().find(|&&kind| !is_run(kind)).map(|kind| kind.role());
+        let abort = lost.map(|role| FromHead::Abort(format!("the {role}'s machine has left the launch")));
+        // The others can go on without a head, and will find it silent.
+        abort.or_else(|| self.head().is_gone(now).then_some(FromHead::Alive))
+    }
+
+    /// Gives a machine that comes after the start the place of one that is absent, or a new place if the launcher
+    /// allows more. Otherwise says what it must wait for.
+    fn take_in(&mut self, now: Time, arrival: &Arrival) -> Result<(), &'static str> {
+        const NEXT_LAUNCH: &str = "the launch that is running at the head to end";
+        let is_full = self.machines.len() >= self.count.max;
+        if self.head().stage != Stage::Running
+            || self.machines.values().any(|machine| self.has_ended(machine))
+        {
+            return Err(NEXT_LAUNCH);
+        }
+        let last = arrival.last_launch_of(self.head().start.job.id);
+        if last.is_some_and(|last| last.id > self.id()) {
+            return Err(NEXT_LAUNCH);
+        }
+        let own_name = last.map(|last| &last.worker);
+        let absent = || self.machines.values().filter(|it| it.is_absent(now) && it.incarnation != self.own);
+        let predecessor = absent().find(|machine| Some(&machine.start.worker) == own_name).or_else(|| {
+            absent().find(|machine| machine.rank == arrival.rank && (is_full || machine.is_gone(now)))
+        });
+        let worker = match predecessor.map(|machine| (machine.incarnation, machine.start.clone())) {
+            Some((incarnation, Start { worker, roles, .. })) => {
+                self.machines.remove(&incarnation);
+                // Its other nodes are not started again, so the launch may end here.
+                if roles != Roles::default() && self.last_word(now).is_some() {
+                    return Err(NEXT_LAUNCH);
+                }
+                worker
+            }
+            None if is_full => return Err(NEXT_LAUNCH),
+            None => {
+                let is_free =
+                    |name: &String| self.machines.values().all(|machine| machine.start.worker != *name);
+                let mut candidates = own_name.cloned().into_iter().chain(assignment::name_candidates(None));
+                candidates.find(is_free).expect("candidates never run out")
+            }
+        };
+        let start =
+            Start { worker, address: arrival.address, roles: Roles::default(), ..self.head().start.clone() };
+        let machine = Participant { has_joined_late: true, ..Participant::new(now, arrival, start) };
+        self.machines.insert(arrival.incarnation, machine);
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! The head, with the test playing the machines. `tests/test_launch.py` has real ones.
+
+use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
+use reshuffle_plan::{JobId, SchemeKind};
+use reshuffle_wire::message::{self, LENGTH_BYTES};
+
+use super::{
+    protocol::{Arrival, FromHead, Job, NodeKind, Settings, Stage, Start, ToHead},
+    *,
+};
+
+const JOB: Job = Job { id: JobId([1; 16]), scheme: SchemeKind::Ring };
+const LAST_CALL: Duration = Duration::from_secs(30);
+
+/// Machine 0 is the head, and knows its own name as a loopback address.
+fn arrival(number: u64, machines: &str) -> Arrival {
+    let own = |number| if number == 0 { [127, 0, 1, 1] } else { [10, 0, 0, number as u8] };
+    Arrival {
+        incarnation: number,
+        host: format!("host{number}"),
+        rank: None,
+        settings: Settings {
+            machines: machines.parse().unwrap(),
+            masters: 1,
+            senders: 1,
+            relays: 0,
+            job: Vec::new(),
+        },
+        address: own(number).into(),
+        head_address: if number == 0 { own(0) } else { [10, 0, 0, 100] }.into(),
+        may_run: NodeKind::ALL.into(),
+        last: None,
+    }
+}
+
+struct Meeting {
+    machines: &'static str,
+    head: Head,
+    out: Outbox,
+    now: Time,
+}
+
+impl Meeting {
+    fn new(machines: &'static str) -> Self {
+        let head = Head::new(&arrival(0, machines), LAST_CALL, Duration::from_secs(600));
+        Self { machines, head, out: Outbox::default(), now: Time::from_secs(1) }
+    }
+
+    fn say(&mut self, machine: u64, message: &ToHead) {
+        self.head.receive(
+            self.now,
+            LinkId(machine),
+            message::encode(message).slice(LENGTH_BYTES..),
+            &mut self.out,
+        );
+    }
+
+    fn arrive(&mut self, machine: u64) {
+        self.say(machine, &ToHead::Arrive(arrival(machine, self.machines).into(), None));
+    }
+
+    /// Only these machines are heard meanwhile.
+    fn pass(&mut self, seconds: u64, heard: &[u64], stage: &Stage) {
+        for _ in 0..seconds {
+            self.now += Duration::from_secs(1);
+            for &machine in heard {
+                self.say(machine, &ToHead::Report(stage.clone()));
+            }
+            self.head.poll(self.now, &mut self.out);
+        }
+    }
+
+    fn last_word_to(&self, machine: u64) -> Option<FromHead> {
+        self.out.actions.iter().rev().find_map(|action| match action {
+            Action::Send { link, head, .. } if link.0 == machine => {
+                let word = message::decode(&head[LENGTH_BYTES..]).unwrap();
+                (!matches!(word, FromHead::Alive | FromHead::Roll(_))).then_some(word)
+            }
+            _ => None,
+        })
+    }
+
+    fn start_of(&self, machine: u64) -> Option<Box<Start>> {
+        if let Some(FromHead::Start(start)) = self.last_word_to(machine) { Some(start) } else { None }
+    }
+}
+
+const PREPARED: Stage = Stage::Prepared { job: JOB, master_port: Some(7400) };
+
+#[test]
+fn a_machine_that_came_and_fell_silent_holds_the_launch_up_for_good() {
+    let mut meeting = Meeting::new("3");
+    meeting.arrive(0);
+    meeting.arrive(1);
+    meeting.pass(10, &[0], &PREPARED);
+    meeting.arrive(2);
+    meeting.pass(1, &[0, 2], &PREPARED);
+    meeting.pass(3600, &[0, 2], &PREPARED);
+    assert_eq!(meeting.start_of(0), None);
+    meeting.pass(2, &[0, 1, 2], &PREPARED);
+    assert_eq!(meeting.start_of(1).unwrap().masters, ["10.0.0.100:7400".parse().unwrap()]);
+}
+
+#[test]
+fn a_range_of_machines_starts_after_the_last_call_and_takes_in_no_more_than_the_most() {
+    let mut meeting = Meeting::new("2:3");
+    meeting.arrive(0);
+    meeting.arrive(1);
+    meeting.pass(LAST_CALL.as_secs() - 1, &[0, 1], &PREPARED);
+    assert_eq!(meeting.start_of(1), None);
+    meeting.pass(2, &[0, 1], &PREPARED);
+    meeting.arrive(2);
+    meeting.arrive(3);
+    meeting.pass(2, &[0, 1, 2, 3], &Stage::Running);
+    let name = |meeting: &Meeting, machine| meeting.start_of(machine).map(|start| start.worker);
+    assert_eq!(
+        [1, 2, 3].map(|machine| name(&meeting, machine)),
+        [Some("w1".into()), Some("w2".into()), None]
+    );
+
+    meeting.pass(10, &[0, 2, 3], &Stage::Running);
+    assert_eq!(name(&meeting, 3).unwrap(), "w1");
+    meeting.say(1, &ToHead::Report(Stage::Running));
+    meeting.pass(1, &[0, 2, 3], &Stage::Running);
+    assert!(matches!(meeting.last_word_to(1), Some(FromHead::Abort(_))));
+}

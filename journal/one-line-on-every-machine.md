@@ -1,0 +1,58 @@
+# One line on every machine
+
+**The problem.** [The recipe](one-recipe-under-every-scheduler.md) was a shell script around torchrun. A reviewer who tried it as a new user found that it
+failed on the second experiment, since the folders held the first one's samples. It knew only the static rendezvous, named workers by rank, and needed the master's credentials on machine 0.
+It also stopped the master as soon as machine 0's training ended, and left everything running after `kill -9`.
+
+## Who tells a machine its part
+
+The line is the same everywhere, so something must decide who runs the master and what each worker is called.
+
+| option | why not |
+|---|---|
+| Rank 0 runs the master, and ranks give names | c10d hands out ranks only after it starts. Ranks shift when a machine is lost. Rank 0 may have only a worker's credentials. |
+| Host names as names | A requeued job gets other hosts, and so other slices; its checkpoint would not resume. Containers get a new name at each start. |
+| The master gathers the machines | Nobody can dial it before it is known where it runs. |
+| torchrun's own store | It starts after us, has no TLS, and there is none under other commands. |
+| A file on a shared file system | Clouds often have none. |
+| **The machines meet at the head, under the worker's credentials** | Chosen. Every launcher names one address, and every machine has that part. |
+
+The head is therefore less trusted than the master. A machine checks the number of members against its own launcher's, and starts no node without having its credentials.
+A head that lies can misname workers, which any worker [already can](../docs/security.md#what-is-not-covered).
+
+The rendezvous is two state machines on the nodes' own event loop, so it has their TLS and their bounds on strangers for nothing.
+
+## Which data is an earlier job's
+
+My first plan compared command lines. That is wrong both ways: a corpus that has moved is the same job, and one rewritten in place is another. So the machines that read the corpus
+index it first, and the job's id goes round before any node starts. Then `run` deletes its own folder if that holds another id, under the nodes' own locks. Workers have
+no code that deletes another job's samples, as before.
+
+Indexing before the command starts also means that a typo in the corpus's path is reported before anything has touched a GPU.
+
+## Leaving nothing behind
+
+| option | why not |
+|---|---|
+| `PR_SET_PDEATHSIG` on the command | It kills torchrun, and torchrun's ranks live on. It is enough for nodes, which start nothing. |
+| Kill the process group | Each rank has a session of its own, and somebody must be alive to do it. |
+| A PID namespace or a control group | Both need rights that a batch job lacks, and the first changes what the command sees. |
+| **A second process that adopts the orphans** | Chosen. Each of the two ends what is left if the other is killed. |
+
+Slurm signals every process of a step, and a terminal every process of its group. A handler that saves a checkpoint should not run three times, so the keeper passes on only
+what `run` sends, and `run` does not pass on what came from the terminal.
+
+## When to go
+
+Staying until all commands have ended is right, and can last for ever: machine 0's command crashes, its `run` waits for the others, and their trainers wait for machine 0 at the barrier.
+
+| option | why not |
+|---|---|
+| One failure stops every command at once | It overrides elastic torchrun, and replaces the others' exit codes. |
+| The same after a minute | It cuts short a machine that is writing its results. |
+| Remove the machine from the membership | A job of four would silently go on as a job of three. At every normal end it would also reshape the disks. |
+| **Stop them once they wait for an epoch that an ended machine will never ask for** | Chosen. The master's status shows exactly that. |
+
+A head whose `run` restarts does not take up the old launch. It cannot tell a machine that has waited for it from one that was replaced and has just woken.
+
+What a launch does to the job is in [the next entry](a-launch-is-an-act.md).

@@ -1,0 +1,165 @@
+"""Machines that each type `reshuffle run`, on loopback, and a trainer for them that the test directs.
+
+Run as a script, this is that trainer. It reads a line at a time: an epoch's number, to which it answers
+with what it got, or `exit CODE`.
+"""
+
+import contextlib
+import json
+import os
+import select
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import reshuffle
+from cluster import PATIENCE_S, free_port, in_parallel, is_running, wait_until
+
+TRAINER = [sys.executable, __file__]
+
+
+def family(pid):
+    """A process and its descendants. Torchrun puts each rank in a session of its own."""
+    children, threads = [], []
+    with contextlib.suppress(OSError):
+        threads = list(Path(f"/proc/{pid}/task").iterdir())
+    for thread in threads:
+        with contextlib.suppress(OSError):
+            children += (thread / "children").read_text().split()
+    return [pid] + [descendant for child in children for descendant in family(int(child))]
+
+
+class Machine:
+    """One `reshuffle run`. Its `host` stands for a disk, which outlasts it."""
+
+    def __init__(self, folder, host, arguments, variables):
+        self.dir = folder / host
+        self.log = folder / f"{host}-{len(list(folder.glob(f'{host}-*.log')))}.log"
+        variables = {
+            "XDG_CACHE_HOME": folder / "cache",
+            "GLOO_SOCKET_IFNAME": "lo",
+            "OMP_NUM_THREADS": 1,
+        } | variables
+        with self.log.open("w") as log:
+            self.process = subprocess.Popen(
+                ["reshuffle", "run", "--dir", self.dir, *map(str, arguments)],
+                env=os.environ | {name: str(value) for name, value in variables.items()},
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE if str(arguments[-1]) == __file__ else log,
+                stderr=log,
+                cwd=folder,
+                text=True,
+            )
+
+    def tell(self, line):
+        print(line, file=self.process.stdin, flush=True)
+
+    def answer(self):
+        assert select.select([self.process.stdout], [], [], PATIENCE_S)[0], "the trainer does not answer"
+        line = self.process.stdout.readline()
+        assert line, self.log.read_text()
+        return json.loads(line)
+
+    def await_line(self, text):
+        wait_until(lambda: text in self.log.read_text() or self.process.poll() is not None, text)
+        assert text in self.log.read_text()
+
+    def exit_code(self):
+        return self.process.wait(PATIENCE_S)
+
+    def nodes(self):
+        """{role: pid} of its nodes and its keeper."""
+        nodes = {}
+        for pid in family(self.process.pid)[1:]:
+            with contextlib.suppress(OSError):
+                argv = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+                if argv[0].endswith("/reshuffle"):
+                    nodes[argv[1]] = pid
+        return nodes
+
+    def signal_all(self, number):
+        """Signals every process of the machine, and returns their ids."""
+        pids = family(self.process.pid)
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+        return pids
+
+    def cut_power(self):
+        if self.process.poll() is None:
+            self.signal_all(signal.SIGSTOP)
+            await_end(self.signal_all(signal.SIGKILL))
+            self.process.wait()
+
+    def status(self):
+        """By the record of the master that ran here."""
+        return json.loads(subprocess.check_output(["reshuffle", "status", self.dir, "--json"]))
+
+
+class Site:
+    """Starts machines, and ends those that are left."""
+
+    def __init__(self, folder):
+        self.folder = folder
+        self.machines = []
+        self.new_port()
+
+    def new_port(self):
+        """As another head would have. The machines meet one below `--port`."""
+        self.port = free_port() + 1
+
+    def start(self, host, *flags, command=TRAINER, **variables):
+        variables = {"RESHUFFLE_CORPUS": self.folder / "corpus", "RESHUFFLE_PORT": self.port} | variables
+        self.machines.append(Machine(self.folder, host, [*flags, "--", *command], variables))
+        return self.machines[-1]
+
+    def launch(self, hosts, *flags, **options):
+        """One machine for each letter of `hosts`, ranked in that order."""
+        place = {"NNODES": len(hosts), "MASTER_ADDR": "127.0.0.1"}
+        return [
+            self.start(host, *flags, NODE_RANK=rank, **place, **options) for rank, host in enumerate(hosts)
+        ]
+
+    def close(self):
+        for machine in self.machines:
+            machine.cut_power()
+            machine.process.communicate()
+            print(f"--- {machine.log.name}\n{machine.log.read_text()[-3000:]}")
+
+
+def await_end(pids):
+    wait_until(lambda: not any(map(is_running, pids)), "the processes have ended")
+
+
+def train(machines, epoch, corpus):
+    """Has all machines read an epoch, which must hold each sample once. Returns their workers' names."""
+    for machine in machines:
+        machine.tell(epoch)
+    parts = in_parallel(Machine.answer, machines)
+    names = [part["worker"] for part in parts]
+    assert all(part["members"] == sorted(names) for part in parts), parts[0]["members"]
+    samples = [(key, bytes.fromhex(sample)) for part in parts for key, sample in part["samples"]]
+    assert sorted(samples) == sorted(corpus.items())
+    return names
+
+
+def finish(machines):
+    for machine in machines:
+        machine.tell("exit 0")
+    assert [machine.exit_code() for machine in machines] == [0] * len(machines)
+
+
+def main():
+    for line in sys.stdin:
+        if line.startswith("exit"):
+            sys.exit(int(line.split()[1]))
+        part = reshuffle.connect().epoch(int(line), PATIENCE_S)
+        samples = [(key, bytes(sample).hex()) for key, sample in zip(part.keys, part, strict=True)]
+        print(
+            json.dumps({"worker": part.worker, "members": list(part.members), "samples": samples}), flush=True
+        )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,160 @@
+"""`reshuffle run` on one launch: its nodes, its command, and its folder."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster import free_port, is_running, wait_until, write_corpus
+from launches import await_end, family, finish, train
+
+EXAMPLES = Path(__file__).parents[1] / "examples"
+# Like torchrun, it starts a process in a session of its own. That one ignores SIGTERM.
+LEAVES_AN_ORPHAN = """
+import signal, subprocess, sys
+signal.signal(signal.SIGTERM, signal.SIG_IGN)
+subprocess.Popen(["sleep", "600"], start_new_session=True)
+signal.signal(signal.SIGUSR1, lambda *_: print("warned", flush=True))
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(42))
+print("ready", flush=True)
+while True:
+    signal.pause()
+"""
+
+
+def test_torchrun_trains_through_a_dead_master_and_leaves_a_report(site, digits, tmp_path):
+    subprocess.run(["reshuffle", "credentials", tmp_path / "credentials"], check=True)
+    script = [EXAMPLES / "train.py", digits, "--checkpoint", tmp_path / "model.pt"]
+    machines = site.launch(
+        "ab",
+        *("--corpus", digits / "train", "--credentials", "credentials", "--report", "report.html"),
+        command=[sys.executable, "-m", "torch.distributed.run", *script],
+        MASTER_PORT=free_port(),
+    )
+    wait_until((tmp_path / "a/run-0/master/job.json").exists, "the master is up")
+    nodes = wait_until(lambda: "keep-command" in (found := machines[0].nodes()) and found, "all nodes run")
+    os.kill(nodes["master"], signal.SIGKILL)
+
+    assert [machine.exit_code() for machine in machines] == [0, 0]
+    assert float(re.search(r"accuracy ([\d.]+)", machines[0].log.read_text())[1]) > 0.9
+    assert not any(map(is_running, nodes.values()))
+    assert "a master took over in term 2" in (tmp_path / "report.html").read_text()
+    status = machines[0].status()
+    assert status["link"]["peers"] is not None
+    assert status["spec"]["scheme"] == "lookahead"
+
+
+@pytest.mark.parametrize("transport", ["peers", "relay", "multicast"])
+def test_every_node_that_dies_is_started_again(site, corpus, transport):
+    machines = site.launch("abc", "--transport", transport, "--spare", "0.5")
+    assert train(machines, 0, corpus) == ["w0", "w1", "w2"]
+    nodes = [pid for machine in machines for role, pid in machine.nodes().items() if role != "keep-command"]
+    assert len(nodes) == 5 + (transport == "relay")
+    for pid in nodes:
+        os.kill(pid, signal.SIGKILL)
+    train(machines, 1, corpus)
+    finish(machines)
+
+
+def test_a_missing_corpus_ends_every_machine_with_the_cause(site):
+    for machine in site.launch("ab", "--corpus", "nowhere", command=["sleep", "600"]):
+        assert machine.exit_code() == 2
+        assert "nowhere" in machine.log.read_text()
+
+
+def test_a_node_that_refuses_its_input_ends_the_commands_of_all(site, corpus):
+    machines = site.launch("ab", "--disk", "100")
+    for machine in machines:
+        machine.tell(0)
+    for machine in machines:
+        assert machine.exit_code() == 2
+        assert "its --disk is 100" in machine.log.read_text()
+
+
+@pytest.mark.usefixtures("corpus")
+@pytest.mark.parametrize(("command", "code"), [("exit 7", 7), ("kill -KILL $$", 137)])
+def test_a_machine_alone_needs_no_settings_and_exits_as_its_command_does(site, command, code):
+    assert (
+        site.start("a", command=["sh", "-c", f'test -S "$RESHUFFLE_SOCKET" && {command}']).exit_code() == code
+    )
+
+
+@pytest.mark.usefixtures("corpus")
+@pytest.mark.parametrize("ending", ["run is asked", "run is killed", "the keeper is killed"])
+def test_signals_are_passed_on_and_nothing_is_left_running(site, ending):
+    machine = site.start("a", command=[sys.executable, "-c", LEAVES_AN_ORPHAN])
+    machine.await_line("ready")
+    machine.process.send_signal(signal.SIGUSR1)
+    machine.await_line("warned")
+    processes = family(machine.process.pid)
+    pid, number, code = {
+        "run is asked": (machine.process.pid, signal.SIGTERM, 42),
+        "run is killed": (machine.process.pid, signal.SIGKILL, -9),
+        "the keeper is killed": (machine.nodes()["keep-command"], signal.SIGKILL, 137),
+    }[ending]
+    os.kill(pid, number)
+    assert machine.exit_code() == code
+    if ending == "run is killed":
+        await_end(processes)
+    assert not any(map(is_running, processes))
+
+
+def test_the_masters_machine_serves_the_others_after_its_own_command_has_ended(site, corpus):
+    head, other = machines = site.launch("ab")
+    train(machines, 0, corpus)
+    head.tell("exit 0")
+    wait_until(lambda: "keep-command" not in head.nodes(), "the head's command has ended")
+
+    # Only the master and the sender can bring these samples back.
+    worker = other.nodes()["worker"]
+    (other.dir / "run-0/worker/reshuffle.data").unlink()
+    os.kill(worker, signal.SIGKILL)
+    await_end([worker])
+    other.tell(0)
+    assert all(corpus[key].hex() == sample for key, sample in other.answer()["samples"])
+    assert head.process.poll() is None
+    other.tell("exit 3")
+    assert [machine.exit_code() for machine in machines] == [0, 3]
+
+
+def test_trainers_are_not_left_waiting_for_a_machine_whose_command_has_failed(site, corpus):
+    head, other = machines = site.launch("ab")
+    train(machines, 0, corpus)
+    other.tell("exit 3")
+    assert other.exit_code() == 3
+    head.tell(1)
+    assert head.exit_code() == 2
+    assert "the command on the machine of w1 has ended" in head.log.read_text()
+
+
+def test_a_machine_with_other_settings_does_not_count(site, corpus):
+    head = site.start("a", "--launch-timeout", "8s", NNODES=2, NODE_RANK=0)
+    other = site.start("b", "--seed", "1", NNODES=2, NODE_RANK=1)
+    other.await_line("a head with this machine's settings")
+    assert head.exit_code() == 2
+    assert "1 of 2 have" in head.log.read_text()
+
+
+def test_the_next_experiment_replaces_the_data_unless_a_live_node_holds_it(site, corpus, tmp_path):
+    def run(*flags, corpus=corpus):
+        machines = site.launch("ab", *flags)
+        train(machines, 0, corpus)
+        return machines
+
+    finish(run())
+    first = run("--seed", "1")
+    assert "replacing the data of an earlier job" in first[1].log.read_text()
+
+    site.new_port()
+    finish(run("--seed", "2"))
+    assert (tmp_path / "b/run-1/worker").exists()
+    train(first, 1, corpus)
+    finish(first)
+
+    changed = run("--seed", "1", corpus=corpus | write_corpus(tmp_path / "corpus", samples=120))
+    finish(changed)
+    assert "so this is a new job" in changed[0].log.read_text()
