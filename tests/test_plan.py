@@ -41,6 +41,39 @@ def test_plan_holds_for_trainers_that_keep_their_slices_while_the_stream_runs_ah
     assert plan["link_bytes"] == pytest.approx(sum(epoch["link_bytes"] for epoch in later) / 4, rel=0.02)
 
 
+@pytest.mark.parametrize("flags", ["--sigma 1", "--spare 0.2 --scheme ring"])
+def test_plan_foretells_the_bytes_between_peers(flags):
+    job = f"--workers 6 --samples 12000 --sample-size 2KB --transport peers {flags}"
+    plan = ask(f"plan {job} --epochs 4")
+    first, *later = ask(f"bench {job} --epochs 5")["epochs"]
+    assert plan["first_epoch"]["link_bytes"] == pytest.approx(first["link_bytes"], rel=0.02)
+    assert plan["peer_bytes"] == pytest.approx(sum(epoch["peer_bytes"] for epoch in later) / 4, rel=0.02)
+    # The master's orders and whole samples depend on how busy this machine is.
+    fingerprint_bytes = sum(it["link_bytes"] - it["control_bytes"] - it["fetch_bytes"] for it in later) / 4
+    assert plan["link_bytes"] == pytest.approx(fingerprint_bytes, rel=0.03)
+
+
+@pytest.mark.parametrize(
+    ("network", "transport"),
+    [
+        ("--port-rate 1Gbit", "relay"),
+        ("--can-multicast", "multicast"),
+        ("--can-multicast --can-reach-peers --port-rate 1Gbit", "peers"),
+        ("--can-multicast --can-reach-peers --peer-rate 10Mbit", "multicast"),
+        # Its disks set the pace whatever carries the bytes, and peers leave the link free.
+        ("--can-multicast --can-reach-peers --peer-rate 10Mbit --disk-rate 1Mbit --scheme uncoded", "peers"),
+        ("--can-multicast --port-rate 20Mbit --max-groups 1 --relay-rate 10Gbit", "relay"),
+        ("--can-multicast --port-rate 20Mbit --max-groups 1 --relay-rate 100Mbit", "multicast"),
+    ],
+)
+def test_the_transports_are_set_side_by_side_and_the_best_for_the_network_is_named(network, transport):
+    job = f"plan --workers 16 --samples 1600 --sample-size 64KB --rate 100Mbit --epochs 2 {network}"
+    plan = ask(job)
+    assert [row["transport"] for row in plan["transports"]] == ["peers", "multicast", "relay"]
+    assert plan["recommended_transport"] == transport
+    assert f"On this network, use --transport {transport}." in run(job).stdout
+
+
 def test_idle_time_is_forecast_for_each_choice_of_early_start_and_discarding():
     job = "plan --workers 40 --samples 9600 --sample-size 16KB --rate 40Mbit --train-s 7.4 --train-epochs 5"
     plan = ask(job)
@@ -101,7 +134,12 @@ def test_slices_too_short_for_ring_are_warned_of_with_the_remedy(command):
 
 @pytest.mark.parametrize(
     ("flags", "remedy"),
-    [("--disk 1MB", "raise --disk"), ("--svg /missing/plan.svg", "--svg"), ("--repair resend", "use bench")],
+    [
+        ("--disk 1MB", "raise --disk"),
+        ("--svg /missing/plan.svg", "--svg"),
+        ("--repair resend", "use bench"),
+        ("--transport peers --target-period 1", "leave out --target-period"),
+    ],
 )
 def test_bad_input_gets_one_line(flags, remedy):
     done = run(f"plan {JOB} {flags}")

@@ -1,9 +1,12 @@
 //! Flags that several commands share.
 
-use std::{ffi::OsString, time::Duration};
+use std::{ffi::OsString, fmt, time::Duration};
 
 use anyhow::{Result, anyhow};
-use clap::builder::{OsStringValueParser, TypedValueParser};
+use clap::{
+    ValueEnum,
+    builder::{OsStringValueParser, TypedValueParser},
+};
 use ipnet::Ipv4Net;
 use reshuffle_corpus::{Location, Manifest, Synthetic};
 use reshuffle_forecast::Multicast;
@@ -63,7 +66,8 @@ pub struct JobFlags {
     pub multicast: MulticastFlags,
 }
 
-#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(clap::ValueEnum, serde::Serialize, Clone, Copy, Debug, PartialEq, Eq)]
+#[serde(rename_all = "lowercase")]
 pub enum Transport {
     /// Relays copy each packet to its receivers, over any network
     Relay,
@@ -71,6 +75,12 @@ pub enum Transport {
     Multicast,
     /// Senders send the corpus once, and then workers pass samples on to each other. No relay runs
     Peers,
+}
+
+impl fmt::Display for Transport {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.to_possible_value().expect("none is hidden").get_name())
+    }
 }
 
 #[derive(clap::Args, Clone, Debug)]
@@ -120,10 +130,14 @@ impl JobFlags {
     }
 
     /// As a forecast takes it, which assumes that the senders' interfaces allow `--mtu`.
-    pub fn multicast_to_forecast(&self) -> Result<Option<Multicast>> {
+    pub fn transport_to_forecast(&self) -> Result<reshuffle_forecast::Transport> {
         let MulticastFlags { multicast_range, max_groups, mtu, .. } = self.multicast;
         let groups = Groups::within(multicast_range, max_groups)?;
-        Ok((self.transport == Transport::Multicast).then_some(Multicast { groups, mtu }))
+        Ok(match self.transport {
+            Transport::Relay => reshuffle_forecast::Transport::Relay,
+            Transport::Multicast => reshuffle_forecast::Transport::Multicast(Multicast { groups, mtu }),
+            Transport::Peers => reshuffle_forecast::Transport::Peers,
+        })
     }
 
     fn multicast(&self, spec: &JobSpec) -> Option<MulticastSettings> {

@@ -9,7 +9,7 @@ use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
 use crate::{
     figures::Figures,
     job::{Job, KeyBytes},
-    multicast::Multicast,
+    network::{Rates, Transport},
     run::plan_epochs,
 };
 
@@ -62,26 +62,27 @@ const DEVIATIONS: f64 = 4.5;
 const MAX_ORDER_BYTES: f64 = 200.0;
 
 /// Checks the job in a fraction of a second, whatever its size. `None` also for the schemes and spares of
-/// which nothing is promised.
+/// which nothing is promised, and where workers pass samples on.
 pub fn caveat(
     spec: &JobSpec,
     key_bytes: KeyBytes,
     workers: u32,
     disk: Option<u64>,
-    multicast: Option<Multicast>,
+    transport: Transport,
 ) -> Option<Caveat> {
     let (sizes, slice_bytes) = (&spec.sizes, spec.sizes.bytes() as f64 / f64::from(workers));
     let disk_slices = disk.map(|disk| disk as f64 / slice_bytes.max(1.0));
     // A disk of less than one slice is an error, which gets a line of its own.
     let is_refused = disk_slices.is_some_and(|slices| slices < 1.0);
-    if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || workers == 1 || is_refused {
+    let is_coded = !matches!(transport, Transport::Peers);
+    if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || workers == 1 || is_refused || !is_coded {
         return None;
     }
     let tiny_slices = Caveat::TinySlices { samples: sizes.samples() / workers, bytes: slice_bytes as u64 };
     if sizes.samples() < workers.max(MIN_SAMPLES) {
         return Some(tiny_slices);
     }
-    let mut model = Model::of(spec, key_bytes, workers, disk_slices, multicast);
+    let mut model = Model::of(spec, key_bytes, workers, disk_slices, transport);
     if model.stays_under_half() {
         return None;
     }
@@ -122,7 +123,7 @@ struct Model {
     sizes: Vec<u64>,
     key_bytes: KeyBytes,
     disk_slices: Option<f64>,
-    multicast: Option<Multicast>,
+    transport: Transport,
 }
 
 impl Model {
@@ -133,12 +134,12 @@ impl Model {
         key_bytes: KeyBytes,
         workers: u32,
         disk_slices: Option<f64>,
-        multicast: Option<Multicast>,
+        transport: Transport,
     ) -> Self {
         let spare = spec.spare.min(MAX_MODEL_SPARE);
         let disk_slices = disk_slices.map(|slices| slices.min(1.0 + MAX_MODEL_SPARE));
         let mut model =
-            Self { seed: spec.seed, spare, workers, sizes: Vec::new(), key_bytes, disk_slices, multicast };
+            Self { seed: spec.seed, spare, workers, sizes: Vec::new(), key_bytes, disk_slices, transport };
         let all = u64::from(spec.sizes.samples());
         let affordable = (MAX_COPIES_PLANNED / model.copies() / f64::from(MIN_EPOCHS)) as u32;
         let kept = all.min(affordable.max(MIN_MODEL_SAMPLES).into());
@@ -167,9 +168,9 @@ impl Model {
             sizes: &size,
             key_bytes: self.key_bytes,
             disk: self.disk_slices.map(|slices| (slices * slice_bytes) as u64),
-            bits_per_second: 1,
+            rates: Rates::of_link(1),
             loss: 0.0,
-            multicast: self.multicast,
+            transport: self.transport,
         };
         let affordable = MAX_COPIES_PLANNED / self.copies() / self.sizes.len() as f64;
         let epochs = (affordable as u32).clamp(MIN_EPOCHS, MAX_EPOCHS);
@@ -202,7 +203,7 @@ mod tests {
 
     fn of(workers: u32, samples: u32, size: u64, disk: Option<u64>) -> Option<Caveat> {
         let sizes = SizeProfile::of(samples, |_| size);
-        caveat(&ring(sizes), KeyBytes { first: 5.0, later: 5.0 }, workers, disk, None)
+        caveat(&ring(sizes), KeyBytes { first: 5.0, later: 5.0 }, workers, disk, Transport::Relay)
     }
 
     #[test]
@@ -223,7 +224,7 @@ mod tests {
         let with_tail = |tail_bytes: u64| {
             let sizes =
                 SizeProfile::of(1_000_000, |sample| if sample < 999_980 { 10_000 } else { tail_bytes });
-            caveat(&ring(sizes), KeyBytes::default(), 240, None, None)
+            caveat(&ring(sizes), KeyBytes::default(), 240, None, Transport::Relay)
         };
         assert_eq!(with_tail(1_000_000), None);
         assert_eq!(with_tail(1_000_000_000), Some(Caveat::UnevenSamples { largest_bytes: 1_000_000_000 }));
@@ -243,7 +244,7 @@ mod tests {
     fn disks_that_only_just_hold_a_corpus_of_tiny_uneven_samples_are_warned_of() {
         let of_three = |scale: u64, disk| {
             let sizes = SizeProfile::of(120, |sample| u64::from(1 + sample) * scale);
-            caveat(&ring(sizes), KeyBytes { first: 33.0, later: 33.0 }, 3, disk, None)
+            caveat(&ring(sizes), KeyBytes { first: 33.0, later: 33.0 }, 3, disk, Transport::Relay)
         };
         assert!(matches!(of_three(1, None), Some(Caveat::TinySamples { .. })));
         assert_eq!((of_three(1, Some(1 << 20)), of_three(100, None)), (None, None));
@@ -254,7 +255,7 @@ mod tests {
     fn a_few_heavy_samples_among_many_light_ones_are_warned_of() {
         let with_heavy = |heavy: u32| {
             let sizes = SizeProfile::of(200, |sample| if sample < 200 - heavy { 100 } else { 45_000 });
-            caveat(&ring(sizes), KeyBytes::default(), 4, None, None)
+            caveat(&ring(sizes), KeyBytes::default(), 4, None, Transport::Relay)
         };
         assert!(matches!(with_heavy(20), Some(Caveat::UnevenSamples { .. })));
         assert_eq!(with_heavy(80), None);

@@ -4,10 +4,10 @@
 
 use std::collections::VecDeque;
 
-use reshuffle_plan::{Arrival, Budget, DiskPlan, Needs, Pace, SEGMENTS, SampleId, Share, Stream};
+use reshuffle_plan::{Arrival, Budget, DiskPlan, Needs, SEGMENTS, SampleId, Share, Stream};
 use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
-use crate::{figures::DiskTooSmall, job::Job};
+use crate::{exchange::Exchanging, figures::DiskTooSmall, job::Job};
 
 #[derive(Default)]
 pub(crate) struct Disk {
@@ -24,16 +24,31 @@ pub(crate) struct DiskEpoch {
     pub fetched: Vec<SampleId>,
     /// How many samples it missed, lacked or fetched.
     pub exceptions: usize,
+    /// How many samples came from peers.
+    pub copied_samples: usize,
+    pub stored_bytes: u64,
     pub peak_bytes: u64,
     pub slice_bytes: u64,
     /// The part of the slice that had another owner before.
     pub moved_bytes: u64,
 }
 
+impl DiskEpoch {
+    const NOTHING: Self = Self {
+        needs: Needs::NOTHING,
+        fetched: Vec::new(),
+        exceptions: 0,
+        copied_samples: 0,
+        stored_bytes: 0,
+        peak_bytes: 0,
+        slice_bytes: 0,
+        moved_bytes: 0,
+    };
+}
+
 impl Disk {
     /// Takes the disk through one epoch's stream, and what it then fetches.
     pub fn advance(&mut self, job: &Job, share: Share) -> Result<DiskEpoch, DiskTooSmall> {
-        let layout: Vec<_> = share.holdings.iter().map(|holding| holding.sample).collect();
         let mut slice: Vec<_> = share.slice().collect();
         slice.sort_unstable();
         let slice_bytes = slice.iter().map(|&sample| job.size(sample)).sum();
@@ -42,28 +57,49 @@ impl Disk {
         }
         let moved = slice.iter().filter(|sample| self.slice.binary_search(sample).is_err());
         let moved_bytes = moved.map(|&sample| job.size(sample)).sum();
+        let mut epoch = DiskEpoch { slice_bytes, moved_bytes, ..DiskEpoch::NOTHING };
 
-        let mut receiving = self.begin(job, share, &[]);
-        receiving.receive_before(SEGMENTS);
-        let fetched = receiving.fetch();
-        let Receiving { plan, needs, peak_bytes, missed, .. } = receiving;
-        let exceptions = missed + needs.lacks.len() + fetched.len();
-
-        let held = layout.into_iter().filter(|&sample| plan.holds(sample)).collect();
+        let held = if share.stream == Stream::Exchange {
+            let mut plan = self.plan(job, share, &[]);
+            // The others take their samples sooner or later, and here it does not matter when.
+            plan.stop_owing();
+            let mut exchanging = Exchanging::new(job, plan, &[]);
+            exchanging.copy_until(1.0);
+            let Exchanging { plan, wanted, .. } = exchanging;
+            epoch.copied_samples = wanted.len();
+            epoch.stored_bytes = wanted.into_iter().map(|sample| job.size(sample)).sum();
+            epoch.peak_bytes = plan.budget_bytes().min(self.slice_bytes + epoch.stored_bytes);
+            plan.held()
+        } else {
+            let layout: Vec<_> = share.holdings.iter().map(|holding| holding.sample).collect();
+            let mut receiving = self.begin(job, share, &[]);
+            receiving.receive_before(SEGMENTS);
+            let fetched = receiving.fetch();
+            let Receiving { plan, needs, stored_bytes, peak_bytes, missed, .. } = receiving;
+            let exceptions = missed + needs.lacks.len() + fetched.len();
+            epoch = DiskEpoch { needs, fetched, exceptions, stored_bytes, peak_bytes, ..epoch };
+            layout.into_iter().filter(|&sample| plan.holds(sample)).collect()
+        };
         *self = Self { held, slice, slice_bytes };
-        Ok(DiskEpoch { needs, fetched, exceptions, peak_bytes, slice_bytes, moved_bytes })
+        Ok(epoch)
+    }
+
+    /// The worker's policy on the way to `share`, while trainers still read what is `pinned`.
+    pub fn plan(&self, job: &Job, share: Share, pinned: &[SampleId]) -> DiskPlan {
+        let owed = if share.stream == Stream::Exchange { self.slice.clone() } else { Vec::new() };
+        let budget = Budget::new(job.disk, &job.spec, job.members.count());
+        let (held, pinned) = (self.held.iter().map(|&it| (it, job.size(it))), pinned.iter().copied());
+        DiskPlan::new(Share { owed, ..share }, &job.spec.sizes, budget, held, pinned, self.slice_bytes)
     }
 
     /// The disk at the start of a stream, while trainers still read what is `pinned`.
     pub fn begin<'a>(&self, job: &'a Job, share: Share, pinned: &[SampleId]) -> Receiving<'a> {
         let arrivals = in_stream_order(&share).into();
-        let budget = Budget::new(job.disk, &job.spec, job.members.count());
-        let (held, pinned) = (self.held.iter().map(|&it| (it, job.size(it))), pinned.iter().copied());
-        let mut plan = DiskPlan::new(share, &job.spec.sizes, budget, held, pinned, self.slice_bytes);
+        let mut plan = self.plan(job, share, pinned);
         let (needs, peak_bytes) = (plan.needs(), plan.used_bytes());
         plan.take_spent();
         plan.shed_excess();
-        Receiving { job, plan, needs, arrivals, peak_bytes, missed: 0 }
+        Receiving { job, plan, needs, arrivals, stored_bytes: 0, peak_bytes, missed: 0 }
     }
 }
 
@@ -81,27 +117,17 @@ fn in_stream_order(share: &Share) -> Vec<Arrival> {
 /// A disk in the middle of a stream.
 pub(crate) struct Receiving<'a> {
     job: &'a Job<'a>,
-    plan: DiskPlan,
+    pub plan: DiskPlan,
     needs: Needs,
     /// Those that are still to come.
     arrivals: VecDeque<Arrival>,
+    stored_bytes: u64,
     peak_bytes: u64,
     /// How many of the samples on offer the worker did not take.
     missed: usize,
 }
 
 impl Receiving<'_> {
-    pub fn discard(&mut self, samples: &[SampleId]) {
-        for &sample in samples {
-            self.plan.unpin(sample);
-        }
-        self.plan.take_spent();
-    }
-
-    pub fn segment_limit(&mut self, pace: Pace) -> u32 {
-        self.plan.segment_limit(pace)
-    }
-
     /// Stores what the stream brings before this segment.
     pub fn receive_before(&mut self, segment: u32) {
         while let Some(Arrival { mut wants, uses, .. }) =
@@ -151,6 +177,7 @@ impl Receiving<'_> {
         let fits = self.plan.make_room(sample, size).is_some();
         if fits {
             self.plan.stored(sample, size);
+            self.stored_bytes += size;
             self.peak_bytes = self.peak_bytes.max(self.plan.used_bytes());
         }
         fits

@@ -2,12 +2,14 @@
 
 use serde::Serialize;
 
+use crate::network::Bottleneck;
+
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Forecast {
     /// The mean of the epochs after the first, with the highest of their peaks of disk.
     #[serde(flatten)]
     pub steady: Figures,
-    /// The one of those epochs that saves the least.
+    /// The one of those epochs that saves the least, or between peers the longest.
     pub worst_epoch: Figures,
     /// Epoch 0, which starts from empty disks.
     pub first_epoch: Figures,
@@ -25,12 +27,15 @@ pub struct Figures {
     pub payload_bytes: u64,
     /// Lost frames made good, and samples that single workers ask for plain.
     pub repair_bytes: u64,
-    /// What the port of an average worker carries.
+    /// What the port of an average worker carries from the senders.
     pub port_bytes: u64,
     /// The samples that change owner.
     pub uncoded_bytes: u64,
-    /// The time that `link_bytes` take on the link.
+    /// What workers copy from each other.
+    pub peer_bytes: u64,
+    /// The time that the bytes need on the slowest part of their way.
     pub period_s: f64,
+    pub bottleneck: Bottleneck,
     /// The most that any worker needs at any instant, if it frees each sample as soon as it may.
     pub peak_disk_slices: f64,
 }

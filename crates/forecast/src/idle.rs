@@ -2,12 +2,14 @@
 //! one epoch's training is replayed against the workers' own disk policy.
 
 use rayon::prelude::*;
-use reshuffle_plan::{Pace, SEGMENTS};
+use reshuffle_plan::{DiskPlan, Pace, SEGMENTS};
 use serde::Serialize;
 
 use crate::{
+    exchange::Exchanging,
     figures::{DiskTooSmall, Forecast},
     job::Job,
+    network::Transport,
     run::{Step, first_steps},
 };
 
@@ -68,28 +70,66 @@ struct Overlap<'a> {
 }
 
 impl Overlap<'_> {
-    /// What is left of the period when training ends, if the stream may begin `from_s` into it.
+    /// What is left of the period when training ends, if the next epoch may begin to come `from_s` into it.
     fn wait_s(&self, from_s: f64) -> f64 {
-        let pace = Pace::new(self.epoch_s, self.period_s);
-        let (starts_s, mut link_s) = (self.segment_starts_s(), 0.0);
+        let done_s = match self.job.transport {
+            Transport::Peers => self
+                .steps
+                .par_iter()
+                .map(|step| self.exchange_s(step, from_s))
+                .reduce(|| self.period_s, f64::min),
+            Transport::Relay | Transport::Multicast(_) => self.stream_s(from_s),
+        };
+        self.period_s - done_s
+    }
+
+    /// How much of the period the link gets through. It goes no further than every worker has room for.
+    fn stream_s(&self, from_s: f64) -> f64 {
+        let (starts_s, mut done_s) = (self.segment_starts_s(), 0.0);
         let begin = |step: &Step| step.disk.begin(self.job, step.share.clone(), &step.reading_order);
         let mut disks: Vec<_> = self.steps.par_iter().map(begin).collect();
         for tick in 0..TICKS {
             let limits = disks.par_iter_mut().zip(self.steps).map(|(disk, step)| {
-                let read = |tick| step.reading_order.len() * tick / TICKS;
-                if self.discard {
-                    disk.discard(&step.reading_order[read(tick)..read(tick + 1)]);
-                }
-                disk.segment_limit(pace)
+                self.train(tick, step, &mut disk.plan);
+                disk.plan.segment_limit(self.pace())
             });
             let limit_s = starts_s[limits.min().unwrap_or(SEGMENTS) as usize];
-            let tick_s = self.epoch_s / TICKS as f64;
-            let open_s = ((tick + 1) as f64 * tick_s - from_s).clamp(0.0, tick_s);
-            link_s = limit_s.clamp(link_s, link_s + open_s);
-            let sent = starts_s[1..].partition_point(|&end_s| end_s <= link_s) as u32;
+            done_s = limit_s.clamp(done_s, done_s + self.open_s(tick, from_s));
+            let sent = starts_s[1..].partition_point(|&end_s| end_s <= done_s) as u32;
             disks.par_iter_mut().for_each(|disk| disk.receive_before(sent));
         }
-        self.period_s - link_s
+        done_s
+    }
+
+    /// How much of the period one worker gets through, as it copies from its peers.
+    fn exchange_s(&self, step: &Step, from_s: f64) -> f64 {
+        let plan = step.disk.plan(self.job, step.share.clone(), &step.reading_order);
+        let (mut disk, mut share) = (Exchanging::new(self.job, plan, &step.reading_order), 0.0);
+        for tick in 0..TICKS {
+            self.train(tick, step, &mut disk.plan);
+            share = disk.copy_until(share + self.open_s(tick, from_s) / self.period_s);
+        }
+        share * self.period_s
+    }
+
+    fn train(&self, tick: usize, step: &Step, plan: &mut DiskPlan) {
+        let read = |tick| step.reading_order.len() * tick / TICKS;
+        if self.discard {
+            for &sample in &step.reading_order[read(tick)..read(tick + 1)] {
+                plan.unpin(sample);
+            }
+            plan.take_spent();
+        }
+    }
+
+    /// The part of a tick that lies after `from_s`.
+    fn open_s(&self, tick: usize, from_s: f64) -> f64 {
+        let tick_s = self.epoch_s / TICKS as f64;
+        ((tick + 1) as f64 * tick_s - from_s).clamp(0.0, tick_s)
+    }
+
+    fn pace(&self) -> Pace {
+        Pace::new(self.epoch_s, self.period_s)
     }
 
     /// The link's time before each segment, and then the whole period.

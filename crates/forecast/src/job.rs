@@ -3,7 +3,7 @@
 use reshuffle_plan::{JobSpec, Membership, SampleId, SchemeKind};
 use reshuffle_wire::key;
 
-use crate::Multicast;
+use crate::network::{Rates, Transport};
 
 /// A job without faults, whose trainers take no time.
 #[derive(Clone)]
@@ -16,11 +16,10 @@ pub struct Job<'a> {
     pub key_bytes: KeyBytes,
     /// Each worker's budget, if it is not the slice plus the spare.
     pub disk: Option<u64>,
-    pub bits_per_second: u64,
+    pub rates: Rates,
     /// The fraction of frames that each receiver loses, from 0 to under 1.
     pub loss: f64,
-    /// Absent if relays carry the stream.
-    pub multicast: Option<Multicast>,
+    pub transport: Transport,
 }
 
 impl Job<'_> {
@@ -31,17 +30,12 @@ impl Job<'_> {
 
     /// The time to send the corpus once.
     pub fn pass_s(&self) -> f64 {
-        self.seconds(self.spec.sizes.bytes() as f64)
+        self.spec.sizes.bytes() as f64 * 8.0 / self.rates.link as f64
     }
 
     /// A slice as a unit of disk.
     pub fn slice_bytes(&self) -> f64 {
         self.spec.sizes.bytes() as f64 / f64::from(self.members.count())
-    }
-
-    /// The time that so many bytes take on the link.
-    pub(crate) fn seconds(&self, link_bytes: f64) -> f64 {
-        link_bytes * 8.0 / self.bits_per_second as f64
     }
 
     /// The sample's exact size. The profile is asked first, since `sizes` may have to read the manifest.

@@ -3,11 +3,13 @@
 
 mod caveat;
 mod disk;
+mod exchange;
 mod figures;
 mod idle;
 mod job;
 mod limit;
 mod multicast;
+mod network;
 mod planners;
 mod run;
 mod target;
@@ -21,6 +23,7 @@ pub use self::{
     job::{Job, KeyBytes},
     limit::least_passes,
     multicast::Multicast,
+    network::{Bottleneck, Rates, Transport},
     run::{forecast, usual_epochs},
     target::{MAX_SPARE_SEARCHED, least_spare},
     warning::{Warning, warnings},

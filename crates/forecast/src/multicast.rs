@@ -39,7 +39,7 @@ impl MulticastMeter {
             mtu,
             table: GroupTable::new(&groups, job.members.names().iter().map(String::as_str)),
             workers: job.members.count().into(),
-            held_bytes: job.bits_per_second as f64 / 8.0 * ANNOUNCE_WITHIN.as_secs_f64(),
+            held_bytes: job.rates.link as f64 / 8.0 * ANNOUNCE_WITHIN.as_secs_f64(),
         }
     }
 

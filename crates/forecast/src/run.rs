@@ -8,8 +8,9 @@ use reshuffle_plan::{
 use crate::disk::{Disk, DiskEpoch};
 use crate::figures::{DiskTooSmall, Figures, Forecast};
 use crate::job::Job;
+use crate::network::{Load, Transport};
 use crate::planners::Planners;
-use crate::traffic::{Traffic, TrafficMeter, orders};
+use crate::traffic::{Traffic, TrafficMeter, fingerprints, orders};
 
 /// At first only the disks of about this many samples are followed, and of at least this many workers,
 /// because following a disk costs several times as much as planning its stream.
@@ -36,16 +37,22 @@ pub fn forecast(job: &Job, epochs: u32) -> Result<Forecast, DiskTooSmall> {
     let mean = |bytes: fn(&Figures) -> u64| {
         (later.iter().map(|epoch| u128::from(bytes(epoch))).sum::<u128>() / later.len() as u128) as u64
     };
+    let cost = |epoch: &Figures| match job.transport {
+        Transport::Peers => epoch.period_s,
+        _ => 1.0 / epoch.gain(),
+    };
+    let worst_epoch = *later.iter().max_by(|a, b| cost(a).total_cmp(&cost(b))).expect("at least one");
     let steady = Figures {
         link_bytes: mean(|epoch| epoch.link_bytes),
         payload_bytes: mean(|epoch| epoch.payload_bytes),
         repair_bytes: mean(|epoch| epoch.repair_bytes),
         port_bytes: mean(|epoch| epoch.port_bytes),
         uncoded_bytes: mean(|epoch| epoch.uncoded_bytes),
+        peer_bytes: mean(|epoch| epoch.peer_bytes),
         period_s: later.iter().map(|epoch| epoch.period_s).sum::<f64>() / later.len() as f64,
+        bottleneck: worst_epoch.bottleneck,
         peak_disk_slices: later.iter().map(|epoch| epoch.peak_disk_slices).fold(0.0, f64::max),
     };
-    let worst_epoch = *later.iter().min_by(|a, b| a.gain().total_cmp(&b.gain())).expect("at least one");
     let epochs_planned = later.len() as u32;
     Ok(Forecast { steady, worst_epoch, first_epoch: first, epochs_planned, workers_followed })
 }
@@ -114,14 +121,16 @@ impl<'a> Run<'a> {
         for epoch in 0..=last_epoch.into() {
             let outcomes = self.advance_disks(epoch)?;
             let Some(traffic) = self.traffic(epoch, &outcomes) else { return Ok(None) };
-            epochs.push(self.figures(traffic, &outcomes));
+            epochs.push(self.figures(epoch, traffic, &outcomes));
         }
         let (first, workers_followed) = (epochs.remove(0), self.disks.len() as u32);
         Ok(Some(PlannedEpochs { first, later: epochs, workers_followed }))
     }
 
     fn stream(&self, epoch: Epoch) -> Stream {
-        if Budget::holds_whole_corpus(self.job.disk, &self.job.spec, self.job.members.count()) {
+        if let Transport::Peers = self.job.transport {
+            if epoch == 0 { Stream::Owners } else { Stream::Exchange }
+        } else if Budget::holds_whole_corpus(self.job.disk, &self.job.spec, self.job.members.count()) {
             Stream::Everything
         } else if epoch == 0 {
             Stream::Fill
@@ -144,6 +153,10 @@ impl<'a> Run<'a> {
     /// The epoch's bytes, or `None` if the followed disks cannot stand for the others.
     fn traffic(&self, epoch: Epoch, outcomes: &[DiskEpoch]) -> Option<Traffic> {
         let (job, workers) = (self.job, self.job.members.count());
+        if self.stream(epoch) == Stream::Exchange {
+            let samples = self.of_all(outcomes, |outcome| outcome.copied_samples as f64);
+            return Some(fingerprints(job, samples) + orders(job, epoch));
+        }
         let mut meter = TrafficMeter::new(job);
         let fetched =
             outcomes.iter().flat_map(|outcome| &outcome.fetched).map(|&sample| meter.fetch(sample)).sum();
@@ -189,20 +202,39 @@ impl<'a> Run<'a> {
         parts.into_iter().sum()
     }
 
-    fn figures(&self, traffic: Traffic, outcomes: &[DiskEpoch]) -> Figures {
+    /// The sum over all workers, followed or not.
+    fn of_all(&self, outcomes: &[DiskEpoch], amount: fn(&DiskEpoch) -> f64) -> f64 {
+        outcomes.iter().map(amount).sum::<f64>() * f64::from(self.job.members.count()) / outcomes.len() as f64
+    }
+
+    fn figures(&self, epoch: Epoch, traffic: Traffic, outcomes: &[DiskEpoch]) -> Figures {
+        let (job, sizes) = (self.job, &self.job.spec.sizes);
         let total = |bytes: fn(&DiskEpoch) -> u64| {
             outcomes.iter().map(|outcome| u128::from(bytes(outcome))).sum::<u128>()
         };
-        let moved = total(|outcome| outcome.moved_bytes) * u128::from(self.job.spec.sizes.bytes());
-        let peak_bytes = outcomes.iter().map(|outcome| outcome.peak_bytes).max().unwrap_or(0);
+        let most = |bytes: fn(&DiskEpoch) -> u64| outcomes.iter().map(bytes).max().unwrap_or(0) as f64;
+        let moved = total(|outcome| outcome.moved_bytes) * u128::from(sizes.bytes());
+        let uncoded_bytes = (moved / total(|outcome| outcome.slice_bytes).max(1)) as u64;
+        let disk = most(|outcome| outcome.stored_bytes);
+        let (mut peer_bytes, mut load) =
+            (0.0, Load { link: traffic.link, port: traffic.port, peers: 0.0, disk });
+        if self.stream(epoch) == Stream::Exchange {
+            let header_bytes = TrafficMeter::new(job).peer_header_bytes(sizes.samples() / 2);
+            let payload_bytes = self.of_all(outcomes, |outcome| outcome.stored_bytes as f64);
+            peer_bytes = payload_bytes + header_bytes * self.of_all(outcomes, |it| it.copied_samples as f64);
+            load.peers = disk * peer_bytes / payload_bytes.max(1.0);
+        }
+        let (period_s, bottleneck) = load.period(job);
         Figures {
             link_bytes: traffic.link.round() as u64,
             payload_bytes: traffic.payload.round() as u64,
             repair_bytes: traffic.repair.round() as u64,
             port_bytes: traffic.port.round() as u64,
-            uncoded_bytes: (moved / total(|outcome| outcome.slice_bytes).max(1)) as u64,
-            period_s: self.job.seconds(traffic.link),
-            peak_disk_slices: peak_bytes as f64 / self.job.slice_bytes().max(1.0),
+            uncoded_bytes,
+            peer_bytes: peer_bytes.round() as u64,
+            period_s,
+            bottleneck,
+            peak_disk_slices: most(|outcome| outcome.peak_bytes) / job.slice_bytes().max(1.0),
         }
     }
 }

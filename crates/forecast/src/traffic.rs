@@ -2,7 +2,7 @@
 
 use std::{iter::Sum, ops::Add};
 
-use reshuffle_plan::{Broadcast, Epoch, Label, Mask, SampleId, Stream, WorkerIx};
+use reshuffle_plan::{Broadcast, Epoch, Fingerprint, Label, Mask, SampleId, Stream, WorkerIx};
 use reshuffle_wire::{
     block::Header,
     control::{Directive, FromMaster, Goal, Order, Roster},
@@ -17,6 +17,9 @@ use crate::{
     job::{Job, KeyBytes},
     multicast::MulticastMeter,
 };
+
+/// About what a peer's answer spends on the length of each block.
+const BLOCK_LENGTH_BYTES: usize = 3;
 
 /// Bytes, as expected values.
 #[derive(Clone, Copy, Debug, Default)]
@@ -83,6 +86,12 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
     Traffic { link: each as f64 * f64::from(job.members.count()), port: each as f64, ..Traffic::default() }
 }
 
+/// What senders say of so many samples that workers copy from each other.
+pub(crate) fn fingerprints(job: &Job, samples: f64) -> Traffic {
+    let link = samples * size_of::<Fingerprint>() as f64;
+    Traffic { link, port: link / f64::from(job.members.count()), ..Traffic::default() }
+}
+
 /// Counts the bytes of blocks without making them.
 pub(crate) struct TrafficMeter<'a> {
     job: &'a Job<'a>,
@@ -105,7 +114,7 @@ impl<'a> TrafficMeter<'a> {
             written: Vec::new(),
             addresses: AddressBook::new(&job.members),
             message_head_bytes: frames_head(0).len(),
-            multicast: job.multicast.map(|multicast| MulticastMeter::new(job, multicast)),
+            multicast: job.transport.multicast().map(|multicast| MulticastMeter::new(job, multicast)),
             repair_frames: FxHashMap::default(),
         }
     }
@@ -133,6 +142,14 @@ impl<'a> TrafficMeter<'a> {
             Purpose::Fetch,
         );
         Traffic { repair: traffic.link, port: traffic.link / f64::from(self.job.members.count()), ..traffic }
+    }
+
+    /// What the block of one sample weighs beside the sample, as it goes from one worker to another.
+    pub fn peer_header_bytes(&mut self, sample: SampleId) -> f64 {
+        self.describe(&[sample], &[1]);
+        self.written.clear();
+        self.header.write(&mut self.written);
+        (self.written.len() + BLOCK_LENGTH_BYTES) as f64 + self.job.key_bytes.first
     }
 
     /// One sample, plain, for so many receivers on average.
@@ -174,12 +191,17 @@ impl<'a> TrafficMeter<'a> {
         to: Receivers,
         purpose: Purpose,
     ) -> Traffic {
+        self.describe(samples, packets);
+        let mut envelope = Envelope { to, purpose, payload_bytes: 0 };
+        (0..self.header.stripes()).map(|stripe| self.stripe_traffic(stripe, receivers, &mut envelope)).sum()
+    }
+
+    /// Makes the header that of this group.
+    fn describe(&mut self, samples: &[SampleId], packets: &[Mask]) {
         let label = |&sample| Label { sample, size: self.job.size(sample), hash: [0; 32], key: Vec::new() };
         self.header.labels.clear();
         self.header.labels.extend(samples.iter().map(label));
         self.header.packets = packets.into();
-        let mut envelope = Envelope { to, purpose, payload_bytes: 0 };
-        (0..self.header.stripes()).map(|stripe| self.stripe_traffic(stripe, receivers, &mut envelope)).sum()
     }
 
     fn stripe_traffic(&mut self, stripe: u32, receivers: usize, envelope: &mut Envelope) -> Traffic {

@@ -5,7 +5,7 @@ use reshuffle_plan::{Budget, JobSpec, Membership, SchemeKind, excess_returns};
 use crate::{
     caveat::{Caveat, caveat},
     job::{Job, KeyBytes},
-    multicast::Multicast,
+    network::{Rates, Transport},
     traffic::{TrafficMeter, orders},
 };
 
@@ -36,12 +36,12 @@ pub fn warnings(
     key_bytes: KeyBytes,
     members: &Membership,
     disk: Option<u64>,
-    multicast: Option<Multicast>,
+    transport: Transport,
 ) -> Vec<Warning> {
     let (passes, excess) =
-        (jump_passes(spec, key_bytes, members, disk, multicast), excess_returns(spec, members));
+        (jump_passes(spec, key_bytes, members, disk, transport), excess_returns(spec, members));
     let all = [
-        caveat(spec, key_bytes, members.count(), disk, multicast).map(Warning::OverHalf),
+        caveat(spec, key_bytes, members.count(), disk, transport).map(Warning::OverHalf),
         // A corpus of empty files has no pass to measure by.
         (passes > MOST_JUMP_PASSES && passes.is_finite()).then_some(Warning::CostlyJumps { passes }),
         (excess > MOST_EXCESS_RETURNS).then_some(Warning::ShortSlices { excess }),
@@ -55,7 +55,7 @@ fn jump_passes(
     key_bytes: KeyBytes,
     members: &Membership,
     disk: Option<u64>,
-    multicast: Option<Multicast>,
+    transport: Transport,
 ) -> f64 {
     let (sizes, workers) = (&spec.sizes, members.count());
     let job = Job {
@@ -64,11 +64,12 @@ fn jump_passes(
         sizes: &|sample| sizes.estimate(sample),
         key_bytes,
         disk,
-        bits_per_second: 1,
+        rates: Rates::of_link(1),
         loss: 0.0,
-        multicast,
+        transport,
     };
     let copies = match spec.scheme {
+        _ if matches!(transport, Transport::Peers) => 1.0,
         _ if Budget::holds_whole_corpus(disk, spec, workers) => workers.into(),
         SchemeKind::Uncoded => 1.0,
         _ => f64::min(1.0 + spec.spare, workers.into()),

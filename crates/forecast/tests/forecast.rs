@@ -2,8 +2,8 @@
 
 use reshuffle_corpus::Synthetic;
 use reshuffle_forecast::{
-    Caveat, DiskTooSmall, Forecast, Idle, Job, KeyBytes, Multicast, Training, Warning, caveat, forecast,
-    idle_times, least_passes, warnings,
+    Bottleneck, Caveat, DiskTooSmall, Forecast, Idle, Job, KeyBytes, Multicast, Rates, Training, Transport,
+    Warning, caveat, forecast, idle_times, least_passes, warnings,
 };
 use reshuffle_multicast::groups::Groups;
 use reshuffle_plan::{JobSpec, Membership, SchemeKind};
@@ -19,8 +19,8 @@ struct Case {
     spare: f64,
     disk_slices: Option<f64>,
     loss: f64,
-    /// Under multicast.
-    mtu: Option<u16>,
+    transport: Transport,
+    rates: Rates,
 }
 
 const USUAL: Case = Case {
@@ -33,8 +33,14 @@ const USUAL: Case = Case {
     spare: 2.0,
     disk_slices: None,
     loss: 0.0,
-    mtu: None,
+    transport: Transport::Relay,
+    rates: Rates { link: 800_000_000, port: None, peers: None, relays: None, disk: None },
 };
+
+fn multicast(mtu: u16) -> Transport {
+    let groups = Groups::within("239.192.0.0/16".parse().unwrap(), 127).unwrap();
+    Transport::Multicast(Multicast { groups, mtu })
+}
 
 impl Case {
     fn corpus(self) -> Synthetic {
@@ -44,11 +50,6 @@ impl Case {
 
     fn spec(self) -> JobSpec {
         JobSpec::of_sizes(self.scheme, self.spare, self.corpus().sizes())
-    }
-
-    fn multicast(self) -> Option<Multicast> {
-        let groups = Groups::within("239.192.0.0/16".parse().unwrap(), 127).unwrap();
-        self.mtu.map(|mtu| Multicast { groups, mtu })
     }
 
     fn try_plan(self, epochs: u32) -> Result<Forecast, DiskTooSmall> {
@@ -63,16 +64,16 @@ impl Case {
             sizes: &|sample| corpus.size(sample),
             key_bytes: self.key_bytes,
             disk: self.disk_slices.map(|slices| (slices * slice_bytes) as u64),
-            bits_per_second: 800_000_000,
+            rates: self.rates,
             loss: self.loss,
-            multicast: self.multicast(),
+            transport: self.transport,
         };
         ask(&job)
     }
 
     fn warnings(self) -> Vec<Warning> {
         let members = Membership::numbered(self.workers as usize).unwrap();
-        warnings(&self.spec(), self.key_bytes, &members, None, self.multicast())
+        warnings(&self.spec(), self.key_bytes, &members, None, self.transport)
     }
 
     fn plan(self) -> Forecast {
@@ -163,6 +164,28 @@ fn a_few_disks_stand_for_the_rest_only_while_the_layout_fits() {
     assert_eq!(Case { disk_slices: Some(2.0), ..large }.try_plan(1).unwrap().workers_followed, 200);
 }
 
+#[test]
+fn the_slowest_part_of_the_way_sets_the_period() {
+    let (slice_bits, slow) = (240.0 * 16_000.0 * 8.0, Some(1_000_000));
+    let cases = [
+        (Transport::Relay, Rates { disk: slow, peers: Some(1), ..USUAL.rates }, Bottleneck::Disks, 1.0),
+        (Transport::Relay, Rates { relays: slow, ..USUAL.rates }, Bottleneck::Relays, 40.0),
+        (multicast(9000), Rates { port: slow, relays: Some(1), ..USUAL.rates }, Bottleneck::Ports, 3.2),
+        (Transport::Peers, Rates { port: slow, ..USUAL.rates }, Bottleneck::Ports, 1.0),
+        (
+            Transport::Peers,
+            Rates { port: Some(2_000_000), peers: slow, ..USUAL.rates },
+            Bottleneck::Peers,
+            1.0,
+        ),
+    ];
+    for (transport, rates, bottleneck, slices) in cases {
+        let steady = Case { transport, rates, ..USUAL }.try_plan(2).unwrap().steady;
+        assert_eq!(steady.bottleneck, bottleneck);
+        assert!((0.85..1.15).contains(&(steady.period_s * 1e6 / slice_bits / slices)), "{steady:?}");
+    }
+}
+
 /// The period and the first stream's time, and the idle times with no option, an early start, discarding, and both.
 fn idle(case: Case, training_periods: f64) -> (f64, f64, [Idle; 4]) {
     case.with_job(|job| {
@@ -180,6 +203,17 @@ fn trainers_wait_for_what_their_disks_had_no_room_for() {
     assert_eq!(discarding.wait_s, 0.0);
     let (_, fill_s, [roomy, ..]) = idle(Case { disk_slices: Some(4.0), ..USUAL }, 1.5);
     assert_eq!((roomy.wait_s, roomy.idle_s), (0.0, fill_s));
+}
+
+#[test]
+fn peers_copy_as_much_during_training_as_the_spare_holds() {
+    let peers =
+        Case { transport: Transport::Peers, rates: Rates { port: Some(1 << 20), ..USUAL.rates }, ..USUAL };
+    let (_, _, [roomy, ..]) = idle(Case { spare: 1.1, ..peers }, 1.5);
+    assert_eq!(roomy.wait_s, 0.0);
+    let (period_s, _, [keeping, _, discarding, _]) = idle(Case { spare: 0.25, ..peers }, 1.5);
+    assert!((0.7..0.8).contains(&(keeping.wait_s / period_s)), "{keeping:?}");
+    assert!(discarding.wait_s < keeping.wait_s / 2.0, "{discarding:?}");
 }
 
 #[test]
@@ -203,7 +237,7 @@ fn every_epoch_sends_at_most_half_unless_a_caveat_says_so() {
             let case = Case { workers, samples_each, sigma, ..USUAL };
             let sizes = case.spec().sizes;
             let has_huge_sample = sizes.largest() * 4 * u64::from(workers) > sizes.bytes();
-            if caveat(&case.spec(), case.key_bytes, workers, None, None).is_some() {
+            if caveat(&case.spec(), case.key_bytes, workers, None, Transport::Relay).is_some() {
                 assert!(has_huge_sample, "{case:?} has no excuse");
             } else {
                 promised += 1;
@@ -220,8 +254,10 @@ fn the_caveat_on_tiny_samples_comes_before_the_promise_fails() {
         let key_bytes = KeyBytes { first: bytes, later: bytes };
         for mean_bytes in [8, 20, 40, 60, 90, 120, 200, 400] {
             let case = Case { workers, mean_bytes, key_bytes, ..USUAL };
-            let (warning, gain) =
-                (caveat(&case.spec(), key_bytes, workers, None, None), case.plan().worst_epoch.gain());
+            let (warning, gain) = (
+                caveat(&case.spec(), key_bytes, workers, None, Transport::Relay),
+                case.plan().worst_epoch.gain(),
+            );
             assert!(gain >= 2.0 || warning == Some(Caveat::TinySamples { mean_bytes }), "{case:?}: {gain}");
             assert!(gain < 3.5 || warning.is_none(), "{case:?}: {gain}");
         }
@@ -263,8 +299,8 @@ fn warnings_count_the_headers_of_multicast() {
         case.try_plan(1).unwrap().first_epoch.link_bytes as f64 / case.spec().sizes.bytes() as f64
     };
     let large = Case { mean_bytes: 200_000, ..USUAL };
-    assert_eq!((large.warnings(), Case { mtu: Some(9000), ..large }.warnings()), (vec![], vec![]));
-    let small_packets = Case { mtu: Some(1500), ..large };
+    assert_eq!((large.warnings(), Case { transport: multicast(9000), ..large }.warnings()), (vec![], vec![]));
+    let small_packets = Case { transport: multicast(1500), ..large };
     let [Warning::CostlyJumps { passes: warned }] = small_packets.warnings()[..] else {
         panic!("no warning")
     };
@@ -272,7 +308,7 @@ fn warnings_count_the_headers_of_multicast() {
 
     let is_over_half = |case: Case| case.warnings().iter().any(|it| matches!(it, Warning::OverHalf(_)));
     let tiny = Case { mean_bytes: 130, ..USUAL };
-    assert!(!is_over_half(tiny) && is_over_half(Case { mtu: Some(9000), ..tiny }));
+    assert!(!is_over_half(tiny) && is_over_half(Case { transport: multicast(9000), ..tiny }));
 }
 
 /// The jobs are from docs/randomness.md.

@@ -97,8 +97,8 @@ impl Cluster {
         let corpus_args =
             [corpus.to_args()?, vec!["--manifest".into(), path_text(&cluster.folder.manifest())?]].concat();
         cluster.start_masters(&corpus_args, job, nodes)?;
-        let (spec, multicast) = (job.spec(&cluster.manifest), job.multicast_to_forecast()?);
-        for warning in warnings(&spec, key_bytes, &nodes.workers, nodes.disk, multicast) {
+        let (spec, transport) = (job.spec(&cluster.manifest), job.transport_to_forecast()?);
+        for warning in warnings(&spec, key_bytes, &nodes.workers, nodes.disk, transport) {
             logging::warning(&warning.to_string());
         }
         let status = cluster.start_followers(&corpus_args, job, nodes)?;

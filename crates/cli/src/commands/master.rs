@@ -101,11 +101,11 @@ pub fn run(args: Args) -> Result<()> {
     // A damaged label is for the senders to report. It must not keep a replacement from taking over.
     let key_bytes = KeyBytes::of(&manifest.some_keys().unwrap_or_default());
     let (spec, members, span) = (config.spec.clone(), config.members.clone(), tracing::Span::current());
-    let multicast = args.job.multicast_to_forecast()?;
+    let transport = args.job.transport_to_forecast()?;
     // The warnings take a short forecast, which a replacement should not wait for.
     std::thread::spawn(move || {
         let _entered = span.enter();
-        for warning in warnings(&spec, key_bytes, &members, None, multicast) {
+        for warning in warnings(&spec, key_bytes, &members, None, transport) {
             tracing::warn!("{warning}");
         }
     });

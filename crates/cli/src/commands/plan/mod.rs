@@ -2,6 +2,7 @@
 
 mod chart;
 mod table;
+mod transports;
 
 use std::{
     fs,
@@ -20,14 +21,12 @@ use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProf
 use reshuffle_wire::repair::RepairMode;
 use serde::Serialize;
 
+use self::transports::{BY_PREFERENCE, NetworkFlags};
 use crate::{
     corpus::CorpusSpec,
-    flags::{self, CorpusFlags, JobFlags},
+    flags::{self, CorpusFlags, JobFlags, Transport},
     indexing, units,
 };
-
-/// The rate without `--rate`. Such a job has no cap, but a forecast needs one to turn bytes into time.
-const ASSUMED_BITS_PER_SECOND: u64 = 10_000_000_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -55,13 +54,15 @@ pub struct Args {
     /// Print the figures of --scheme as JSON, instead of a table of all schemes
     #[arg(long)]
     json: bool,
-    /// With --json, add the figures of every scheme
+    /// With --json, add the figures of every scheme and transport
     #[arg(long, requires = "json")]
     compare: bool,
     #[command(flatten)]
     corpus: CorpusFlags,
     #[command(flatten)]
     job: JobFlags,
+    #[command(flatten)]
+    network: NetworkFlags,
 }
 
 #[derive(Serialize)]
@@ -84,6 +85,23 @@ struct Report {
     schemes: Vec<Row>,
     #[serde(skip_serializing_if = "Option::is_none")]
     idle: Option<Vec<Idle>>,
+    #[serde(flatten)]
+    choice: Option<Choice>,
+}
+
+#[derive(Serialize)]
+struct Choice {
+    recommended_transport: Transport,
+    transports: Vec<TransportRow>,
+}
+
+#[derive(Serialize)]
+struct TransportRow {
+    transport: Transport,
+    /// Whether the network, as described, can carry it.
+    allowed: bool,
+    #[serde(flatten)]
+    row: Row,
 }
 
 #[derive(Clone, Serialize)]
@@ -98,6 +116,10 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(
         flags.loss_burst <= 1 && flags.loss_for.is_empty() && flags.repair == RepairMode::Parity,
         "plan forecasts even, independent loss under parity repair; use bench for --loss-burst, --loss-for and --repair"
+    );
+    ensure!(
+        flags.transport != Transport::Peers || (args.target_period.is_none() && args.svg.is_none()),
+        "between peers the period does not depend on the spare; leave out --target-period and --svg"
     );
     let corpus = Samples::open(&args.corpus.spec(flags.seed)?)?;
     let job = Job {
@@ -114,12 +136,12 @@ pub fn run(args: Args) -> Result<()> {
         sizes: &*corpus.sizes,
         key_bytes: corpus.key_bytes,
         disk: args.disk,
-        bits_per_second: flags.rate.unwrap_or(ASSUMED_BITS_PER_SECOND),
+        rates: args.network.rates(flags),
         loss: flags.loss,
-        multicast: flags.multicast_to_forecast()?,
+        transport: flags.transport_to_forecast()?,
     };
-    let caveat = caveat(&job.spec, job.key_bytes, job.members.count(), job.disk, job.multicast);
-    for warning in warnings(&job.spec, job.key_bytes, &job.members, job.disk, job.multicast) {
+    let caveat = caveat(&job.spec, job.key_bytes, job.members.count(), job.disk, job.transport);
+    for warning in warnings(&job.spec, job.key_bytes, &job.members, job.disk, job.transport) {
         eprintln!("warning: {warning}");
     }
     // A path that cannot be written should fail now, not after minutes of planning.
@@ -141,22 +163,28 @@ pub fn run(args: Args) -> Result<()> {
     let out = &mut stdout();
     if args.json {
         let report = Report {
-            bits_per_second: job.bits_per_second,
+            bits_per_second: job.rates.link,
             pass_s: job.pass_s(),
-            groups: job.multicast.map(|multicast| multicast.groups.count()),
+            groups: job.transport.multicast().map(|multicast| multicast.groups.count()),
             limit_period_s: limit_period_s(&job),
             caveat: caveat.map(|caveat| caveat.to_string()),
             spare_for_target: args.target_period.map(|target| args.spare_for(&job, target)).transpose()?,
             schemes: if args.compare { rows.collect::<Result<_>>()? } else { Vec::new() },
+            choice: (args.compare || args.network.is_described())
+                .then(|| args.choose(&job, &chosen))
+                .transpose()?,
             chosen: chosen.clone(),
             idle,
         };
         writeln!(out, "{}", serde_json::to_string(&report)?)?;
     } else {
         table::write_job(out, &job, flags.rate.is_none())?;
-        table::write_schemes(out, &job, rows)?;
-        table::write_fabric(out, &job, &chosen.forecast.steady)?;
-        table::write_disk_advice(out, &job)?;
+        // Between peers all schemes cost the same.
+        if flags.transport != Transport::Peers {
+            table::write_schemes(out, &job, rows)?;
+            table::write_disk_advice(out, &job)?;
+        }
+        table::write_transports(out, &job, &args, &args.choose(&job, &chosen)?)?;
         if let Some((training, idle)) = training.zip(idle) {
             table::write_idle(out, training, &idle)?;
         }
@@ -179,6 +207,28 @@ impl Args {
         let forecast = forecast(job, self.epochs.unwrap_or_else(|| usual_epochs(job)));
         spinner.finish_and_clear();
         Ok(forecast?)
+    }
+
+    /// Forecasts the job under the other transports too, each with the scheme that it would then have.
+    fn choose(&self, job: &Job, chosen: &Row) -> Result<Choice> {
+        let row = |transport| {
+            let flags = JobFlags { transport, ..self.job.clone() };
+            let row = if transport == self.job.transport {
+                chosen.clone()
+            } else {
+                let job = Job {
+                    transport: flags.transport_to_forecast()?,
+                    ..job.with(flags.scheme(), flags.spare)
+                };
+                Row { scheme: flags.scheme(), forecast: self.forecast(&job)? }
+            };
+            anyhow::Ok(TransportRow { transport, allowed: self.network.allows(transport, &self.job), row })
+        };
+        let transports = BY_PREFERENCE.into_iter().map(row).collect::<Result<Vec<_>>>()?;
+        let allowed = transports.iter().filter(|it| it.allowed);
+        let recommended_transport =
+            self.network.recommend(allowed.map(|it| (it.transport, it.row.forecast.steady.period_s)));
+        Ok(Choice { recommended_transport, transports })
     }
 
     /// The spare with which even the worst epoch is on time, on disks that grow with it.

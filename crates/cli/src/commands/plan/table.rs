@@ -3,13 +3,18 @@
 use std::{io::Write, time::Duration};
 
 use anyhow::Result;
-use reshuffle_forecast::{Figures, Idle, Job, MAX_SPARE_SEARCHED, Multicast, Training};
+use reshuffle_forecast::{
+    Bottleneck, Figures, Idle, Job, MAX_SPARE_SEARCHED, Multicast, Training, Transport,
+};
 
-use super::{Row, limit_period_s};
-use crate::units::{show_bytes, show_gain, show_rate};
+use super::{Args, Choice, Row, TransportRow, limit_period_s};
+use crate::{
+    flags::JobFlags,
+    units::{show_bytes, show_gain, show_rate},
+};
 
 pub fn describe(job: &Job) -> String {
-    let (sizes, rate) = (&job.spec.sizes, show_rate(Some(job.bits_per_second)));
+    let (sizes, rate) = (&job.spec.sizes, show_rate(Some(job.rates.link)));
     let (workers, corpus) = (job.members.count(), show_bytes(sizes.bytes()));
     let loss = if job.loss > 0.0 { format!(", loss {}", job.loss) } else { String::new() };
     format!("{workers} workers, {corpus} in {} samples, {rate}{loss}", sizes.samples())
@@ -20,11 +25,12 @@ pub fn write_job(out: &mut impl Write, job: &Job, rate_is_assumed: bool) -> Resu
     let slice = show_bytes(job.slice_bytes() as u64);
     let disk = job.disk.map_or(String::new(), |disk| format!(", on disks of {}", show_bytes(disk)));
     let (pass, spare) = (show_seconds(job.pass_s()), job.spec.spare);
-    Ok(writeln!(out, "A pass takes {pass}. A slice is {slice}, and the spare is {spare}{disk}.\n")?)
+    Ok(writeln!(out, "A pass takes {pass}. A slice is {slice}, and the spare is {spare}{disk}.")?)
 }
 
 /// Writes each row as soon as it is planned.
 pub fn write_schemes(out: &mut impl Write, job: &Job, rows: impl Iterator<Item = Result<Row>>) -> Result<()> {
+    writeln!(out)?;
     write_line(
         out,
         "scheme",
@@ -43,7 +49,7 @@ pub fn write_schemes(out: &mut impl Write, job: &Job, rows: impl Iterator<Item =
         write_line(out, &format!("{scheme}{}", if scheme == job.spec.scheme { " *" } else { "" }), &cells)?;
     }
     let limit_s = limit_period_s(job);
-    let limit_bytes = (limit_s * job.bits_per_second as f64 / 8.0) as u64;
+    let limit_bytes = (limit_s * job.rates.link as f64 / 8.0) as u64;
     write_line(
         out,
         "limit",
@@ -51,22 +57,80 @@ pub fn write_schemes(out: &mut impl Write, job: &Job, rows: impl Iterator<Item =
     )?;
     writeln!(
         out,
-        "\n* is this job's. Times are what the bytes need on the link. The limit is for any scheme that"
+        "\n* is this job's. Times are what the bytes need on their way. The limit is for any scheme that"
     )?;
     Ok(writeln!(out, "stores whole samples on many workers; with a few workers a scheme can pass it.")?)
 }
 
-/// What multicast asks of the switches.
-pub fn write_fabric(out: &mut impl Write, job: &Job, steady: &Figures) -> Result<()> {
-    let Some(Multicast { groups, mtu }) = job.multicast else { return Ok(()) };
-    let share = steady.port_bytes as f64 / steady.link_bytes.max(1) as f64;
-    let rate = show_rate(Some((share * job.bits_per_second as f64) as u64));
-    writeln!(
-        out,
-        "\nBytes are on the wire, at MTU {mtu}. The switches must hold {} groups.",
-        groups.count()
-    )?;
-    Ok(writeln!(out, "A worker's port carries {:.0}% of the stream on average, or {rate}.", 100.0 * share)?)
+pub fn write_transports(out: &mut impl Write, job: &Job, args: &Args, choice: &Choice) -> Result<()> {
+    writeln!(out)?;
+    let head = ["link bytes", "peer bytes", "period", "limited by", "epoch 0", "disk, slices"];
+    write_line(out, "transport", &head.map(String::from))?;
+    for TransportRow { transport, row: Row { forecast, .. }, .. } in &choice.transports {
+        let cells = [
+            show_bytes(forecast.steady.link_bytes),
+            show_bytes(forecast.steady.peer_bytes),
+            show_seconds(forecast.steady.period_s),
+            show_bottleneck(forecast.steady.bottleneck).into(),
+            show_seconds(forecast.first_epoch.period_s),
+            format!("{:.2}", forecast.steady.peak_disk_slices),
+        ];
+        let mark = if *transport == args.job.transport { " *" } else { "" };
+        write_line(out, &format!("{transport}{mark}"), &cells)?;
+    }
+    writeln!(out)?;
+    for row in &choice.transports {
+        writeln!(out, "{}: {}.", row.transport, demands(job, args, row)?)?;
+    }
+    if let (None, Some(port)) = (args.network.port_rate, job.rates.port) {
+        writeln!(out, "Workers' ports are taken to carry {}; give --port-rate.", show_rate(Some(port)))?;
+    }
+    let basis =
+        if args.network.is_described() { "On this network" } else { "With no more known of the network" };
+    Ok(writeln!(out, "\n{basis}, use --transport {}.", choice.recommended_transport)?)
+}
+
+/// What a transport asks of the network, to reach its period.
+fn demands(
+    job: &Job,
+    args: &Args,
+    TransportRow { transport, allowed, row }: &TransportRow,
+) -> Result<String> {
+    let Figures { link_bytes, port_bytes, peer_bytes, period_s, .. } = row.forecast.steady;
+    let workers = u64::from(job.members.count());
+    let rate = |bytes: u64| show_rate(Some((bytes as f64 * 8.0 / period_s) as u64));
+    let if_so = |flag| if *allowed { String::new() } else { format!(". If yours can, give {flag}") };
+    let forecast_as = JobFlags { transport: *transport, ..args.job.clone() }.transport_to_forecast()?;
+    Ok(match forecast_as {
+        Transport::Peers => format!(
+            "workers must reach each other beside the shared link, each at {}{}",
+            rate(peer_bytes / workers),
+            if_so("--can-reach-peers")
+        ),
+        Transport::Multicast(Multicast { groups, mtu }) => format!(
+            "switches must multicast to {} groups, at MTU {mtu}. A worker's port carries {:.0}% of the stream, or {}{}",
+            groups.count(),
+            100.0 * port_bytes as f64 / link_bytes.max(1) as f64,
+            rate(port_bytes),
+            if_so("--can-multicast")
+        ),
+        Transport::Relay => {
+            format!(
+                "relays on the workers' side of the link must send {} together",
+                rate(port_bytes * workers)
+            )
+        }
+    })
+}
+
+fn show_bottleneck(bottleneck: Bottleneck) -> &'static str {
+    match bottleneck {
+        Bottleneck::Link => "the link",
+        Bottleneck::Ports => "ports",
+        Bottleneck::Peers => "--peer-rate",
+        Bottleneck::Relays => "relays",
+        Bottleneck::Disks => "disks",
+    }
 }
 
 /// Suggests the spare that fits `--disk`, if the job's does not. A layout that the disks cannot hold costs
@@ -112,7 +176,9 @@ pub fn write_target(out: &mut impl Write, job: &Job, target: Duration, spare: Op
             let disk = show_bytes(((1.0 + spare) * job.slice_bytes()) as u64);
             format!("needs --spare {spare}, which is about {disk} of disk a worker")
         }
-        None => format!("is out of reach with a spare of up to {MAX_SPARE_SEARCHED}; it needs a faster link"),
+        None => {
+            format!("is out of reach with a spare of up to {MAX_SPARE_SEARCHED}; it needs a faster network")
+        }
     };
     Ok(writeln!(
         out,
