@@ -19,7 +19,7 @@ endef
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
 
-.PHONY: bench-idle bench-rows test tools build lint test-rust test-python faults sweep planted-bugs fuzz bench-worker fabric fabric-job fabric-table compare test-schedulers develop format wheel
+.PHONY: bench-idle bench-rows test tools build lint test-rust test-python faults sweep planted-bugs fuzz bench-worker fabric fabric-job fabric-table fabric-peers compare test-schedulers develop format wheel
 
 # On a new machine the download and the build take minutes each, so they run side by side.
 test:
@@ -87,7 +87,8 @@ fabric:
 
 # A whole job there, over multicast: make fabric-job ARGS='--workers 240 --samples 57600'
 # The jobs of docs/multicast.md: make fabric-table ARGS='scaled uncoded'
-fabric-job fabric-table:
+# Workers that copy from each other: make fabric-peers ARGS='--workers 60 --samples 14400 --wipe w7'
+fabric-job fabric-table fabric-peers:
 	cargo build --release -p reshuffle -p reshuffle-python
 	install $(TARGET)/release/libreshuffle_native.so python/reshuffle/_native.abi3.so
 	PATH="$(TARGET)/release:$$PATH" PYTHONPATH=python $(PYTHON) benchmarks/$(subst -,_,$@).py $(ARGS)

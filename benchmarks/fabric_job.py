@@ -34,24 +34,33 @@ TRAINER_PROCESSES = 24
 
 
 def main():
-    options, master_flags = argument_parser().parse_known_args()
-    if os.getpid() != 1:
-        fabrics.rerun_in_namespaces()
-    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
-    fabric = fabrics.build(options)
-    rate = [] if options.rate == "none" else ["--rate", options.rate or options.link]
-    with stores_in(options.stores):
-        job = Job(fabric, options, ["--transport", "multicast", *rate, *master_flags])
-        try:
-            readings = train(job, options)
-            report = summarise(job.status(), readings)
-        finally:
-            job.stop()
+    options, master_flags = argument_parser(__doc__).parse_known_args()
+    fabric = build_fabric(options)
+    report = summarise(*run_job(fabric, options, ["--transport", "multicast", *master_flags]))
     print(json.dumps(report) if options.json else describe(report))
 
 
-def argument_parser():
-    parser = fabrics.argument_parser(__doc__)
+def build_fabric(options):
+    if os.getpid() != 1:
+        fabrics.rerun_in_namespaces()
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    return fabrics.build(options)
+
+
+def run_job(fabric, options, master_flags):
+    """Returns its last status, and the counters as they stood at each release."""
+    rate = [] if options.rate == "none" else ["--rate", options.rate or options.link]
+    with stores_in(options.stores):
+        job = Job(fabric, options, [*rate, *master_flags])
+        try:
+            readings = train(job, options)
+            return job.status(), readings
+        finally:
+            job.stop()
+
+
+def argument_parser(description):
+    parser = fabrics.argument_parser(description)
     group = parser.add_argument_group("job", "--rate none sets no cap.")
     group.add_argument("--samples", type=int, default=3840)
     group.add_argument("--sample-size", type=int, default=125_000, metavar="BYTES")
@@ -222,11 +231,17 @@ def inject_fault(job, options):
         job.restart(victim, wipes=bool(options.wipe))
 
 
-def summarise(status, readings):
+def steady_figures(status, readings):
+    """The figures of each steady epoch, and what the counters gained over all of them."""
     epochs = [it for it in status["epochs"] if it["epoch"] >= FIRST_STEADY_EPOCH]
     for figures in epochs:
         figures["tc_bytes"] = readings[figures["epoch"]]["link"] - readings[figures["epoch"] - 1]["link"]
     counted = {name: readings[-1][name] - readings[FIRST_STEADY_EPOCH - 1][name] for name in readings[0]}
+    return epochs, counted
+
+
+def summarise(status, readings):
+    epochs, counted = steady_figures(status, readings)
     total = {name: sum(it[name] for it in epochs) for name in ("link_bytes", "uncoded_bytes", "repair_bytes")}
     return {
         "epochs": epochs,

@@ -9,6 +9,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from cluster import PATIENCE_S, free_port, wait_until
 from faults.checker import Checker, read_lines
 
@@ -52,6 +54,16 @@ def test_bench_compares_the_period_with_the_time_of_its_bytes(tmp_path):
     link_bytes = sorted(epoch["link_bytes"] for epoch in epochs)
     assert outcome["median_bytes_time_s"] == link_bytes[1] * 8 / 200e6
     assert steady["repair_fraction"] == sum(epoch["repair_bytes"] for epoch in epochs) / sum(link_bytes) > 0
+
+
+@pytest.mark.parametrize(("fault", "most_slices"), [("", 0.1), ("--wipe w3", 2.5)])
+def test_the_kernel_counts_next_to_nothing_on_the_link_when_workers_copy_from_each_other(fault, most_slices):
+    flags = f"--workers 8 --samples 480 --sample-size 125000 --peer-rate 80Mbit --epochs 4 --json {fault}"
+    command = [sys.executable, ROOT / "benchmarks/fabric_peers.py", *flags.split()]
+    report = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+
+    assert report["roles"] == ["sender"]
+    assert (0.2 if fault else 0) < report["link_slices"] < most_slices
 
 
 def test_a_job_on_many_machines_is_judged_by_the_records_of_a_restarted_and_a_destroyed_one(tmp_path):
