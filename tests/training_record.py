@@ -14,8 +14,8 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 import reshuffle
 
 
-def start_recording(folder, crash_after=None):
-    """Appends a line to this rank's file for each optimizer step, and ends the process after so many."""
+def start_recording(folder, crash_after=None, crash=lambda: os._exit(1)):
+    """Appends a line to this rank's file for each optimizer step, and calls `crash` after so many."""
     step, steps_taken = defaultdict(list), 0
 
     def see_images(module, inputs):
@@ -32,7 +32,7 @@ def start_recording(folder, crash_after=None):
         if not step:
             return  # torch.distributed.checkpoint takes an empty step, to create the optimizer's state
         if steps_taken == crash_after:
-            os._exit(1)
+            crash()
         steps_taken += 1
         with Path(folder, f"rank{os.environ['RANK']}.jsonl").open("a") as record:
             print(json.dumps({"epoch": reshuffle.connect().job().epoch, **step}), file=record)

@@ -1,0 +1,64 @@
+"""Ray Train on a real cluster of several Ray nodes, which starts and restarts ours."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import psutil
+import pytest
+
+import reshuffle
+from cluster import free_port, wait_until
+from reshuffle._launch import MachineLaunch
+from run_on_ray import CHECKPOINT_AFTER, EPOCHS, LOST_STEPS
+from training_record import assert_each_once, take_record
+
+TESTS = Path(__file__).parent
+
+
+def processes_under(folder):
+    processes = psutil.process_iter(["cmdline"])
+    return [process for process in processes if str(folder) in " ".join(process.info["cmdline"] or ())]
+
+
+@pytest.mark.timeout(600)
+def test_ray_restarts_our_nodes_and_every_sample_is_trained_on_once(digits, tmp_path):
+    subprocess.run(["reshuffle", "credentials", tmp_path / "credentials"], check=True)
+    # Ray's sockets need a shorter path than pytest's.
+    with tempfile.TemporaryDirectory() as ray_folder:
+        variables = {
+            "PYTHONPATH": str(TESTS),
+            "RESHUFFLE_PORT": str(free_port()),
+            "RAY_TMPDIR": ray_folder,
+            "HOME": ray_folder,  # where Ray writes a token
+            "RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0",  # keeps Ray on the loopback address
+            "RAY_USAGE_STATS_ENABLED": "0",
+            "RAY_TRAIN_HEALTH_CHECK_INTERVAL_S": "0.2",
+            "GLOO_SOCKET_IFNAME": "lo",
+        }
+        argv = [sys.executable, TESTS / "run_on_ray.py", digits, tmp_path]
+        with subprocess.Popen(argv, env=os.environ | variables, start_new_session=True) as driver:
+            try:
+                assert driver.wait() == 0
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(driver.pid, signal.SIGKILL)
+
+    *failed, last = (take_record(tmp_path / f"attempt{number}") for number in range(3))
+    assert not (tmp_path / "attempt3").exists()
+    kept = []
+    for ranks, steps in zip(failed, CHECKPOINT_AFTER, strict=True):
+        assert [len(rank) for rank in ranks] == [steps + LOST_STEPS] * 2
+        kept += [rank[:steps] for rank in ranks]
+    assert_each_once(kept + last, digits, EPOCHS, padding=1)
+    assert [path.name for path in tmp_path.glob("disk*/run-*")] == ["run-0"] * 3, "survivors keep their disks"
+    wait_until(lambda: not processes_under(tmp_path), "no node is left")
+
+
+def test_a_launch_that_is_refused_raises_with_the_reason(tmp_path):
+    with pytest.raises(reshuffle.Error, match="no-such-corpus"):
+        MachineLaunch(["--corpus", tmp_path / "no-such-corpus", "--dir", tmp_path], on_failure=pytest.fail)
