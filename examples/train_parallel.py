@@ -7,7 +7,7 @@ commands.
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from common import decode, make_optimizer, make_parser
+from common import decode, make_parser
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 from torch.distributed.device_mesh import init_device_mesh
@@ -32,7 +32,7 @@ class Stage:
         outputs = torch.empty(BATCH // MICROBATCHES, 10 if self.number else 64, requires_grad=True)
         self.model = nn.Sequential(nn.Linear(64, 64), nn.Tanh(), nn.Linear(64, outputs.shape[1]))
         parallelize_module(self.model, mesh["tp"], {"0": ColwiseParallel(), "2": RowwiseParallel()})
-        self.optimizer = make_optimizer(self.model)
+        self.optimizer = torch.optim.SGD(self.model.parameters(), lr=0.02, momentum=0.9)
         stage = PipelineStage(
             self.model, self.number, 2, torch.device("cpu"), inputs, outputs, group=mesh.get_group("pp")
         )
