@@ -25,6 +25,7 @@ FIRST_SEEDS = {"relay": 0, "multicast": 1_000_000_000}
 
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
 CACHE = "node/src/worker/cache/mod.rs"
+DISCARDS = "node/src/worker/trainers/discards.rs"
 ELECTION = "node/src/master/election.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *hash {", "if true {")
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
@@ -149,6 +150,12 @@ BUGS = {
     "multicast at twice the rate": [
         ("node/src/sender/multicast/queue.rs", "bytes as f64 * 8.0 / rate", "bytes as f64 * 4.0 / rate"),
     ],
+    "take the last epoch's discards for this one's": [
+        (DISCARDS, "if self.saved.lease == lease {", "if true {")
+    ],
+    "discard the sample after the one that was read": [
+        (DISCARDS, "cache.discard(slice[position],", "cache.discard(slice[(position + 1) % slice.len()],"),
+    ],
     "resend what was acknowledged": [
         ("node/src/worker/needs.rs", "let needs = cache.needs();", "let needs = resent(cache.needs());"),
         (
@@ -168,6 +175,8 @@ FOR_THE_SIMULATION_ONLY = {
     "take a write that a sync overtook for durable",
     "report side information before it is verified",
     "release without reading back",
+    "take the last epoch's discards for this one's",
+    "discard the sample after the one that was read",
     "a woken master takes a higher term with no quorum",
     "two masters, each content with the workers that it hears",
     "count silence while no majority is heard",

@@ -37,6 +37,10 @@ def test_the_promises_hold_under_every_fault_over_multicast(tmp_path, seed, sche
     assert len({members for _, members in checker.releases}) > 1
 
 
+def test_the_promises_hold_under_every_fault_while_trainers_discard(tmp_path):
+    assert run.random_faults(run.parse(["--seed", "5", "--discard"]), tmp_path).breaches() == []
+
+
 @pytest.mark.parametrize("drill", DRILLS)
 def test_the_promises_hold_in_every_drill(tmp_path, drill):
     assert DRILLS[drill](run.parse([]), tmp_path).breaches() == []

@@ -140,8 +140,8 @@ class Slice(_LazySequence[bytes]):
     def discard(self, *positions: SupportsIndex | Iterable[SupportsIndex]) -> None:
         """Lets the worker use these samples' disk space to fetch the next epoch early.
 
-        Takes positions or iterables of them: `part.discard(7)`, `part.discard(range(100))`. Discard only
-        what no local rank will read again in this epoch, since it would have to cross the link anew.
+        Takes positions or iterables of them: `part.discard(7)`, `part.discard(range(100))`. The worker keeps
+        the latest for a while. Any other can still be read, but may have to cross the link anew.
         """
         groups = (group if isinstance(group, Iterable) else [group] for group in positions)
         self._native.discard([self._position(index) for group in groups for index in group])

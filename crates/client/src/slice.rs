@@ -170,7 +170,7 @@ impl Slice {
         })
     }
 
-    /// Tells the worker that no local trainer will read these positions again in this epoch, so that it
+    /// Tells the worker that no local trainer expects to read these positions again in this epoch, so that it
     /// may use their room for the next. A worker that is down misses this, which costs only that room.
     pub fn discard(&self, positions: impl IntoIterator<Item = usize>) -> Result<(), ClientError> {
         let checked = positions.into_iter().map(|position| self.entry(position).map(|_| position as u32));

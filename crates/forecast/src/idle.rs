@@ -2,7 +2,7 @@
 //! one epoch's training is replayed against the workers' own disk policy.
 
 use rayon::prelude::*;
-use reshuffle_plan::{DiskPlan, Pace, SEGMENTS};
+use reshuffle_plan::{Discard, DiskPlan, Pace, SEGMENTS};
 use serde::Serialize;
 
 use crate::{
@@ -116,8 +116,9 @@ impl Overlap<'_> {
         let read = |tick| step.reading_order.len() * tick / TICKS;
         if self.discard {
             for &sample in &step.reading_order[read(tick)..read(tick + 1)] {
-                plan.unpin(sample);
+                plan.discard(sample, Discard::First);
             }
+            plan.unpin_discards_if_late(self.pace());
             plan.take_spent();
         }
     }

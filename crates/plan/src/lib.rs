@@ -21,7 +21,7 @@ mod sizes;
 mod structured;
 mod uncoded;
 
-pub use disk_plan::{Budget, Cohort, Departure, DiskLimit, DiskPlan, Share};
+pub use disk_plan::{Budget, Cohort, Departure, Discard, DiskLimit, DiskPlan, Share};
 pub use job::{JobId, JobSpec, SchemeKind};
 pub use label::{Fingerprint, Label};
 pub use membership::{Membership, MembershipError};

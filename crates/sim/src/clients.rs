@@ -118,6 +118,7 @@ impl Trainer {
         if self.config.discards_as_read {
             self.tell(&Request::Discard { lease, positions }, out);
         }
+        self.maybe_go_back(&mut reading);
         self.rest_until = now + self.config.longest_training * self.random.within(1..50) as u32 / 100;
         if reading.position >= reading.header.count {
             return self.config.launcher.borrow_mut().finish(self.host(), reading.release);
@@ -127,6 +128,14 @@ impl Trainer {
             self.ask(Request::Reopen { lease }, out);
         }
         self.reading = Some(reading);
+    }
+
+    /// Reads some of what it has discarded again, as after a restart from a checkpoint.
+    fn maybe_go_back(&mut self, reading: &mut Reading) {
+        let ranks = u32::from(self.config.rank.of);
+        if self.config.discards_as_read && self.config.launcher.borrow().restless && self.random.one_in(4) {
+            reading.position -= ranks * self.random.below(1 + (reading.position / ranks) as usize) as u32;
+        }
     }
 
     fn begin(&mut self, header: SliceHeader) {

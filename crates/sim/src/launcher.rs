@@ -15,7 +15,7 @@ pub struct Launcher {
     pub roster: Membership,
     pub releases: u64,
     /// Whether it now and then jumps, goes back, resumes from a checkpoint, or redoes an epoch after a change of
-    /// membership.
+    /// membership. Trainers that discard then also go back within an epoch.
     pub restless: bool,
     /// While set, trainers that have read their slice ask for nothing more.
     pub resting: bool,

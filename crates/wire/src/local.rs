@@ -42,7 +42,7 @@ pub enum Request {
     /// The sample at this position of the slice failed its hash or could not be read. Answered by
     /// `Located` once the worker has a good copy, or by `Refused`; by `Waiting` meanwhile.
     Locate { lease: Lease, position: u32 },
-    /// No local trainer will read these positions again in this epoch. Not answered.
+    /// No local trainer expects to read these positions again in this epoch. Not answered.
     Discard { lease: Lease, positions: Vec<u32> },
     /// Answered by `Identity`.
     Identify,

@@ -61,6 +61,7 @@ impl Worker {
     pub fn new(config: WorkerConfig, disk: &dyn Disk, pool: Box<dyn DiskPool>) -> Result<Self, OpenError> {
         let WorkerConfig { identity, masters, disk: limit, memory, fresh_store_identity, .. } = config;
         let (name, record) = (identity.name.clone(), JobRecord::read(disk)?);
+        let discards = record.as_ref().map(|record| record.discards.clone()).unwrap_or_default();
         Ok(Self {
             launch: config.launch,
             disk: limit,
@@ -75,7 +76,7 @@ impl Worker {
             receiver: Receiver::new(),
             server: PeerServer::new(),
             needs: NeedsReporter::default(),
-            trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of),
+            trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of, discards),
             last_report: WorkerReport::default(),
             checkpoint_sent: None,
             waiting_for: String::new(),
@@ -206,7 +207,12 @@ impl Worker {
         );
 
         let (state, cache) = (self.state.as_mut()?, self.storage.cache_mut()?);
-        let record = || JobRecord { term: self.master.term(), state: state.job.clone() };
+        if self.trainers.discards.update_saved(now) {
+            self.record.note_change();
+        }
+        let discards = self.trainers.discards.saved();
+        let record =
+            || JobRecord { term: self.master.term(), state: state.job.clone(), discards: discards.clone() };
         self.record.save_if_due(now, record, cache.store(), pool);
         if !state.is_directed() {
             return None;

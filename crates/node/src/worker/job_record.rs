@@ -7,7 +7,10 @@ use reshuffle_store::{Disk, Header, OpenError, Store};
 use reshuffle_wire::control::{JobState, Term};
 use serde::{Deserialize, Serialize};
 
-use super::tasks::{DiskPool, Task};
+use super::{
+    tasks::{DiskPool, Task},
+    trainers::SavedDiscards,
+};
 use crate::{Time, machine::ms};
 
 /// Comes first in every version's record. Raise it whenever [`JobRecord`] or a type in it changes shape.
@@ -18,6 +21,7 @@ const TRY_AGAIN_AFTER: Duration = ms(1000);
 pub struct JobRecord {
     pub term: Term,
     pub state: JobState,
+    pub discards: SavedDiscards,
 }
 
 impl JobRecord {

@@ -113,14 +113,14 @@ impl NeedsReporter {
         update_at.into_iter().chain(move_at).min()
     }
 
-    fn move_segment_limit(&mut self, now: Time, pace: Pace, cache: &SampleCache) {
+    fn move_segment_limit(&mut self, now: Time, pace: Pace, cache: &mut SampleCache) {
         if cache.is_moving() {
             // Nothing is written until the move ends, so what came meanwhile would only pile up.
             (self.room_until, self.room_throttle) = (0, Throttle::default());
         } else if let Some(due_at) = self.room_throttle.due_at(cache.changes())
             && (now >= due_at || cache.plan().is_unhindered())
         {
-            self.room_until = cache.plan().segment_limit(pace);
+            self.room_until = cache.move_segment_limit(pace);
             self.room_throttle.note_pass(now, cache.changes(), cache.pause_between_passes());
         }
     }

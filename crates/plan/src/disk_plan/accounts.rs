@@ -1,6 +1,6 @@
 //! What a disk plan knows of each sample, and the totals that it keeps in step with that.
 
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
 use super::{
     budget::Budget,
@@ -27,6 +27,9 @@ pub struct DiskPlan {
     pub(super) spent: Vec<SampleId>,
     /// Samples of the readable slice that the coming layout has no place for.
     pub(super) outgoing_samples: u32,
+    pub(super) pinned_samples: u32,
+    /// Those of them that trainers have discarded, the first to go first.
+    pub(super) kept_discards: VecDeque<SampleId>,
 
     pub(super) budget: Budget,
     /// See [`Self::set_capacity`].
@@ -103,6 +106,8 @@ impl DiskPlan {
             slice_samples: slice().count() as u32,
             spent: Vec::new(),
             outgoing_samples: entries.values().filter(|entry| entry.is_outgoing()).count() as u32,
+            pinned_samples: entries.values().filter(|entry| entry.pinned).count() as u32,
+            kept_discards: VecDeque::new(),
             budget,
             capacity_bytes: u64::MAX,
             used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
@@ -152,7 +157,11 @@ impl DiskPlan {
     }
 
     pub fn unpin(&mut self, sample: SampleId) {
-        self.update(sample, |entry| entry.pinned = false);
+        if self.is(sample, |entry| entry.is_kept_discard) {
+            let place = self.kept_discards.iter().position(|&kept| kept == sample);
+            self.kept_discards.remove(place.expect("a kept discard is listed"));
+        }
+        self.update(sample, |entry| (entry.pinned, entry.is_kept_discard) = (false, false));
     }
 
     pub fn pinned(&self) -> Vec<SampleId> {
@@ -263,6 +272,7 @@ impl DiskPlan {
         self.idle_bytes = self.idle_bytes - before.idle_bytes() + after.idle_bytes();
         let pinned = |entry: Entry| if entry.pinned { entry.size } else { 0 };
         self.pinned_bytes = self.pinned_bytes - pinned(before) + pinned(after);
+        self.pinned_samples = self.pinned_samples - u32::from(before.pinned) + u32::from(after.pinned);
         self.slice_missing = self.slice_missing - missing(before) + missing(after);
         self.outgoing_samples =
             self.outgoing_samples - u32::from(before.is_outgoing()) + u32::from(after.is_outgoing());

@@ -12,6 +12,8 @@ pub struct Entry {
     pub place: Place,
     /// In the slice that trainers are reading now.
     pub pinned: bool,
+    /// Still pinned, though trainers have discarded it.
+    pub is_kept_discard: bool,
     /// The stream offers it to this worker.
     pub offered: bool,
     /// The stream has yet to bring it, and we will take it.
@@ -42,8 +44,21 @@ pub enum Place {
 
 impl Entry {
     pub fn new(size: u64, place: Place) -> Self {
-        let (held, pinned, offered, awaited, restore) = Default::default();
-        Self { size, held, place, pinned, offered, awaited, restore, uses: 0, arrival: None, departure: None }
+        let (held, pinned, is_kept_discard, offered, awaited, restore, uses, arrival, departure) =
+            Default::default();
+        Self {
+            size,
+            held,
+            place,
+            pinned,
+            is_kept_discard,
+            offered,
+            awaited,
+            restore,
+            uses,
+            arrival,
+            departure,
+        }
     }
 
     pub fn worth(&self) -> Place {

@@ -19,11 +19,11 @@ impl DiskPlan {
     /// read the rest of their slice.
     pub(super) fn segments_due(&self, pace: Pace) -> u32 {
         let slice_samples = self.slice_samples.max(1);
-        let trainers_discard = self.pinned_bytes < self.outgoing_bytes;
+        let trainers_discard = self.pinned_bytes < self.outgoing_bytes || !self.kept_discards.is_empty();
         if !trainers_discard || self.sizes.samples().div_ceil(MIN_WORKERS) < slice_samples {
             return 0;
         }
-        pace.segments_due(self.entries.values().filter(|entry| entry.pinned).count() as u32, slice_samples)
+        pace.segments_due(self.unread_samples(), slice_samples)
     }
 
     /// What is left of the leeway. It makes up only for bad luck: a shortage that all workers have would cost

@@ -3,10 +3,11 @@
 //!
 //! | module | decides |
 //! |---|---|
-//! | `accounts` | nothing: it holds [`DiskPlan`] itself, to which the next five add their methods |
+//! | `accounts` | nothing: it holds [`DiskPlan`] itself, to which the next six add their methods |
 //! | `wants` | what to await from the stream, and what to fetch plain |
 //! | `room` | what to give up when room is short |
 //! | `segment_limit` | how far the stream may run ahead of the trainers |
+//! | `discards` | how long to keep what trainers have discarded |
 //! | `leeway` | how much further, at the cost of copies, to keep up with trainers that discard |
 //! | `exchange` | what to keep for other workers, where they pass samples on |
 //! | `budget` | how much the disk may hold |
@@ -15,6 +16,7 @@
 mod accounts;
 mod budget;
 mod cohorts;
+mod discards;
 mod entry;
 mod exchange;
 mod leeway;
@@ -31,5 +33,6 @@ pub use self::{
     accounts::DiskPlan,
     budget::{Budget, DiskLimit},
     cohorts::{Cohort, Departure},
+    discards::Discard,
     share::Share,
 };

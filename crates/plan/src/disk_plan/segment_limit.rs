@@ -13,6 +13,15 @@ impl DiskPlan {
     /// The first segment of the stream that would not fit on the disk, given what trainers still read and the
     /// leeway that their `pace` calls for.
     pub fn segment_limit(&self, pace: Pace) -> u32 {
+        self.segment_limit_with(self.leeway_bytes().into(), self.segments_due(pace))
+    }
+
+    pub(super) fn segment_limit_without_leeway(&self) -> u32 {
+        self.segment_limit_with(0, 0)
+    }
+
+    /// Only the segments before `due` may use the leeway.
+    fn segment_limit_with(&self, leeway: i128, due: u32) -> u32 {
         if self.is_unhindered() {
             return SEGMENTS;
         }
@@ -21,14 +30,16 @@ impl DiskPlan {
         for (sample, entry) in self.entries.iter() {
             if entry.held && entry.worth() == Place::None {
                 room += i128::from(entry.size);
-            } else if entry.is_fetched() || (entry.awaited && self.stream != Stream::Step) {
+            } else if entry.is_fetched()
+                || (entry.pinned && !entry.held && !entry.awaited)
+                || (entry.awaited && self.stream != Stream::Step)
+            {
                 room -= most(sample);
             }
         }
         if self.stream != Stream::Step {
             return if room < 0 { 0 } else { SEGMENTS };
         }
-        let (due, leeway) = (self.segments_due(pace), i128::from(self.leeway_bytes()));
         let mut segment_limit = SEGMENTS;
         for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
             let coming = arrival.wants.iter().filter(|&&sample| self.entries[sample].awaited);

@@ -29,11 +29,13 @@ pub struct WorkerWatch {
     worker: usize,
     name: String,
     setup: WorkerSetup,
-    only_master_fails: bool,
     nothing_fails: bool,
+    only_master_fails: bool,
     pub disk: DiskWatch,
     /// The release that each lease has stood for.
     leases: BTreeMap<Lease, Release>,
+    /// The positions that trainers have discarded under each, whichever process heard it.
+    discarded: BTreeSet<(Lease, u32)>,
     /// The newest term that any later process on this disk must know of.
     durable_term: Term,
     process: Knowledge,
@@ -67,15 +69,16 @@ impl WorkerWatch {
     pub fn new(worker: usize, scenario: &Scenario, folder: &Folder) -> Self {
         let name = Host::Worker(worker).to_string();
         let disk = DiskWatch::new(folder.disk.clone(), name.clone(), scenario.spec.id());
-        let (leases, process) = Default::default();
+        let (leases, discarded, process) = Default::default();
         Self {
             worker,
             name,
             setup: scenario.workers[worker],
-            only_master_fails: scenario.fault_mix == FaultMix::MasterCrashes,
             nothing_fails: scenario.fault_mix == FaultMix::None,
+            only_master_fails: scenario.fault_mix == FaultMix::MasterCrashes,
             disk,
             leases,
+            discarded,
             durable_term: 0,
             process,
         }
@@ -231,6 +234,9 @@ impl WorkerWatch {
         if let (Request::Epoch { rank, .. }, None) = (&request, later.next()) {
             self.process.asks.extend(wish_of(&request).map(|wish| (rank.index, wish)));
         }
+        if let Request::Discard { lease, positions } = &request {
+            self.discarded.extend(positions.iter().map(|&position| (*lease, position)));
+        }
         self.process.requests.insert(at, (request, 0));
     }
 
@@ -248,6 +254,11 @@ impl WorkerWatch {
             }
             (Response::Located(entry), Request::Locate { position, .. }) => {
                 self.check_entry(*position as usize, entry, &request, slices)?;
+                ensure!(
+                    !self.nothing_fails || self.was_discarded(*position as usize),
+                    "barrier: {} let go of position {position}, which no trainer had discarded",
+                    self.name
+                );
             }
             (
                 Response::Refused(Refusal::Expired),
@@ -299,6 +310,13 @@ impl WorkerWatch {
         Ok(())
     }
 
+    /// Of the released slice.
+    fn was_discarded(&self, position: usize) -> bool {
+        let mut leases =
+            self.leases.iter().filter(|(_, release)| Some(*release) == self.process.release.as_ref());
+        leases.any(|(&lease, _)| self.discarded.contains(&(lease, position as u32)))
+    }
+
     fn check_entry(&mut self, position: usize, entry: &Entry, request: &Request, slices: &Slices) -> Verdict {
         let name = &self.name;
         let sample = *self.process.readable.get(position).ok_or("promise 1: an entry beyond the slice")?;
@@ -313,6 +331,7 @@ impl WorkerWatch {
             Some(_) if !is_second_try && self.disk.was_damaged_at_the_start(sample) => Ok(()),
             Some(extents) => self.disk.check_bytes(sample, extents, slices.corpus.content(sample)),
             None if matches!(request, Request::Reopen { .. }) => Ok(()),
+            None if !is_second_try && self.was_discarded(position) => Ok(()),
             None => Err(format!("promise 2: {name} begins an epoch without sample {sample}")),
         }
     }

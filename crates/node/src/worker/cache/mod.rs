@@ -26,7 +26,7 @@ pub(super) mod tests;
 
 use std::time::Duration;
 
-use reshuffle_plan::{Budget, DiskPlan, Needs, SEGMENTS, SampleId, Share, SizeProfile};
+use reshuffle_plan::{Budget, Discard, DiskPlan, Needs, Pace, SEGMENTS, SampleId, Share, SizeProfile};
 use reshuffle_store::{Name, Store, Verdict, tasks::Listed};
 use reshuffle_wire::{block::Header, message::Malformed};
 
@@ -132,12 +132,12 @@ impl SampleCache {
             }
             Readable::AsBefore => contents.plan.kept_room_bytes(),
         };
-        let (new_slice, still_pinned) = match new.readable {
+        let (new_slice, still_pinned, kept_discards) = match new.readable {
             Readable::NewSlice(slice) => {
                 self.checks.begin_round();
-                (slice, Vec::new())
+                (slice, Vec::new(), Vec::new())
             }
-            Readable::AsBefore => (&[][..], contents.plan.pinned()),
+            Readable::AsBefore => (&[][..], contents.plan.pinned(), contents.plan.kept_discards()),
         };
         let (held, pinned) = (contents.store.samples(), new_slice.iter().chain(&still_pinned).copied());
         contents.plan =
@@ -148,6 +148,9 @@ impl SampleCache {
         // What trainers wait for stays pinned even where it is not held.
         for sample in still_pinned {
             contents.plan.pin(sample);
+        }
+        for sample in kept_discards {
+            contents.plan.discard(sample, Discard::First);
         }
         assert_eq!(
             contents.plan.used_bytes(),
@@ -239,17 +242,22 @@ impl SampleCache {
         }
     }
 
-    pub fn unpin(&mut self, sample: SampleId) {
-        self.contents.plan.unpin(sample);
+    /// Trainers do not expect to read this sample again, so in time its room goes to the next epoch.
+    pub fn discard(&mut self, sample: SampleId, discard: Discard) {
+        self.contents.plan.discard(sample, discard);
         self.contents.changes += 1;
     }
 
     /// Trainers will read no more of their slice.
     pub fn unpin_all(&mut self) {
-        for sample in self.plan().pinned() {
-            self.unpin(sample);
-        }
-        self.contents.plan.keep_room_for_trainers(0);
+        self.contents.plan.unpin_all();
+        self.contents.changes += 1;
+    }
+
+    /// The first segment that there is no room for, once the discards that the stream cannot do without are gone.
+    pub fn move_segment_limit(&mut self, pace: Pace) -> u32 {
+        self.contents.plan.unpin_discards_if_late(pace);
+        self.plan().segment_limit(pace)
     }
 
     /// Reads a sample back at once, if it is held. It is dropped if it has gone bad.

@@ -475,7 +475,7 @@ fn the_room_of_a_slice_is_given_back_once_trainers_have_let_it_go() {
     rig.follow(slice_of(1), u64::MAX, &[0, 1, 2, 3]);
     rig.wait(1);
     assert_eq!(rig.durable(), [0, 1, 2, 3]);
-    (0..4).for_each(|id| rig.cache.unpin(id));
+    (0..4).for_each(|id| rig.cache.discard(id, Discard::First));
     rig.wait(3);
     assert_eq!((rig.disk.file_len(File::Data), rig.durable()), (MIB as u64, vec![0]));
 }
@@ -521,7 +521,7 @@ fn a_sample_that_cannot_move_is_dropped_only_once_trainers_have_let_it_go() {
     };
     offer(&mut rig);
     assert!(rig.durable().contains(&0), "what trainers read was dropped");
-    rig.cache.unpin(0);
+    rig.cache.discard(0, Discard::First);
     offer(&mut rig);
     assert!(rig.cache.plan().to_fetch().iter().all(|&id| id == 0), "the index stays starved");
 }

@@ -5,19 +5,21 @@
 use reshuffle_plan::SampleId;
 use reshuffle_wire::local::Entry;
 
-use super::listing::{Listing, Scope, is_servable};
+use super::{
+    discards::Discards,
+    listing::{Listing, Scope, is_servable},
+};
 use crate::worker::cache::SampleCache;
 
 /// How far ahead of a reader a lost or damaged slice is fetched. What it never gets to is fetched in vain.
 const AHEAD_SAMPLES: usize = 4096;
 const AHEAD_BYTES: u64 = 64 << 20;
-/// A trainer that reads what was discarded may want just that one, so only as much comes as is cheaper than asking.
-const AHEAD_DISCARDED_BYTES: u64 = 256 << 10;
 
 pub struct Lookup<'a> {
     /// In training order.
     pub slice: &'a [SampleId],
     pub listing: &'a mut Listing,
+    pub discards: &'a mut Discards,
     pub cache: &'a mut SampleCache,
 }
 
@@ -37,7 +39,7 @@ pub enum LookupPhase {
 /// What a listing of the whole slice must contain.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Completeness {
-    /// A trainer begins the epoch, so every sample must be there, even those that were discarded.
+    /// A trainer begins the epoch, so every sample must be there, but for those that were discarded.
     AllSamples,
     /// A loader process joins it. It needs every key, and a key that we never listed comes only with its bytes.
     AllNames,
@@ -47,11 +49,13 @@ impl Lookup<'_> {
     /// Absent if the trainer has to wait on.
     pub fn whole_slice(&mut self, wanted: Completeness, phase: &mut LookupPhase) -> Option<Vec<Entry>> {
         let slice = self.slice;
-        let needs_bytes =
-            |this: &Self, sample| wanted == Completeness::AllSamples || !this.listing.has(sample);
+        let needs_bytes = |this: &Self, position: usize| {
+            let is_to_be_read = wanted == Completeness::AllSamples && !this.discards.contains(position);
+            is_to_be_read || !this.listing.has(slice[position])
+        };
         if *phase == LookupPhase::New {
-            for &sample in slice {
-                if needs_bytes(self, sample) {
+            for (position, &sample) in slice.iter().enumerate() {
+                if needs_bytes(self, position) {
                     self.cache.pin(sample);
                 }
             }
@@ -61,9 +65,8 @@ impl Lookup<'_> {
             *phase = LookupPhase::Fetching(0);
         }
         if let LookupPhase::Fetching(position) = phase {
-            *position += slice[*position..]
-                .iter()
-                .take_while(|&&it| self.is_held(it) || !needs_bytes(self, it))
+            *position += (*position..slice.len())
+                .take_while(|&it| self.is_held(slice[it]) || !needs_bytes(self, it))
                 .count();
             if let Some(&missing) = slice.get(*position) {
                 self.cache.pin(missing);
@@ -72,13 +75,13 @@ impl Lookup<'_> {
             *phase = LookupPhase::Finishing(0);
         }
         let LookupPhase::Finishing(position) = phase else { unreachable!("only single samples are checked") };
-        let is_fit = |sample| {
-            self.listing.has(sample) && (!needs_bytes(self, sample) || is_servable(sample, self.cache))
+        let is_fit = |&it: &usize| {
+            !needs_bytes(self, it) || (self.listing.has(slice[it]) && is_servable(slice[it], self.cache))
         };
-        *position += slice[*position..].iter().take_while(|&&sample| is_fit(sample)).count();
+        *position += (*position..slice.len()).take_while(is_fit).count();
         if *position == slice.len() && !self.cache.is_moving() && !self.listing.is_busy() {
             // A sample may have been lost since it was counted.
-            *position = slice.iter().take_while(|&&sample| is_fit(sample)).count();
+            *position = (0..slice.len()).take_while(is_fit).count();
             if *position == slice.len() {
                 return slice.iter().map(|&sample| self.listing.entry(sample, self.cache)).collect();
             }
@@ -98,6 +101,9 @@ impl Lookup<'_> {
         if let LookupPhase::Checking { was_held } = *phase
             && !self.cache.is_in_doubt(sample)
         {
+            if self.discards.contains(position) {
+                self.discards.read_again(position, self.slice, self.cache);
+            }
             if !self.is_held(sample) {
                 self.look_ahead(position, was_held);
             }
@@ -123,12 +129,8 @@ impl Lookup<'_> {
     /// Fetches the next samples too if they are missing, and after damage checks those that are there. Trainers
     /// read in order, and would otherwise wait for a round trip for each sample of a wiped disk or a bad stretch.
     fn look_ahead(&mut self, position: usize, suspects_damage: bool) {
-        let was_discarded =
-            |this: &Self, sample| this.listing.has(sample) && !this.cache.plan().is_pinned(sample);
-        let discarded_bytes =
-            if was_discarded(self, self.slice[position]) { AHEAD_DISCARDED_BYTES } else { 0 };
         let mut bytes = 0_u64;
-        for &sample in self.slice[position..].iter().take(AHEAD_SAMPLES) {
+        for (position, &sample) in self.slice.iter().enumerate().skip(position).take(AHEAD_SAMPLES) {
             bytes = bytes.saturating_add(self.cache.sizes().bounds(sample).1);
             if bytes > AHEAD_BYTES {
                 break;
@@ -136,7 +138,7 @@ impl Lookup<'_> {
             if suspects_damage {
                 self.check_if_held(sample);
             }
-            if !self.is_held(sample) && (bytes <= discarded_bytes || !was_discarded(self, sample)) {
+            if !self.is_held(sample) && !self.discards.contains(position) {
                 self.cache.pin(sample);
             }
         }

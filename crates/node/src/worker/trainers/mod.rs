@@ -5,11 +5,13 @@
 //! | module | knows |
 //! |---|---|
 //! | `barrier` | which epoch each local rank has asked for |
+//! | `discards` | which samples they have let go, and what to fetch if they come back to those |
 //! | `lease` | the file that says whether the released slice may still be read |
 //! | `listing` | the keys and hashes of that slice |
 //! | `lookup` | how to get its samples ready for a trainer |
 
 mod barrier;
+mod discards;
 mod lease;
 mod listing;
 mod lookup;
@@ -23,8 +25,10 @@ use reshuffle_wire::{
     local::{self, Entry, Lease, NO_LEASE, Refusal, Request, Response, SliceHeader},
 };
 
+pub use self::discards::SavedDiscards;
 use self::{
     barrier::{Ask, Barrier},
+    discards::Discards,
     lease::LeaseFile,
     listing::{Listing, Scope},
     lookup::{Completeness, Lookup, LookupPhase},
@@ -44,6 +48,7 @@ pub struct TrainerSessions {
     barrier: Barrier,
     lease_file: LeaseFile,
     listing: Listing,
+    pub discards: Discards,
     waiters: BTreeMap<LinkId, Waiter>,
     /// The lease on the released slice that all of the above were last held against.
     known_lease: Option<Lease>,
@@ -67,7 +72,12 @@ struct Waiter {
 }
 
 impl TrainerSessions {
-    pub fn new(name: String, files: TrainerFiles, age_of: fn(Duration) -> Duration) -> Self {
+    pub fn new(
+        name: String,
+        files: TrainerFiles,
+        age_of: fn(Duration) -> Duration,
+        discards: SavedDiscards,
+    ) -> Self {
         Self {
             name,
             lease_file: LeaseFile::new(files.write_lease.clone()),
@@ -75,6 +85,7 @@ impl TrainerSessions {
             age_of,
             barrier: Barrier::default(),
             listing: Listing::default(),
+            discards: Discards::restored(discards),
             waiters: BTreeMap::new(),
             known_lease: None,
             slice_use: SliceUse::NotBegun,
@@ -97,12 +108,12 @@ impl TrainerSessions {
             .insert(link, Waiter { request, phase: LookupPhase::New, reassure_at: now + REASSURE_EVERY });
     }
 
-    /// No local trainer will read these positions again, so their room may go to the next epoch.
+    /// No local trainer expects to read these positions again, so their room may go to the next epoch.
     pub fn discard(&mut self, lease: Lease, positions: &[u32], state: &EpochState, cache: &mut SampleCache) {
         let is_current = state.leased().is_some_and(|(_, current)| current == lease);
         let Some(slice) = state.released_samples().filter(|_| is_current) else { return };
-        for &sample in positions.iter().filter_map(|&position| slice.get(position as usize)) {
-            cache.unpin(sample);
+        for &position in positions {
+            self.discards.add(position as usize, slice, cache);
         }
     }
 
@@ -140,6 +151,9 @@ impl TrainerSessions {
         out: &mut Outbox,
     ) -> bool {
         self.update_barrier(state, pool);
+        if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
+            self.discards.follow(lease, slice, cache);
+        }
         if state.is_in_effect() {
             self.update_slice_use(state, cache);
         }
@@ -275,7 +289,7 @@ impl TrainerSessions {
             Request::Discard { .. } | Request::Identify => return Some(Vec::new()),
         };
         let slice = state.released_samples().filter(|_| self.lease_file.says(lease))?;
-        let mut lookup = Lookup { slice, listing: &mut self.listing, cache };
+        let mut lookup = Lookup { slice, listing: &mut self.listing, discards: &mut self.discards, cache };
         let entries = match waiter.request {
             Request::Locate { position, .. } if position as usize >= slice.len() => {
                 return refuse(Refusal::Invalid(format!("the slice has no position {position}")));

@@ -1,0 +1,124 @@
+//! Keeps the samples that trainers discarded last, for as long as the stream can do without their room.
+//!
+//! A sample is discarded when a loader reads it, which is before it is trained on, and long before a checkpoint
+//! passes it. So the latest discards are just what a restart reads again, and what a rank that lags behind
+//! another on the same samples has yet to read. See journal/no-gap-by-default.md.
+
+use super::accounts::DiskPlan;
+use crate::{Pace, SampleId};
+
+/// One sample in so many of the slice is kept. It also bounds how long a wrong pace can delay the stream.
+const MOST_KEPT_DIVISOR: u32 = 8;
+/// So many are kept even if the stream is late.
+const LEAST_KEPT_DIVISOR: u32 = 64;
+
+/// Whether trainers have discarded the sample before in this epoch.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Discard {
+    First,
+    /// They went back, and will next read the samples that are kept. So this one must not push those out.
+    Again,
+}
+
+impl DiskPlan {
+    /// Trainers do not expect to read the sample again. It stays pinned until later discards push it out.
+    pub fn discard(&mut self, sample: SampleId, discard: Discard) {
+        let Some(entry) = self.entries.get_mut(sample).filter(|it| it.pinned && !it.is_kept_discard) else {
+            return;
+        };
+        if !entry.held {
+            return self.unpin(sample);
+        }
+        entry.is_kept_discard = true;
+        let place = if discard == Discard::Again { self.least_kept() } else { usize::MAX };
+        self.kept_discards.insert(place.min(self.kept_discards.len()), sample);
+        // Towards the end of the epoch the stream needs all the room, whatever the pace says.
+        self.keep_at_most((self.slice_samples / MOST_KEPT_DIVISOR).min(self.unread_samples()) as usize);
+    }
+
+    /// Unpins the oldest discards until the stream has room to go as far as the trainers' `pace` calls for.
+    pub fn unpin_discards_if_late(&mut self, pace: Pace) {
+        let (due, least) = (pace.segments_due(self.unread_samples(), self.slice_samples), self.least_kept());
+        while self.kept_discards.len() > least && self.segment_limit_without_leeway() < due {
+            self.keep_at_most(self.kept_discards.len().saturating_sub(least.max(1)).max(least));
+        }
+    }
+
+    /// The discards that are still pinned, the first to go first.
+    pub fn kept_discards(&self) -> Vec<SampleId> {
+        self.kept_discards.iter().copied().collect()
+    }
+
+    /// Trainers will read no more of their slice.
+    pub fn unpin_all(&mut self) {
+        self.keep_at_most(0);
+        for sample in self.pinned() {
+            self.unpin(sample);
+        }
+        self.keep_room_for_trainers(0);
+    }
+
+    pub(super) fn unread_samples(&self) -> u32 {
+        self.pinned_samples - self.kept_discards.len() as u32
+    }
+
+    fn least_kept(&self) -> usize {
+        (self.slice_samples / LEAST_KEPT_DIVISOR) as usize
+    }
+
+    fn keep_at_most(&mut self, samples: usize) {
+        while self.kept_discards.len() > samples {
+            self.unpin(self.kept_discards[0]);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+    use crate::{Arrival, Budget, Holding, SEGMENTS, Share, SizeProfile};
+
+    const SIZE: u64 = 100;
+
+    /// A full disk. Each segment brings one sample, for which one of the old slice must make way.
+    fn after_reading(samples: Range<SampleId>) -> DiskPlan {
+        let holdings = (SEGMENTS..2 * SEGMENTS).map(|sample| Holding { sample, due: Some(0) }).collect();
+        let arrivals = (0..SEGMENTS).map(|segment| Arrival::plain(segment, SEGMENTS + segment)).collect();
+        let (share, bytes) = (Share { holdings, arrivals, ..Share::NONE }, u64::from(SEGMENTS) * SIZE);
+        let (sizes, held) = (SizeProfile::of(2 * SEGMENTS, |_| SIZE), (0..SEGMENTS).map(|it| (it, SIZE)));
+        let mut plan = DiskPlan::new(share, &sizes, Budget::Fixed(bytes), held, 0..SEGMENTS, bytes);
+        for sample in samples {
+            plan.discard(sample, Discard::First);
+        }
+        plan
+    }
+
+    #[test]
+    fn the_last_eighth_of_a_slice_is_kept_and_less_towards_the_end() {
+        assert_eq!(after_reading(0..500).kept_discards(), Vec::from_iter(372..500));
+        assert_eq!(after_reading(0..1000).kept_discards(), Vec::from_iter(976..1000));
+        assert_eq!(after_reading(0..SEGMENTS).pinned(), []);
+    }
+
+    #[test]
+    fn they_make_way_only_as_far_as_the_stream_is_late() {
+        let segment_limits = [30.0, 13.44, 5.0].map(|training_s| {
+            let (mut plan, pace) = (after_reading(0..512), Pace::new(training_s, 10.0));
+            plan.unpin_discards_if_late(pace);
+            plan.segment_limit(pace)
+        });
+        assert_eq!(segment_limits, [512 - 128, 512 - 96, 512 - 16]);
+    }
+
+    #[test]
+    fn trainers_that_went_back_do_not_push_out_what_they_read_next() {
+        let mut plan = after_reading(0..500);
+        for sample in 100..372 {
+            plan.pin(sample);
+            plan.discard(sample, Discard::Again);
+        }
+        assert_eq!(plan.kept_discards(), Vec::from_iter((356..372).chain(388..500)));
+    }
+}
