@@ -112,6 +112,9 @@ pub struct WorkerReport {
     pub resuming: Option<CheckpointId>,
     /// How long ago the last of them did.
     pub asked_ago: Duration,
+    /// How long its trainers have waited for samples since that release, or since the worker started.
+    #[serde(default)]
+    pub read_wait: Duration,
     /// A trainer is waiting, and would like to be told for whom.
     pub has_waiting_trainer: bool,
     pub progress: Option<GoalProgress>,

@@ -86,7 +86,16 @@ pub struct EpochFigures {
     #[serde(default)]
     pub peer_bytes: u64,
     pub period_s: f64,
+    /// From the last trainer's request.
     pub wait_s: f64,
+    /// From each worker's own request, so with the wait for slower trainers. The mean over the workers.
+    #[serde(default)]
+    pub barrier_wait_s: f64,
+    /// How long a worker's trainers waited for samples of the release before: the mean, and the longest.
+    #[serde(default)]
+    pub read_wait_s: f64,
+    #[serde(default)]
+    pub worst_read_wait_s: f64,
     pub released_unix_s: f64,
 }
 
@@ -125,6 +134,12 @@ pub struct WorkerStatus {
     pub member: bool,
     pub presence: Presence,
     pub asking: Option<Epoch>,
+    /// How long its trainers have waited for that epoch so far.
+    #[serde(default)]
+    pub barrier_wait_s: f64,
+    /// How long they have waited for samples since the last release.
+    #[serde(default)]
+    pub read_wait_s: f64,
     /// It holds its slice of the next epoch, verified and durable.
     pub ready: bool,
     pub held_samples: u32,

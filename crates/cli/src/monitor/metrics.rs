@@ -120,6 +120,16 @@ impl Page {
             totals.uncoded_bytes as f64,
         );
         self.counter("wait_seconds", "Time from the last trainer's request to the release", totals.wait_s);
+        self.counter(
+            "barrier_wait_seconds",
+            "Time from a worker's own request to the release; the mean",
+            totals.barrier_wait_s,
+        );
+        self.counter(
+            "read_wait_seconds",
+            "Time that a worker's trainers waited for samples; the mean",
+            totals.read_wait_s,
+        );
         self.counter("faults", "Nodes lost, disks failed or swapped, and masters replaced", faults as f64);
         let Some(last) = status.epochs.last() else { return };
         self.counter("releases", "Epochs released, repeats included", last.serial as f64);
@@ -131,6 +141,11 @@ impl Page {
         self.gauge("last_epoch_gain", "Its uncoded bytes over its link bytes", last.gain());
         self.gauge("last_epoch_period_seconds", "From the release before to its own", last.period_s);
         self.gauge("last_epoch_wait_seconds", "From the last request for it to its release", last.wait_s);
+        self.gauge(
+            "last_epoch_worst_read_wait_seconds",
+            "The longest that one worker's trainers waited for samples before it",
+            last.worst_read_wait_s,
+        );
     }
 
     fn workers(&mut self, status: &Status) {
@@ -163,6 +178,11 @@ impl Page {
             "node_disk_used_bytes",
             "Sample bytes on this worker's disk",
             report.disk_used_bytes as f64,
+        );
+        self.gauge(
+            "node_read_wait_seconds",
+            "Time that its trainers have waited for samples since the last release",
+            report.read_wait.as_secs_f64(),
         );
         self.counter("node_damaged_samples", "Samples that failed their hash", report.damaged_samples as f64);
         if let Some(progress) = report.progress {

@@ -11,6 +11,8 @@ pub struct Totals {
     pub repair_bytes: u64,
     pub uncoded_bytes: u64,
     pub wait_s: f64,
+    pub barrier_wait_s: f64,
+    pub read_wait_s: f64,
 }
 
 impl Totals {
@@ -20,6 +22,8 @@ impl Totals {
             repair_bytes: self.repair_bytes.saturating_add(figures.repair_bytes),
             uncoded_bytes: self.uncoded_bytes.saturating_add(figures.uncoded_bytes),
             wait_s: self.wait_s + figures.wait_s,
+            barrier_wait_s: self.barrier_wait_s + figures.barrier_wait_s,
+            read_wait_s: self.read_wait_s + figures.read_wait_s,
         }
     }
 }

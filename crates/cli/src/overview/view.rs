@@ -1,6 +1,6 @@
 //! A job's status as text, short enough to read however many epochs and workers it has.
 
-use reshuffle_wire::status::{Presence, Status, WorkerStatus};
+use reshuffle_wire::status::{EpochFigures, Presence, Status, WorkerStatus};
 
 use super::{EPOCH_HEADINGS, Steady, describe_job, epoch_row, time_of};
 use crate::units::{show_bytes, show_gain, show_rate};
@@ -64,6 +64,7 @@ impl<'a> View<'a> {
             format!("job     {}", describe_job(status)),
             format!("epoch   {epoch}{steady}"),
         ];
+        lines.extend(self.trainers_waits());
         let Some(next) = &status.next else {
             lines.push("no master is running; this is the record that the last one left".into());
             return lines;
@@ -84,6 +85,21 @@ impl<'a> View<'a> {
             lines.extend(if next.blocked.is_some() { wrap(&line, self.columns) } else { vec![line] });
         }
         lines
+    }
+
+    /// The mean worker's waits, in the epochs on record and since.
+    fn trainers_waits(&self) -> Option<String> {
+        let Status { epochs, workers, members, .. } = self.status;
+        epochs.first()?;
+        let total = |past: fn(&EpochFigures) -> f64, present: fn(&WorkerStatus) -> f64| {
+            let present_s: f64 = workers.iter().filter(|worker| worker.member).map(present).sum();
+            epochs.iter().map(past).sum::<f64>() + present_s / f64::from(members.count())
+        };
+        Some(format!(
+            "waited  {:.2} s at barriers and {:.2} s in reads, on the mean worker",
+            total(|figures| figures.barrier_wait_s, |worker| worker.barrier_wait_s),
+            total(|figures| figures.read_wait_s, |worker| worker.read_wait_s),
+        ))
     }
 
     fn epochs(&self) -> Vec<String> {

@@ -55,6 +55,7 @@ pub fn render(status: &Status) -> Result<String> {
 fn totals(Status { epochs, events, .. }: &Status) -> Markup {
     let sum =
         |bytes: fn(&EpochFigures) -> u64| show_bytes(epochs.iter().map(bytes).fold(0, u64::saturating_add));
+    let seconds = |each: fn(&EpochFigures) -> f64| format!("{:.2} s", epochs.iter().map(each).sum::<f64>());
     let (steady, faults) = (Steady::of(epochs), events.iter().filter(|event| event.kind == EventKind::Fault));
     html! {
         .totals {
@@ -63,6 +64,8 @@ fn totals(Status { epochs, events, .. }: &Status) -> Markup {
                 div { b { (format!("{:.2} s", steady.median_period_s)) } "median period" }
                 div { b { (format!("{:.2} s", steady.worst_wait_s)) } "worst wait" }
             }
+            div { b { (seconds(|figures| figures.barrier_wait_s)) } "waited at barriers" }
+            div { b { (seconds(|figures| figures.read_wait_s)) } "waited in reads" }
             div { b { (sum(|figures| figures.link_bytes)) } "link bytes" }
             div { b { (sum(|figures| figures.repair_bytes)) } "of which repair" }
             @if epochs.iter().any(|figures| figures.abandoned_bytes > 0) {
@@ -74,6 +77,7 @@ fn totals(Status { epochs, events, .. }: &Status) -> Markup {
             @if steady.is_some() {
                 "Gain, period and wait leave out the job's first epoch, which starts from empty disks. "
             }
+            "The time waited at barriers and in reads is the mean worker's, over all epochs. "
             "An epoch's figures run from the release before to its own. Shaded epochs had a fault."
         }
     }
@@ -97,6 +101,8 @@ fn plots(Status { epochs, events, .. }: &Status) -> Result<Markup> {
     let waits = [
         series("period", ORANGE, &|figures| figures.period_s),
         series("wait after the last trainer asked", BLUE, &|figures| figures.wait_s),
+        series("mean wait at the barrier", GREEN, &|figures| figures.barrier_wait_s),
+        series("longest wait in reads", RED, &|figures| figures.worst_read_wait_s),
     ];
     let repair = [
         series("whole samples sent again", ORANGE, &|figures| figures.fetch_bytes as f64),
@@ -164,8 +170,18 @@ fn events(Status { epochs, events, .. }: &Status) -> Markup {
 }
 
 fn epochs(Status { epochs, .. }: &Status) -> Markup {
-    let headings =
-        ["epoch", "workers", "link bytes", "of which repair", "uncoded", "gain", "period s", "wait s"];
+    let headings = [
+        "epoch",
+        "workers",
+        "link bytes",
+        "of which repair",
+        "uncoded",
+        "gain",
+        "period s",
+        "wait s",
+        "at barrier s",
+        "in reads s",
+    ];
     html! {
         details open[(1..=30).contains(&epochs.len())] {
             summary { h2 { "Every epoch" } }
@@ -178,7 +194,7 @@ fn epochs(Status { epochs, .. }: &Status) -> Markup {
                             td { (show_bytes(bytes)) }
                         }
                         td { (show_gain(figures.gain())) }
-                        @for number in [figures.period_s, figures.wait_s] {
+                        @for number in [figures.period_s, figures.wait_s, figures.barrier_wait_s, figures.read_wait_s] {
                             td { (format!("{number:.2}")) }
                         }
                     }

@@ -76,6 +76,7 @@ impl Master {
             released_unix_s: now.as_secs_f64(),
             ..EpochFigures::default()
         };
+        self.add_waits(now, &mut figures);
         self.accounts.close(&mut figures);
         tracing::info!(epoch, link_bytes = figures.link_bytes, period_s = figures.period_s, "releasing");
         self.record.add_epoch(figures);

@@ -39,6 +39,7 @@ mod restore;
 mod roster;
 mod segments;
 mod status;
+mod waits;
 
 use std::{collections::BTreeMap, time::Duration};
 

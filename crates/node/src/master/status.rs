@@ -60,6 +60,8 @@ impl Master {
                 member: slot.index.is_some(),
                 presence: slot.presence(now),
                 asking: self.requested(slot).map(|asked| asked.epoch),
+                barrier_wait_s: self.barrier_wait_s(now, slot),
+                read_wait_s: self.read_wait_s(slot),
                 ready: goal.is_some_and(|goal| slot.is_ready(goal.id)),
                 held_samples: progress.map_or(0, |progress| progress.held_samples),
                 slice_samples: progress.map_or(0, |progress| progress.slice_samples),

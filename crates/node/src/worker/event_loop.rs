@@ -290,6 +290,7 @@ impl Worker {
             asking,
             resuming: resuming.flatten(),
             asked_ago: self.trainers.asked_ago(now),
+            read_wait: self.trainers.read_wait(now),
             has_waiting_trainer: self.trainers.has_waiters(),
             progress: state.zip(cache).and_then(|(state, cache)| self.progress(state, cache)),
             store_identity: cache.map_or(0, |cache| cache.store().header().identity),
@@ -413,6 +414,9 @@ impl Machine for Worker {
             self.finish_task(now, done, out);
         }
         let parts_due = self.advance(now, out);
+        if let Some(state) = &self.state {
+            self.trainers.count_read_wait(now, state);
+        }
         self.report(now, out);
         self.reassure_trainers(now, out);
         master_due.min(parts_due.unwrap_or(Time::MAX)).min(now + TICK)

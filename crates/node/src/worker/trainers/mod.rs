@@ -9,12 +9,14 @@
 //! | `lease` | the file that says whether the released slice may still be read |
 //! | `listing` | the keys and hashes of that slice |
 //! | `lookup` | how to get its samples ready for a trainer |
+//! | `read_wait` | how long they have waited for those |
 
 mod barrier;
 mod discards;
 mod lease;
 mod listing;
 mod lookup;
+mod read_wait;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -32,6 +34,7 @@ use self::{
     lease::LeaseFile,
     listing::{Listing, Scope},
     lookup::{Completeness, Lookup, LookupPhase},
+    read_wait::ReadWait,
 };
 use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
 use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
@@ -49,6 +52,7 @@ pub struct TrainerSessions {
     lease_file: LeaseFile,
     listing: Listing,
     pub discards: Discards,
+    read_wait: ReadWait,
     waiters: BTreeMap<LinkId, Waiter>,
     /// The lease on the released slice that all of the above were last held against.
     known_lease: Option<Lease>,
@@ -86,6 +90,7 @@ impl TrainerSessions {
             barrier: Barrier::default(),
             listing: Listing::default(),
             discards: Discards::restored(discards),
+            read_wait: ReadWait::default(),
             waiters: BTreeMap::new(),
             known_lease: None,
             slice_use: SliceUse::NotBegun,
@@ -140,6 +145,20 @@ impl TrainerSessions {
 
     pub fn asked_ago(&self, now: Time) -> Duration {
         self.barrier.asked_ago(now)
+    }
+
+    /// How long trainers have waited for samples since the last release.
+    pub fn read_wait(&self, now: Time) -> Duration {
+        self.read_wait.total(now)
+    }
+
+    /// Call it at every poll, once those who can be answered have been.
+    pub fn count_read_wait(&mut self, now: Time, state: &EpochState) {
+        let launch = state.job.roster.launch;
+        let is_released =
+            |ask: Ask| state.leased().is_some_and(|(release, _)| ask.is_met_by(release, launch));
+        let is_past_the_barrier = |waiter: &Waiter| Ask::of(&waiter.request).is_none_or(is_released);
+        self.read_wait.set(now, state.job.serial(), self.waiters.values().any(is_past_the_barrier));
     }
 
     /// Answers whoever can be answered. Returns whether it stopped early, and should be called again at once.
