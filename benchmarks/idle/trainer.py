@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import logging
 import multiprocessing
 import os
 import signal
@@ -84,6 +85,7 @@ class Trainer:
             record.write(json.dumps({"kind": kind, "epoch": epoch, "t": time.time(), **fields}) + "\n")
 
     def _train(self, epochs, state, after_step, dataset_options):
+        logging.getLogger("reshuffle").setLevel(logging.ERROR)  # or each reports every long wait
         dataset = Dataset(self._socket, tail="uneven", transform=key_and_digest, **dataset_options)
         loader = DataLoader(
             dataset, BATCH_SAMPLES, num_workers=LOADER_PROCESSES, persistent_workers=True, collate_fn=list
@@ -95,9 +97,12 @@ class Trainer:
             dataset.set_epoch(epoch)
             self._write("got", epoch)
             consumed, waiting_since = 0, time.monotonic()
+            # Steps end by the clock, so that neither the record nor a late wake-up makes training longer.
+            step_ends_at = waiting_since
             for samples in loader:
                 blocked_s = time.monotonic() - waiting_since
-                time.sleep(self.sample_s * len(samples))
+                step_ends_at += blocked_s + self.sample_s * len(samples)
+                time.sleep(max(step_ends_at - time.monotonic(), 0))
                 consumed += len(samples)
                 state = dataset.state_dict(consumed)
                 self._write("step", epoch, samples=samples, blocked_s=blocked_s, state=state)
