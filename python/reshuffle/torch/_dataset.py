@@ -14,6 +14,7 @@ import torch.utils.data
 from reshuffle import Error, Job, Slice, Timeout, Worker, connect
 from reshuffle.torch import _state
 from reshuffle.torch._checks import ReadChecks
+from reshuffle.torch._discards import Discards
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, Ranks, check_ranks_agree
 from reshuffle.torch._replicas import Replica
@@ -54,7 +55,8 @@ class Dataset(torch.utils.data.Dataset[T]):
             samples out and "pad" repeats a few, so that all ranks take the same number of steps;
             `dropped_keys` and `repeated_keys` say which. "uneven" reads every sample exactly once.
         transform: Turns `(key, sample_bytes)` into an item. Without one, the item is that pair.
-        discard: Gives up each sample as it is read, which frees disk space for the next epoch.
+        discard: Gives each sample's disk space to the next epoch some time after it is read, so that
+            the next epoch arrives during training. Turn it off if you read each epoch several times.
         elastic: Lets a state resume on other machines or ranks than it was saved on: the rest of its epoch is
             divided among them. Each `set_epoch` is then a collective call, and names `group_workers`.
         timeout: Seconds that `set_epoch` waits before raising `reshuffle.Timeout`.
@@ -70,7 +72,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         *,
         tail: Tail,
         transform: Callable[[str, bytes], T] | None = None,
-        discard: bool = False,
+        discard: bool = True,
         elastic: bool = False,
         timeout: float | None = None,
         group: "dist.ProcessGroup | None" = None,
@@ -81,7 +83,7 @@ class Dataset(torch.utils.data.Dataset[T]):
             raise ValueError(f'tail is "drop", "pad" or "uneven", not {tail!r}')
         self.transform = transform
         self._tail = tail
-        self._discard = discard
+        self._discards = Discards() if discard else None
         self._elastic = elastic
         self._timeout = timeout
         self._socket = connect(socket, timeout=STARTUP_TIMEOUT_S).socket
@@ -262,6 +264,8 @@ class Dataset(torch.utils.data.Dataset[T]):
 
     def _start_at(self, part: Slice, start: int) -> None:
         self._cursor.set(Cursor(part.lease, start, self._cursor.get().generation + 1))
+        if self._discards:
+            self._discards.add(part, self._positions(part).never_read_from(start))
 
     def _current(self) -> tuple[Slice, int]:
         """This epoch's slice, and how many of the rank's samples a resume skips."""
@@ -291,8 +295,8 @@ class Dataset(torch.utils.data.Dataset[T]):
         if self._checks:
             self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._cursor.get().generation)
         samples = [(keys[position], part[position]) for position in positions]
-        if self._discard:
-            part.discard(position for position in positions if own.is_read_once(position))
+        if self._discards:
+            self._discards.add(part, filter(own.is_read_once, positions))
         return [self._item(key, sample) for key, sample in samples]
 
     def _item(self, key: str, sample: bytes) -> T:

@@ -48,6 +48,10 @@ class RankPositions:
         """Whether no local rank comes back to this position for padding."""
         return position >= (self.samples_per_rank or 0) * self.local_ranks - self.slice_samples
 
+    def never_read_from(self, start: int) -> list[int]:
+        """The positions of this rank that nobody reads, if it starts at this index."""
+        return [*filter(self.is_read_once, self._unpadded[:start]), *self.dropped()]
+
     @property
     def _unpadded(self) -> range:
         return range(self.local_rank, 0 if self.is_padding else self.slice_samples, self.local_ranks)
