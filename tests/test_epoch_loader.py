@@ -1,4 +1,4 @@
-"""EpochLoader and the two Trainers in one process, resumed from every kind of checkpoint.
+"""EpochLoader and the frameworks in one process, resumed from every kind of checkpoint.
 
 Another batch size stands in for another number of machines: both change how many batches an epoch has.
 """
@@ -103,6 +103,20 @@ def test_loaders_that_a_count_could_not_resume_are_refused(open_dataset):
         EpochLoader(DataLoader(open_dataset("uneven")))
     with pytest.raises(TypeError, match="not a Subset"):
         EpochLoader(DataLoader(Subset(dataset, [0])))
+
+
+def test_accelerate_steps_at_the_last_batch_of_each_epoch(open_dataset):
+    from accelerate import Accelerator
+
+    from reshuffle.accelerate import prepare
+
+    accelerator = Accelerator(cpu=True, gradient_accumulation_steps=5)
+    loader, steps = prepare(accelerator, DataLoader(open_dataset(), 8)), []
+    for _ in range(EPOCHS):
+        for number, _ in enumerate(loader, 1):
+            with accelerator.accumulate():
+                steps += [number] * accelerator.sync_gradients
+    assert steps == [5, 10, 13] * EPOCHS
 
 
 @pytest.mark.filterwarnings("ignore")
