@@ -65,6 +65,9 @@ The first plan tied the child's life to a pipe. Forked loader processes would ho
 indexed, so it is a parent-death signal. In the other direction, the Train worker exits if the child does: Ray knows how to restart a dead process, but
 not one that waits for a worker.
 
+The test kills `reshuffle run`, and then the Ray node that has the master, for which a spare steps in. The same with `num_workers=(2, 3)` and no spare
+also trained on every sample once. It is not among the tests, since Ray first waited 60 s for the third machine.
+
 ## The tests
 
 Each example runs unchanged, and PyTorch's global hooks record the pixels that reach the model, with the epoch that the worker reports.
