@@ -11,28 +11,11 @@ from pathlib import Path
 
 import torch
 import torch.distributed as dist
+from common import BATCH, SAVE_EVERY_STEPS, accuracy, decode
 from torch import nn
 from torch.utils.data import DataLoader
 
 import reshuffle.torch
-
-BATCH = 16
-SAVE_EVERY_STEPS = 5
-
-
-def to_tensor(pixels):
-    return torch.tensor(list(pixels)) / 16
-
-
-def decode(_key, sample):
-    fields = reshuffle.fields(sample)  # reshuffle
-    return to_tensor(fields["pixels"]), int(fields["cls"])
-
-
-def accuracy(model, held_out):
-    rows = [line.split() for line in held_out.read_text().splitlines()]
-    guesses = model(torch.stack([to_tensor(bytes.fromhex(pixels)) for _, pixels in rows])).argmax(1)
-    return (guesses == torch.tensor([int(label) for label, _ in rows])).float().mean().item()
 
 
 def log(line):
@@ -77,7 +60,7 @@ def train(options):
             if step % SAVE_EVERY_STEPS == 0 or step == len(loader):
                 save(options.checkpoint, model, optimizer, dataset.state_dict(step * BATCH))  # reshuffle
                 log(f"epoch {epoch}: saved after step {step}")
-    log(f"accuracy {accuracy(model, options.digits / 'held-out.txt'):.3f}")
+    log(f"accuracy {accuracy(model, options.digits):.3f}")
 
 
 def main():
