@@ -362,7 +362,8 @@ impl Transport for MulticastTransport {
         self.rate.adjust(now);
         self.send_due(now, out);
         self.announce_and_answer_probes(now, out);
-        self.share.measure(now, self.assignment.and_then(|it| it.bits_per_second));
+        let next_bytes = self.mtu().filter(|_| self.queue.has_stream()).map_or(0, u64::from);
+        self.share.measure(now, self.assignment.and_then(|it| it.bits_per_second), next_bytes);
     }
 
     fn due_at(&mut self, now: Time) -> Option<Time> {

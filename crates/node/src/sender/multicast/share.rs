@@ -20,10 +20,12 @@ impl ShareUsage {
         self.sent_bytes += wire_bytes;
     }
 
-    pub fn measure(&mut self, now: Time, share_bits_per_second: Option<u64>) {
+    /// `next_bytes` is the datagram that waits for its turn, if one does. It counts as sent: on a slow link it
+    /// would else decide, and the shares would drift apart by chance.
+    pub fn measure(&mut self, now: Time, share_bits_per_second: Option<u64>, next_bytes: u64) {
         let elapsed = now.saturating_sub(self.began_at);
         if elapsed >= MEASURE_FOR {
-            let rate = 8.0 * self.sent_bytes as f64 / elapsed.as_secs_f64();
+            let rate = 8.0 * (self.sent_bytes + next_bytes) as f64 / elapsed.as_secs_f64();
             let is_used = share_bits_per_second.is_some_and(|share| rate >= USED_FROM * share as f64);
             *self = Self { began_at: now, sent_bytes: 0, is_used };
         }
