@@ -57,6 +57,18 @@ BUGS = {
             "store.is_durable(sample)",
         ),
     ],
+    "start early though some trainers did not ask to": [
+        ("node/src/master/early_start.rs", "slot.asks_early() && slot.progress", "slot.progress"),
+    ],
+    "let a trainer read what is not durable yet": [
+        ("node/src/worker/trainers/listing.rs", "store().is_durable(sample)", "store().is_written(sample)"),
+    ],
+    "fetch for a read what the stream is about to bring": [
+        (CACHE, " && !self.plan().is_on_its_way(sample)", ""),
+    ],
+    "leave a missed sample until the stream ends": [
+        ("node/src/master/mod.rs", "self.tell_of_crossed_segments(out);", ""),
+    ],
     "release without reading back": [(CACHE, "self.checks.begin_round();", "")],
     "ignore the term": [
         NODES_IGNORE_THE_TERM,
@@ -100,7 +112,7 @@ BUGS = {
         ),
     ],
     "release before all have asked": [
-        ("node/src/master/barrier.rs", "self.asks_for_the_goal(slot) && ", ""),
+        ("node/src/master/barrier.rs", "all(|(_, slot)| self.asks_for_the_goal(slot))", "all(|_| true)"),
     ],
     "take the rest of an epoch for the whole": [
         (
@@ -121,7 +133,7 @@ BUGS = {
         ("plan/src/rest/mod.rs", "division = division.among(&stage_members);", "drop(stage_members);"),
     ],
     "release before all hold their slices": [
-        ("node/src/master/barrier.rs", " && slot.is_ready(goal.id))", ")"),
+        ("node/src/master/barrier.rs", "is_early = !self.members()", "is_early = false && !self.members()"),
     ],
     "release before all local ranks have asked": [
         (
@@ -170,6 +182,10 @@ BUGS = {
 # These need rival masters with no etcd, an exact order of disk tasks, forged datagrams or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
+    "start early though some trainers did not ask to",
+    "let a trainer read what is not durable yet",
+    "fetch for a read what the stream is about to bring",
+    "leave a missed sample until the stream ends",
     "believe a multicast header that was not announced",
     "multicast at twice the rate",
     "take a write that a sync overtook for durable",

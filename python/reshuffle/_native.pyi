@@ -18,6 +18,7 @@ class Worker:
         epoch: int,
         checkpoint: str | None,
         members: list[str] | None,
+        early_start: int | None,
         timeout: float | None,
         observer: Callable[[int, int, str], None],
     ) -> Slice: ...

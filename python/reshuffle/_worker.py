@@ -12,6 +12,7 @@ from reshuffle._slice import Slice
 
 SOCKET_VARIABLE = "RESHUFFLE_SOCKET"
 MAX_EPOCH = 2**64 - 1
+MAX_POSITION = 2**32 - 1
 MAX_LOCAL_RANKS = 2**16 - 1
 
 
@@ -51,6 +52,8 @@ class Worker:
         *,
         members: Iterable[str] | None = None,
         checkpoint: str | None = None,
+        early_start: bool = False,
+        first_position: int = 0,
         progress: bool = True,
         on_wait: Callable[[Progress], None] | None = None,
     ) -> Slice:
@@ -64,12 +67,20 @@ class Worker:
             members: Redoes the epoch under this membership. Every one of them must ask the same.
             checkpoint: Asks only for the samples that are left after this `reshuffle.checkpoint`, divided
                 among the members. Every one of them must ask the same.
+            early_start: Returns once every member has asked, if this is a first epoch or a jump and
+                all of them ask for an early start. The slice then arrives in order, and reading a sample
+                or its key waits for that sample.
+            first_position: Where in the slice an early start should begin, as when resuming. It is only
+                a hint: the stream goes to wherever reads wait.
             progress: Whether to show a long wait, on a terminal or else in the `reshuffle` log.
             on_wait: Called many times a second while waiting. What it raises ends the wait.
         """
         epoch = operator.index(epoch)
         if not 0 <= epoch <= MAX_EPOCH:
             raise ValueError(f"epochs run from 0 to {MAX_EPOCH}, not {epoch}")
+        first_position = operator.index(first_position)
+        if not 0 <= first_position <= MAX_POSITION:
+            raise ValueError(f"no slice has a position {first_position}")
         if isinstance(members, str):
             raise TypeError(f"members is a list of worker names, such as [{members!r}]")
         started, display = time.monotonic(), ProgressDisplay()
@@ -82,8 +93,9 @@ class Worker:
                 on_wait(now)
 
         names = None if members is None else list(members)
+        early_from = first_position if early_start else None
         try:
-            native = self._native_worker().epoch(epoch, checkpoint, names, timeout, observe)
+            native = self._native_worker().epoch(epoch, checkpoint, names, early_from, timeout, observe)
             return Slice(self.socket, native)
         finally:
             display.clear()

@@ -89,7 +89,9 @@ impl Site {
         let train = |name| {
             let worker = Worker::at(self.path(&format!("run/workers/{name}/worker.sock")));
             let slice = worker.epoch(epoch, None, Some(PATIENCE), &mut keep_waiting).unwrap();
-            (0..slice.len()).map(|at| (slice.key(at).to_vec(), slice.read(at).unwrap())).collect::<Vec<_>>()
+            (0..slice.len())
+                .map(|at| (slice.key(at, &mut keep_waiting).unwrap().to_vec(), slice.read(at).unwrap()))
+                .collect::<Vec<_>>()
         };
         let slices = thread::scope(|scope| {
             WORKERS.map(|name| scope.spawn(move || train(name))).map(|trainer| trainer.join().unwrap())

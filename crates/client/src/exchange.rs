@@ -24,7 +24,7 @@ const TICK: Duration = Duration::from_millis(50);
 const EXPLAIN_WITHIN: Duration = Duration::from_millis(1500);
 
 pub enum Answer {
-    Slice(SliceHeader, Vec<Entry>),
+    Slice(SliceHeader, Vec<Option<Entry>>),
     Other(Response),
 }
 
@@ -146,7 +146,7 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    fn receive_entries(&mut self, stream: &Socket, count: usize) -> Result<Vec<Entry>, Failure> {
+    fn receive_entries(&mut self, stream: &Socket, count: usize) -> Result<Vec<Option<Entry>>, Failure> {
         let mut entries = Vec::new();
         while entries.len() < count {
             match self.receive(stream)? {

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use once_cell::race::OnceBox;
 use reshuffle_plan::{Epoch, JobId, Membership};
 use reshuffle_wire::local::{Entry, Lease, Request, Response, RestHeader, SliceHeader};
 
@@ -37,12 +38,13 @@ const POSITIONS_PER_DISCARD: usize = 16_384;
 pub struct Slice {
     socket: PathBuf,
     header: SliceHeader,
-    entries: Vec<Entry>,
+    /// Each is set once its sample has arrived. That takes no lock, which a fork could inherit held.
+    entries: Vec<OnceBox<Entry>>,
     files: OpenFiles,
 }
 
 impl Slice {
-    /// How long a read waits for a sample to be repaired, or for its worker to come back.
+    /// How long a read waits for a sample to arrive or be repaired, or for its worker to come back.
     pub const READ_TIMEOUT: Duration = Duration::from_secs(600);
 
     /// The slice that another process was given, without asking for any epoch.
@@ -60,6 +62,9 @@ impl Slice {
         let Answer::Slice(header, entries) = exchange.ask(ask)? else {
             return Err(exchange.protocol_error());
         };
+        let cell =
+            |entry: Option<Entry>| entry.map_or_else(OnceBox::new, |it| OnceBox::with_value(Box::new(it)));
+        let entries = entries.into_iter().map(cell).collect();
         Ok(Self { socket: socket.into(), header, entries, files: OpenFiles::default() })
     }
 
@@ -104,14 +109,14 @@ impl Slice {
         &self.socket
     }
 
-    /// The sample's key. Panics if the position is outside the slice.
-    pub fn key(&self, position: usize) -> &[u8] {
-        &self.entries[position].key
+    /// The sample's key. After an early start it waits for the sample, which brings it.
+    pub fn key(&self, position: usize, on_wait: OnWait) -> Result<&[u8], ClientError> {
+        Ok(&self.entry(position, on_wait)?.key)
     }
 
-    /// The BLAKE3 hash of the sample as it is stored. Panics if the position is outside the slice.
-    pub fn hash(&self, position: usize) -> &[u8; 32] {
-        &self.entries[position].hash
+    /// The BLAKE3 hash of the sample as it is stored. It waits as [`Slice::key`] does.
+    pub fn hash(&self, position: usize, on_wait: OnWait) -> Result<&[u8; 32], ClientError> {
+        Ok(&self.entry(position, on_wait)?.hash)
     }
 
     /// The sample's bytes, verified, and decompressed if they were stored compressed.
@@ -123,7 +128,7 @@ impl Slice {
 
     /// The original of what [`Slice::read_into`] gave, or `None` if that is the original.
     pub fn decompress(&self, position: usize, stored: &[u8]) -> Result<Option<Vec<u8>>, ClientError> {
-        let key = &self.entry(position)?.key;
+        let key = self.key(position, &mut keep_waiting)?;
         reshuffle_compression::decompress(key, stored).map_err(|cause| ClientError::Unreadable {
             key: String::from_utf8_lossy(key).into(),
             file: self.header.data_file.clone(),
@@ -133,9 +138,10 @@ impl Slice {
 
     /// The sample's length as it is stored. Waits only if the worker had no copy when it listed the slice.
     pub fn size(&self, position: usize, on_wait: OnWait) -> Result<usize, ClientError> {
-        let size = match &self.entry(position)?.extents {
+        let entry = self.entry(position, on_wait)?;
+        let size = match &entry.extents {
             Some(extents) => total_bytes(extents),
-            None => total_bytes(&self.locate(position, &mut self.repair_exchange(position, on_wait))?),
+            None => total_bytes(&self.locate(position, &mut self.repair_exchange(entry, on_wait))?),
         };
         size.ok_or_else(|| ClientError::Protocol { socket: self.socket.clone() })
     }
@@ -143,7 +149,7 @@ impl Slice {
     /// Fills `buffer`, which must be exactly [`Slice::size`] long, with the verified sample as it is stored.
     /// A damaged copy is repaired first. After an error the buffer's contents mean nothing.
     pub fn read_into(&self, position: usize, buffer: &mut [u8], on_wait: OnWait) -> Result<(), ClientError> {
-        let entry = self.entry(position)?;
+        let entry = self.entry(position, on_wait)?;
         if let Some(extents) = &entry.extents
             && let Ok(files) = self.files.recent(&self.header)
             && files.lease().is_ok_and(|lease| lease == self.header.lease)
@@ -152,7 +158,7 @@ impl Slice {
             return Ok(());
         }
         // The lease file of a restarting worker may lag, so only the worker itself can refuse us.
-        let mut exchange = self.repair_exchange(position, on_wait);
+        let mut exchange = self.repair_exchange(entry, on_wait);
         let mut outcome = Ok(());
         for attempt in 0..MAX_LOCATES {
             std::thread::sleep(LOCATE_PAUSE * attempt);
@@ -173,7 +179,7 @@ impl Slice {
     /// Tells the worker that no local trainer expects to read these positions again in this epoch, so that it
     /// may use their room for the next. A worker that is down misses this, which costs only that room.
     pub fn discard(&self, positions: impl IntoIterator<Item = usize>) -> Result<(), ClientError> {
-        let checked = positions.into_iter().map(|position| self.entry(position).map(|_| position as u32));
+        let checked = positions.into_iter().map(|position| self.cell(position).map(|_| position as u32));
         for batch in checked.collect::<Result<Vec<_>, _>>()?.chunks(POSITIONS_PER_DISCARD) {
             let request = Request::Discard { lease: self.header.lease, positions: batch.into() };
             let on_wait = &mut keep_waiting;
@@ -192,12 +198,29 @@ impl Slice {
         self.files.close();
     }
 
-    fn entry(&self, position: usize) -> Result<&Entry, ClientError> {
+    fn cell(&self, position: usize) -> Result<&OnceBox<Entry>, ClientError> {
         self.entries.get(position).ok_or(ClientError::OutOfRange { position, len: self.len() })
     }
 
-    fn repair_exchange<'a>(&'a self, position: usize, on_wait: OnWait<'a>) -> Exchange<'a> {
-        let goal = format!("sample {:?}", String::from_utf8_lossy(self.key(position)));
+    /// Waits for the sample if it had not arrived when the slice was listed.
+    fn entry(&self, position: usize, on_wait: OnWait) -> Result<&Entry, ClientError> {
+        let cell = self.cell(position)?;
+        if let Some(entry) = cell.get() {
+            return Ok(entry);
+        }
+        let goal = format!("sample {position} of epoch {}", self.epoch());
+        let mut exchange = Exchange::new(&self.socket, goal, Some(Self::READ_TIMEOUT), on_wait);
+        let request = Request::Await { lease: self.header.lease, position: position as u32 };
+        if let Answer::Other(Response::Entries(page)) = exchange.ask(&request)? {
+            for (cell, entry) in self.entries[position..].iter().zip(page.into_iter().map_while(|it| it)) {
+                cell.get_or_init(|| Box::new(entry));
+            }
+        }
+        cell.get().ok_or_else(|| exchange.protocol_error())
+    }
+
+    fn repair_exchange<'a>(&'a self, entry: &Entry, on_wait: OnWait<'a>) -> Exchange<'a> {
+        let goal = format!("sample {:?}", String::from_utf8_lossy(&entry.key));
         Exchange::new(&self.socket, goal, Some(Self::READ_TIMEOUT), on_wait)
     }
 

@@ -19,6 +19,7 @@ use crate::{
 pub struct Worker {
     socket: PathBuf,
     rank: LocalRank,
+    early_start: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -44,12 +45,18 @@ impl Worker {
 
     /// A worker that need not be up yet: each later call waits for it within its own timeout.
     pub fn at(socket: PathBuf) -> Self {
-        Self { socket, rank: LocalRank { index: 0, of: 1 } }
+        Self { socket, rank: LocalRank { index: 0, of: 1 }, early_start: None }
     }
 
     /// Asks as one of several trainers. The worker has asked for an epoch once all of them have.
     pub fn with_rank(self, rank: LocalRank) -> Self {
         Self { rank, ..self }
+    }
+
+    /// Asks for epochs to be released while their slices still arrive, beginning with this position.
+    /// A read then waits for its own sample.
+    pub fn with_early_start(self, first_position: Option<u32>) -> Self {
+        Self { early_start: first_position, ..self }
     }
 
     pub fn socket(&self) -> &Path {
@@ -79,10 +86,11 @@ impl Worker {
         let exchange = Exchange::new(&self.socket, portion.to_string(), timeout, on_wait);
         let Portion { epoch, checkpoint } = portion;
         let made_at = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let (rank, early_start) = (self.rank, self.early_start);
         Slice::request(
             &self.socket,
             exchange,
-            &Request::Epoch { epoch, checkpoint, members, rank: self.rank, made_at },
+            &Request::Epoch { epoch, checkpoint, members, rank, made_at, early_start },
         )
     }
 }

@@ -53,7 +53,7 @@ impl Machine {
             data_file: self.path("data"),
             lease_file: self.path("lease"),
         };
-        vec![Response::Slice(header), Response::Entries(vec![entry])]
+        vec![Response::Slice(header), Response::Entries(vec![Some(entry)])]
     }
 
     /// Gives each request the next list of responses and hangs up, unless the last is `Waiting`.
@@ -109,7 +109,7 @@ fn a_sample_is_its_extents_joined_and_needs_no_worker() {
     let worker = machine.serve(vec![machine.listing(good())]);
     let slice = machine.slice();
     worker.join().unwrap();
-    assert_eq!((slice.len(), slice.epoch(), slice.key(0)), (1, 3, &b"a"[..]));
+    assert_eq!((slice.len(), slice.epoch(), slice.key(0, &mut keep_waiting).unwrap()), (1, 3, &b"a"[..]));
     assert_eq!(slice.read(0).unwrap(), SAMPLE);
     assert!(matches!(slice.read(1), Err(ClientError::OutOfRange { .. })));
 }

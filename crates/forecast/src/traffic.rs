@@ -60,8 +60,14 @@ impl Sum for Traffic {
 /// The master's orders in an epoch that is over before any heartbeat. Before the first epoch each worker is
 /// also told of the job and of every member.
 pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
-    let goal =
-        Some(Goal { id: 1, epoch, stream: Stream::Step, pace: Default::default(), yields_room: false });
+    let goal = Some(Goal {
+        id: 1,
+        epoch,
+        stream: Stream::Step,
+        pace: Default::default(),
+        yields_room: false,
+        early_start: None,
+    });
     let mut directive =
         Directive { roster: None, release: Some((1, epoch.into(), None)), goal, checkpoint: None };
     let proposal = Some((
@@ -72,6 +78,7 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
             members: None,
             uncoded_bytes: u32::MAX.into(),
             run: u32::MAX,
+            is_early: false,
         }),
     ));
     let poll = Poll { round: 1, master: u32::MAX, proposal };

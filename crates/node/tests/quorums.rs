@@ -117,6 +117,7 @@ fn a_new_master_completes_a_release_that_a_single_worker_had_accepted() {
         members: Some(members),
         uncoded_bytes: 0,
         run: 7,
+        is_early: false,
     });
     for (link, name, accepted) in
         [(W0, "w0", None), (W1, "w1", Some(Proposal { ballot, serial: 1, release }))]

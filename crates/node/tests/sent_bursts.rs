@@ -236,7 +236,14 @@ fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
 fn pursue(id: u64, epoch: u64) -> Order {
     let members = Membership::numbered(1).unwrap();
     Order::StartGoal {
-        goal: Goal { id, epoch, stream: Stream::Fill, pace: Default::default(), yields_room: false },
+        goal: Goal {
+            id,
+            epoch,
+            stream: Stream::Fill,
+            pace: Default::default(),
+            yields_room: false,
+            early_start: None,
+        },
         members,
         serial: 4,
     }

@@ -31,17 +31,7 @@ fn senders_work(stage: &Stage) -> (GoalId, bool) {
 
 fn report(stage: &mut Stage, worker: LinkId) {
     let ((goal, _), segment_limit) = (senders_work(stage), SEGMENTS);
-    let (held_samples, slice_samples, ready, missed_much, set_back) = Default::default();
-    let progress = GoalProgress {
-        goal,
-        segment_limit,
-        held_samples,
-        slice_samples,
-        ready,
-        missed_much,
-        set_back,
-        ..Default::default()
-    };
+    let progress = GoalProgress { goal, segment_limit, ..GoalProgress::default() };
     stage.say(worker, &ToMaster::Needs { goal, needs: Needs::NO_EXCEPTIONS });
     stage.say(worker, &ToMaster::Worker(WorkerReport { progress: Some(progress), ..asking() }));
     only_the_sender_speaks(stage, 1);

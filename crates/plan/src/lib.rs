@@ -11,6 +11,7 @@ mod memory;
 mod needs;
 mod pace;
 mod permutation;
+mod reading_order;
 mod rest;
 mod ring;
 mod scheme;
@@ -28,6 +29,7 @@ pub use membership::{Membership, MembershipError};
 pub use needs::{Broadcast, Needs, StorageMap, Wanted, bits, peel};
 pub use pace::Pace;
 pub use permutation::{Permutation, RandomKey};
+pub use reading_order::ReadingOrder;
 pub use rest::{Checkpoint, CheckpointError, CheckpointId, Portion, PortionId, Rest};
 pub use scheme::{
     Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme, Stream, chain,
@@ -76,7 +78,8 @@ pub fn slice(
     in_training_order(scheme.slice(epoch, worker), spec, epoch, &members.names()[worker as usize])
 }
 
-fn in_training_order(mut slice: Vec<SampleId>, spec: &JobSpec, epoch: Epoch, worker: &str) -> Vec<SampleId> {
+/// The items must sort as their samples' ids do.
+fn in_training_order<T: Ord>(mut slice: Vec<T>, spec: &JobSpec, epoch: Epoch, worker: &str) -> Vec<T> {
     slice.sort_unstable();
     RandomKey::new(spec.seed, "order").named(worker).with(epoch).shuffle(&mut slice);
     slice

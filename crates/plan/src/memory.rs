@@ -28,6 +28,11 @@ impl JobSpec {
         (queued * (QUEUED_SAMPLE_BYTES + 4.0 * receivers) + self.table_bytes(workers)) as u64
     }
 
+    /// What a sender needs besides, for a [`ReadingOrder`](crate::ReadingOrder).
+    pub fn reading_order_bytes(&self, workers: u32) -> u64 {
+        (f64::from(self.sizes.samples()) * (8.0 + 4.0 * self.copies(workers))) as u64
+    }
+
     fn copies(&self, workers: u32) -> f64 {
         (1.0 + self.spare).min(match self.scheme {
             SchemeKind::Uncoded => 1.0,

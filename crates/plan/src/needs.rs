@@ -4,7 +4,9 @@
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::{Epoch, Group, Mask, Receiver, SEGMENTS, SampleId, Scheme, SizeProfile, Stream, WorkerIx};
+use crate::{
+    Epoch, Group, Mask, ReadingOrder, Receiver, SEGMENTS, SampleId, Scheme, SizeProfile, Stream, WorkerIx,
+};
 
 /// How one worker departs from the layout. Without faults both lists are empty. Lists are sorted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +110,26 @@ impl StorageMap {
             }
             Stream::Rest => {}
         }
+    }
+
+    /// As [`Self::broadcasts`], for a plain stream that goes in reading order.
+    pub fn broadcasts_in(
+        &self,
+        order: &ReadingOrder,
+        stream: Stream,
+        segment: u32,
+        emit: &mut dyn FnMut(Broadcast),
+    ) {
+        order.holders(segment, &mut |sample, holders| {
+            let broadcast = match stream {
+                Stream::Everything => self.plain(sample, 0..self.needs.len() as WorkerIx),
+                Stream::Owners => self.plain(sample, holders[..1].iter().copied()),
+                _ => self.plain(sample, holders.iter().copied()),
+            };
+            if let Some(broadcast) = broadcast {
+                emit(broadcast);
+            }
+        });
     }
 
     fn plain(&self, sample: SampleId, offered_to: impl Iterator<Item = WorkerIx>) -> Option<Broadcast> {

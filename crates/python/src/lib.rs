@@ -59,12 +59,14 @@ impl Worker {
         Ok((identity.name, job))
     }
 
+    #[expect(clippy::too_many_arguments, reason = "they are those of `Worker.epoch`, in Python")]
     fn epoch(
         &self,
         py: Python,
         epoch: Epoch,
         checkpoint: Option<&str>,
         members: Option<Vec<String>>,
+        early_start: Option<u32>,
         timeout: Option<f64>,
         observer: Py<PyAny>,
     ) -> PyResult<Slice> {
@@ -72,7 +74,8 @@ impl Worker {
         let portion =
             Portion { epoch, checkpoint: checkpoint.map(str::parse).transpose().map_err(value_error)? };
         let timeout = duration(timeout)?;
-        blocking(py, Some(&observer), |on_wait| self.0.epoch(portion, members, timeout, on_wait)).map(Slice)
+        let worker = self.0.clone().with_early_start(early_start);
+        blocking(py, Some(&observer), |on_wait| worker.epoch(portion, members, timeout, on_wait)).map(Slice)
     }
 }
 
@@ -127,11 +130,8 @@ impl Slice {
         self.0.len()
     }
 
-    fn key(&self, position: usize) -> PyResult<&[u8]> {
-        if position >= self.0.len() {
-            return Err(exception(ClientError::OutOfRange { position, len: self.0.len() }));
-        }
-        Ok(self.0.key(position))
+    fn key(&self, py: Python, position: usize) -> PyResult<&[u8]> {
+        blocking(py, None, |on_wait| self.0.key(position, on_wait))
     }
 
     /// Reads straight into the new `bytes`, which no other thread can see yet, to save a copy.

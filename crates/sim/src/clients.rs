@@ -38,6 +38,9 @@ pub struct TrainerConfig {
     pub worker: usize,
     pub rank: LocalRank,
     pub discards_as_read: bool,
+    pub starts_early: bool,
+    /// About; it goes by the first membership.
+    pub slice_samples: u32,
     pub longest_training: Duration,
     pub folder: Folder,
     pub launcher: Rc<RefCell<Launcher>>,
@@ -57,7 +60,7 @@ pub struct Trainer {
 struct Reading {
     release: Release,
     header: SliceHeader,
-    entries: Vec<Entry>,
+    entries: Vec<Option<Entry>>,
     position: u32,
     locates: u32,
     /// The worker has just vouched for the next sample, so the lease file need not agree.
@@ -99,6 +102,11 @@ impl Trainer {
         let mut positions = Vec::new();
         for _ in 0..=reading.header.count / ranks / 2 {
             let Some(entry) = reading.entries.get(reading.position as usize) else { break };
+            let Some(entry) = entry else {
+                self.ask(Request::Await { lease, position: reading.position }, out);
+                self.reading = Some(reading);
+                return;
+            };
             let may_read =
                 std::mem::take(&mut reading.located) || self.config.folder.lease.load(Relaxed) == lease;
             let extents = entry.extents.as_ref().filter(|_| may_read);
@@ -141,7 +149,8 @@ impl Trainer {
     fn begin(&mut self, header: SliceHeader) {
         let launcher = self.config.launcher.borrow();
         let unread = launcher.unread(self.host(), &self.worker_name);
-        let position = self.reading.take().map_or(self.config.rank.index.into(), |last| last.position);
+        let first = header.count * launcher.skipped_percent[0] / 100 + u32::from(self.config.rank.index);
+        let position = self.reading.take().map_or(first, |last| last.position);
         // A worker that is behind the times may hand over a release that the launcher is done with.
         let release = unread
             .filter(|unread| (unread.portion(), &unread.members) == (header.portion(), &header.members));
@@ -156,9 +165,15 @@ impl Machine for Trainer {
         match (message::decode(&body).expect("a worker's answers are well formed"), &mut self.reading) {
             (Response::Waiting(_), _) => return,
             (Response::Slice(header), _) => self.begin(header),
+            (Response::Entries(page), Some(reading))
+                if matches!(self.pending, Some(Request::Await { .. })) =>
+            {
+                let position = reading.position as usize;
+                reading.entries.splice(position..position + page.len(), page);
+            }
             (Response::Entries(entries), Some(reading)) => reading.entries.extend(entries),
             (Response::Located(entry), Some(reading)) => {
-                reading.entries[reading.position as usize] = entry;
+                reading.entries[reading.position as usize] = Some(entry);
                 (reading.located, reading.locates) = (true, reading.locates + 1);
             }
             _ => self.reading = None,
@@ -190,8 +205,10 @@ impl Machine for Trainer {
         if self.reading.is_none() && (unread.is_some() || !launcher.borrow().resting) {
             let (Portion { epoch, checkpoint }, members) =
                 unread.map_or_else(|| launcher.borrow().next(), |it| (it.portion(), None));
+            let first_position = self.config.slice_samples * launcher.borrow().skipped_percent[1] / 100;
+            let (rank, early_start) = (self.config.rank, self.config.starts_early.then_some(first_position));
             self.ask(
-                Request::Epoch { epoch, checkpoint, members, rank: self.config.rank, made_at: Time::ZERO },
+                Request::Epoch { epoch, checkpoint, members, rank, made_at: Time::ZERO, early_start },
                 out,
             );
         } else if let Some(reading) = self.reading.take_if(|_| self.pending.is_none()) {

@@ -46,6 +46,7 @@ impl World {
         self.note(format_args!("FAULT {fault:?} for {lasts:?}, at {node} or else w{worker}"));
         *self.injection.counts.entry(fault).or_default() += 1;
         self.injection.repaired_at = self.injection.repaired_at.max(until);
+        self.judge.waits.calm_at = self.injection.repaired_at;
         match fault {
             Fault::Kill => self.stop(node, lasts, true),
             Fault::KillMaster => {

@@ -10,6 +10,8 @@ use crate::{network::Host, random::Random, scenario::Scenario};
 /// An epoch or the rest of one, and the membership if one is named.
 pub type Wish = (Portion, Option<Membership>);
 
+const SKIPPED_PERCENT: [u32; 6] = [0, 0, 0, 5, 50, 90];
+
 pub struct Launcher {
     pub release: Option<Release>,
     pub roster: Membership,
@@ -19,6 +21,9 @@ pub struct Launcher {
     pub restless: bool,
     /// While set, trainers that have read their slice ask for nothing more.
     pub resting: bool,
+    /// The percentage of their slices that trainers skip in the released epoch, and will in the next.
+    pub skipped_percent: [u32; 2],
+    resumes: bool,
     next: Portion,
     /// What trainers are to drop their slices for, since the membership has changed.
     redoing: Option<Portion>,
@@ -32,7 +37,7 @@ pub struct Launcher {
 }
 
 impl Launcher {
-    pub fn new(scenario: &Scenario, restless: bool, random: Random) -> Self {
+    pub fn new(scenario: &Scenario, restless: bool, mut random: Random) -> Self {
         let (roster, epoch) = (scenario.first_members(), scenario.first_epoch);
         let mut checkpoints = Random::new(scenario.spec.seed, "checkpoints");
         // Now and then the job is new, and the checkpoint is of one that ran on other machines.
@@ -42,12 +47,16 @@ impl Launcher {
         });
         let (next, corpus_samples) = (Portion { epoch, checkpoint }, scenario.spec.sizes.samples());
         let (release, releases, resting, redoing, earlier, finished) = Default::default();
+        let resumes = scenario.trainers_resume;
+        let skipped_percent = [0, if resumes { random.pick(&SKIPPED_PERCENT) } else { 0 }];
         Self {
             release,
             roster,
             releases,
             restless,
             resting,
+            skipped_percent,
+            resumes,
             next,
             redoing,
             earlier,
@@ -63,6 +72,9 @@ impl Launcher {
             (self.earlier, self.redoing) = (mem::replace(&mut self.release, state.release.clone()), None);
             if let Some(Release { epoch, .. }) = self.release {
                 self.releases += 1;
+                if self.resumes {
+                    self.skipped_percent = [self.skipped_percent[1], self.random.pick(&SKIPPED_PERCENT)];
+                }
                 let far = self.random.within(2..40);
                 let next_epoch = match self.random.below(12) {
                     0 if self.restless => epoch + far,

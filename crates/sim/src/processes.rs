@@ -114,6 +114,8 @@ impl World {
                     worker,
                     rank: LocalRank { index, of: scenario.workers[worker].ranks },
                     discards_as_read: scenario.workers[worker].discards_as_read,
+                    starts_early: index < scenario.workers[worker].early_ranks,
+                    slice_samples: scenario.spec.sizes.samples() / scenario.members as u32,
                     longest_training: scenario.longest_training,
                     folder: self.folders[worker].clone(),
                     launcher: self.launcher.clone(),

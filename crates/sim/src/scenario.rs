@@ -49,6 +49,10 @@ pub struct Scenario {
     pub first_epoch: Epoch,
     pub longest_delay: Duration,
     pub longest_training: Duration,
+    /// Whether trainers now and then begin in the middle of an epoch, as from a checkpoint.
+    pub trainers_resume: bool,
+    /// The time of a pass, if that is so long that reads can be held to a small part of it.
+    pub long_pass: Option<Duration>,
     /// Whether every sync takes a quarter of a second.
     pub disks_lag: bool,
     /// Each job has only a few kinds of fault, so that those meet each other often.
@@ -65,6 +69,8 @@ pub struct WorkerSetup {
     pub own_spare: Option<f64>,
     pub ranks: u16,
     pub discards_as_read: bool,
+    /// How many of its ranks ask for an early start.
+    pub early_ranks: u16,
 }
 
 impl Scenario {
@@ -74,16 +80,19 @@ impl Scenario {
             0 => Self::faultless(random),
             1 => Self::master_crashes(random),
             2 => Self::slow_disks(random),
+            3 => Self::long_early_start(random),
             32.. => Self::rival_masters(random),
             _ => Self::random_faults(random),
         };
-        match seed {
+        let mut scenario = match seed {
             ..FIRST_MULTICAST_SEED => scenario,
             FIRST_MULTICAST_SEED..FIRST_PEERS_SEED => scenario.over_multicast(random),
             // The bytes between peers are judged only where there is no fault.
             _ if random.one_in(8) => Self::faultless(random).between_peers(random),
             _ => scenario.between_peers(random),
-        }
+        };
+        scenario.maybe_start_early(&mut Random::new(seed, "early start"));
+        scenario
     }
 
     pub fn between_peers(mut self, random: &mut Random) -> Self {
@@ -113,7 +122,8 @@ impl Scenario {
             ttl: 1,
             mtu: random.pick(if is_faulty { &[576, 1500, 9000] } else { &[1500, 9000] }),
         });
-        if is_faulty {
+        // A bad fabric makes a pass several times as long.
+        if is_faulty && self.long_pass.is_none() {
             self.fabric = FabricFaults::draw(self.workers.len(), random);
         }
         self
@@ -126,6 +136,7 @@ impl Scenario {
             own_spare: None,
             ranks: random.pick(&[1, 1, 2, 3]),
             discards_as_read: random.one_in(3),
+            early_ranks: 0,
         };
         Self {
             fault_mix: FaultMix::None,
@@ -151,6 +162,8 @@ impl Scenario {
             first_epoch: random.pick(&[0, 0, 0, 1, 7, 30]),
             longest_delay: random.millis(1..20),
             longest_training: random.millis(20..2000),
+            trainers_resume: false,
+            long_pass: None,
             disks_lag: false,
             faults: Vec::new(),
             fault_gap: Duration::from_secs(3),
@@ -289,6 +302,42 @@ impl Scenario {
             disks_lag: true,
             ..scenario
         }
+    }
+
+    /// A stream that takes a minute, and faults that make workers miss parts of it.
+    fn long_early_start(random: &mut Random) -> Self {
+        // A relay's shortest queue must be a small part of the corpus, since every fetch waits behind it.
+        let sizes = (0..320).map(|_| random.scale(2000..24_000)).collect();
+        let mut scenario = Self::plain(MemoryCorpus::new(sizes, u32::MAX), 4, random);
+        scenario.spec.scheme = random.pick(&SchemeKind::ALL);
+        let pass = Duration::from_secs(60);
+        scenario.link.bits_per_second = Some(scenario.spec.sizes.bytes() * 8 / pass.as_secs());
+        scenario.link.loss.rate = random.pick(&[0.0, 0.02]);
+        for worker in &mut scenario.workers {
+            worker.early_ranks = worker.ranks;
+        }
+        Self {
+            fault_mix: FaultMix::Random,
+            trainers_resume: random.one_in(2),
+            long_pass: Some(pass),
+            faults: vec![Fault::Kill, Fault::KillMaster, Fault::PowerCut, Fault::Wipe, Fault::Reset],
+            fault_gap: Duration::from_secs(8),
+            faults_last: (Duration::from_secs(25), 2),
+            ..scenario
+        }
+    }
+
+    /// In some jobs all trainers ask for an early start, and in a few all but one.
+    fn maybe_start_early(&mut self, random: &mut Random) {
+        if self.long_pass.is_some() || !random.one_in(3) {
+            return;
+        }
+        for worker in &mut self.workers {
+            worker.early_ranks = worker.ranks;
+        }
+        self.workers[0].early_ranks -= u16::from(random.one_in(6));
+        // An epoch that is cut short makes the next one plain, which the limits on bytes do not allow for.
+        self.trainers_resume = self.fault_mix == FaultMix::Random;
     }
 
     pub fn first_members(&self) -> Membership {

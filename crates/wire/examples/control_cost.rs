@@ -27,6 +27,7 @@ fn main() {
         stream: Stream::Step,
         pace: Default::default(),
         yields_room: false,
+        early_start: None,
     });
     let directive = |roster| {
         order(Order::Direct(

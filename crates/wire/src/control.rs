@@ -41,6 +41,18 @@ pub struct Goal {
     /// too. Such a goal is never released.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub yields_room: bool,
+    /// If present, the stream is plain and goes in [reading order](reshuffle_plan::ReadingOrder).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub early_start: Option<EarlyStart>,
+}
+
+/// How far an early start has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EarlyStart {
+    /// Some trainers have asked for one.
+    Asked,
+    /// The goal's epoch has been released, and trainers read it while it arrives.
+    Released,
 }
 
 impl Goal {
@@ -110,6 +122,9 @@ pub struct WorkerReport {
     /// Present if they ask only for the rest of it. The checkpoint lists the workers, so it is too long to repeat.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resuming: Option<CheckpointId>,
+    /// All of them have asked for an early start.
+    #[serde(default)]
+    pub asks_early: bool,
     /// How long ago the last of them did.
     pub asked_ago: Duration,
     /// How long its trainers have waited for samples since that release, or since the worker started.
@@ -157,6 +172,9 @@ pub struct GoalProgress {
     /// In an exchange: nothing is on its way, and there is no room to ask for more.
     #[serde(default)]
     pub awaits_room: bool,
+    /// Of a stream in reading order: the segment that a read waits for, or that trainers will read first.
+    #[serde(default)]
+    pub awaited_segment: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -246,6 +264,8 @@ pub enum Order {
     Peers(Vec<(String, String)>),
     /// To a worker: the exchange for this goal has stalled for want of room, so what it keeps for others may go.
     StopOwing { goal: GoalId },
+    /// To a worker whose trainer waits for one of these segments: they have crossed the link.
+    Crossed { goal: GoalId, segments: Range<u32> },
 }
 
 /// The job's state and goal, as a worker is told them. Names are the bulk of it, so a roster or a release that

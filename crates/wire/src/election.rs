@@ -38,6 +38,9 @@ pub struct ProposedRelease {
     pub uncoded_bytes: u64,
     /// Of the proposer's roster. The first release settles it.
     pub run: RunId,
+    /// The slices are not whole yet, and every trainer has asked for an early start.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_early: bool,
 }
 
 impl Proposal {

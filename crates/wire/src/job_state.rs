@@ -22,11 +22,14 @@ pub struct JobState {
     /// What the goal is, if not the epoch after the release. Trainers may be down when a new master
     /// comes, and turning away from what they had asked for would throw away all that has come for it.
     pub jump: Option<Portion>,
+    /// The release was an early start, and its stream still runs. The goal stays the released epoch.
+    #[serde(default)]
+    pub is_filling: bool,
 }
 
 impl JobState {
     pub fn new(spec: JobSpec, roster: Roster, release: Option<Release>) -> Self {
-        Self { spec, roster, release, jump: None }
+        Self { spec, roster, release, jump: None, is_filling: false }
     }
 
     /// How many releases there have been.
@@ -37,6 +40,11 @@ impl JobState {
     /// The last release, unless there has been a launch since.
     pub fn release_since_launch(&self) -> Option<&Release> {
         self.release.as_ref().filter(|release| release.serial > self.roster.launch.after_serial)
+    }
+
+    /// The serial of the release that the link's bytes count towards.
+    pub fn open_serial(&self) -> u64 {
+        self.serial() + u64::from(!self.is_filling)
     }
 
     /// Of two copies, the one with the greater key is the later.
@@ -55,7 +63,7 @@ impl JobState {
 
     /// Makes this the last release, which ends any jump.
     pub fn set_release(&mut self, release: Release) {
-        (self.release, self.jump) = (Some(release), None);
+        (self.release, self.jump, self.is_filling) = (Some(release), None, false);
     }
 
     /// What to work towards, until trainers ask for something else.

@@ -29,12 +29,14 @@ pub enum Request {
     /// the trainer hangs up, until the same local rank asks for something else or the worker restarts.
     /// `made_at` is the machine's Unix time, which shows how long a paused worker has kept the trainer waiting.
     /// With a `checkpoint` it asks for the rest of the epoch, divided among the members.
+    /// `early_start` asks not to wait for the whole slice, and names the position that will be read first.
     Epoch {
         epoch: Epoch,
         checkpoint: Option<Checkpoint>,
         members: Option<Membership>,
         rank: LocalRank,
         made_at: Duration,
+        early_start: Option<u32>,
     },
     /// The leased slice again, asking for nothing: for a loader process that was handed only the lease.
     /// Answered by `Slice` or `Refused`.
@@ -46,6 +48,9 @@ pub enum Request {
     Discard { lease: Lease, positions: Vec<u32> },
     /// Answered by `Identity`.
     Identify,
+    /// The entry at this position was not listed. Answered, once its sample has arrived, by one `Entries` from
+    /// that position on with no gap; or by `Refused`; by `Waiting` meanwhile.
+    Await { lease: Lease, position: u32 },
 }
 
 /// Which of the machine's trainers is asking, and how many there are.
@@ -60,7 +65,8 @@ pub enum Response {
     Waiting(Progress),
     /// Followed by `Entries` until `count` have come, in training order.
     Slice(SliceHeader),
-    Entries(Vec<Entry>),
+    /// An entry is absent while its sample has yet to arrive, since a key comes only with its bytes.
+    Entries(Vec<Option<Entry>>),
     Located(Entry),
     Refused(Refusal),
     /// `job` is absent until the worker has heard from a master.

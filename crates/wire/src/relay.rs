@@ -39,9 +39,9 @@ pub enum ToRelay {
 
     /// From a worker: how many bytes of frames it has dealt with so far.
     Consumed { bytes: u64 },
-    /// From a worker: answered once no burst of the stream is left waiting at the relay, and behind all
-    /// frames that are queued for this worker.
-    Probe { number: u64 },
+    /// From a worker: answered behind all frames that are queued for it. One that `awaits_stream` is answered
+    /// only once no burst of the stream is left waiting at the relay, which is never while the stream runs.
+    Probe { number: u64, awaits_stream: bool },
     /// From a worker. Always answered by `Repaired` or `SenderGone`, whether or not frames came.
     Repair(RepairRequest),
     /// From a worker: send these plain. Always answered by `Fetched`, whether or not they came.

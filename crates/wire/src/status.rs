@@ -59,7 +59,7 @@ pub struct CorpusPaths {
     pub selection: String,
 }
 
-/// From the release before to this epoch's own.
+/// From the release before to this epoch's own. After an early start, either end is when the slices were whole.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EpochFigures {
     pub serial: u64,
@@ -97,6 +97,12 @@ pub struct EpochFigures {
     #[serde(default)]
     pub worst_read_wait_s: f64,
     pub released_unix_s: f64,
+    /// After an early start: how much of the period came after the release.
+    #[serde(default)]
+    pub filling_s: f64,
+    /// After an early start whose stream was cut short: the share of the slices that had not come.
+    #[serde(default)]
+    pub missing_share: f64,
 }
 
 impl EpochFigures {

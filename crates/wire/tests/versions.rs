@@ -49,8 +49,14 @@ fn report() -> WorkerReport {
 }
 
 fn directive() -> FromMaster {
-    let goal =
-        Some(Goal { id: 2, epoch: 3, stream: Stream::Fill, pace: Default::default(), yields_room: false });
+    let goal = Some(Goal {
+        id: 2,
+        epoch: 3,
+        stream: Stream::Fill,
+        pace: Default::default(),
+        yields_room: false,
+        early_start: None,
+    });
     FromMaster {
         term: 1,
         order: Order::Direct(Directive { roster: None, release: None, goal, checkpoint: None }.into()),

@@ -59,6 +59,8 @@ class Dataset(torch.utils.data.Dataset[T]):
             the next epoch arrives during training. Turn it off if you read each epoch several times.
         elastic: Lets a state resume on other machines or ranks than it was saved on: the rest of its epoch is
             divided among them. Each `set_epoch` is then a collective call, and names `group_workers`.
+        early_start: Lets a first epoch, or one that is resumed or jumped to, begin while its samples still
+            arrive. A read then waits for its own sample. Every rank of the job must ask for it.
         timeout: Seconds that `set_epoch` waits before raising `reshuffle.Timeout`.
         group: The ranks that divide the corpus, if not the default process group.
         local: `(local_rank, local_ranks)`, to set them by hand and ignore any process group.
@@ -74,6 +76,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         transform: Callable[[str, bytes], T] | None = None,
         discard: bool = True,
         elastic: bool = False,
+        early_start: bool = False,
         timeout: float | None = None,
         group: "dist.ProcessGroup | None" = None,
         local: tuple[int, int] | None = None,
@@ -85,6 +88,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         self._tail = tail
         self._discards = Discards() if discard else None
         self._elastic = elastic
+        self._early_start = early_start
         self._timeout = timeout
         self._socket = connect(socket, timeout=STARTUP_TIMEOUT_S).socket
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
@@ -127,6 +131,8 @@ class Dataset(torch.utils.data.Dataset[T]):
             self._timeout,
             members=members,
             checkpoint=checkpoint,
+            early_start=self._early_start,
+            first_position=int(state["start"]) * ranks.local_ranks if state else 0,
             progress=ranks.local_rank == 0,
             on_wait=watch,
         )

@@ -67,7 +67,8 @@ pub fn train(socket: &Path, training: &Training, stop: &AtomicBool) -> Result<Ve
             ensure!(!is_stopped(), "interrupted");
             sample.resize(slice.size(position, on_wait)?, 0);
             slice.read_into(position, &mut sample, on_wait)?;
-            checksum = checksum.plus(Checksum::of(slice.key(position), slice.hash(position)));
+            checksum =
+                checksum.plus(Checksum::of(slice.key(position, on_wait)?, slice.hash(position, on_wait)?));
             let ahead =
                 time.mul_f64((position + 1) as f64 / slice.len() as f64).saturating_sub(began.elapsed());
             if ahead >= STEP {

@@ -27,7 +27,7 @@ impl Accounts {
     ) -> bool {
         let mut was_missing = false;
         for (serial, tally) in tallies {
-            if serial == record.state.serial() + 1 {
+            if serial == record.state.open_serial() {
                 self.keep(serial, relay, tally);
             } else if let Some(figures) = record.epochs.last_mut().filter(|last| last.serial == serial) {
                 let is_first = self.keep(serial, relay, tally);
@@ -63,7 +63,7 @@ impl Accounts {
     }
 
     pub fn close(&mut self, figures: &mut EpochFigures) {
-        figures.control_bytes = std::mem::take(&mut self.control_bytes);
+        figures.control_bytes += std::mem::take(&mut self.control_bytes);
         figures.peer_bytes = std::mem::take(&mut self.peer_bytes).into_values().fold(0, u64::saturating_add);
         figures.set_tally(self.total(figures.serial));
         self.tallies.retain(|&(serial, _), _| serial == figures.serial);

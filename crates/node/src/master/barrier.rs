@@ -9,7 +9,7 @@ use reshuffle_wire::{
     status::EpochFigures,
 };
 
-use super::{Delivery, Master, pace::recent_pace, segments::SegmentScheduler};
+use super::{Delivery, Master, early_start::NEARLY_WHOLE, pace::recent_pace, segments::SegmentScheduler};
 use crate::{Outbox, Time};
 
 impl Master {
@@ -19,12 +19,13 @@ impl Master {
         (delivery.roster_version == self.record.state.roster.version).then_some(delivery.goal)
     }
 
-    /// The work begun since the last release, for whichever roster.
-    fn under_way(&self) -> Option<&Delivery> {
-        self.delivery.as_ref().filter(|delivery| delivery.release_serial == self.record.state.serial())
+    /// The work for the release that bytes count towards, under whichever roster.
+    pub(super) fn under_way(&self) -> Option<&Delivery> {
+        self.delivery.as_ref().filter(|delivery| delivery.serial == self.record.state.open_serial())
     }
 
-    /// Proposes the release once every member has asked for the goal's epoch and holds its slice.
+    /// Proposes the release once every member has asked for the goal's epoch and holds its slice, or would
+    /// rather not wait for it.
     pub(super) fn propose_if_ready(&mut self, now: Time) {
         let Some(goal) = self.goal().filter(|_| self.election.is_won() && self.pending_release().is_none())
         else {
@@ -34,7 +35,11 @@ impl Master {
         if goal.yields_room {
             return;
         }
-        if !self.members().all(|(_, slot)| self.asks_for_the_goal(slot) && slot.is_ready(goal.id)) {
+        if !self.members().all(|(_, slot)| self.asks_for_the_goal(slot)) {
+            return;
+        }
+        let is_early = !self.members().all(|(_, slot)| slot.is_ready(goal.id));
+        if is_early && !self.may_start_early(goal) {
             return;
         }
         // The poll must go out at once, while all that is still so.
@@ -48,12 +53,13 @@ impl Master {
             members: Some(self.record.state.roster.members.clone()),
             uncoded_bytes: moved_bytes.fold(0, u64::saturating_add),
             run: self.record.state.roster.run,
+            is_early,
         });
     }
 
     /// Records a release that a quorum has accepted. Workers hear of it with their next directive.
     pub(super) fn release(&mut self, now: Time, accepted: ProposedRelease, out: &mut Outbox) {
-        let ProposedRelease { epoch, checkpoint, members, uncoded_bytes, run } = accepted;
+        let ProposedRelease { epoch, checkpoint, members, uncoded_bytes, run, is_early } = accepted;
         let roster = &mut self.record.state.roster;
         if roster.run != run {
             (roster.run, roster.version) = (run, roster.version + 1);
@@ -62,25 +68,37 @@ impl Master {
         let serial = self.record.state.serial() + 1;
         let asked_at = self.members().map(|(_, slot)| slot.asked_at);
         let last = self.record.epochs.last().filter(|last| last.serial + 1 == serial);
-        let began_s =
-            last.map_or(asked_at.clone().min().unwrap_or(now).as_secs_f64(), |last| last.released_unix_s);
-        let period_s = (now.as_secs_f64() - began_s).max(0.0);
+        let first_ask_s = asked_at.clone().min().unwrap_or(now).as_secs_f64();
+        let (since_s, filling_s) =
+            last.map_or((first_ask_s, 0.0), |last| (last.released_unix_s, last.filling_s));
+        let elapsed_s = (now.as_secs_f64() - since_s).max(0.0);
         let mut figures = EpochFigures {
             serial,
             epoch,
             is_rest: checkpoint.is_some(),
             workers: members.count(),
             uncoded_bytes,
-            period_s,
-            wait_s: (now - asked_at.max().unwrap_or(now)).as_secs_f64().min(period_s),
+            period_s: (elapsed_s - filling_s).max(0.0),
+            wait_s: (now - asked_at.max().unwrap_or(now)).as_secs_f64().min(elapsed_s),
             released_unix_s: now.as_secs_f64(),
+            missing_share: if is_early { 1.0 } else { 0.0 },
             ..EpochFigures::default()
         };
         self.add_waits(now, &mut figures);
         self.accounts.close(&mut figures);
-        tracing::info!(epoch, link_bytes = figures.link_bytes, period_s = figures.period_s, "releasing");
+        tracing::info!(
+            epoch,
+            link_bytes = figures.link_bytes,
+            period_s = figures.period_s,
+            is_early,
+            "releasing"
+        );
         self.record.add_epoch(figures);
+        let goal_was = self.record.state.coming();
         self.record.state.set_release(Release { serial, epoch, checkpoint, members });
+        if is_early {
+            self.begin_filling(goal_was);
+        }
         self.update_electorate();
         self.save(out);
     }
@@ -101,8 +119,10 @@ impl Master {
                 return;
             }
         }
-        let room_has_changed = self.goal().is_some_and(|goal| goal.yields_room != self.has_starved_member());
-        if has_turned || room_has_changed || wanted != self.goal().map(|goal| (goal.epoch, goal.stream)) {
+        let is_outdated = self.goal().is_some_and(|goal| {
+            goal.yields_room != self.has_starved_member() || goal.early_start != self.early_start()
+        });
+        if has_turned || is_outdated || wanted != self.goal().map(|goal| (goal.epoch, goal.stream)) {
             self.start_delivery(wanted, 0, out);
         }
     }
@@ -121,19 +141,26 @@ impl Master {
         tracing::debug!(id = self.goals_set, ?wanted, repeats, "setting a goal");
         let state = &self.record.state;
         if self.under_way().zip(wanted).is_some_and(|(delivery, (epoch, _))| delivery.goal.epoch != epoch) {
-            self.accounts.abandon(state.serial() + 1);
+            self.accounts.abandon(state.open_serial());
         }
         let pace = recent_pace(&self.record.epochs, self.record.link.bits_per_second);
-        self.delivery = wanted.map(|(epoch, stream)| Delivery {
-            goal: Goal { id: self.goals_set, epoch, stream, pace, yields_room: self.has_starved_member() },
+        let goal = wanted.map(|(epoch, stream)| {
+            let (yields_room, early_start) = (self.has_starved_member(), self.early_start());
+            Goal { id: self.goals_set, epoch, stream, pace, yields_room, early_start }
+        });
+        self.delivery = goal.map(|goal| Delivery {
+            goal,
             roster_version: state.roster.version,
-            release_serial: state.serial(),
-            segments: SegmentScheduler::new(
-                state.spec.sizes.bytes() / if stream == Stream::Step { 4 } else { 1 },
-            ),
+            serial: state.open_serial(),
+            segments: match goal {
+                Goal { early_start: Some(_), .. } => self.scheduler_in_reading_order(),
+                Goal { stream: Stream::Step, .. } => SegmentScheduler::new(state.spec.sizes.bytes() / 4),
+                _ => SegmentScheduler::new(state.spec.sizes.bytes()),
+            },
             over_at: None,
             lagging_since: None,
             missed_since: None,
+            late_since: None,
             stalled_since: None,
             repeats,
         });
@@ -144,6 +171,9 @@ impl Master {
     /// The next epoch is fetched before anyone asks. Turning to another undoes that work and the layout,
     /// so one confused trainer cannot: it takes a majority.
     fn goal_portion(&self) -> Option<Portion> {
+        if self.record.state.is_filling {
+            return self.record.state.coming();
+        }
         let mut asks = BTreeMap::new();
         for portion in self.members().filter_map(|(_, slot)| self.requested(slot)) {
             asks.entry(portion.id()).or_insert((portion, 0)).1 += 1;
@@ -156,31 +186,42 @@ impl Master {
     }
 
     /// How the layout of this portion can be reached from what workers hold.
-    fn stream_to(&self, &Portion { epoch, ref checkpoint }: &Portion) -> Stream {
+    pub(super) fn stream_to(&self, &Portion { epoch, ref checkpoint }: &Portion) -> Stream {
         let state = &self.record.state;
         let workers = state.roster.members.count();
-        // Redoing the current epoch is a step too: most of it is already held, and so is not sent.
-        let follows = |laid_out: Epoch| epoch > 0 && matches!(epoch.checked_sub(laid_out), Some(0 | 1));
         if checkpoint.is_some() {
             Stream::Rest
         } else if self.record.link.peers.is_some() {
-            if state.release.is_some() { Stream::Exchange } else { Stream::Owners }
+            if state.release.is_some() && !self.slices_are_far_from_whole() {
+                Stream::Exchange
+            } else {
+                Stream::Owners
+            }
         } else if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk, &state.spec, workers))
         {
             Stream::Everything
-        } else if self.last_whole_epoch().is_some_and(follows) {
+        } else if self.follows_the_layout(epoch) {
             Stream::Step
         } else {
             Stream::Fill
         }
     }
 
-    /// The epoch whose layout the workers hold, if that is known. The rest of an epoch lays none of its own.
+    /// Whether workers hold the layout from which a step leads to this epoch.
+    /// Redoing the current epoch is a step too: most of it is already held, and so is not sent.
+    pub(super) fn follows_the_layout(&self, epoch: Epoch) -> bool {
+        let follows = |laid_out: Epoch| epoch > 0 && matches!(epoch.checked_sub(laid_out), Some(0 | 1));
+        self.last_whole_epoch().is_some_and(follows)
+    }
+
+    /// The epoch whose layout the workers hold, if that is known. The rest of an epoch lays none of its own,
+    /// and an early start lays it only as its stream goes on.
     fn last_whole_epoch(&self) -> Option<Epoch> {
         let release = self.record.state.release.as_ref()?;
         if release.checkpoint.is_none() {
-            return Some(release.epoch);
+            return (!self.slices_are_far_from_whole()).then_some(release.epoch);
         }
-        self.record.epochs.iter().rfind(|figures| !figures.is_rest).map(|figures| figures.epoch)
+        let figures = self.record.epochs.iter().rfind(|figures| !figures.is_rest);
+        figures.filter(|figures| figures.missing_share <= NEARLY_WHOLE).map(|figures| figures.epoch)
     }
 }

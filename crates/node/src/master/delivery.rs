@@ -25,7 +25,7 @@ impl Master {
         if goal.stream == Stream::Exchange {
             return self.watch_exchange(now, goal, out);
         }
-        if self.may_jump() {
+        if !self.record.state.is_filling && self.may_jump() {
             // Handing out no more is not enough to rest the link, as senders have seconds of work in hand.
             return self.take_work_back(|_| true);
         }
@@ -41,6 +41,7 @@ impl Master {
             return;
         }
 
+        self.follow_the_reads(now, goal.id);
         let mut able = Vec::new();
         for (&link, node) in self.nodes.iter().filter(|(_, node)| node.told.has_goal(goal.id)) {
             match &node.kind {
@@ -59,7 +60,7 @@ impl Master {
     }
 
     /// Takes back the unsent segments of the chosen senders, which drop them on being told the goal again.
-    fn take_work_back(&mut self, is_chosen: impl Fn(&LinkId) -> bool) {
+    pub(super) fn take_work_back(&mut self, is_chosen: impl Fn(&LinkId) -> bool) {
         let Some(delivery) = &mut self.delivery else { return };
         for link in delivery.segments.senders().filter(is_chosen).collect::<Vec<_>>() {
             tracing::debug!(?link, "taking a sender's segments back");

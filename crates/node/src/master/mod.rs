@@ -11,6 +11,7 @@
 //! | `election`, `quorum` | whether this master leads, and the vote on each release |
 //! | `roster`, `eviction`, `launch` | who the members are |
 //! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is released |
+//! | `early_start` | a release that does not wait for the slices, and the stream that goes on after it |
 //! | `delivery`, `segments`, `relay_rates` | who sends which part of the stream, and how fast |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
 //! | `repeat`, `outage` | when a stream is sent again |
@@ -21,6 +22,7 @@ mod accounts;
 mod admission;
 mod barrier;
 mod delivery;
+mod early_start;
 mod election;
 mod eviction;
 mod exchange;
@@ -133,7 +135,8 @@ pub struct Master {
 struct Delivery {
     goal: Goal,
     roster_version: u64,
-    release_serial: u64,
+    /// Of the release that it is for.
+    serial: u64,
     segments: SegmentScheduler,
     over_at: Option<Time>,
     /// Since when the stream has been held up by only a few.
@@ -142,6 +145,8 @@ struct Delivery {
     missed_since: Option<Time>,
     /// Since when an exchange has stood still for want of room, and how many samples workers held then.
     stalled_since: Option<(Time, u64)>,
+    /// Since when trainers have waited for a sender that is late.
+    late_since: Option<Time>,
     /// How many times the stream has been sent before.
     repeats: u32,
 }
@@ -271,6 +276,7 @@ impl Master {
     /// All but a new release is safe without a quorum, so a master that lacks one still serves the last
     /// release and fetches the next.
     fn direct_the_job(&mut self, now: Time, out: &mut Outbox) {
+        self.end_filling_if_due(now, out);
         self.repeat_after_setback(now, out);
         self.propose_if_ready(now);
         self.choose_goal(out);
@@ -282,6 +288,7 @@ impl Master {
         self.drive_stream(now, out);
         self.announce_addresses(now, out);
         self.update_workers(out);
+        self.tell_of_crossed_segments(out);
         self.catch_workers_up(out);
         self.poll_workers(now, out);
     }

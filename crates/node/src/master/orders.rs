@@ -76,7 +76,7 @@ impl Master {
         });
         self.relays = listed.collect();
         let (goal, state, mut orders) = (self.goal(), &self.record.state, Vec::new());
-        let (serial, epoch) = (state.serial() + 1, goal.map(|goal| goal.epoch));
+        let (serial, epoch) = (state.open_serial(), goal.map(|goal| goal.epoch));
         let (workers, relays) = (state.roster.members.count(), self.relays.len() as u32);
         for (&link, node) in self.nodes.iter_mut().filter(|(_, node)| node.told.welcome) {
             let (told, is_sender) = (&mut node.told, matches!(node.kind, NodeKind::Sender(_)));
@@ -111,6 +111,8 @@ impl Master {
             orders.extend(news_of_relays(&mut slot.told, &self.relays).map(|order| (link, order)));
             let told = slot.told.directive.replace(directive);
             if told != Some(directive) {
+                // A directive makes a worker expect the stream anew, and an early release keeps the goal's id.
+                (slot.told.stream_over, slot.told.fetch_the_rest, slot.told.crossed) = Default::default();
                 let roster = told.is_none_or(|told| told.0 != directive.0).then(|| state.roster.clone());
                 let release =
                     state.release.as_ref().filter(|_| told.is_none_or(|told| told.1 != directive.1));

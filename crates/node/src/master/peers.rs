@@ -1,6 +1,6 @@
 //! What the master knows of each node.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use reshuffle_plan::{Checkpoint, DiskLimit, Needs, WorkerIx};
 use reshuffle_wire::{
@@ -102,6 +102,8 @@ pub struct Told {
     pub directive: Option<(u64, u64, Option<GoalId>)>,
     pub stream_over: Option<GoalId>,
     pub fetch_the_rest: Option<GoalId>,
+    /// The last segments that the worker was told have crossed the link.
+    pub crossed: Range<u32>,
     pub assignment: Option<RelayAssignment>,
     pub waiting_for: String,
     /// Alternates, so that a quiet link carries a word every other time that the master speaks.

@@ -72,7 +72,12 @@ impl Record {
             EventKind::Fault => tracing::warn!("{text}"),
             EventKind::Recovery | EventKind::Membership => tracing::info!("{text}"),
         }
-        self.events.push(JobEvent { unix_s: now.as_secs_f64(), serial: self.state.serial() + 1, kind, text });
+        self.events.push(JobEvent {
+            unix_s: now.as_secs_f64(),
+            serial: self.state.open_serial(),
+            kind,
+            text,
+        });
         self.events.drain(..self.events.len().saturating_sub(KEPT_EVENTS));
     }
 
@@ -86,7 +91,8 @@ impl Record {
             leads: false,
             members: self.state.roster.members.clone(),
             released_members: release.map(|release| release.members.clone()),
-            epochs: self.epochs.clone(),
+            // An epoch that started early has no figures to show until its slices are whole.
+            epochs: self.epochs.iter().filter(|it| it.serial != self.state.open_serial()).cloned().collect(),
             next: None,
             stragglers: Vec::new(),
             workers: Vec::new(),

@@ -42,6 +42,8 @@ impl Master {
         match message {
             ToMaster::Worker(mut report) => {
                 report.problem = report.problem.map(clipped);
+                // An early release keeps its goal, so the goal's id does not show that a report is older than it.
+                report.progress.take_if(|_| report.release_serial != self.record.state.serial());
                 let last = slot.report.take().unwrap_or_default();
                 let ask = |report: &WorkerReport| (report.asking, report.resuming, report.release_serial);
                 if ask(&last) != ask(&report) {

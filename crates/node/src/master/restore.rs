@@ -79,6 +79,7 @@ impl Master {
         let state = &mut self.record.state;
         let has_other_members = state.roster.members != restored.roster.members;
         (state.roster, state.release, state.jump) = (restored.roster, restored.release, restored.jump);
+        state.is_filling = restored.is_filling;
         let serial = state.serial();
         self.record.epochs.retain(|figures| figures.serial <= serial);
         self.record.note_as(EventKind::Recovery, now, "restored the job record from a worker".into());

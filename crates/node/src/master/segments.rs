@@ -1,7 +1,10 @@
 //! Handing a stream's segments to senders, a few at a time, so that a fast sender takes more and a dead
 //! one's are soon taken by the others.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use reshuffle_plan::SEGMENTS;
 
@@ -9,25 +12,59 @@ use crate::LinkId;
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const MAX_CHUNK_SEGMENTS: u64 = 64;
-const CHUNKS_A_SENDER: usize = 24;
+const CHUNKS_A_SENDER: u64 = 24;
+/// With fewer, a sender would stand idle between them.
+const LEAST_CHUNKS_A_SENDER: u64 = 2;
 
 pub struct SegmentScheduler {
     chunk_segments: u32,
+    chunks_a_sender: usize,
+    /// The segments that no sender has been given. They go from `next` on, and then round from the start.
+    fresh: BTreeSet<u32>,
     next: u32,
     returned: Vec<Range<u32>>,
-    out: BTreeMap<LinkId, Vec<Range<u32>>>,
-    sent: u32,
+    out: BTreeMap<LinkId, Vec<Chunk>>,
+    sent: BTreeSet<u32>,
     /// Chunks that each sender has finished, which stands for its speed.
     finished: BTreeMap<LinkId, u32>,
+    /// In reading order: the senders whose last chunk went at under half of the others' speed. Each would keep
+    /// all trainers waiting, so they are given the segments that will be read last.
+    slow: Option<BTreeSet<LinkId>>,
+}
+
+struct Chunk {
+    segments: Range<u32>,
+    /// How many chunks its sender's peers have finished since it was handed out.
+    overtaken: usize,
 }
 
 impl SegmentScheduler {
     /// `stream_bytes` need only be a rough guess.
     pub fn new(stream_bytes: u64) -> Self {
-        let chunk_segments =
-            (CHUNK_BYTES * u64::from(SEGMENTS) / stream_bytes.max(1)).clamp(1, MAX_CHUNK_SEGMENTS) as u32;
-        let (next, returned, out, sent, finished) = Default::default();
-        Self { chunk_segments, next, returned, out, sent, finished }
+        Self::with(segments_in(CHUNK_BYTES, stream_bytes), CHUNKS_A_SENDER)
+    }
+
+    /// For a stream in reading order, of which a sender should have only about `in_hand_bytes` at once.
+    pub fn in_reading_order(stream_bytes: u64, slice_samples: u32, in_hand_bytes: u64) -> Self {
+        // A short slice leaves most segments empty, and a chunk should not be.
+        let chunk_segments = segments_in(CHUNK_BYTES.min(in_hand_bytes / CHUNKS_A_SENDER), stream_bytes)
+            .max(SEGMENTS.div_ceil(slice_samples.max(1)));
+        let chunks = in_hand_bytes / (stream_bytes / u64::from(SEGMENTS / chunk_segments)).max(1);
+        Self {
+            slow: Some(BTreeSet::new()),
+            ..Self::with(chunk_segments, chunks.clamp(LEAST_CHUNKS_A_SENDER, CHUNKS_A_SENDER))
+        }
+    }
+
+    fn with(chunk_segments: u32, chunks_a_sender: u64) -> Self {
+        let (chunks_a_sender, fresh) = (chunks_a_sender as usize, (0..SEGMENTS).collect());
+        let (next, returned, out, sent, finished, slow) = Default::default();
+        Self { chunk_segments, chunks_a_sender, fresh, next, returned, out, sent, finished, slow }
+    }
+
+    /// Moves on, or back, to the first of these segments that no sender has been given.
+    pub fn go_on_from(&mut self, awaited: impl IntoIterator<Item = u32>) {
+        self.next = awaited.into_iter().filter(|it| self.fresh.contains(it)).min().unwrap_or(self.next);
     }
 
     pub fn hand_out(&mut self, senders: &[LinkId], segment_limit: u32) -> Vec<(LinkId, Range<u32>)> {
@@ -36,8 +73,12 @@ impl SegmentScheduler {
             let load = |sender: &&LinkId| self.out.get(sender).map_or(0, Vec::len);
             let with_room = senders.iter().filter(|sender| load(sender) < self.quota(**sender, senders));
             let Some(&sender) = with_room.min_by_key(load) else { break };
-            let Some(chunk) = self.returned.pop().or_else(|| self.fresh_chunk(segment_limit)) else { break };
-            self.out.entry(sender).or_default().push(chunk.clone());
+            let is_slow = (self.slow.as_ref())
+                .is_some_and(|slow| slow.contains(&sender) && senders.iter().any(|it| !slow.contains(it)));
+            let chunk = is_slow.then(|| self.last_fresh_chunk(segment_limit)).flatten();
+            let chunk = chunk.or_else(|| self.returned.pop()).or_else(|| self.fresh_chunk(segment_limit));
+            let Some(chunk) = chunk else { break };
+            self.out.entry(sender).or_default().push(Chunk { segments: chunk.clone(), overtaken: 0 });
             handed.push((sender, chunk));
         }
         handed
@@ -49,39 +90,87 @@ impl SegmentScheduler {
         let speed = |sender| 1 + self.finished.get(sender).map_or(0, |&chunks| chunks as usize);
         let unsent = self.out.values().map(Vec::len).sum::<usize>()
             + self.returned.len()
-            + (SEGMENTS - self.next).div_ceil(self.chunk_segments) as usize;
-        (unsent * speed(&sender)).div_ceil(senders.iter().map(speed).sum()).min(CHUNKS_A_SENDER)
+            + self.fresh.len().div_ceil(self.chunk_segments as usize);
+        (unsent * speed(&sender)).div_ceil(senders.iter().map(speed).sum()).min(self.chunks_a_sender)
     }
 
     fn fresh_chunk(&mut self, segment_limit: u32) -> Option<Range<u32>> {
-        let chunk = self.next..(self.next + self.chunk_segments).min(segment_limit).min(SEGMENTS);
-        self.next = self.next.max(chunk.end);
-        (!chunk.is_empty()).then_some(chunk)
+        let first = *self.fresh.range(self.next..).next().or(self.fresh.first())?;
+        let longest = first..(first + self.chunk_segments).min(segment_limit);
+        self.next = first + longest.take_while(|segment| self.fresh.remove(segment)).count() as u32;
+        (first < self.next).then_some(first..self.next)
+    }
+
+    fn last_fresh_chunk(&mut self, segment_limit: u32) -> Option<Range<u32>> {
+        let last = *self.fresh.range(..self.next).next_back().or(self.fresh.last())?;
+        let longest = (0..=last).rev().take(self.chunk_segments as usize);
+        let first =
+            longest.take_while(|segment| last < segment_limit && self.fresh.remove(segment)).last()?;
+        Some(first..last + 1)
     }
 
     pub fn sent(&mut self, sender: LinkId, segments: Range<u32>) {
         let Some(chunks) = self.out.get_mut(&sender) else { return };
-        for chunk in chunks.extract_if(.., |chunk| *chunk == segments) {
-            self.sent += chunk.len() as u32;
-            *self.finished.entry(sender).or_default() += 1;
+        let Some(chunk) = chunks.extract_if(.., |chunk| chunk.segments == segments).next() else { return };
+        let was_late = self.is_late(&chunk);
+        if let Some(slow) = &mut self.slow {
+            if was_late {
+                slow.insert(sender);
+            } else {
+                slow.remove(&sender);
+            }
+        }
+        self.sent.extend(segments);
+        *self.finished.entry(sender).or_default() += 1;
+        for chunk in self.out.iter_mut().filter(|(peer, _)| **peer != sender).flat_map(|(_, chunks)| chunks) {
+            chunk.overtaken += 1;
         }
     }
 
+    /// At equal speeds, all that the other senders had in hand would overtake a chunk. Twice that is late.
+    fn is_late(&self, chunk: &Chunk) -> bool {
+        chunk.overtaken > 2 * self.chunks_a_sender * self.out.len().saturating_sub(1).max(1)
+    }
+
+    /// The senders that are late with one of these segments.
+    pub fn late_with(&self, awaited: &[u32]) -> Vec<LinkId> {
+        let holds_up =
+            |chunk: &Chunk| self.is_late(chunk) && awaited.iter().any(|it| chunk.segments.contains(it));
+        self.out.iter().filter(|(_, chunks)| chunks.iter().any(holds_up)).map(|(&sender, _)| sender).collect()
+    }
+
     pub fn take_back(&mut self, sender: LinkId) {
-        self.returned.extend(self.out.remove(&sender).unwrap_or_default().into_iter().rev());
+        let chunks = self.out.remove(&sender).unwrap_or_default();
+        let is_slow = chunks.iter().any(|chunk| self.is_late(chunk));
+        if let Some(slow) = self.slow.as_mut().filter(|_| is_slow) {
+            slow.insert(sender);
+        }
+        self.returned.extend(chunks.into_iter().rev().map(|chunk| chunk.segments));
     }
 
     pub fn senders(&self) -> impl Iterator<Item = LinkId> {
         self.out.keys().copied()
     }
 
+    /// The longest run of segments that have been sent and include this one.
+    pub fn sent_around(&self, segment: u32) -> Option<Range<u32>> {
+        let is_sent = |segment: &u32| self.sent.contains(segment);
+        let last = (segment..SEGMENTS).take_while(is_sent).last()?;
+        Some((0..=segment).rev().take_while(is_sent).last()?..last + 1)
+    }
+
     pub fn share_sent(&self) -> f64 {
-        f64::from(self.sent) / f64::from(SEGMENTS)
+        self.sent.len() as f64 / f64::from(SEGMENTS)
     }
 
     pub fn is_over(&self) -> bool {
-        self.sent == SEGMENTS
+        self.sent.len() == SEGMENTS as usize
     }
+}
+
+/// How many segments of a stream make a chunk of about so many bytes.
+fn segments_in(chunk_bytes: u64, stream_bytes: u64) -> u32 {
+    (chunk_bytes * u64::from(SEGMENTS) / stream_bytes.max(1)).clamp(1, MAX_CHUNK_SEGMENTS) as u32
 }
 
 #[cfg(test)]
@@ -96,7 +185,7 @@ mod tests {
             ticks += 1;
             scheduler.hand_out(&senders, SEGMENTS);
             for (sender, _) in senders.iter().zip(ticks_a_chunk).filter(|(_, each)| ticks % **each == 0) {
-                if let Some(chunk) = scheduler.out[sender].first().cloned() {
+                if let Some(chunk) = scheduler.out[sender].first().map(|it| it.segments.clone()) {
                     scheduler.sent(*sender, chunk);
                 }
             }
@@ -115,6 +204,36 @@ mod tests {
                 "{ticks_a_chunk:?}: {ticks} ticks, where {least} would do"
             );
         }
+    }
+
+    #[test]
+    fn the_stream_goes_to_where_trainers_wait_and_still_sends_each_segment_once() {
+        let (sender, mut scheduler) = (LinkId(1), SegmentScheduler::in_reading_order(1 << 40, 5000, 0));
+        let mut round = |awaited: &[u32]| {
+            scheduler.go_on_from(awaited.iter().copied());
+            let chunks = scheduler.hand_out(&[sender], SEGMENTS).into_iter().map(|(_, chunk)| chunk);
+            let sent = chunks.inspect(|chunk| scheduler.sent(sender, chunk.clone()));
+            sent.flatten().collect::<Vec<_>>()
+        };
+        assert_eq!(round(&[1022, 1020]), [1020, 1021]);
+        assert_eq!(round(&[1021]), [1022, 1023]);
+        assert_eq!(round(&[]), [0, 1]);
+        assert_eq!(round(&[1, 500]), [500, 501]);
+        let rest = std::iter::repeat_with(|| round(&[])).take_while(|it| !it.is_empty()).flatten();
+        assert!(rest.eq((502..1020).chain(2..500)));
+    }
+
+    #[test]
+    fn a_slow_sender_is_given_what_trainers_read_last_until_it_keeps_up() {
+        let (fast, slow) = (LinkId(1), LinkId(2));
+        let mut scheduler = SegmentScheduler::in_reading_order(1 << 40, 5000, 0);
+        scheduler.hand_out(&[fast, slow], SEGMENTS);
+        let mut next_of = |sender| {
+            scheduler.sent(sender, scheduler.out[&sender][0].segments.clone());
+            scheduler.hand_out(&[fast, slow], SEGMENTS)[0].1.start
+        };
+        assert_eq!([fast; 5].map(&mut next_of), [4, 5, 6, 7, 8]);
+        assert_eq!([slow, slow, fast, slow].map(&mut next_of), [1023, 1022, 9, 10]);
     }
 
     #[test]

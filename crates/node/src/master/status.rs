@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reshuffle_plan::{SEGMENTS, Stream};
 use reshuffle_wire::{
-    control::{Order, SenderReport},
+    control::{EarlyStart, Order, SenderReport},
     status::{NextEpoch, NodeStatus, Presence, Status, WorkerStatus},
 };
 
@@ -38,7 +38,7 @@ impl Master {
             },
             link_bytes: self
                 .accounts
-                .total(self.record.state.serial() + 1)
+                .total(self.record.state.open_serial())
                 .link_bytes
                 .saturating_add(self.accounts.control_bytes),
             elapsed_s: status
@@ -147,11 +147,14 @@ impl Master {
         };
         name("to be heard from", &|slot| !slot.is_live(now));
         if let Some((goal, coming)) = goal.zip(self.record.state.coming()) {
-            let has_asked = |slot: &WorkerSlot| self.asks_for_the_goal(slot);
+            let has_asked = |slot: &WorkerSlot| self.record.state.is_filling || self.asks_for_the_goal(slot);
             name(&format!("to ask for {coming}"), &|slot| slot.is_live(now) && !has_asked(slot));
             name("to get their slices", &|slot| {
                 slot.is_live(now) && has_asked(slot) && !slot.is_ready(goal.id)
             });
+            if goal.early_start == Some(EarlyStart::Asked) {
+                name("to ask for an early start too", &|slot| has_asked(slot) && !slot.asks_early());
+            }
         } else {
             name("to ask for an epoch", &|slot| slot.is_live(now) && self.requested(slot).is_none());
         }

@@ -194,7 +194,8 @@ impl Relay {
             ToRelay::DiskIsBusy => self.workers.note_busy_disk(now, link),
             ToRelay::Consumed { bytes } => self.workers.consumed(now, link, bytes),
             ToRelay::Ping => self.tell_worker(link, &FromRelay::Probed { number: 0 }, out),
-            ToRelay::Probe { number } => _ = self.probes.insert(link, number),
+            ToRelay::Probe { number, awaits_stream: true } => _ = self.probes.insert(link, number),
+            ToRelay::Probe { number, .. } => self.tell_worker(link, &FromRelay::Probed { number }, out),
             ToRelay::Repair(request) => match self.senders.link_of(request.block.sender) {
                 Some(sender) => _ = out.send(sender, &FromRelay::Repair { from, request }),
                 None => self.tell_worker(link, &FromRelay::Repaired { block: request.block }, out),

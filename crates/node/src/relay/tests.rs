@@ -222,7 +222,15 @@ fn a_probe_is_answered_behind_the_stream_even_if_more_of_that_comes_after_it() {
             .unwrap();
     };
     send_burst(&mut relay, out);
-    relay.receive_from_worker(ms(0), WORKER, address_of("w0"), ToRelay::Probe { number: 1 }, out).unwrap();
+    relay
+        .receive_from_worker(
+            ms(0),
+            WORKER,
+            address_of("w0"),
+            ToRelay::Probe { number: 1, awaits_stream: true },
+            out,
+        )
+        .unwrap();
     send_burst(&mut relay, out);
     let mut now = ms(0);
     while let Some(next) = relay.forward(now, out) {

@@ -154,7 +154,10 @@ impl Sender {
             }
             Order::StartGoal { goal, members, serial } => {
                 let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
-                if let Err(line) = self.memory.admit(spec.sender_memory_bytes(members.count(), goal.stream)) {
+                let order_bytes = goal.early_start.map_or(0, |_| spec.reading_order_bytes(members.count()));
+                let needed_bytes =
+                    spec.sender_memory_bytes(members.count(), goal.stream).saturating_add(order_bytes);
+                if let Err(line) = self.memory.admit(needed_bytes) {
                     return out.fail(format!("this sender {line}"));
                 }
                 self.stream.begin_goal(goal, serial, spec, members, &mut *self.transport, out);
@@ -210,10 +213,12 @@ impl Sender {
 
     /// Gives the transport all that it has room for, with the stream and the fetches taking turns.
     fn send(&mut self, now: Time, out: &mut Outbox) {
+        // In an early start trainers wait for what is fetched just as they do for the stream.
+        let stream_share = if self.stream.is_in_reading_order() { 1 } else { STREAM_BYTES_PER_FETCH_BYTE };
         loop {
             let is_fetches_turn = self.stream_turn_bytes == 0 || !self.stream.has_ready();
             if is_fetches_turn && let Some(bytes) = self.fetches.send_next(now, &mut *self.transport, out) {
-                self.stream_turn_bytes = bytes * STREAM_BYTES_PER_FETCH_BYTE;
+                self.stream_turn_bytes = bytes * stream_share;
             } else if let Some(bytes) = self.stream.send_next(now, &mut *self.transport, out) {
                 self.stream_turn_bytes = self.stream_turn_bytes.saturating_sub(bytes);
             } else {

@@ -10,7 +10,9 @@ use std::{
     ops::Range,
 };
 
-use reshuffle_plan::{Broadcast, JobSpec, Membership, Needs, Scheme, SizeProfile, StorageMap, WorkerIx};
+use reshuffle_plan::{
+    Broadcast, Epoch, JobSpec, Membership, Needs, ReadingOrder, Scheme, StorageMap, WorkerIx,
+};
 use reshuffle_wire::{control::Goal, relay::AddressBook};
 
 use super::{
@@ -40,7 +42,7 @@ pub struct Planner {
 /// Only one task runs at a time, since a scheme's tables may take half of the memory.
 enum Phase {
     /// With the tables that the last task used, if there has been one.
-    Idle(Option<Tables>),
+    Idle(Option<Box<Tables>>),
     Running,
 }
 
@@ -55,15 +57,17 @@ struct Tables {
     members: Membership,
     scheme: Box<dyn Scheme>,
     addresses: AddressBook,
-    sizes: SizeProfile,
+    spec: JobSpec,
     map: StorageMap,
+    /// Of this epoch, while its stream goes in that order.
+    reading_order: Option<(Epoch, ReadingOrder)>,
 }
 
 pub struct PlanTask {
     goal: Goal,
     chunks: Vec<(ChunkId, Range<u32>)>,
     changes: Changes,
-    tables: Option<Tables>,
+    tables: Option<Box<Tables>>,
     planned: Vec<PlannedSegment>,
 }
 
@@ -132,7 +136,7 @@ impl PlanTask {
     pub fn run(&mut self) {
         let Changes { goal, needs } = mem::take(&mut self.changes);
         if let Some((spec, members)) = goal {
-            self.tables = Some(Tables::new(&spec, members, self.tables.take()));
+            self.tables = Some(Box::new(Tables::new(&spec, members, self.tables.take().map(|last| *last))));
         }
         let tables = self.tables.as_mut().expect("a goal comes before its segments");
         for (worker, needs) in needs {
@@ -156,25 +160,34 @@ impl PlanTask {
 impl Tables {
     /// Tables with an empty map. The last scheme is kept if the members are the same, since its caches save a replay.
     fn new(spec: &JobSpec, members: Membership, last: Option<Self>) -> Self {
-        let (scheme, addresses) = match last.filter(|last| last.members == members) {
-            Some(last) => (last.scheme, last.addresses),
-            None => (reshuffle_plan::scheme(spec, &members), AddressBook::new(&members)),
+        let (scheme, addresses, reading_order) = match last.filter(|last| last.members == members) {
+            Some(last) => (last.scheme, last.addresses, last.reading_order),
+            None => (reshuffle_plan::scheme(spec, &members), AddressBook::new(&members), None),
         };
         let map = StorageMap::new(members.count(), spec.sizes.clone());
-        Self { members, scheme, addresses, sizes: spec.sizes.clone(), map }
+        Self { members, scheme, addresses, spec: spec.clone(), map, reading_order }
     }
 
     fn plan(&mut self, goal: Goal, chunk: ChunkId, segment: u32) -> Vec<Batch> {
         let (mut batches, mut items, mut bytes) = (Vec::new(), VecDeque::new(), 0);
-        self.map.broadcasts(&mut *self.scheme, goal.stream, goal.epoch, segment, &mut |broadcast| {
+        let add = &mut |broadcast| {
             let Broadcast { samples, packets, receivers } = broadcast;
-            bytes += samples.iter().map(|&sample| self.sizes.bounds(sample).1).sum::<u64>();
+            bytes += samples.iter().map(|&sample| self.spec.sizes.bounds(sample).1).sum::<u64>();
             items.push_back(Item { span: None, samples, packets, to: self.addresses.receivers(&receivers) });
             if bytes >= BATCH_BYTES || items.len() >= BATCH_ITEMS {
                 batches.push(Batch::new(BatchKind::Stream(chunk), mem::take(&mut items)));
                 bytes = 0;
             }
-        });
+        };
+        self.reading_order.take_if(|(epoch, _)| goal.early_start.is_none() || *epoch != goal.epoch);
+        if goal.early_start.is_some() {
+            let (_, order) = self.reading_order.get_or_insert_with(|| {
+                (goal.epoch, ReadingOrder::new(&mut *self.scheme, &self.spec, &self.members, goal.epoch))
+            });
+            self.map.broadcasts_in(order, goal.stream, segment, add);
+        } else {
+            self.map.broadcasts(&mut *self.scheme, goal.stream, goal.epoch, segment, add);
+        }
         if !items.is_empty() {
             batches.push(Batch::new(BatchKind::Stream(chunk), items));
         }

@@ -111,6 +111,10 @@ impl StreamSender {
         }
     }
 
+    pub fn is_in_reading_order(&self) -> bool {
+        self.assignment.as_ref().is_some_and(|assignment| assignment.goal.early_start.is_some())
+    }
+
     pub fn is_encoding(&self) -> bool {
         self.queue.is_encoding()
     }

@@ -149,7 +149,8 @@ impl UnicastTransport {
             ToRelay::Repair(request) => {
                 self.events.push_back(Event::Repair { asker: Asker { link, address: from }, request });
             }
-            ToRelay::Probe { number } => _ = self.probes.insert(link, number),
+            ToRelay::Probe { number, awaits_stream: true } => _ = self.probes.insert(link, number),
+            ToRelay::Probe { number, .. } => self.tell(link, &FromRelay::Probed { number }, out),
             ToRelay::Ping => self.tell(link, &FromRelay::Probed { number: 0 }, out),
             ToRelay::Consumed { bytes } => self.workers.consumed(now, link, bytes),
             ToRelay::DiskIsBusy => self.workers.note_busy_disk(now, link),

@@ -7,7 +7,7 @@ use std::{mem, sync::Arc};
 
 use reshuffle_plan::{Budget, DiskLimit, Portion, SampleId, Share};
 use reshuffle_wire::{
-    control::{Directive, Goal, JobState, Release},
+    control::{Directive, EarlyStart, Goal, JobState, Release},
     local::{Lease, NO_LEASE, RestHeader},
 };
 use twox_hash::XxHash3_64;
@@ -160,12 +160,14 @@ impl EpochState {
         self.job.apply_release(release);
         self.goal = goal.filter(Goal::is_reachable);
         let goal = coming.zip(self.goal.map(|goal| goal.stream));
+        let is_filling = self.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
         if let Some((coming, _)) = &goal {
             self.job.set_coming(coming.clone());
+            self.job.is_filling = is_filling;
         }
 
-        let target =
-            Target { release: self.job.release.clone(), members: self.job.roster.members.clone(), goal };
+        let (release, members) = (self.job.release.clone(), self.job.roster.members.clone());
+        let target = Target { release, members, goal, is_filling };
         let is_new_release = self.target.as_ref().is_none_or(|old| old.release != target.release);
         let carries_on = self.target.as_ref() == Some(&target) && !must_plan_anew;
         if carries_on || (target.goal.is_none() && !is_new_release) {
@@ -241,8 +243,12 @@ impl EpochState {
         if let Some(line) = &self.shortfall {
             tracing::info!("this worker {line}");
         }
-        self.newcomers = plan.newcomers;
         self.exchange = plan.exchange.filter(|_| share.is_ok()).map(Arc::new);
+        let is_filling = self.target.as_ref().is_some_and(|target| target.is_filling);
+        // Only the plan from before an early release can tell which samples were ours already.
+        if !is_filling || self.newcomers.is_empty() {
+            self.newcomers = plan.newcomers;
+        }
         let mut outgoing_bytes = released.iter().copied().map(least_size).fold(0, u64::saturating_add);
         let members = &self.target.as_ref().expect("a plan is for a target").members;
         let mut budget = Budget::new(self.disk, &self.job.spec, members.count());
@@ -264,7 +270,7 @@ impl EpochState {
             }
             Err(_) => Share::keeping(cache.plan().held()),
         };
-        cache.switch_plan(DiskPlanInput { share, budget, readable, outgoing_bytes });
+        cache.switch_plan(DiskPlanInput { share, budget, readable, outgoing_bytes, is_filling });
     }
 
     fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec, Portion};
+use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec, Portion, ReadingOrder};
 use reshuffle_store::{Disk, OpenError};
 use reshuffle_wire::{
     control::{Directive, GoalId, GoalProgress, JobState, LaunchId, Order, RoleInfo, ToMaster, WorkerReport},
@@ -19,7 +19,7 @@ use super::{
     epoch::EpochState,
     job_record::{JobRecord, RecordSaver},
     needs::NeedsReporter,
-    receive::Receiver,
+    receive::{Probe, Reading, Receiver},
     serve::PeerServer,
     storage::Storage,
     tasks::{DiskPool, Done, Task, Watchdog},
@@ -98,6 +98,9 @@ impl Worker {
             Order::Direct(directive) => self.take_directive(now, *directive),
             Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.end_is_announced(),
             Order::FetchTheRest { goal } if self.goal_id() == Some(goal) => self.receiver.fetch_the_rest(),
+            Order::Crossed { goal, segments } if self.goal_id() == Some(goal) => {
+                self.receiver.segments_have_crossed(segments)
+            }
             Order::Peers(addresses) => self.receiver.peers.learn_addresses(addresses),
             Order::StopOwing { goal } if self.goal_id() == Some(goal) => {
                 if let Some(cache) = self.storage.cache_mut() {
@@ -118,7 +121,7 @@ impl Worker {
         self.checkpoint_sent = None;
         // Let the last master's stream arrive first, or this one would be asked to send it again.
         if self.storage.cache().is_some_and(|cache| cache.plan().awaits_stream()) {
-            self.receiver.transport.probe(out);
+            self.receiver.transport.probe(Probe::Queued, out);
         }
         if *self.spec.get_or_insert_with(|| spec.clone()) != spec {
             self.master.disown_job(now, OpenError::OtherJob.to_string(), out);
@@ -230,9 +233,15 @@ impl Worker {
         // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
         let mode = if state.is_in_effect() { Mode::Run } else { Mode::Drain };
         cache.poll(now, mode, pool);
+        let released = state.released_samples().map_or(&[][..], |slice| slice);
+        // Before the trainers' turn, so that what they wait for is fetched first.
+        if state.is_in_effect() && state.job.is_filling {
+            self.receiver.fill_gaps(now, released, cache, out);
+        }
         let mut due = Vec::from_iter(self.trainers.serve(state, cache, pool, out).then_some(now));
         if state.is_in_effect() {
-            due.extend(self.receiver.poll(now, cache, out));
+            let is_early = state.goal.is_some_and(|goal| goal.early_start.is_some());
+            due.extend(self.receiver.poll(now, Reading { slice: released, is_early }, cache, out));
             let pace = state.goal.map(|goal| goal.pace).unwrap_or_default();
             if let Some(needs) = self.needs.poll(now, self.receiver.has_caught_up(), pace, cache) {
                 self.master.send(&needs, out);
@@ -253,14 +262,8 @@ impl Worker {
         let decisive = |report: &WorkerReport| {
             let progress =
                 report.progress.map(|it| (it.goal, it.segment_limit, it.ready, it.missed_much, it.set_back));
-            (
-                report.release_serial,
-                report.roster_version,
-                report.asking,
-                report.resuming,
-                progress,
-                report.address.is_some(),
-            )
+            let ask = (report.asking, report.resuming, report.asks_early);
+            (report.release_serial, report.roster_version, ask, progress, report.address.is_some())
         };
         if let Some(checkpoint) = self.asking().and_then(|asked| asked.checkpoint.clone())
             && self.checkpoint_sent.replace(checkpoint.id()) != Some(checkpoint.id())
@@ -289,6 +292,7 @@ impl Worker {
             roster_version: state.map_or(0, |state| state.job.roster.version),
             asking,
             resuming: resuming.flatten(),
+            asks_early: self.trainers.early_start().is_some(),
             asked_ago: self.trainers.asked_ago(now),
             read_wait: self.trainers.read_wait(now),
             has_waiting_trainer: self.trainers.has_waiters(),
@@ -323,6 +327,10 @@ impl Worker {
             missed_much: self.receiver.missed_much(),
             set_back: cache.plan().was_set_back(),
             awaits_room: self.receiver.awaits_room(cache),
+            awaited_segment: self
+                .trainers
+                .awaited_position(state, cache)
+                .and_then(|position| ReadingOrder::segment(position as usize, slice_samples as usize)),
         })
     }
 

@@ -16,7 +16,14 @@ use crate::{Action, Identity, LinkId, Machine, Memory, Outbox, Time, machine::ms
 const TRAINER: LinkId = LinkId(1000);
 const SAMPLES: u32 = 4;
 fn to_epoch_8() -> Option<Goal> {
-    Some(Goal { id: 1, epoch: 8, stream: Stream::Step, pace: Default::default(), yields_room: false })
+    Some(Goal {
+        id: 1,
+        epoch: 8,
+        stream: Stream::Step,
+        pace: Default::default(),
+        yields_room: false,
+        early_start: None,
+    })
 }
 
 #[derive(Clone, Default)]
@@ -122,7 +129,14 @@ impl Stage {
         let rank = LocalRank { index: 0, of: 1 };
         self.say(
             TRAINER,
-            &Request::Epoch { epoch, checkpoint: None, members: None, rank, made_at: Time::ZERO },
+            &Request::Epoch {
+                epoch,
+                checkpoint: None,
+                members: None,
+                rank,
+                made_at: Time::ZERO,
+                early_start: None,
+            },
         );
     }
 
@@ -198,7 +212,10 @@ fn a_restarted_worker_serves_its_slice_before_it_has_verified_it_but_is_not_read
     stage.ask_for(7);
     let listed = stage.sent_on(TRAINER).map(|body| message::decode(body).unwrap()).last();
     let Some(Response::Entries(entries)) = listed else { panic!("it answers {listed:?}") };
-    assert!(entries.len() == SAMPLES as usize && entries.iter().all(|entry| entry.extents.is_some()));
+    assert!(
+        entries.len() == SAMPLES as usize
+            && entries.iter().all(|entry| entry.as_ref().is_some_and(|it| it.extents.is_some()))
+    );
     assert_eq!(stage.last_report().progress.unwrap().ready, None);
 
     stage.is_stuck = |_| false;

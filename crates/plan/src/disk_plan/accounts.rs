@@ -30,6 +30,8 @@ pub struct DiskPlan {
     pub(super) pinned_samples: u32,
     /// Those of them that trainers have discarded, the first to go first.
     pub(super) kept_discards: VecDeque<SampleId>,
+    /// See [`Self::pin_slice_as_it_comes`].
+    pins_slice: bool,
 
     pub(super) budget: Budget,
     /// See [`Self::set_capacity`].
@@ -108,6 +110,7 @@ impl DiskPlan {
             outgoing_samples: entries.values().filter(|entry| entry.is_outgoing()).count() as u32,
             pinned_samples: entries.values().filter(|entry| entry.pinned).count() as u32,
             kept_discards: VecDeque::new(),
+            pins_slice: false,
             budget,
             capacity_bytes: u64::MAX,
             used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
@@ -139,7 +142,8 @@ impl DiskPlan {
     /// The sample now takes up room, which [`Self::make_room`] found for it.
     pub fn stored(&mut self, sample: SampleId, size: u64) {
         self.learn_size(sample, size);
-        self.update(sample, |entry| entry.held = true);
+        let is_read = self.pins_slice && self.is(sample, |entry| entry.place == Place::Slice);
+        self.update(sample, |entry| (entry.held, entry.pinned) = (true, entry.pinned || is_read));
         if self.is_pinned(sample) {
             self.kept_room_bytes = self.kept_room_bytes.saturating_sub(size);
         }
@@ -154,6 +158,17 @@ impl DiskPlan {
     pub fn pin(&mut self, sample: SampleId) {
         self.entries.get_or_insert(sample, || Entry::new(self.sizes.bounds(sample).0, Place::None));
         self.update(sample, |entry| entry.pinned = true);
+    }
+
+    /// Trainers read the coming slice already. So its samples are pinned as they come. To pin one that is
+    /// [on its way](Self::is_on_its_way) would have it fetched as well.
+    pub fn pin_slice_as_it_comes(&mut self) {
+        self.pins_slice = true;
+    }
+
+    /// Whether a trainer that wants this sample has to wait for the stream.
+    pub fn is_on_its_way(&self, sample: SampleId) -> bool {
+        self.pins_slice && self.awaits(sample)
     }
 
     pub fn unpin(&mut self, sample: SampleId) {

@@ -26,7 +26,10 @@ pub struct LinkWatch {
     is_faultless: bool,
     has_peers: bool,
     last: Option<Release>,
-    /// Since the last release.
+    /// A release whose period has not ended, since it was early and its slices are not whole; and its
+    /// bytes between peers.
+    open: Option<(Release, u64)>,
+    /// Since the last period ended.
     link_bytes: u64,
     /// In all, up to each release.
     pub payload_by_release: Vec<u64>,
@@ -48,6 +51,7 @@ impl LinkWatch {
             is_faultless,
             has_peers: scenario.link.peers.is_some(),
             last,
+            open: None,
             link_bytes,
             payload_by_release,
             payload_bytes,
@@ -108,11 +112,25 @@ impl LinkWatch {
         }
     }
 
-    pub fn released(&mut self, release: Release, peer_bytes: u64, slices: &mut Slices) -> Verdict {
+    pub fn released(&mut self, release: Release, peer_bytes: u64) {
+        self.open = Some((release, peer_bytes));
+    }
+
+    pub fn close_period(&mut self, slices: &mut Slices) -> Verdict {
+        let Some((release, peer_bytes)) = self.open.take() else { return Ok(()) };
         let payload_bytes = self.payload_bytes - self.payload_by_release.last().unwrap_or(&0);
         self.payload_by_release.push(self.payload_bytes);
         let link_bytes = std::mem::take(&mut self.link_bytes);
-        let Some(last) = self.last.replace(release.clone()).filter(|_| self.is_faultless) else {
+        let last = self.last.replace(release.clone());
+        if !self.is_faultless {
+            return Ok(());
+        }
+        let Some(last) = last else {
+            let corpus_bytes = slices.spec.sizes.bytes();
+            ensure!(
+                payload_bytes == corpus_bytes,
+                "the first epoch took {payload_bytes} bytes of packets, for a corpus of {corpus_bytes}"
+            );
             return Ok(());
         };
         let mut moved_bytes = 0;

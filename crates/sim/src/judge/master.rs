@@ -67,7 +67,8 @@ impl MasterWatch {
                 let roster = self.conversations.get(&from).and_then(|talk| talk.members.clone());
                 let members = release.members.clone().or(roster).ok_or("a poll came before any roster")?;
                 let (epoch, checkpoint) = (release.epoch, release.checkpoint.clone());
-                return self.proposes(from.host, Release { serial: *serial, epoch, checkpoint, members });
+                let proposed = Release { serial: *serial, epoch, checkpoint, members };
+                return self.proposes(from.host, proposed, release.is_early);
             }
             Order::StartGoal { goal, members, .. } => {
                 let conversation = self.conversations.entry(from).or_default();
@@ -152,7 +153,7 @@ impl MasterWatch {
     }
 
     /// The barrier is met when a release is first proposed. From then on any master may complete it.
-    fn proposes(&mut self, master: Host, release: Release) -> Verdict {
+    fn proposes(&mut self, master: Host, release: Release, is_early: bool) -> Verdict {
         if self.proposed.contains(&release) {
             return Ok(());
         }
@@ -174,7 +175,14 @@ impl MasterWatch {
             };
             let mut asking = self.with(master, name).filter(asks).peekable();
             ensure!(asking.peek().is_some(), "barrier: {name} has not asked for {release:?}");
-            ensure!(asking.any(holds), "barrier: {name} has not acknowledged its slice of {release:?}");
+            if is_early {
+                ensure!(
+                    asking.any(|talk| talk.report.asks_early),
+                    "barrier: {name} did not ask to start early"
+                );
+            } else {
+                ensure!(asking.any(holds), "barrier: {name} has not acknowledged its slice of {release:?}");
+            }
         }
         self.proposed.push(release);
         Ok(())

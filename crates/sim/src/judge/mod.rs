@@ -11,6 +11,7 @@ mod peers;
 mod quorum;
 mod rest;
 mod slices;
+mod waits;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -24,7 +25,7 @@ use reshuffle_wire::{
 pub use self::link::LinkWatch;
 use self::{
     fence::Fence, history::History, master::MasterWatch, peers::PeerWatch, quorum::QuorumWatch,
-    slices::Slices, worker::WorkerWatch,
+    slices::Slices, waits::WaitWatch, worker::WorkerWatch,
 };
 use crate::{
     clients::Folder,
@@ -54,6 +55,7 @@ pub struct Judge {
     workers: Vec<WorkerWatch>,
     pub link: LinkWatch,
     pub peers: PeerWatch,
+    pub waits: WaitWatch,
 }
 
 impl Judge {
@@ -68,12 +70,14 @@ impl Judge {
             workers: folders.iter().enumerate().map(watch).collect(),
             link: LinkWatch::new(scenario),
             peers: PeerWatch::new(scenario),
+            waits: WaitWatch::new(scenario),
         }
     }
 
     pub fn started(&mut self, host: Host, scenario: &Scenario) {
         self.fence.started(host);
         self.peers.started(host);
+        self.waits.started(host);
         match host {
             Host::Master(_) => _ = self.quorums.insert(host, QuorumWatch::new(scenario)),
             Host::Worker(worker) => self.workers[worker].restart(scenario),
@@ -102,7 +106,9 @@ impl Judge {
                 self.workers[worker].told_master(now, &message, &mut self.slices)
             }
             (Host::Worker(worker), Host::Trainer(..)) => {
-                self.workers[worker].answered(from, &read(body), &mut self.slices)
+                let response = read(body);
+                self.waits.answered(now, from, &response)?;
+                self.workers[worker].answered(from, &response, &mut self.slices)
             }
             (Host::Worker(worker), Host::Worker(_)) => {
                 if !from.is_from_peer() {
@@ -128,7 +134,11 @@ impl Judge {
                     self.workers[worker].obeys(order, &mut self.slices)?;
                 }
             }
-            (Host::Worker(worker), Host::Trainer(..)) => self.workers[worker].asked(at, read(body)),
+            (Host::Worker(worker), Host::Trainer(..)) => {
+                let request = read(body);
+                self.waits.asked(at, &request);
+                self.workers[worker].asked(at, request);
+            }
             _ => {}
         }
         Ok(())
@@ -137,6 +147,7 @@ impl Judge {
     pub fn closed(&mut self, at: End) {
         self.fence.closed(at);
         self.peers.closed(at);
+        self.waits.closed(at);
         match (at.host, at.peer) {
             (Host::Master(_), _) => self.masters.closed(at),
             (Host::Worker(worker), Host::Master(_)) => self.workers[worker].lost_master(),
@@ -153,12 +164,12 @@ impl Judge {
     /// `before` is the release that the master's ledger held.
     pub fn saved(&mut self, master: Host, before: Option<Release>, term: Term, state: &JobState) -> Verdict {
         self.quorums.get_mut(&master).expect("it has started").saved(master, term, state)?;
-        let Some(release) = self.masters.saved(master, before, state, self.history.is_lost())? else {
-            return Ok(());
-        };
-        self.quorums[&master].released(master, &release, state)?;
-        self.history.released(&release)?;
-        self.link.released(release, self.peers.released(), &mut self.slices)
+        if let Some(release) = self.masters.saved(master, before, state, self.history.is_lost())? {
+            self.quorums[&master].released(master, &release, state)?;
+            self.history.released(&release)?;
+            self.link.released(release, self.peers.released());
+        }
+        if state.is_filling { Ok(()) } else { self.link.close_period(&mut self.slices) }
     }
 
     pub fn term_seen_by(&self, node: Host) -> Term {

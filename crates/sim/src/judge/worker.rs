@@ -61,6 +61,8 @@ struct Knowledge {
     wanted_though_held: BTreeMap<Epoch, BTreeSet<SampleId>>,
     /// The latest of each local rank.
     asks: BTreeMap<u16, Wish>,
+    /// The ranks that have asked for an early start.
+    early_ranks: BTreeSet<u16>,
     /// The latest on each connection, and how many entries have been listed in answer.
     requests: BTreeMap<End, (Request, usize)>,
 }
@@ -177,6 +179,11 @@ impl WorkerWatch {
                 "barrier: {name} asks for epoch {epoch}, but its ranks asked for {:?}",
                 known.asks
             );
+            let may_start_early = known.early_ranks.len() == usize::from(self.setup.ranks);
+            ensure!(
+                may_start_early || !report.asks_early,
+                "barrier: not all ranks of {name} would start early"
+            );
         }
         let is_ready = report.progress.is_some_and(|progress| progress.ready.is_some());
         if !std::mem::replace(&mut known.acknowledged, is_ready) && is_ready {
@@ -231,7 +238,8 @@ impl WorkerWatch {
 
     pub fn asked(&mut self, at: End, request: Request) {
         let mut later = self.process.requests.iter().filter(|(end, _)| end.peer == at.peer && **end > at);
-        if let (Request::Epoch { rank, .. }, None) = (&request, later.next()) {
+        if let (Request::Epoch { rank, early_start, .. }, None) = (&request, later.next()) {
+            self.process.early_ranks.extend(early_start.map(|_| rank.index));
             self.process.asks.extend(wish_of(&request).map(|wish| (rank.index, wish)));
         }
         if let Request::Discard { lease, positions } = &request {
@@ -246,10 +254,12 @@ impl WorkerWatch {
         match (response, &request) {
             (Response::Waiting(_), _) => {}
             (Response::Slice(header), _) => self.check_header(header, &request, slices)?,
+            (Response::Entries(page), Request::Await { position, .. }) => {
+                ensure!(!page.is_empty() && !page.contains(&None), "{name} answered {request:?} with a gap");
+                self.check_entries(*position as usize, page, &request, slices)?;
+            }
             (Response::Entries(entries), _) => {
-                for (position, entry) in (listed..).zip(entries) {
-                    self.check_entry(position, entry, &request, slices)?;
-                }
+                self.check_entries(listed, entries, &request, slices)?;
                 self.process.requests.insert(from, (request, listed + entries.len()));
             }
             (Response::Located(entry), Request::Locate { position, .. }) => {
@@ -262,7 +272,7 @@ impl WorkerWatch {
             }
             (
                 Response::Refused(Refusal::Expired),
-                Request::Locate { lease, .. } | Request::Reopen { lease },
+                Request::Locate { lease, .. } | Request::Await { lease, .. } | Request::Reopen { lease },
             ) => {
                 let moved_on = known.asks.values().filter(|wish| !known.meets(wish, name)).count();
                 ensure!(
@@ -317,6 +327,30 @@ impl WorkerWatch {
         leases.any(|(&lease, _)| self.discarded.contains(&(lease, position as u32)))
     }
 
+    fn check_entries(
+        &mut self,
+        first: usize,
+        entries: &[Option<Entry>],
+        request: &Request,
+        slices: &Slices,
+    ) -> Verdict {
+        let mut readable = Vec::new();
+        for (position, entry) in (first..).zip(entries) {
+            let Some(entry) = entry else {
+                ensure!(may_lack_samples(request), "promise 2: {} leaves position {position} out", self.name);
+                continue;
+            };
+            self.check_entry(position, entry, request, slices)?;
+            readable.extend(entry.extents.as_ref().map(|_| self.process.readable[position]));
+        }
+        // A normal start has the acknowledgement of the whole slice behind it, which is checked as it is made.
+        if matches!(request, Request::Await { .. } | Request::Epoch { early_start: Some(_), .. }) {
+            readable.retain(|&sample| !self.disk.was_damaged_at_the_start(sample));
+            self.disk.check_durable(readable.into_iter(), "lets a trainer read")?;
+        }
+        Ok(())
+    }
+
     fn check_entry(&mut self, position: usize, entry: &Entry, request: &Request, slices: &Slices) -> Verdict {
         let name = &self.name;
         let sample = *self.process.readable.get(position).ok_or("promise 1: an entry beyond the slice")?;
@@ -330,7 +364,7 @@ impl WorkerWatch {
             // A restarted worker lists its slice at once. Only when a trainer asks again must it have looked.
             Some(_) if !is_second_try && self.disk.was_damaged_at_the_start(sample) => Ok(()),
             Some(extents) => self.disk.check_bytes(sample, extents, slices.corpus.content(sample)),
-            None if matches!(request, Request::Reopen { .. }) => Ok(()),
+            None if may_lack_samples(request) => Ok(()),
             None if !is_second_try && self.was_discarded(position) => Ok(()),
             None => Err(format!("promise 2: {name} begins an epoch without sample {sample}")),
         }
@@ -340,6 +374,14 @@ impl WorkerWatch {
 fn wish_of(request: &Request) -> Option<Wish> {
     let Request::Epoch { epoch, checkpoint, members, .. } = request.clone() else { return None };
     Some((Portion { epoch, checkpoint }, members))
+}
+
+/// Whether the answer need not wait until the worker holds all that it lists.
+fn may_lack_samples(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Reopen { .. } | Request::Await { .. } | Request::Epoch { early_start: Some(_), .. }
+    )
 }
 
 fn wants(needs: &Needs, sample: &SampleId) -> bool {

@@ -188,7 +188,8 @@ impl MulticastTransport {
             ToRelay::DiskIsBusy => self.workers.note_busy_disk(now, link),
             ToRelay::Consumed { bytes } => self.workers.consumed(now, link, bytes),
             ToRelay::Ping => self.send_to(link, &FromRelay::Probed { number: 0 }, out),
-            ToRelay::Probe { number } => _ = self.probes.insert(link, number),
+            ToRelay::Probe { number, awaits_stream: true } => _ = self.probes.insert(link, number),
+            ToRelay::Probe { number, .. } => self.answer_probe(link, number, out),
             ToRelay::Repair(request) if self.queue.has_room_for_repair() => {
                 self.rate.count_lost(link, request.block.number, request.missing.len());
                 self.events.push_back(Event::Repair { asker: Asker { link, address: from }, request });
@@ -306,11 +307,15 @@ impl MulticastTransport {
             return;
         }
         for (link, number) in mem::take(&mut self.probes) {
-            if let Some(blocks) = self.announcer.take(link) {
-                self.send_to(link, &FromRelay::Announced(blocks), out);
-            }
-            self.send_to(link, &FromRelay::Probed { number }, out);
+            self.answer_probe(link, number, out);
         }
+    }
+
+    fn answer_probe(&mut self, link: LinkId, number: u64, out: &mut Outbox) {
+        if let Some(blocks) = self.announcer.take(link) {
+            self.send_to(link, &FromRelay::Announced(blocks), out);
+        }
+        self.send_to(link, &FromRelay::Probed { number }, out);
     }
 }
 

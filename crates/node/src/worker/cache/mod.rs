@@ -66,6 +66,8 @@ pub struct DiskPlanInput<'a> {
     pub readable: Readable<'a>,
     /// The size of their whole slice.
     pub outgoing_bytes: u64,
+    /// The coming slice is the one that they read, since it was released early.
+    pub is_filling: bool,
 }
 
 pub enum Readable<'a> {
@@ -152,6 +154,9 @@ impl SampleCache {
         for sample in kept_discards {
             contents.plan.discard(sample, Discard::First);
         }
+        if new.is_filling {
+            contents.plan.pin_slice_as_it_comes();
+        }
         assert_eq!(
             contents.plan.used_bytes(),
             contents.store.used_bytes(),
@@ -216,7 +221,7 @@ impl SampleCache {
         self.contents.plan.await_from_peer(sample);
     }
 
-    /// No peer will bring this sample, so if it is still missing it must be fetched.
+    /// Neither a peer nor the stream will bring this sample, so if it is still missing it must be fetched.
     pub fn stop_awaiting(&mut self, sample: SampleId) {
         if self.plan().awaits(sample) {
             self.contents.plan.stop_awaiting(sample);
@@ -236,7 +241,7 @@ impl SampleCache {
 
     /// Trainers want to read this sample, so it is kept, or fetched if need be.
     pub fn pin(&mut self, sample: SampleId) {
-        if !self.plan().is_pinned(sample) {
+        if !self.plan().is_pinned(sample) && !self.plan().is_on_its_way(sample) {
             self.contents.plan.pin(sample);
             self.contents.note_shortage();
         }

@@ -77,6 +77,7 @@ impl Rig {
             budget,
             readable: Readable::NewSlice(readable),
             outgoing_bytes,
+            is_filling: false,
         });
     }
 

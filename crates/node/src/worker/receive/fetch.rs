@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use reshuffle_plan::SampleId;
+use reshuffle_plan::{DiskPlan, SampleId};
 use reshuffle_wire::relay::{FetchList, MAX_FETCH_SAMPLES};
+use rustc_hash::FxHashMap;
 
 use super::{
     backoff::FetchBackoff,
@@ -24,6 +25,9 @@ const MOST_FETCH_BYTES: u64 = 8 << 20;
 /// Far less than a relay will queue for us, so that a draft is completed however slow the disk is.
 const GAP_BYTES: u64 = 8 << 20;
 const FETCHES_AT_ONCE: usize = 4;
+/// Senders answer in the order of asking. In an early start other workers' reads wait behind each fetch, so the
+/// least is then no more than this part of a slice.
+const FETCHES_A_SLICE: u64 = 256;
 
 #[derive(Default)]
 pub struct Fetcher {
@@ -38,6 +42,28 @@ pub struct Fetcher {
     backoff: FetchBackoff,
     fetch_at: Time,
     window: WindowEstimator,
+}
+
+/// What trainers do, which decides what is fetched first.
+#[derive(Clone, Copy, Default)]
+pub struct Reading<'a> {
+    /// Their slice, in training order.
+    pub slice: &'a [SampleId],
+    /// They start early, and so will soon wait for whatever the coming slice lacks.
+    pub is_early: bool,
+}
+
+impl Reading<'_> {
+    /// What the plan has to fetch. Samples that trainers wait for come first, and in their order.
+    fn to_fetch(self, plan: &DiskPlan) -> Vec<SampleId> {
+        let (mut samples, is_wanted) = (plan.to_fetch(), |sample| self.is_early || plan.is_pinned(sample));
+        if samples.first().is_some_and(|&first| is_wanted(first)) {
+            let missing = self.slice.iter().zip(0..).filter(|&(&it, _)| is_wanted(it) && !plan.holds(it));
+            let positions: FxHashMap<_, _> = missing.collect();
+            samples.sort_by_cached_key(|it| (!plan.is_pinned(*it), *positions.get(it).unwrap_or(&u32::MAX)));
+        }
+        samples
+    }
 }
 
 struct Fetch {
@@ -80,6 +106,7 @@ impl Fetcher {
         &mut self,
         now: Time,
         copying_bytes: u64,
+        reading: Reading,
         cache: &SampleCache,
         transport: &mut RelayTransport,
         out: &mut Outbox,
@@ -89,7 +116,7 @@ impl Fetcher {
             self.judge(now, &fetch, cache);
         }
         if self.to_fetch_throttle.due_at(cache.shortages()).is_some_and(|at| now >= at) {
-            self.to_fetch = cache.plan().to_fetch().into();
+            self.to_fetch = reading.to_fetch(cache.plan()).into();
             self.to_fetch_throttle.note_pass(now, cache.shortages(), cache.pause_between_passes());
         }
         self.to_complete.retain(|&sample, _| cache.store().first_gap(sample).is_some());
@@ -98,7 +125,8 @@ impl Fetcher {
         while now >= self.fetch_at
             && self.fetches.len() < at_once
             && transport.can_fetch()
-            && let Some(wanted) = self.next_gap(cache).or_else(|| self.next_batch(copying_bytes, cache))
+            && let Some(wanted) =
+                self.next_gap(cache).or_else(|| self.next_batch(copying_bytes, reading, cache))
         {
             tracing::debug!(samples = wanted.samples.len(), span = ?wanted.span, "fetching plain");
             self.fetching.extend(&wanted.samples);
@@ -142,11 +170,14 @@ impl Fetcher {
         Some(FetchList { samples: vec![sample], span: Some(gap.start..gap.end.min(gap.start + GAP_BYTES)) })
     }
 
-    fn next_batch(&mut self, copying_bytes: u64, cache: &SampleCache) -> Option<FetchList> {
+    fn next_batch(&mut self, copying_bytes: u64, reading: Reading, cache: &SampleCache) -> Option<FetchList> {
         self.to_fetch.front()?;
         let most_samples = if self.backoff.is_long() { 1 } else { MAX_FETCH_SAMPLES };
-        let batch_bytes =
-            (self.window.window_bytes() / FETCHES_AT_ONCE as u64).clamp(LEAST_FETCH_BYTES, MOST_FETCH_BYTES);
+        let mean_bytes = cache.sizes().bytes() / u64::from(cache.sizes().samples());
+        let slice_bytes = mean_bytes.saturating_mul(cache.plan().slice_progress().1.into());
+        let least_bytes = if reading.is_early { slice_bytes / FETCHES_A_SLICE } else { u64::MAX };
+        let batch_bytes = (self.window.window_bytes() / FETCHES_AT_ONCE as u64)
+            .clamp(least_bytes.clamp(1, LEAST_FETCH_BYTES), MOST_FETCH_BYTES);
         let in_flight = copying_bytes.saturating_add(self.reserved_bytes());
         let (mut samples, mut bytes) = (Vec::new(), 0);
         while bytes < batch_bytes

@@ -6,19 +6,25 @@
 //! | `relays` | the connections that blocks travel by or are announced on. It is the transport |
 //! | `fetch` | which samples to ask for plain, and how many at once |
 //! | `peers` | copying samples from their last owners, where that takes the place of a stream |
+//! | `gaps` | what a stream in reading order has passed without bringing |
 //! | this one | when the stream has truly ended |
 
 mod backoff;
 mod fetch;
+mod gaps;
 mod multicast;
 mod peers;
 mod relays;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
+
+use reshuffle_plan::{ReadingOrder, SampleId};
 use reshuffle_wire::relay::ToRelay;
 
-use self::{fetch::Fetcher, peers::PeerTransport, relays::RelayTransport};
+use self::{fetch::Fetcher, gaps::GapFinder, peers::PeerTransport, relays::RelayTransport};
+pub use self::{fetch::Reading, relays::Probe};
 use super::cache::{Mark, SampleCache};
 use crate::{Outbox, Time};
 
@@ -27,6 +33,7 @@ pub struct Receiver {
     pub peers: PeerTransport,
     fetcher: Fetcher,
     stream: StreamPhase,
+    gaps: GapFinder,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,12 +60,28 @@ impl Receiver {
             peers: PeerTransport::default(),
             fetcher: Fetcher::default(),
             stream: StreamPhase::Flowing,
+            gaps: GapFinder::default(),
         }
     }
 
     /// A stream has begun, or begun again under a new master.
     pub fn expect_stream(&mut self) {
-        self.stream = StreamPhase::Flowing;
+        (self.stream, self.gaps) = (StreamPhase::Flowing, GapFinder::default());
+    }
+
+    pub fn segments_have_crossed(&mut self, segments: Range<u32>) {
+        self.gaps.segments_have_crossed(segments);
+    }
+
+    /// Has what the stream passed over fetched now, so that a trainer need not wait for its end.
+    /// `slice` is in training order, and the cache must follow the plan that fills it.
+    pub fn fill_gaps(&mut self, now: Time, slice: &[SampleId], cache: &mut SampleCache, out: &mut Outbox) {
+        for segments in self.gaps.poll(now, &mut self.transport, cache, out) {
+            for &sample in &slice[ReadingOrder::positions(segments, slice.len())] {
+                cache.stop_awaiting(sample);
+            }
+        }
+        self.fetcher.complete_drafts(cache);
     }
 
     pub fn end_is_announced(&mut self) {
@@ -84,7 +107,7 @@ impl Receiver {
 
     /// Whether no block that was sent so far, or is sent from now on, would be missed.
     pub fn has_caught_up(&mut self) -> bool {
-        self.transport.is_listening() && !self.transport.is_probing()
+        self.transport.is_listening() && !self.transport.is_probing(Probe::Queued)
     }
 
     /// Keeps the transport going, also while there is no plan to fetch by.
@@ -104,7 +127,13 @@ impl Receiver {
     }
 
     /// The cache must follow the plan for the goal. Returns when to be polled again, if nothing happens before.
-    pub fn poll(&mut self, now: Time, cache: &mut SampleCache, out: &mut Outbox) -> Option<Time> {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        reading: Reading,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) -> Option<Time> {
         while let Some(next) = self.next_phase(now, cache, out) {
             tracing::debug!(phase = ?next, "the end of the stream");
             self.stream = next;
@@ -114,7 +143,8 @@ impl Receiver {
         if self.stream == StreamPhase::Ended || self.peers.is_exchanging() {
             self.fetcher.complete_drafts(cache);
         }
-        let fetch_at = self.fetcher.poll(now, self.peers.reserved_bytes(), cache, &mut self.transport, out);
+        let fetch_at =
+            self.fetcher.poll(now, self.peers.reserved_bytes(), reading, cache, &mut self.transport, out);
         fetch_at.into_iter().chain(ask_at).chain(self.transport.due_at()).min()
     }
 
@@ -122,11 +152,13 @@ impl Receiver {
         match self.stream {
             StreamPhase::Announced if !self.transport.is_connecting(now) => {
                 if cache.plan().awaits_stream() {
-                    self.transport.probe(out);
+                    self.transport.probe(Probe::Queued, out);
                 }
                 Some(StreamPhase::Probing)
             }
-            StreamPhase::Probing if !self.transport.is_probing() => Some(StreamPhase::Writing(cache.mark())),
+            StreamPhase::Probing if !self.transport.is_probing(Probe::Queued) => {
+                Some(StreamPhase::Writing(cache.mark()))
+            }
             StreamPhase::Writing(mark) if cache.has_written(mark) => {
                 Some(if cache.plan().awaits_much() { StreamPhase::MissedMuch } else { StreamPhase::Ending })
             }

@@ -30,6 +30,15 @@ const SAY_BUSY_EVERY: Duration = ms(200);
 /// All requests share one series of numbers.
 pub type RequestId = u64;
 
+/// How much of the stream a probe waits for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Probe {
+    /// What has crossed the link.
+    Crossed,
+    /// Also what waits for the link. That takes until the stream pauses or ends.
+    Queued,
+}
+
 pub struct RelayTransport {
     links: RelayLinks<Connection>,
     last_request: RequestId,
@@ -47,7 +56,8 @@ struct Connection {
     datagrams: Option<DatagramStream>,
     consumed_bytes: u64,
     acked_bytes: u64,
-    probe: Option<Request>,
+    /// One of each kind.
+    probes: [Option<Request>; 2],
     fetches: Vec<Request>,
     /// The last request for fingerprints, with its answer once that has come.
     fingerprints: Option<(RequestId, Option<Vec<Fingerprint>>)>,
@@ -148,17 +158,18 @@ impl RelayTransport {
         self.links.is_greeting(now)
     }
 
-    /// Asks every relay to say when all of the stream that it holds has arrived here.
-    pub fn probe(&mut self, out: &mut Outbox) {
+    /// Asks every relay to say when so much of the stream has arrived here.
+    pub fn probe(&mut self, extent: Probe, out: &mut Outbox) {
         self.last_request += 1;
+        let (number, awaits_stream) = (self.last_request, extent == Probe::Queued);
         for link in self.links.confirmed() {
-            link.state.probe = Some(Request { id: self.last_request, answered_at: None });
-            out.send(link.id, &ToRelay::Probe { number: self.last_request });
+            link.state.probes[extent as usize] = Some(Request { id: number, answered_at: None });
+            out.send(link.id, &ToRelay::Probe { number, awaits_stream });
         }
     }
 
-    pub fn is_probing(&mut self) -> bool {
-        self.links.confirmed().any(|link| link.state.probe.is_some())
+    pub fn is_probing(&mut self, extent: Probe) -> bool {
+        self.links.confirmed().any(|link| link.state.probes[extent as usize].is_some())
     }
 
     pub fn can_fetch(&mut self) -> bool {
@@ -233,12 +244,14 @@ impl RelayTransport {
             member.join_if_due(now, out);
         }
         self.links.poll(now, out, hello, |it| {
-            it.probe.is_some() || !it.fetches.is_empty() || matches!(it.fingerprints, Some((_, None)))
+            it.probes.iter().any(Option::is_some)
+                || !it.fetches.is_empty()
+                || matches!(it.fingerprints, Some((_, None)))
         });
         let mut ended: Vec<_> = self.links.take_lost().into_iter().flat_map(|it| it.fetches).collect();
         ended.extend(self.links.overheard().flat_map(|it| it.fetches.drain(..)));
         for link in self.links.confirmed() {
-            let Connection { assembler, datagrams, fetches, probe, .. } = &mut link.state;
+            let Connection { assembler, datagrams, fetches, probes, .. } = &mut link.state;
             let mut requests = assembler.requests();
             if let (Some(stream), Some(member)) = (datagrams.as_mut(), &mut self.member) {
                 requests.extend(stream.poll(now, &mut member.reach));
@@ -247,7 +260,9 @@ impl RelayTransport {
                 out.send(link.id, &ToRelay::Repair(request));
             }
             ended.extend(fetches.extract_if(.., |fetch| fetch.has_ended(assembler, None)));
-            probe.take_if(|probe| probe.has_ended(assembler, datagrams.as_ref()));
+            for probe in probes {
+                probe.take_if(|probe| probe.has_ended(assembler, datagrams.as_ref()));
+            }
         }
         ended.into_iter().map(|fetch| fetch.id).collect()
     }
@@ -293,7 +308,7 @@ impl Connection {
                 }
             }
             (FromRelay::SenderGone { sender }, _) => self.assembler.answered(BlockId::all_from(sender)),
-            (FromRelay::Probed { number }, _) => mark_answered(now, number, self.probe.as_mut_slice()),
+            (FromRelay::Probed { number }, _) => mark_answered(now, number, self.probes.iter_mut().flatten()),
             (FromRelay::Fetched { number }, _) => mark_answered(now, number, &mut self.fetches),
             (FromRelay::Fingerprints { number, fingerprints }, _) => {
                 if let Some((_, answer)) = self.fingerprints.as_mut().filter(|(asked, _)| *asked == number) {
@@ -306,8 +321,8 @@ impl Connection {
     }
 }
 
-fn mark_answered(now: Time, id: RequestId, requests: &mut [Request]) {
-    if let Some(request) = requests.iter_mut().find(|request| request.id == id) {
+fn mark_answered<'a>(now: Time, id: RequestId, requests: impl IntoIterator<Item = &'a mut Request>) {
+    if let Some(request) = requests.into_iter().find(|request| request.id == id) {
         request.answered_at = Some(now);
     }
 }

@@ -20,7 +20,7 @@ use crate::{
 impl Receiver {
     fn turn(&mut self, now: Time, rig: &mut Rig, out: &mut Outbox) {
         self.poll_transport(now, || ToRelay::Ping, &rig.cache, out);
-        self.poll(now, &mut rig.cache, out);
+        self.poll(now, Reading::default(), &mut rig.cache, out);
     }
 
     /// With one relay, which has answered.
@@ -162,9 +162,9 @@ fn a_block_is_given_up_when_answers_bring_nothing() {
     let repeats: usize = (0..20).map(|_| asker.requests_on(&FromRelay::Repaired { block: BLOCK })).sum();
     assert_eq!(repeats, 5);
     // A probe ends only once no block is being repaired.
-    asker.receiver.transport.probe(&mut Outbox::default());
+    asker.receiver.transport.probe(Probe::Queued, &mut Outbox::default());
     asker.requests_on(&FromRelay::Probed { number: 1 });
-    assert!(!asker.receiver.transport.is_probing());
+    assert!(!asker.receiver.transport.is_probing(Probe::Queued));
 }
 
 const OTHER_RELAY: LinkId = LinkId(2);

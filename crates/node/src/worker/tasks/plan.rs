@@ -14,6 +14,8 @@ pub struct Target {
     pub release: Option<Release>,
     pub members: Membership,
     pub goal: Option<(Portion, Stream)>,
+    /// The goal is the release, which was made early.
+    pub is_filling: bool,
 }
 
 /// What makes the next plan quick.
@@ -45,7 +47,7 @@ pub struct EpochPlan {
     pub released: Option<SlicePlan>,
     /// Its part in the stream towards the goal; or why it cannot take part, and the remedy.
     pub share: Result<Share, String>,
-    /// The samples of the coming slice that are not in the released one.
+    /// The samples of the coming slice that are not in the released one. All of it, if it is the released one.
     pub newcomers: Vec<SampleId>,
     /// Present if workers pass samples on to reach the goal.
     pub exchange: Option<ExchangePlan>,
@@ -77,7 +79,8 @@ impl PlanTask {
     pub fn run(mut self) -> PlanOutcome {
         let released = self.released.take().or_else(|| self.released_slice());
         let mut share = self.share();
-        let mut ours = released.as_ref().map(|released| released.samples.to_vec()).unwrap_or_default();
+        let before = released.as_ref().filter(|_| !self.target.is_filling);
+        let mut ours = before.map(|released| released.samples.to_vec()).unwrap_or_default();
         ours.sort_unstable();
         let coming = share.iter().flat_map(Share::slice);
         let newcomers: Vec<_> = coming.filter(|sample| ours.binary_search(sample).is_err()).collect();
@@ -90,7 +93,7 @@ impl PlanTask {
     ///
     /// After the rest of an epoch, the owners are those of the whole epoch. They have kept what they had room for.
     fn exchange(&mut self, share: &mut Share, newcomers: &[SampleId]) -> Option<ExchangePlan> {
-        let Target { release: Some(release), members, goal: Some((portion, Stream::Exchange)) } =
+        let Target { release: Some(release), members, goal: Some((portion, Stream::Exchange)), .. } =
             &self.target
         else {
             return None;
@@ -127,7 +130,7 @@ impl PlanTask {
     }
 
     fn share(&mut self) -> Result<Share, String> {
-        let Target { release, members, goal } = &self.target;
+        let Target { release, members, goal, .. } = &self.target;
         if let Some(release) = release {
             self.check_memory(&release.members, Stream::Step)?;
         }

@@ -15,15 +15,18 @@ pub struct Ask {
     pub portion: Portion,
     /// Present if the trainer will take the epoch only under this membership.
     pub members: Option<Membership>,
+    /// Present if it would rather not wait for the whole slice: the position that it will read first.
+    pub early_start: Option<u32>,
 }
 
 impl Ask {
     /// Absent unless the request is for an epoch.
     pub fn of(request: &Request) -> Option<Self> {
-        let Request::Epoch { epoch, checkpoint, members, .. } = request else { return None };
+        let Request::Epoch { epoch, checkpoint, members, early_start, .. } = request else { return None };
         Some(Self {
             portion: Portion { epoch: *epoch, checkpoint: checkpoint.clone() },
             members: members.clone(),
+            early_start: *early_start,
         })
     }
 
@@ -85,6 +88,12 @@ impl Barrier {
     pub fn asking(&self, roster: &Membership) -> Option<&Portion> {
         let portion = &self.first_ask().filter(|_| self.all_have_asked())?.portion;
         self.asks.values().all(|ask| ask.portion == *portion && ask.accepts(roster)).then_some(portion)
+    }
+
+    /// The first position that any rank will read, if all of them have asked for an early start.
+    pub fn early_start(&self) -> Option<u32> {
+        // `None` is the least.
+        self.asks.values().map(|ask| ask.early_start).min().filter(|_| self.all_have_asked())?
     }
 
     /// How long ago the last rank made its ask.

@@ -47,7 +47,11 @@ pub enum Completeness {
 
 impl Lookup<'_> {
     /// Absent if the trainer has to wait on.
-    pub fn whole_slice(&mut self, wanted: Completeness, phase: &mut LookupPhase) -> Option<Vec<Entry>> {
+    pub fn whole_slice(
+        &mut self,
+        wanted: Completeness,
+        phase: &mut LookupPhase,
+    ) -> Option<Vec<Option<Entry>>> {
         let slice = self.slice;
         let needs_bytes = |this: &Self, position: usize| {
             let is_to_be_read = wanted == Completeness::AllSamples && !this.discards.contains(position);
@@ -83,11 +87,51 @@ impl Lookup<'_> {
             // A sample may have been lost since it was counted.
             *position = (0..slice.len()).take_while(is_fit).count();
             if *position == slice.len() {
-                return slice.iter().map(|&sample| self.listing.entry(sample, self.cache)).collect();
+                return Some(slice.iter().map(|&sample| self.listing.entry(sample, self.cache)).collect());
             }
         }
         self.make_fit(*slice.get(*position)?);
         None
+    }
+
+    /// Whether some key cannot be known yet, since its sample has never been here.
+    pub fn lacks_names(&self) -> bool {
+        self.slice.iter().any(|&sample| !self.listing.has(sample) && !self.is_held(sample))
+    }
+
+    /// What there is of a slice that is still arriving. It waits for nothing.
+    pub fn slice_so_far(&self) -> Vec<Option<Entry>> {
+        self.slice.iter().map(|&sample| self.settled_entry(sample)).collect()
+    }
+
+    /// The entry at this position, and those of the next that are ready. Absent if the trainer has to wait on.
+    pub fn page_from(
+        &mut self,
+        position: usize,
+        most: usize,
+        phase: &mut LookupPhase,
+    ) -> Option<Vec<Option<Entry>>> {
+        let (sample, rest) = (self.slice[position], self.slice[position..].iter().take(most));
+        let page: Vec<_> = rest.map_while(|&sample| self.settled_entry(sample)).map(Some).collect();
+        if !page.is_empty() {
+            return Some(page);
+        }
+        if *phase == LookupPhase::New && !self.is_held(sample) && !self.cache.plan().is_on_its_way(sample) {
+            if self.discards.contains(position) {
+                self.discards.read_again(position, self.slice, self.cache);
+            }
+            self.look_ahead(position, false);
+            *phase = LookupPhase::Fetching(position);
+        }
+        self.make_fit(sample);
+        None
+    }
+
+    /// The entry of a sample that may be read now, or that was discarded. A trainer keeps an entry for good, so
+    /// one without its place would send every read of it to the worker.
+    fn settled_entry(&self, sample: SampleId) -> Option<Entry> {
+        let is_discarded = !self.cache.plan().is_pinned(sample) && !self.cache.plan().is_on_its_way(sample);
+        self.listing.entry(sample, self.cache).filter(|entry| entry.extents.is_some() || is_discarded)
     }
 
     /// A good copy of the sample that the trainer could not read. Absent if the trainer has to wait on.
@@ -100,6 +144,7 @@ impl Lookup<'_> {
         }
         if let LookupPhase::Checking { was_held } = *phase
             && !self.cache.is_in_doubt(sample)
+            && !self.cache.plan().is_on_its_way(sample)
         {
             if self.discards.contains(position) {
                 self.discards.read_again(position, self.slice, self.cache);

@@ -23,7 +23,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use reshuffle_plan::Portion;
 use reshuffle_store::tasks::Listed;
 use reshuffle_wire::{
-    control::Release,
+    control::{EarlyStart, Release},
     local::{self, Entry, Lease, NO_LEASE, Refusal, Request, Response, SliceHeader},
 };
 
@@ -141,6 +141,27 @@ impl TrainerSessions {
     /// What all local ranks have asked for. The master hears of it only once their lease is revoked.
     pub fn asking(&self, state: &EpochState) -> Option<&Portion> {
         self.barrier.asking(&state.job.roster.members).filter(|_| self.lease_file.says(NO_LEASE))
+    }
+
+    /// The first position that local ranks will read, if all have asked for an early start.
+    pub fn early_start(&self) -> Option<u32> {
+        self.barrier.early_start()
+    }
+
+    /// The position in the coming slice that a stream in reading order should bring next: the first that a
+    /// read waits for, since loader processes read ahead; or before the release, the first that will be read.
+    pub fn awaited_position(&self, state: &EpochState, cache: &SampleCache) -> Option<u32> {
+        if state.goal?.early_start? == EarlyStart::Asked {
+            return self.early_start();
+        }
+        let slice = state.released_samples()?;
+        let positions = self.waiters.values().filter_map(|waiter| match waiter.request {
+            Request::Await { position, .. } | Request::Locate { position, .. } => Some(position),
+            _ => None,
+        });
+        positions
+            .filter(|&it| slice.get(it as usize).is_some_and(|&sample| cache.plan().is_on_its_way(sample)))
+            .min()
     }
 
     pub fn asked_ago(&self, now: Time) -> Duration {
@@ -299,7 +320,7 @@ impl TrainerSessions {
                 };
                 open
             }
-            Request::Reopen { lease } | Request::Locate { lease, .. } => {
+            Request::Reopen { lease } | Request::Locate { lease, .. } | Request::Await { lease, .. } => {
                 let Some(open) = open.filter(|(_, open)| open == lease) else {
                     return refuse(Refusal::Expired);
                 };
@@ -310,13 +331,22 @@ impl TrainerSessions {
         let slice = state.released_samples().filter(|_| self.lease_file.says(lease))?;
         let mut lookup = Lookup { slice, listing: &mut self.listing, discards: &mut self.discards, cache };
         let entries = match waiter.request {
-            Request::Locate { position, .. } if position as usize >= slice.len() => {
+            Request::Locate { position, .. } | Request::Await { position, .. }
+                if position as usize >= slice.len() =>
+            {
                 return refuse(Refusal::Invalid(format!("the slice has no position {position}")));
             }
             Request::Locate { position, .. } => {
                 return Some(vec![Response::Located(
                     lookup.one_sample(position as usize, &mut waiter.phase)?,
                 )]);
+            }
+            Request::Await { position, .. } => {
+                let page = lookup.page_from(position as usize, ENTRIES_A_MESSAGE, &mut waiter.phase)?;
+                return Some(vec![Response::Entries(page)]);
+            }
+            Request::Reopen { .. } | Request::Epoch { early_start: Some(_), .. } if lookup.lacks_names() => {
+                lookup.slice_so_far()
             }
             Request::Reopen { .. } => lookup.whole_slice(Completeness::AllNames, &mut waiter.phase)?,
             _ => lookup.whole_slice(Completeness::AllSamples, &mut waiter.phase)?,
@@ -328,7 +358,7 @@ impl TrainerSessions {
         &self,
         release: &Release,
         lease: Lease,
-        entries: Vec<Entry>,
+        entries: Vec<Option<Entry>>,
         state: &EpochState,
     ) -> Vec<Response> {
         let header = SliceHeader {
