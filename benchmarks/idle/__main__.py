@@ -12,10 +12,11 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[2] / "tests"))
 
-from benchmarks.idle import overlap
+from benchmarks.idle import early_start, overlap
 from benchmarks.idle.job import Setup
 
 ROWS = {
+    "early": early_start.early_start,
     "steady": overlap.steady,
     "restart": overlap.restart,
     "restart-earlier": overlap.restart_in_the_epoch_before,
