@@ -29,7 +29,8 @@ def await_ready(cluster, names):
 def test_senders_send_the_corpus_once_under_tls(tmp_path, scheme, spare):
     corpus = write_corpus(tmp_path / "corpus", 600, 30_000)
     subprocess.run(["reshuffle", "credentials", tmp_path / "keys"], check=True)
-    flags = [*PEERS, "--scheme", scheme, "--spare", spare, "--senders", 2, "--credentials", tmp_path / "keys"]
+    credentials = ["--credentials", tmp_path / "keys"]
+    flags = [*PEERS, "--scheme", scheme, "--spare", spare, "--senders", 2, *credentials]
     with Cluster(tmp_path / "corpus", tmp_path / "run", 5, *flags) as cluster:
         assert cluster.named("relay") == []
         # Steps, a jump, and going back.
@@ -38,6 +39,11 @@ def test_senders_send_the_corpus_once_under_tls(tmp_path, scheme, spare):
             assert_whole(parts, corpus)
         expected = cluster.command("slice", "--epoch", 3, "--worker", "w1")
         assert [f'"{key}"' for key in parts["w1"].keys] == expected.splitlines()
+        shown = cluster.command("status", *credentials)
+        assert "an epoch between peers" in shown
+        assert "peer bytes" in shown
+        cluster.command("report", *credentials, "--output", tmp_path / "report.html")
+        assert "between peers" in (tmp_path / "report.html").read_text()
     first, *later = cluster.status()["epochs"]
     corpus_bytes = sum(map(len, corpus.values()))
     assert (first["payload_bytes"], first["peer_bytes"]) == (corpus_bytes, 0)

@@ -47,10 +47,10 @@ pub fn show_bytes(bytes: u64) -> String {
 
 /// Shows a gain, but not the digits of a huge one. Where disks hold the whole corpus only the master's
 /// orders cross the link, and those digits mean nothing.
-pub fn show_gain(gain: f64) -> String {
-    match gain {
-        ..1000.0 => format!("{gain:.2}"),
-        _ if gain.is_finite() => ">999".into(),
+pub fn show_gain(gain: impl Into<Option<f64>>) -> String {
+    match gain.into() {
+        Some(gain @ ..1000.0) => format!("{gain:.2}"),
+        Some(gain) if gain.is_finite() => ">999".into(),
         _ => "-".into(),
     }
 }

@@ -106,8 +106,9 @@ pub struct EpochFigures {
 }
 
 impl EpochFigures {
-    pub fn gain(&self) -> f64 {
-        self.uncoded_bytes as f64 / self.link_bytes.max(1) as f64
+    /// Absent if workers passed samples on, since those bytes were only sent another way.
+    pub fn gain(&self) -> Option<f64> {
+        (self.peer_bytes == 0).then(|| self.uncoded_bytes as f64 / self.link_bytes.max(1) as f64)
     }
 
     /// Takes the relays' totals, on top of `control_bytes`.

@@ -152,13 +152,11 @@ fn watch(
             bail!("{why}");
         }
         for figures in epochs.iter().filter(|figures| figures.serial > shown) {
-            let EpochFigures { epoch, link_bytes, period_s, .. } = *figures;
+            let EpochFigures { epoch, link_bytes, peer_bytes, period_s, .. } = *figures;
+            let between_peers = || format!("and {} between peers", show_bytes(peer_bytes));
+            let saving = figures.gain().map_or_else(between_peers, |gain| format!("gain {gain:.2}"));
             bar.suspend(|| {
-                eprintln!(
-                    "  epoch {epoch}: {} in {period_s:.2} s, gain {:.2}",
-                    show_bytes(link_bytes),
-                    figures.gain()
-                )
+                eprintln!("  epoch {epoch}: {} in {period_s:.2} s, {saving}", show_bytes(link_bytes))
             });
         }
         shown = epochs.last().map_or(0, |last| last.serial);

@@ -79,14 +79,14 @@ pub fn run(args: Args) -> Result<()> {
         )?;
     }
     if let Some(steady) = &outcome.steady {
+        let saving = match steady.gain.zip(steady.worst_gain) {
+            Some((gain, worst)) => format!("gain {gain:.3} (worst {worst:.3})"),
+            None => format!("{} an epoch between peers", show_bytes(steady.mean_peer_bytes)),
+        };
         writeln!(
             out,
-            "after the first epoch: gain {:.3} (worst {:.3}), period {:.2} s (worst {:.2}), worst wait {:.2} s",
-            steady.gain,
-            steady.worst_gain,
-            steady.median_period_s,
-            steady.worst_period_s,
-            steady.worst_wait_s
+            "after the first epoch: {saving}, period {:.2} s (worst {:.2}), worst wait {:.2} s",
+            steady.median_period_s, steady.worst_period_s, steady.worst_wait_s
         )?;
         writeln!(out, "repair was {:.2}% of the link bytes", 100.0 * steady.repair_fraction)?;
         if let Some(bytes_time_s) = outcome.median_bytes_time_s {

@@ -119,6 +119,11 @@ impl Page {
             "Samples that changed owner in released epochs",
             totals.uncoded_bytes as f64,
         );
+        self.counter(
+            "peer_bytes",
+            "What workers sent each other for released epochs",
+            totals.peer_bytes as f64,
+        );
         self.counter("wait_seconds", "Time from the last trainer's request to the release", totals.wait_s);
         self.counter(
             "barrier_wait_seconds",
@@ -138,7 +143,9 @@ impl Page {
             "When the last epoch was released",
             last.released_unix_s,
         );
-        self.gauge("last_epoch_gain", "Its uncoded bytes over its link bytes", last.gain());
+        if let Some(gain) = last.gain() {
+            self.gauge("last_epoch_gain", "Its uncoded bytes over its link bytes", gain);
+        }
         self.gauge("last_epoch_period_seconds", "From the release before to its own", last.period_s);
         self.gauge("last_epoch_wait_seconds", "From the last request for it to its release", last.wait_s);
         self.gauge(

@@ -17,8 +17,10 @@ const EPOCH_HEADINGS: &str = "epoch  link bytes   of which repair     uncoded   
 #[derive(Serialize)]
 pub struct Steady {
     pub epochs: usize,
-    pub gain: f64,
-    pub worst_gain: f64,
+    /// These two are absent if workers passed samples on.
+    pub gain: Option<f64>,
+    pub worst_gain: Option<f64>,
+    pub mean_peer_bytes: u64,
     pub mean_link_bytes: u64,
     pub median_link_bytes: u64,
     /// Of all link bytes.
@@ -38,13 +40,16 @@ impl Steady {
         each_link_bytes.sort_unstable();
         let link_bytes: u64 = each_link_bytes.iter().sum();
         let repair_bytes: u64 = epochs.iter().map(|epoch| epoch.repair_bytes).sum();
+        let peer_bytes: u64 = epochs.iter().map(|epoch| epoch.peer_bytes).sum();
+        let uncoded_bytes = epochs.iter().map(|epoch| epoch.uncoded_bytes).sum();
+        let gain = EpochFigures { link_bytes, uncoded_bytes, peer_bytes, ..EpochFigures::default() }.gain();
         Some(Self {
             epochs: epochs.len(),
             worst_period_s: *periods.last()?,
             median_period_s: periods[periods.len() / 2],
-            gain: epochs.iter().map(|epoch| epoch.uncoded_bytes).sum::<u64>() as f64
-                / link_bytes.max(1) as f64,
-            worst_gain: epochs.iter().map(EpochFigures::gain).fold(f64::MAX, f64::min),
+            gain,
+            worst_gain: gain.and(epochs.iter().filter_map(EpochFigures::gain).reduce(f64::min)),
+            mean_peer_bytes: peer_bytes / epochs.len() as u64,
             mean_link_bytes: link_bytes / epochs.len() as u64,
             median_link_bytes: each_link_bytes[epochs.len() / 2],
             repair_fraction: repair_bytes as f64 / link_bytes.max(1) as f64,
@@ -55,7 +60,12 @@ impl Steady {
 
 pub fn describe_job(Status { spec, members, link, term, .. }: &Status) -> String {
     let (workers, rate) = (members.count(), show_rate(link.bits_per_second));
-    let transport = if link.multicast.is_some() { " by multicast" } else { "" };
+    let transport = match link.peers.map(|peers| peers.bits_per_second) {
+        Some(None) => ", between peers".into(),
+        Some(cap) => format!(", between peers at {} each", show_rate(cap)),
+        None if link.multicast.is_some() => " by multicast".into(),
+        None => String::new(),
+    };
     format!(
         "{}, spare {}, seed {}, {workers} workers, {rate}{transport}, term {term}",
         spec.scheme, spec.spare, spec.seed
@@ -68,20 +78,32 @@ pub fn time_of(unix_s: f64) -> String {
     time.format("%Y-%m-%d %H:%M:%S").to_string()
 }
 
+/// Whether workers passed samples on for any of them.
+pub fn has_peers(epochs: &[EpochFigures]) -> bool {
+    epochs.iter().any(|figures| figures.peer_bytes > 0)
+}
+
 pub fn write_epochs(out: &mut impl Write, epochs: &[EpochFigures]) -> io::Result<()> {
-    writeln!(out, "{EPOCH_HEADINGS}")?;
+    writeln!(out, "{}", epoch_headings(epochs))?;
     for figures in epochs {
         writeln!(out, "{}", epoch_row(figures))?;
     }
     Ok(())
 }
 
+fn epoch_headings(epochs: &[EpochFigures]) -> String {
+    format!("{EPOCH_HEADINGS}{}", if has_peers(epochs) { "  peer bytes" } else { "" })
+}
+
 fn epoch_row(figures: &EpochFigures) -> String {
     let [link, repair, uncoded] =
         [figures.link_bytes, figures.repair_bytes, figures.uncoded_bytes].map(show_bytes);
     let (EpochFigures { epoch, period_s, wait_s, .. }, gain) = (figures, show_gain(figures.gain()));
-    let row =
+    let mut row =
         format!("{epoch:>5} {link:>11} {repair:>17} {uncoded:>11} {gain:>7} {period_s:>10.2} {wait_s:>8.2}");
+    if figures.peer_bytes > 0 {
+        row += &format!(" {:>11}", show_bytes(figures.peer_bytes));
+    }
     match figures.abandoned_bytes {
         0 => row,
         bytes => format!("{row}\n      {:>11} of that went on an epoch that was skipped", show_bytes(bytes)),

@@ -2,7 +2,7 @@
 
 use reshuffle_wire::status::{EpochFigures, Presence, Status, WorkerStatus};
 
-use super::{EPOCH_HEADINGS, Steady, describe_job, epoch_row, time_of};
+use super::{Steady, describe_job, epoch_headings, epoch_row, time_of};
 use crate::units::{show_bytes, show_gain, show_rate};
 
 const BAR_WIDTH: usize = 24;
@@ -51,9 +51,12 @@ impl<'a> View<'a> {
         let epoch = status.epoch.map_or("none released yet".into(), |epoch| epoch.to_string());
         let steady = Steady::of(&status.epochs).map_or(
             String::new(),
-            |Steady { epochs, gain, median_period_s, .. }| {
-                let gain = show_gain(gain);
-                format!("; gain {gain} and median period {median_period_s:.2} s over the last {epochs}")
+            |Steady { epochs, gain, mean_peer_bytes, median_period_s, .. }| {
+                let saving = match gain {
+                    Some(_) => format!("gain {}", show_gain(gain)),
+                    None => format!("{} an epoch between peers", show_bytes(mean_peer_bytes)),
+                };
+                format!("; {saving} and median period {median_period_s:.2} s over the last {epochs}")
             },
         );
         let mut lines = vec![
@@ -106,7 +109,7 @@ impl<'a> View<'a> {
         let shown = latest(&self.status.epochs, self.most_epochs);
         let hidden = self.status.epochs.len() - shown.len();
         let hidden = (hidden > 0).then(|| format!("  ... {hidden} earlier; `status --all` shows them"));
-        titled(EPOCH_HEADINGS.into(), hidden.into_iter().chain(shown.iter().map(epoch_row)))
+        titled(epoch_headings(shown), hidden.into_iter().chain(shown.iter().map(epoch_row)))
     }
 
     fn events(&self) -> Vec<String> {

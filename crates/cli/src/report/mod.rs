@@ -10,7 +10,7 @@ use reshuffle_wire::status::{EpochFigures, EventKind, JobEvent, Status};
 
 use self::plot::{Axis, Scale, Series};
 use crate::{
-    overview::{Steady, describe_job, time_of},
+    overview::{Steady, describe_job, has_peers, time_of},
     palette::{BLUE, GREEN, ORANGE, RED},
     units::{show_bytes, show_gain},
 };
@@ -60,7 +60,7 @@ fn totals(Status { epochs, events, .. }: &Status) -> Markup {
     html! {
         .totals {
             @if let Some(steady) = &steady {
-                div { b { (show_gain(steady.gain)) } "gain" }
+                @if steady.gain.is_some() { div { b { (show_gain(steady.gain)) } "gain" } }
                 div { b { (format!("{:.2} s", steady.median_period_s)) } "median period" }
                 div { b { (format!("{:.2} s", steady.worst_wait_s)) } "worst wait" }
             }
@@ -71,6 +71,7 @@ fn totals(Status { epochs, events, .. }: &Status) -> Markup {
             @if epochs.iter().any(|figures| figures.abandoned_bytes > 0) {
                 div { b { (sum(|figures| figures.abandoned_bytes)) } "of which for skipped epochs" }
             }
+            @if has_peers(epochs) { div { b { (sum(|figures| figures.peer_bytes)) } "between peers" } }
             div { b { (faults.count()) } "faults on record" }
         }
         p {
@@ -94,10 +95,13 @@ fn plots(Status { epochs, events, .. }: &Status) -> Result<Markup> {
             |serial| events.iter().filter(|event| (event.serial, event.kind) == (serial, kind)).count();
         series(name, colour, &|figures| count(figures.serial) as f64)
     };
-    let sent = [
+    let mut sent = vec![
         series("samples that changed owner", ORANGE, &|figures| figures.uncoded_bytes as f64),
         series("link bytes", BLUE, &|figures| figures.link_bytes as f64),
     ];
+    if has_peers(epochs) {
+        sent.push(series("between peers", GREEN, &|figures| figures.peer_bytes as f64));
+    }
     let waits = [
         series("period", ORANGE, &|figures| figures.period_s),
         series("wait after the last trainer asked", BLUE, &|figures| figures.wait_s),
@@ -182,11 +186,12 @@ fn epochs(Status { epochs, .. }: &Status) -> Markup {
         "at barrier s",
         "in reads s",
     ];
+    let has_peers = has_peers(epochs);
     html! {
         details open[(1..=30).contains(&epochs.len())] {
             summary { h2 { "Every epoch" } }
             table.figures {
-                tr { @for heading in headings { th { (heading) } } }
+                tr { @for heading in headings { th { (heading) } } @if has_peers { th { "peer bytes" } } }
                 @for figures in epochs {
                     tr {
                         td { (figures.epoch) } td { (figures.workers) }
@@ -197,6 +202,7 @@ fn epochs(Status { epochs, .. }: &Status) -> Markup {
                         @for number in [figures.period_s, figures.wait_s, figures.barrier_wait_s, figures.read_wait_s] {
                             td { (format!("{number:.2}")) }
                         }
+                        @if has_peers { td { (show_bytes(figures.peer_bytes)) } }
                     }
                 }
             }
