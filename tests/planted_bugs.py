@@ -21,12 +21,13 @@ ROOT = Path(__file__).resolve().parent.parent
 FAULT_RUN_PACKAGES = ["reshuffle", "reshuffle-python", "reshuffle-test-disk"]
 NO_BUG = "no bug"
 # The simulation takes a job's transport from its seed.
-FIRST_SEEDS = {"relay": 0, "multicast": 1_000_000_000}
+FIRST_SEEDS = {"relay": 0, "multicast": 1_000_000_000, "peers": 2_000_000_000}
 
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
 CACHE = "node/src/worker/cache/mod.rs"
 DISCARDS = "node/src/worker/trainers/discards.rs"
 ELECTION = "node/src/master/election.rs"
+VISIT = "node/src/worker/receive/peers/visit.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *hash {", "if true {")
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
 MASTERS_IGNORE_THE_TERM = (ELECTION, "if term <= self.election.highest_term ||", "if true ||")
@@ -159,6 +160,18 @@ BUGS = {
             "header_digest(&block[..end]) != [0; 16]",
         ),
     ],
+    "believe a peer's label": [
+        (VISIT, "wanted.fingerprint(part.index) != Some(label.fingerprint())", "false"),
+    ],
+    "give a receipt before the sync": [(VISIT, "cache.has_synced(it.mark)", "cache.has_written(it.mark)")],
+    "free what a peer has yet to take": [
+        ("plan/src/disk_plan/exchange.rs", "entry.place = Place::Owed)", "entry.place = Place::HandedOver)"),
+    ],
+    "wait for a peer for ever": [
+        ("node/src/worker/receive/peers/owner.rs", "self.lag > self.most_lag + allowance", "false"),
+    ],
+    "never give up what is owed": [("node/src/worker/event_loop.rs", "cache.stop_owing();", "")],
+    "serve peers with no cap": [("node/src/worker/serve.rs", "self.pacer.charge(now, bytes);", "")],
     "multicast at twice the rate": [
         ("node/src/sender/multicast/queue.rs", "bytes as f64 * 8.0 / rate", "bytes as f64 * 4.0 / rate"),
     ],
@@ -179,7 +192,7 @@ BUGS = {
         ),
     ],
 }
-# These need rival masters with no etcd, an exact order of disk tasks, forged datagrams or an exact clock,
+# These need rival masters with no etcd, an exact order of disk tasks, forgeries, bad peers or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
     "start early though some trainers did not ask to",
@@ -188,6 +201,12 @@ FOR_THE_SIMULATION_ONLY = {
     "leave a missed sample until the stream ends",
     "believe a multicast header that was not announced",
     "multicast at twice the rate",
+    "believe a peer's label",
+    "give a receipt before the sync",
+    "free what a peer has yet to take",
+    "wait for a peer for ever",
+    "never give up what is owed",
+    "serve peers with no cap",
     "take a write that a sync overtook for durable",
     "report side information before it is verified",
     "release without reading back",

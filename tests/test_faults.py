@@ -28,7 +28,18 @@ def test_the_promises_hold_under_every_fault(tmp_path, seed, scheme):
 @pytest.mark.parametrize(("seed", "scheme"), list(enumerate(run.SCHEMES, start=1)))
 def test_the_promises_hold_under_every_fault_over_multicast(tmp_path, seed, scheme):
     flags = ["--transport", "multicast", "--mtu", "9000" if seed % 2 else "1500"]
-    checker = run.random_faults(run.parse(["--scheme", scheme, "--seed", str(seed), *flags]), tmp_path)
+    assert_no_breach_without_relays(tmp_path, ["--scheme", scheme, "--seed", str(seed), *flags])
+
+
+@pytest.mark.parametrize(
+    "flags", ["--seed 1 --scheme lookahead --spare 2", "--seed 2 --scheme ring --spare 0.1 --discard"]
+)
+def test_the_promises_hold_under_every_fault_between_peers(tmp_path, flags):
+    assert_no_breach_without_relays(tmp_path, ["--transport", "peers", *flags.split()])
+
+
+def assert_no_breach_without_relays(tmp_path, flags):
+    checker = run.random_faults(run.parse(flags), tmp_path)
     assert checker.breaches() == []
     cannot_strike = [
         roles for _, roles in FAULTS if {"etcd", "relay"} & set(roles) or roles.count("master") > 1
@@ -47,9 +58,10 @@ def test_the_promises_hold_in_every_drill(tmp_path, drill):
 
 
 @pytest.mark.parametrize("drill", DRILLS)
-def test_the_promises_hold_in_every_drill_over_multicast(tmp_path, drill):
+@pytest.mark.parametrize("transport", ["multicast", "peers"])
+def test_the_promises_hold_in_every_drill_without_relays(tmp_path, transport, drill):
     """In a process of its own, which enters a network namespace so that the kernel can count its bytes."""
-    command = [sys.executable, "-m", "faults.run", "--transport", "multicast", "--only", drill]
+    command = [sys.executable, "-m", "faults.run", "--transport", transport, "--only", drill]
     subprocess.run(command, cwd=Path(__file__).parent, env=os.environ | {"TMPDIR": str(tmp_path)}, check=True)
 
 
@@ -191,6 +203,7 @@ DOCTORED = {
     "took 1.10 passes": lambda lines: first(lines, "fill").update(replaced_masters=0),
     "sent again after a blackout": lambda lines: first(lines, "recovery").update(link_bytes=40_000),
     "status says 400": lambda lines: first(lines, "step").update(link_bytes=40_000),
+    "though peers had its samples": lambda lines: lines[0].update(transport="peers"),
     "over half": lambda lines: lines[0].update(spare=2),
     "it stalled": lambda lines: again(lines, "failure", message="it stalled"),
     "no trainer got any epoch": list.clear,

@@ -7,7 +7,8 @@ A record is JSON lines, each with a `kind` and a Unix time `t`. trainer.py write
 `error`, `stale read` and `told`. Whoever operates the job may add these, and each enables more checks.
 What has a `began` happened from then to `t`.
 
-    job          members, scheme, spare, disk         the settings at the start; disk is bytes or null
+    job          members, scheme, spare, disk         the settings at the start; disk is bytes or null.
+                                                      With `transport`, if that is peers
     members      began, add, remove, result           a change of membership
     evicted      worker                               the job evicted this worker
     status       began, epoch, term, members,         one answer of a running master, with the workers that
@@ -44,6 +45,8 @@ BOOKKEEPING_BYTES = 256 * 1024
 PASSES_FOR_ANY_EPOCH = 1.05
 NEW_MASTER_FACTOR = 1.05
 HEADER_FACTOR = 1.05
+PASSES_BETWEEN_PEERS = 0.01
+SLICES_FOR_A_WIPE_BETWEEN_PEERS = 2.5
 # Greetings, heartbeats and orders.
 CONTROL_BYTES = 32 * 1024
 
@@ -283,7 +286,11 @@ class Checker:
             if passes > PASSES_FOR_ANY_EPOCH * NEW_MASTER_FACTOR ** fill["replaced_masters"]:
                 yield f"the first epoch took {passes:.2f} passes"
         # The most that an empty disk can be owed: the slice being read, the next one, and the spare.
-        refill_bytes = (2 + self.job["spare"]) * corpus_bytes / len(self.job["members"]) * HEADER_FACTOR
+        has_peers = self.job.get("transport") == "peers"
+        refill_slices = (
+            SLICES_FOR_A_WIPE_BETWEEN_PEERS if has_peers else (2 + self.job["spare"]) * HEADER_FACTOR
+        )
+        refill_bytes = refill_slices * corpus_bytes / len(self.job["members"])
         for recovery in self.lines["recovery"]:
             if (sent := recovery["link_bytes"]) > recovery["wiped"] * refill_bytes + CONTROL_BYTES:
                 yield f"{sent} bytes were sent again after {recovery['name']}, though all were acknowledged"
@@ -291,6 +298,8 @@ class Checker:
             epoch, sent, reported = step["epoch"], step["link_bytes"], step["status_bytes"]
             if max(sent, reported) > min(sent, reported) * HEADER_FACTOR + CONTROL_BYTES:
                 yield f"epoch {epoch} took {sent} bytes, and status says {reported}"
+            if has_peers and sent > PASSES_BETWEEN_PEERS * corpus_bytes:
+                yield f"epoch {epoch} took {sent} bytes, though peers had its samples"
             moved = self._moved_bytes(epoch)
             if self.job["scheme"] == "ring" and self.job["spare"] >= 2 and sent > moved / 2:
                 yield f"epoch {epoch} took {sent} bytes, over half of the {moved} that changed owner"

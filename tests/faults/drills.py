@@ -37,8 +37,8 @@ def drill(prefetch=True, standby=False, rate="120Mbit", loss=0, senders=1):
             corpus_bytes = sum(map(len, write_corpus(corpus, SAMPLES, SAMPLE_BYTES).values()))
             disk = PREFETCH_DISK_SLICES * corpus_bytes // WORKERS if prefetch else None
             flags = ["--seed", args.seed, "--rate", rate, "--loss", loss, "--senders", senders]
-            flags += ["--transport", args.transport, "--mtu", args.mtu]
-            settings = {"scheme": args.scheme, "spare": SPARE, "disk": disk}
+            flags += ["--mtu", args.mtu]
+            settings = {"scheme": args.scheme, "spare": SPARE, "disk": disk, "transport": args.transport}
             with (
                 recorded_job(folder, corpus, WORKERS, flags, standby or args.standby, **settings) as job,
                 contextlib.ExitStack() as taps,

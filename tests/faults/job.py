@@ -20,7 +20,7 @@ MEASURE_DISKS_EVERY_S = 0.05
 
 @contextlib.contextmanager
 def recorded_job(folder, corpus, workers, flags, standby, **settings):
-    """A job with no trainers yet, on disks that can lose power. `settings` are its scheme, spare and disk."""
+    """A job with no trainers yet, on disks that can lose power. `settings` go into its record."""
     (folder / "records").mkdir(parents=True)
     flags = [
         *flags,

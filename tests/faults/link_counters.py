@@ -37,7 +37,7 @@ def count_in_the_kernel(drill):
     return lambda: json.loads(run("tc -statistics -json qdisc show dev lo parent 1:1"))[0]["bytes"]
 
 
-COUNTERS = {"relay": count_at_the_relay, "multicast": count_in_the_kernel}
+COUNTERS = {"relay": count_at_the_relay, "multicast": count_in_the_kernel, "peers": count_in_the_kernel}
 
 
 def enter_own_network():

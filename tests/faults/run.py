@@ -81,8 +81,8 @@ def random_faults(args, folder):
     write_corpus(corpus, args.samples, args.sample_size)
     flags = ["--seed", args.seed, "--rate", args.rate, "--loss", args.loss, "--loss-burst", 1 + args.seed % 3]
     flags += ["--senders", 2, "--relays", 2, "--evict-after", EVICT_AFTER_S]
-    flags += ["--transport", args.transport, "--mtu", args.mtu]
-    settings = {"scheme": args.scheme, "spare": args.spare, "disk": args.disk}
+    flags += ["--mtu", args.mtu]
+    settings = {"scheme": args.scheme, "spare": args.spare, "disk": args.disk, "transport": args.transport}
     with recorded_job(folder, corpus, args.workers + 1, flags, args.standby, **settings) as job:
         job.change_members("remove", job.cluster.workers[-1])
         job.start_trainers(["--train-s", args.train_s, *(["--discard"] if args.discard else [])])
@@ -128,7 +128,7 @@ def parse(argv=None):
 
 def main():
     args = parse()
-    if args.transport == "multicast":
+    if args.transport != "relay":
         enter_own_network()
     folder, failed = Path(tempfile.mkdtemp(prefix="reshuffle-faults-")), []
     for name in args.only:
