@@ -190,7 +190,8 @@ impl PeerTransport {
         if exchange.owners_wait_for_a_sync(fetching_bytes, cache) {
             cache.sync_soon();
         }
-        Some(self.pacer.free_at()).filter(|&at| at > now)
+        let visits_at = exchange.waiting.iter().map(|owner| owner.visit_at);
+        visits_at.chain([self.pacer.free_at()]).filter(|&at| at > now).min()
     }
 }
 
@@ -338,7 +339,10 @@ fn obstacle(
 /// Whatever the owner has yet to give will be fetched.
 fn leave_to_senders(owner: Owner, wanted: &WantedList, cache: &mut SampleCache) {
     if !owner.parts.is_empty() {
-        tracing::info!(owner = owner.name, "a peer is gone or slow; its samples will come from a sender");
+        tracing::warn!(
+            "worker {} is gone, slow or out of reach; its samples will come from a sender",
+            owner.name
+        );
     }
     for part in owner.parts {
         cache.stop_awaiting(wanted.sample(part.index));

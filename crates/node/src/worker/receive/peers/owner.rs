@@ -21,7 +21,9 @@ use crate::{
 /// Time for a worker to restart. The release waits for a member anyway, and a former one is most likely gone.
 const MEMBER_MAY_LAG: Duration = ms(8000);
 const FORMER_MEMBER_MAY_LAG: Duration = ms(2000);
-const VISIT_AGAIN_AFTER: Duration = ms(250);
+/// The pause after a failed visit doubles between these. An owner is often busy for just a moment.
+const SHORTEST_PAUSE: Duration = ms(10);
+const LONGEST_PAUSE: Duration = ms(250);
 
 pub struct Owner {
     pub name: String,
@@ -31,6 +33,7 @@ pub struct Owner {
     pub receipts: VecDeque<Receipt>,
     pub lag: Duration,
     most_lag: Duration,
+    pause: Duration,
     pub visit_at: Time,
 }
 
@@ -65,6 +68,7 @@ impl Owner {
             receipts: held.chunks(MAX_REQUEST_SAMPLES).map(receipt).collect(),
             lag: Duration::ZERO,
             most_lag: if source.is_member { MEMBER_MAY_LAG } else { FORMER_MEMBER_MAY_LAG },
+            pause: Duration::ZERO,
             visit_at: Time::ZERO,
         }
     }
@@ -80,8 +84,9 @@ impl Owner {
 
     /// A visit has ended early, or could not begin.
     pub fn put_off(&mut self, now: Time) {
-        self.lag += VISIT_AGAIN_AFTER;
-        self.visit_at = now + VISIT_AGAIN_AFTER;
+        self.pause = (2 * self.pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        self.lag += self.pause;
+        self.visit_at = now + self.pause;
     }
 
     /// Puts parts first in line, in this order.
