@@ -230,6 +230,8 @@ impl Worker {
         self.receiver.peers.follow(now, || spec.id(), state.exchange(), cache, out);
         self.receiver.poll_transport(now, || ToRelay::hello_worker(spec.id(), worker.clone()), cache, out);
 
+        let serve_at = self.server.poll(now, state.exchange().map(|exchange| exchange.id), cache, pool, out);
+
         // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
         let mode = if state.is_in_effect() { Mode::Run } else { Mode::Drain };
         cache.poll(now, mode, pool);
@@ -247,8 +249,7 @@ impl Worker {
                 self.master.send(&needs, out);
             }
         }
-        due.extend(cache.poll(now, mode, pool));
-        due.extend(self.server.poll(now, state.exchange().map(|exchange| exchange.id), cache, pool, out));
+        due.extend(cache.poll(now, mode, pool).into_iter().chain(serve_at));
         if state.is_in_effect() {
             due.extend(self.needs.wake_at(cache));
         } else if state.awaits_drain() && cache.is_drained() {

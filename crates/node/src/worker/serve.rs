@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    mem,
     time::Duration,
 };
 
@@ -33,6 +34,8 @@ pub struct PeerServer {
     /// The exchange that the cache is planned for.
     exchange: Option<ExchangeId>,
     reads: usize,
+    /// A step of a move has run since the last reads began.
+    has_turn: bool,
     pacer: Pacer,
     buffers: Pool,
 }
@@ -50,7 +53,7 @@ struct Caller {
 impl PeerServer {
     pub fn new() -> Self {
         let (callers, pacer, buffers) = (BTreeMap::new(), Pacer::default(), Pool::keeping(IDLE_BUFFER_BYTES));
-        Self { listener: None, callers, exchange: None, reads: 0, pacer, buffers }
+        Self { listener: None, callers, exchange: None, reads: 0, has_turn: false, pacer, buffers }
     }
 
     /// Takes a master's word on how samples travel.
@@ -153,7 +156,7 @@ impl PeerServer {
         &mut self,
         now: Time,
         exchange: Option<ExchangeId>,
-        cache: &SampleCache,
+        cache: &mut SampleCache,
         pool: &mut dyn DiskPool,
         out: &mut Outbox,
     ) -> Option<Time> {
@@ -171,8 +174,23 @@ impl PeerServer {
             }
             stays
         });
-        // What is being moved would be read from the wrong place.
-        while self.reads < MOST_SERVES && !cache.is_moving() {
+        let due_at = self.may_read(cache).then(|| self.begin_reads(now, cache, pool)).flatten();
+        cache.set_is_being_read(self.reads > 0);
+        due_at
+    }
+
+    /// Reads take turns with the steps of a move, which would pull samples from under them. A long move would
+    /// otherwise send every caller to the senders.
+    fn may_read(&mut self, cache: &SampleCache) -> bool {
+        if cache.is_moving() && cache.store().is_writing() {
+            self.has_turn = true;
+            return false;
+        }
+        mem::take(&mut self.has_turn) || !cache.is_moving()
+    }
+
+    fn begin_reads(&mut self, now: Time, cache: &SampleCache, pool: &mut dyn DiskPool) -> Option<Time> {
+        while self.reads < MOST_SERVES {
             let waiting =
                 self.callers.iter_mut().filter(|(_, it)| !it.is_being_served && !it.requests.is_empty());
             let (&link, caller) = waiting.min_by_key(|(_, caller)| caller.active_at)?;

@@ -56,6 +56,7 @@ pub struct SampleCache {
     failure: Option<(String, Time)>,
     /// A while after the disk was last found full with samples missing that trainers want.
     starved_until: Time,
+    is_being_read: bool,
 }
 
 /// All that a new disk plan is made from, besides what the disk holds.
@@ -100,6 +101,7 @@ impl SampleCache {
             reservation: Reservation::new(),
             failure: None,
             starved_until: Time::ZERO,
+            is_being_read: false,
         }
     }
 
@@ -279,6 +281,11 @@ impl SampleCache {
         self.reservation.is_shrinking()
     }
 
+    /// Whether samples are being read for other workers, so that none may be moved.
+    pub fn set_is_being_read(&mut self, is_being_read: bool) {
+        self.is_being_read = is_being_read;
+    }
+
     /// Starts all the tasks that can run now. Returns when to be polled again, if no task ends before.
     pub fn poll(&mut self, now: Time, mode: Mode, pool: &mut dyn DiskPool) -> Option<Time> {
         if !self.store().is_writing() {
@@ -436,7 +443,7 @@ impl SampleCache {
     /// A shrink comes first, then a room check, then the blocks that are decoded.
     fn next_change_of_the_files(&mut self, now: Time, mode: Mode) -> Option<Task> {
         if mode == Mode::Run && self.reservation.is_shrinking() {
-            if self.store().is_syncing() || self.backlog.is_decoding() {
+            if self.store().is_syncing() || self.backlog.is_decoding() || self.is_being_read {
                 return None;
             }
             if let Some(task) = self.reservation.begin_shrink_step(now, &mut self.contents) {
