@@ -5,7 +5,8 @@ use std::net::TcpListener;
 use reshuffle_wire::{
     access::Role,
     control::{self, Order, ToMaster},
-    message,
+    local, message,
+    peer::{FromPeer, MAX_CALLERS, ToPeer},
     relay::{Caller, FromRelay, ToRelay},
 };
 
@@ -105,6 +106,30 @@ fn only_a_worker_is_given_the_key_to_the_datagrams() {
     // Nor can a worker have a sender pass its frames on.
     let mut worker = job.attach(Role::Worker, &sender, &hello);
     assert_eq!(worker.send(&burst(b"forged")).bodies().next(), None);
+}
+
+#[test]
+fn only_a_worker_may_call_a_worker_and_never_as_its_trainer() {
+    let job = Job::over("peers");
+    let (_, as_worker) = job.introductions().into_iter().find(|(role, _)| *role == Role::Worker).unwrap();
+    let mut guest = job.join(insider(Role::Worker), as_worker);
+    let peers =
+        guest.orders().find_map(|order| if let Order::Peers(peers) = order { Some(peers) } else { None });
+    let (_, worker) = &peers.unwrap()[0];
+    let hello = ToPeer::Hello { job: job.status().spec.id(), exchange: 0 };
+    for role in all_but(&[Role::Worker]) {
+        assert_refused(job.dial(insider(role), worker).say(&hello), role, "act as a worker");
+    }
+    assert_eq!(job.dial(insider(Role::Worker), worker).say(&local::Request::Identify).bodies().next(), None);
+
+    // Workers get this far: all but so many are told to come back later.
+    let mut callers = Vec::from_iter((0..=MAX_CALLERS).map(|_| job.dial(insider(Role::Worker), worker)));
+    for caller in &mut callers {
+        caller.say(&hello);
+    }
+    let answers = callers.iter_mut().filter_map(|caller| caller.bodies().next());
+    let answers = Vec::from_iter(answers.map(|body| message::decode(&body)));
+    assert_eq!(answers, [Ok(FromPeer::Busy)]);
 }
 
 /// Frames carry the hashes of their samples, so this is what keeps a worker from making up its own.

@@ -19,7 +19,7 @@ use crate::{
     scenario::{FaultMix, Scenario},
 };
 
-/// By how much datagrams may run ahead of the cap: what senders catch up, and a turn for each.
+/// By how much senders may run ahead of the cap: what they catch up, and a turn for each.
 const AHEAD_OF_THE_CAP: Duration = Duration::from_millis(100);
 
 pub struct LinkWatch {
@@ -38,7 +38,7 @@ pub struct LinkWatch {
     assembler: Assembler,
     /// Absent if faults may let two masters hand it out.
     cap_bits_per_second: Option<u64>,
-    /// When the datagrams so far would have crossed at that rate.
+    /// When all that senders have sent straight to workers would have crossed at that rate.
     free_at: Time,
 }
 
@@ -62,7 +62,7 @@ impl LinkWatch {
     }
 
     /// A burst counts once, as it leaves its sender.
-    pub fn sent(&mut self, from: End, body: &[u8]) {
+    pub fn sent(&mut self, now: Time, from: End, body: &[u8]) -> Verdict {
         let counts = match (from.host, from.peer) {
             (Host::Master(_), Host::Worker(_)) => true,
             (Host::Relay(_), Host::Worker(_)) => {
@@ -74,6 +74,7 @@ impl LinkWatch {
                     for fetched in frames(tail).flatten().filter(|frame| !frame.sharding.is_for_datagrams()) {
                         self.count_payload(fetched);
                     }
+                    self.hold_to_the_cap(now, body.len() as u64)?;
                 }
                 true
             }
@@ -87,6 +88,7 @@ impl LinkWatch {
             _ => false,
         };
         self.link_bytes += if counts { (LENGTH_BYTES + body.len()) as u64 } else { 0 };
+        Ok(())
     }
 
     pub fn multicast(&mut self, now: Time, datagram_bytes: usize, plaintext: &[u8]) -> Verdict {
@@ -94,9 +96,12 @@ impl LinkWatch {
         for frame in frames(plaintext).flatten() {
             self.count_payload(frame);
         }
+        self.hold_to_the_cap(now, datagram_wire_bytes(datagram_bytes))
+    }
+
+    fn hold_to_the_cap(&mut self, now: Time, bytes: u64) -> Verdict {
         if let Some(cap) = self.cap_bits_per_second {
-            let takes =
-                Duration::from_secs_f64(8.0 * datagram_wire_bytes(datagram_bytes) as f64 / cap as f64);
+            let takes = Duration::from_secs_f64(8.0 * bytes as f64 / cap as f64);
             self.free_at = self.free_at.max(now) + takes;
             ensure!(self.free_at <= now + AHEAD_OF_THE_CAP, "the senders together exceed the cap");
         }

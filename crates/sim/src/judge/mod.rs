@@ -90,7 +90,7 @@ impl Judge {
     }
 
     pub fn sent(&mut self, now: Time, from: End, body: &[u8]) -> Verdict {
-        self.link.sent(from, body);
+        self.link.sent(now, from, body)?;
         match (from.host, from.peer) {
             (Host::Master(_), _) => {
                 let order: FromMaster = read(body);
