@@ -82,7 +82,7 @@ pub struct EpochFigures {
     pub overflows: u64,
     /// The samples that changed owner.
     pub uncoded_bytes: u64,
-    /// What workers received from each other. None of it is in `link_bytes`.
+    /// The samples that workers received from each other, with their labels. None of it is in `link_bytes`.
     #[serde(default)]
     pub peer_bytes: u64,
     pub period_s: f64,

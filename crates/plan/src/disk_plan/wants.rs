@@ -4,7 +4,7 @@ use super::{
     accounts::DiskPlan,
     entry::{Entry, Place},
 };
-use crate::{Arrival, Needs, SampleId, Wanted};
+use crate::{Arrival, Needs, SampleId, Stream, Wanted};
 
 impl DiskPlan {
     /// Takes all that comes at no cost to the link, and of the rest what will fit.
@@ -49,6 +49,9 @@ impl DiskPlan {
 
     /// As [`Self::needs`], if only those held samples that pass the test can be decoded with.
     pub fn needs_given(&self, is_usable: impl Fn(SampleId) -> bool) -> Needs {
+        if self.stream == Stream::Exchange {
+            return Needs::NOTHING;
+        }
         let offered = self.entries.values().filter(|entry| entry.offered).count() as u32;
         let wanted = if self.awaited * 2 <= offered {
             Wanted::Only(self.sorted(|entry| entry.awaited))

@@ -45,15 +45,10 @@ impl PeerWatch {
         let open = self.open.entry(from.host).or_default();
         open.insert(from);
         ensure!(open.len() <= 2 * MAX_CALLERS, "bounds: {} has {} peers connected", from.host, open.len());
-        if !from.is_from_peer() {
-            return Ok(());
-        }
+        let answer = from.is_from_peer().then(|| message::decode_head(body));
+        let Some(Ok((FromPeer::Blocks(_), blocks))) = answer else { return Ok(()) };
         self.bytes += body.len() as u64;
-        let (Some(rate), Ok((FromPeer::Blocks(_), blocks))) =
-            (self.bits_per_second, message::decode_head(body))
-        else {
-            return Ok(());
-        };
+        let Some(rate) = self.bits_per_second else { return Ok(()) };
         let seconds_for = |bytes| 8.0 * bytes as f64 / rate as f64;
         let (now, free_at) = (now.as_secs_f64(), self.free_at.entry(from.host).or_default());
         let ahead = *free_at - now;

@@ -60,7 +60,7 @@ pub struct PeerTransport {
     addresses: BTreeMap<String, String>,
     pacer: Pacer,
     exchange: Option<Exchange>,
-    /// All that peers have sent since this was last reset.
+    /// The messages of blocks that peers have sent since this was last reset.
     pub received_bytes: u64,
 }
 
@@ -126,10 +126,10 @@ impl PeerTransport {
     ) {
         let Some(exchange) = &mut self.exchange else { return };
         let Some(visit) = exchange.visits.get_mut(&link) else { return };
-        self.received_bytes += body.len() as u64;
         match visit.receive(body, &exchange.wanted, cache) {
             Ok(None) => {}
             Ok(Some(answer)) => {
+                self.received_bytes += body.len() as u64;
                 visit.owner.lag = visit.owner.lag.saturating_sub(time_for(answer.genuine_bytes, &self.pacer));
                 exchange.unwritten.push_back(answer);
             }
