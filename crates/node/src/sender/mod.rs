@@ -24,6 +24,7 @@ mod repair;
 mod stream;
 mod transport;
 mod unicast;
+mod worker_links;
 
 use std::time::Duration;
 

@@ -1,54 +1,35 @@
 //! The sender's part under `--transport peers`. Each sample has one receiver, so a relay would have nothing to copy.
-//!
-//! Every worker dials every sender, and speaks to it as to a relay. The sender paces itself to its share of the cap.
+//! The sender paces itself to its share of the cap.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem,
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_plan::{Fingerprint, JobId, JobSpec};
 use reshuffle_wire::{
-    control::{LinkSettings, Order, RelayAssignment, ToMaster},
+    control::{LinkSettings, Order, ToMaster},
     frame::{BlockId, Incarnation},
-    message::{self, DecodeError, Malformed},
-    relay::{Address, Caller, FromRelay, Purpose, ToRelay},
+    message,
+    relay::{FromRelay, Purpose},
 };
 
-use super::transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport};
+use super::{
+    transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport},
+    worker_links::{Heard, RECHECK_PAUSE_AFTER, WorkerLinks},
+};
 use crate::{
-    LinkId, Memory, Outbox, Time,
-    listener::Listener,
-    machine::ms,
-    pacer::Pacer,
-    relay::{Counters, Workers},
+    Action, LinkId, Memory, Outbox, Time, listener::Listener, machine::ms, pacer::Pacer, relay::Workers,
 };
 
-/// The stream waits for workers that have yet to dial this sender, until none has for this long.
-const WAIT_FOR_WORKERS: Duration = ms(1000);
-const RECHECK_PAUSE_AFTER: Duration = ms(2);
-const REPORT_COUNTS_EVERY: Duration = ms(20);
 const USES_ITS_RATE_FOR: Duration = ms(200);
 /// So much waits for the link, which keeps it busy while the encoders are not.
 const WINDOW: Duration = ms(50);
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
-/// What may wait besides, in answers that need no room. Beyond it, workers' requests are turned away.
+/// What may wait besides, in answers that need no room. Beyond it, requests for those are turned away.
 const MAX_WAITING_BYTES: u64 = 128 << 20;
-const MAX_REQUESTS_A_WORKER: usize = 16;
-const MAX_WORKERS: usize = u16::MAX as usize;
 
 pub struct UnicastTransport {
-    job: JobId,
     listener: Listener,
-    assignment: Option<RelayAssignment>,
-    workers: Workers,
-    await_workers_until: Time,
-    /// Each worker's latest probe, until no block of the stream is left waiting.
-    probes: BTreeMap<LinkId, u64>,
-    /// How many fetches and requests for fingerprints each worker has that are yet to be answered.
-    open_requests: BTreeMap<LinkId, usize>,
+    links: WorkerLinks,
     /// Repairs go first.
     repairs: VecDeque<Waiting>,
     others: VecDeque<Waiting>,
@@ -56,8 +37,6 @@ pub struct UnicastTransport {
     pacer: Pacer,
     /// When the cap last held anything back, if that was lately.
     held_back_at: Option<Time>,
-    counters: Counters,
-    report_counts_at: Time,
     events: VecDeque<Event>,
 }
 
@@ -79,94 +58,20 @@ impl Waiting {
 impl UnicastTransport {
     pub fn new(job: JobId, incarnation: Incarnation, memory: Memory, out: &mut Outbox) -> Self {
         Self {
-            job,
             listener: Listener::open(out),
-            assignment: None,
-            workers: Workers::new(incarnation.into(), memory),
-            await_workers_until: Time::ZERO,
-            probes: BTreeMap::new(),
-            open_requests: BTreeMap::new(),
+            links: WorkerLinks::new(job, Workers::new(incarnation.into(), memory)),
             repairs: VecDeque::new(),
             others: VecDeque::new(),
             waiting_bytes: 0,
             pacer: Pacer::default(),
             held_back_at: None,
-            counters: Counters::default(),
-            report_counts_at: Time::ZERO,
             events: VecDeque::new(),
         }
     }
 
-    fn greet(&mut self, now: Time, link: LinkId, hello: ToRelay, out: &mut Outbox) -> Result<(), Malformed> {
-        let name = match hello {
-            ToRelay::Hello { job, caller: Caller::Worker { name }, .. }
-                if job == self.job && self.workers.len() < MAX_WORKERS =>
-            {
-                name
-            }
-            _ => return Err(Malformed("hello")),
-        };
-        match self.workers.link_of(&name) {
-            Some(old) => self.hang_up(now, old, out),
-            None if now < self.await_workers_until => self.await_workers_until = now + WAIT_FOR_WORKERS,
-            None => {}
-        }
-        self.workers.add(now, link, name);
-        self.tell(link, &FromRelay::Probed { number: 0 }, out);
-        Ok(())
-    }
-
-    fn take_request(
-        &mut self,
-        now: Time,
-        link: LinkId,
-        from: Address,
-        request: ToRelay,
-        out: &mut Outbox,
-    ) -> Result<(), Malformed> {
-        let is_full = self.waiting_bytes >= MAX_WAITING_BYTES;
-        let open = self.open_requests.entry(link).or_default();
-        let is_refused = is_full || *open >= MAX_REQUESTS_A_WORKER;
-        match request {
-            ToRelay::Fetch { number, .. } if is_refused => {
-                self.tell(link, &FromRelay::Fetched { number }, out)
-            }
-            ToRelay::Fetch { number, wanted } => {
-                *open += 1;
-                self.events.push_back(Event::Fetch { id: FetchId { link, ticket: number }, from, wanted });
-            }
-            ToRelay::AskFingerprints { number, .. } if is_refused => {
-                self.tell(link, &FromRelay::Fingerprints { number, fingerprints: Vec::new() }, out);
-            }
-            ToRelay::AskFingerprints { number, samples } => {
-                *open += 1;
-                self.events
-                    .push_back(Event::AskFingerprints { id: FetchId { link, ticket: number }, samples });
-            }
-            ToRelay::Repair(request) if is_full => {
-                self.tell(link, &FromRelay::Repaired { block: request.block }, out);
-            }
-            ToRelay::Repair(request) => {
-                self.events.push_back(Event::Repair { asker: Asker { link, address: from }, request });
-            }
-            ToRelay::Probe { number, awaits_stream: true } => _ = self.probes.insert(link, number),
-            ToRelay::Probe { number, .. } => self.tell(link, &FromRelay::Probed { number }, out),
-            ToRelay::Ping => self.tell(link, &FromRelay::Probed { number: 0 }, out),
-            ToRelay::Consumed { bytes } => self.workers.consumed(now, link, bytes),
-            ToRelay::DiskIsBusy => self.workers.note_busy_disk(now, link),
-            _ => return Err(Malformed("message from a worker")),
-        }
-        Ok(())
-    }
-
-    fn hang_up(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
-        out.close(link);
-        self.closed(now, link);
-    }
-
     /// Sends a short message, which does not wait its turn.
     fn tell(&mut self, link: LinkId, message: &FromRelay, out: &mut Outbox) {
-        self.counters.tally().link_bytes += out.send(link, message);
+        self.links.counters.tally().link_bytes += out.send(link, message);
     }
 
     fn push(&mut self, waiting: Waiting) {
@@ -180,18 +85,14 @@ impl UnicastTransport {
     }
 
     /// Queues the last answer to one of a worker's open requests.
-    fn end_request(&mut self, link: LinkId, answer: &FromRelay) {
-        if let Some(open) = self.open_requests.get_mut(&link) {
-            *open -= 1;
-            self.push(Waiting::Message(link, message::encode(answer)));
-        }
+    fn end_request(&mut self, request: FetchId, answer: &FromRelay) {
+        self.links.end_request(request);
+        self.push(Waiting::Message(request.link, message::encode(answer)));
     }
 
     /// Whether all but repairs must wait, because workers would miss the stream or drop it.
     fn is_paused(&mut self, now: Time) -> bool {
-        let Some(RelayAssignment { workers, relays: senders, .. }) = self.assignment else { return true };
-        let awaits_workers = now < self.await_workers_until && self.workers.len() < workers as usize;
-        (awaits_workers && self.has_stream_waiting()) || self.workers.is_congested(now, senders.max(1).into())
+        (self.links.awaits_workers(now) && self.has_stream_waiting()) || self.links.must_pause(now, 1)
     }
 
     fn has_stream_waiting(&self) -> bool {
@@ -221,29 +122,29 @@ impl UnicastTransport {
             Waiting::Answer(purpose, burst) => (purpose, burst),
             Waiting::Message(link, message) => {
                 let bytes = message.len() as u64;
-                self.counters.tally().link_bytes += bytes;
+                self.links.counters.tally().link_bytes += bytes;
                 out.send_parts(link, message, []);
                 return bytes;
             }
         };
-        self.counters.tally().overflows += self.workers.deliver(now, &burst.to, &burst.frames, out);
-        self.counters.count(purpose, burst.payload_bytes, burst.frames.len() as u64);
+        self.links.counters.tally().overflows +=
+            self.links.workers.deliver(now, &burst.to, &burst.frames, out);
+        self.links.counters.count(purpose, burst.payload_bytes, burst.frames.len() as u64);
         burst.frames.len() as u64
     }
 }
 
 impl Transport for UnicastTransport {
     fn welcomed(&mut self, now: Time, link: &LinkSettings) {
-        self.workers.set_loss(link.loss.clone());
-        self.await_workers_until = now + WAIT_FOR_WORKERS;
-        self.counters.forget_reports();
+        self.links.workers.set_loss(link.loss.clone());
+        self.links.expect_workers(now);
+        self.links.counters.forget_reports();
     }
 
     fn obey(&mut self, order: Order, _: &mut Outbox) {
         if let Order::RelayAssignment(assignment) = order {
             self.pacer.bits_per_second = assignment.bits_per_second;
-            self.counters.follow_master(assignment.serial, assignment.epoch);
-            self.assignment = Some(assignment);
+            self.links.assign(assignment);
         }
     }
 
@@ -251,22 +152,33 @@ impl Transport for UnicastTransport {
         if self.listener.is(link) {
             return self.listener.receive(body, out);
         }
-        let heard: Result<(), DecodeError> = message::decode(body).and_then(|message| {
-            Ok(match self.workers.address_of(link) {
-                Some(address) => self.take_request(now, link, address, message, out),
-                None => self.greet(now, link, message, out),
-            }?)
-        });
-        if let Err(error) = heard {
-            tracing::debug!(%error, "hung up on a caller");
-            self.hang_up(now, link, out);
+        match self.links.receive(now, link, body, self.waiting_bytes < MAX_WAITING_BYTES) {
+            Heard::Hello { earlier, .. } => {
+                out.actions.extend(earlier.map(Action::Close));
+                self.tell(link, &FromRelay::Probed { number: 0 }, out);
+            }
+            // Workers that ask without waiting for the answers could otherwise fill the queue.
+            Heard::Request(Event::AskFingerprints { id, .. }) if self.waiting_bytes >= MAX_WAITING_BYTES => {
+                self.links.end_request(id);
+                self.tell(
+                    link,
+                    &FromRelay::Fingerprints { number: id.ticket, fingerprints: Vec::new() },
+                    out,
+                );
+            }
+            Heard::Request(event) => self.events.push_back(event),
+            Heard::Probe(number) => self.tell(link, &FromRelay::Probed { number }, out),
+            Heard::Answer(answer) => self.tell(link, &answer, out),
+            Heard::Nothing => {}
+            Heard::Malformed => {
+                out.close(link);
+                self.links.remove(link);
+            }
         }
     }
 
     fn closed(&mut self, _: Time, link: LinkId) {
-        self.workers.remove(link);
-        self.probes.remove(&link);
-        self.open_requests.remove(&link);
+        self.links.remove(link);
     }
 
     fn poll(&mut self, now: Time, _: &JobSpec, out: &mut Outbox) {
@@ -278,8 +190,8 @@ impl Transport for UnicastTransport {
             self.held_back_at = Some(now);
         }
         self.held_back_at.take_if(|at| now > *at + USES_ITS_RATE_FOR);
-        if !self.probes.is_empty() && !self.has_stream_waiting() {
-            for (link, number) in mem::take(&mut self.probes) {
+        if self.links.has_probes() && !self.has_stream_waiting() {
+            for (link, number) in self.links.take_probes() {
                 self.tell(link, &FromRelay::Probed { number }, out);
             }
         }
@@ -288,20 +200,15 @@ impl Transport for UnicastTransport {
     fn due_at(&mut self, now: Time) -> Option<Time> {
         let waits = self.repairs.is_empty() && self.is_paused(now);
         let send_at = if waits { now + RECHECK_PAUSE_AFTER } else { self.pacer.free_at() };
-        let report_at = self.counters.has_unreported().then_some(self.report_counts_at);
-        Some(send_at).filter(|_| !self.is_idle()).into_iter().chain(report_at).min()
+        Some(send_at).filter(|_| !self.is_idle()).into_iter().chain(self.links.report_at()).min()
     }
 
-    /// An idle link is reported at once, so that an epoch's figures are whole by its release.
     fn take_report(&mut self, now: Time) -> Option<ToMaster> {
-        (self.counters.has_unreported() && (self.is_idle() || now >= self.report_counts_at)).then(|| {
-            self.report_counts_at = now + REPORT_COUNTS_EVERY;
-            ToMaster::SenderTallies(self.counters.report())
-        })
+        self.links.take_report(now, self.is_idle())
     }
 
     fn shut_down(&mut self, out: &mut Outbox) {
-        for link in self.workers.links() {
+        for link in self.links.workers.links() {
             out.close(link);
         }
     }
@@ -319,7 +226,7 @@ impl Transport for UnicastTransport {
     }
 
     fn is_connected(&self) -> bool {
-        self.listener.address().is_some() && self.assignment.is_some()
+        self.listener.address().is_some() && self.links.assignment.is_some()
     }
 
     fn has_room_for_stream(&self) -> bool {
@@ -327,7 +234,7 @@ impl Transport for UnicastTransport {
     }
 
     fn send_stream(&mut self, _: Time, chunk: ChunkId, burst: Burst, serial: u64, _: &mut Outbox) {
-        self.counters.follow_sender(serial);
+        self.links.counters.follow_sender(serial);
         self.push(Waiting::Stream(chunk, burst));
     }
 
@@ -337,7 +244,7 @@ impl Transport for UnicastTransport {
     }
 
     fn room_for_fetch(&self, fetch: FetchId) -> Room {
-        match (self.open_requests.contains_key(&fetch.link), self.has_room_for_stream()) {
+        match (self.links.has(fetch.link), self.has_room_for_stream()) {
             (false, _) => Room::Closed,
             (true, false) => Room::Full,
             (true, true) => Room::Free,
@@ -349,11 +256,11 @@ impl Transport for UnicastTransport {
     }
 
     fn end_fetch(&mut self, fetch: FetchId, _: &mut Outbox) {
-        self.end_request(fetch.link, &FromRelay::Fetched { number: fetch.ticket });
+        self.end_request(fetch, &FromRelay::Fetched { number: fetch.ticket });
     }
 
     fn send_fingerprints(&mut self, asked: FetchId, fingerprints: Vec<Fingerprint>, _: &mut Outbox) {
-        self.end_request(asked.link, &FromRelay::Fingerprints { number: asked.ticket, fingerprints });
+        self.end_request(asked, &FromRelay::Fingerprints { number: asked.ticket, fingerprints });
     }
 
     fn send_repair(&mut self, _: Asker, burst: Burst, _: &mut Outbox) {

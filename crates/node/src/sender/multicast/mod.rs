@@ -21,20 +21,16 @@ mod queue;
 mod rate;
 mod share;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem,
-    time::Duration,
-};
+use std::collections::VecDeque;
 
 use reshuffle_multicast::groups::{EVERYBODY, Groups};
 use reshuffle_plan::{JobId, JobSpec};
 use reshuffle_wire::{
-    control::{LinkSettings, Order, RelayAssignment, ToMaster},
+    control::{LinkSettings, Order, ToMaster},
     frame::{BlockId, Incarnation},
-    message::{self, DecodeError, Malformed},
+    message,
     multicast::{MIN_MTU, MulticastSettings, SocketReport, connection_wire_bytes},
-    relay::{Address, Caller, FromRelay, Purpose, Receivers, ToRelay},
+    relay::{FromRelay, Purpose, Receivers},
 };
 
 use self::{
@@ -44,17 +40,12 @@ use self::{
     rate::RateController,
     share::ShareUsage,
 };
-use super::transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport};
-use crate::{
-    LinkId, Memory, MulticastSocket, Outbox, Time,
-    machine::ms,
-    relay::{Counters, Workers},
+use super::{
+    transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport},
+    worker_links::{Heard, RECHECK_PAUSE_AFTER, WorkerLinks},
 };
+use crate::{LinkId, Memory, MulticastSocket, Outbox, Time, relay::Workers};
 
-/// The stream waits for workers that have yet to dial this sender, until none has for this long.
-const WAIT_FOR_WORKERS: Duration = ms(1000);
-const RECHECK_PAUSE_AFTER: Duration = ms(2);
-const REPORT_COUNTS_EVERY: Duration = ms(20);
 /// What a worker has yet to read waits in its socket, which drops. So it counts as behind so much sooner than
 /// at a relay, where it waits in a queue.
 const BEHIND_SOONER: u64 = 4;
@@ -62,30 +53,19 @@ const BEHIND_SOONER: u64 = 4;
 const MAX_BYTES_WAITING_AT_A_WORKER: u64 = 256 << 20;
 /// The most that is sent between two looks at the links.
 const TURN_BYTES: u64 = 1 << 20;
-const MAX_FETCHES_A_WORKER: usize = 8;
-const MAX_WORKERS: usize = u16::MAX as usize;
 
 pub struct MulticastTransport {
-    job: JobId,
     incarnation: Incarnation,
     groups: Groups,
     settings: MulticastSettings,
     socket_link: LinkId,
     /// Absent until the sockets are open.
     open: Option<Open>,
-    assignment: Option<RelayAssignment>,
-    workers: Workers,
-    await_workers_until: Time,
+    links: WorkerLinks,
     announcer: Announcer,
-    /// Each worker's latest probe, until no block of the stream is left waiting.
-    probes: BTreeMap<LinkId, u64>,
-    /// How many each worker has that the sender has yet to end.
-    open_fetches: BTreeMap<LinkId, usize>,
     queue: LinkQueue,
     rate: RateController,
     share: ShareUsage,
-    counters: Counters,
-    report_counts_at: Time,
     events: VecDeque<Event>,
 }
 
@@ -105,7 +85,6 @@ impl MulticastTransport {
         let groups = Groups::within(settings.range, settings.max_groups).map_err(|it| it.to_string())?;
         let (port, ttl) = (settings.port, settings.ttl);
         Ok(Self {
-            job,
             incarnation,
             groups,
             settings,
@@ -115,17 +94,11 @@ impl MulticastTransport {
                 group: groups.address(EVERYBODY),
             }),
             open: None,
-            assignment: None,
-            workers: Workers::new(0, memory),
-            await_workers_until: Time::ZERO,
+            links: WorkerLinks::new(job, Workers::new(0, memory)),
             announcer: Announcer::default(),
-            probes: BTreeMap::new(),
-            open_fetches: BTreeMap::new(),
             queue: LinkQueue::default(),
             rate: RateController::default(),
             share: ShareUsage::default(),
-            counters: Counters::default(),
-            report_counts_at: Time::ZERO,
             events: VecDeque::new(),
         })
     }
@@ -137,7 +110,7 @@ impl MulticastTransport {
                 tracing::info!(address, mtu, groups = self.groups.count(), "sending by multicast");
                 let datagrams = DatagramSender::new(self.socket_link, self.groups, mtu, secret);
                 self.open = Some(Open { address, datagrams });
-                self.await_workers_until = now + WAIT_FOR_WORKERS;
+                self.links.expect_workers(now);
             }
             Ok(SocketReport::Failed(cause)) => {
                 out.fail(format!(
@@ -148,65 +121,11 @@ impl MulticastTransport {
         }
     }
 
-    fn receive_hello(
-        &mut self,
-        now: Time,
-        link: LinkId,
-        hello: ToRelay,
-        out: &mut Outbox,
-    ) -> Result<(), Malformed> {
-        let ToRelay::Hello { job, caller: Caller::Worker { name }, .. } = hello else {
-            return Err(Malformed("hello"));
-        };
-        if job != self.job || self.workers.len() >= MAX_WORKERS {
-            return Err(Malformed("hello"));
-        }
-        if let Some(old) = self.workers.link_of(&name) {
-            self.hang_up(now, old, out);
-        } else if now < self.await_workers_until {
-            self.await_workers_until = now + WAIT_FOR_WORKERS;
-        }
-        let datagrams = &mut self.open.as_mut().ok_or(Malformed("hello"))?.datagrams;
-        datagrams.add_worker(link, name.clone());
+    fn greet(&mut self, now: Time, link: LinkId, name: String, out: &mut Outbox) {
+        let Some(Open { datagrams, .. }) = &mut self.open else { return self.hang_up(now, link, out) };
+        datagrams.add_worker(link, name);
         let key = FromRelay::Key { sender: self.incarnation, key: datagrams.key(), mtu: datagrams.mtu() };
-        self.workers.add(now, link, name);
         self.send_to(link, &key, out);
-        Ok(())
-    }
-
-    fn receive_from_worker(
-        &mut self,
-        now: Time,
-        link: LinkId,
-        from: Address,
-        message: ToRelay,
-        out: &mut Outbox,
-    ) -> Result<(), Malformed> {
-        // The kernel acknowledges it.
-        self.count_message(0);
-        match message {
-            ToRelay::DiskIsBusy => self.workers.note_busy_disk(now, link),
-            ToRelay::Consumed { bytes } => self.workers.consumed(now, link, bytes),
-            ToRelay::Ping => self.send_to(link, &FromRelay::Probed { number: 0 }, out),
-            ToRelay::Probe { number, awaits_stream: true } => _ = self.probes.insert(link, number),
-            ToRelay::Probe { number, .. } => self.answer_probe(link, number, out),
-            ToRelay::Repair(request) if self.queue.has_room_for_repair() => {
-                self.rate.count_lost(link, request.block.number, request.missing.len());
-                self.events.push_back(Event::Repair { asker: Asker { link, address: from }, request });
-            }
-            ToRelay::Repair(request) => {
-                self.send_to(link, &FromRelay::Repaired { block: request.block }, out)
-            }
-            ToRelay::Fetch { number, .. } if self.open_fetches.get(&link) >= Some(&MAX_FETCHES_A_WORKER) => {
-                self.send_to(link, &FromRelay::Fetched { number }, out);
-            }
-            ToRelay::Fetch { number, wanted } => {
-                *self.open_fetches.entry(link).or_default() += 1;
-                self.events.push_back(Event::Fetch { id: FetchId { link, ticket: number }, from, wanted });
-            }
-            _ => return Err(Malformed("message from a worker")),
-        }
-        Ok(())
     }
 
     fn hang_up(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
@@ -222,16 +141,14 @@ impl MulticastTransport {
 
     fn count_message(&mut self, bytes: usize) {
         let wire_bytes = connection_wire_bytes(bytes, self.mtu().unwrap_or(MIN_MTU));
-        self.counters.tally().link_bytes += wire_bytes;
+        self.links.counters.tally().link_bytes += wire_bytes;
         self.queue.charge(wire_bytes);
         self.share.count_sent(wire_bytes);
     }
 
     /// Whether the stream and the fetches must wait, because workers would miss them or drop them.
     fn is_paused(&mut self, now: Time) -> bool {
-        let Some(RelayAssignment { workers, relays: senders, .. }) = self.assignment else { return true };
-        (now < self.await_workers_until && self.workers.len() < workers as usize)
-            || self.workers.is_congested(now, BEHIND_SOONER * u64::from(senders.max(1)))
+        self.links.awaits_workers(now) || self.links.must_pause(now, BEHIND_SOONER)
     }
 
     fn send_due(&mut self, now: Time, out: &mut Outbox) {
@@ -251,8 +168,9 @@ impl MulticastTransport {
         match content {
             Content::Multicast(transmission) => self.multicast_some(now, transmission, out),
             Content::Unicast { burst, purpose } => {
-                self.counters.tally().overflows += self.workers.deliver(now, &burst.to, &burst.frames, out);
-                self.counters.count(purpose, burst.payload_bytes, wire_bytes);
+                self.links.counters.tally().overflows +=
+                    self.links.workers.deliver(now, &burst.to, &burst.frames, out);
+                self.links.counters.count(purpose, burst.payload_bytes, wire_bytes);
                 wire_bytes
             }
             Content::End { link, message } => {
@@ -268,8 +186,8 @@ impl MulticastTransport {
             &mut self.open.as_mut().expect("nothing is sent before the sockets are open").datagrams;
         let Transmission { burst, chunk, route, .. } = &mut *transmission;
         let route = route.get_or_insert_with(|| {
-            let (links, overflows) = self.workers.with_room(&burst.to);
-            self.counters.tally().overflows += overflows;
+            let (links, overflows) = self.links.workers.with_room(&burst.to);
+            self.links.counters.tally().overflows += overflows;
             datagrams.route(links)
         });
         let (route, chunk) = (route.clone(), *chunk);
@@ -281,15 +199,15 @@ impl MulticastTransport {
         let frames = transmission.take_frames(self.rate.bits_per_second());
         let wire_bytes = datagrams.send(&route, frames, transmission.frame_bytes, out);
         let purpose = if chunk.is_some() { Purpose::Stream } else { Purpose::Repair };
-        self.counters.count(purpose, 0, wire_bytes);
+        self.links.counters.count(purpose, 0, wire_bytes);
         if !transmission.is_done() {
             self.queue.resume(transmission);
         } else if let Some((chunk, announcement)) = chunk.zip(transmission.burst.announcement) {
-            self.counters.tally().payload_bytes += u64::from(transmission.burst.payload_bytes);
+            self.links.counters.tally().payload_bytes += u64::from(transmission.burst.payload_bytes);
             let frames = announcement.sharding().map_or(0, |sharding| sharding.originals);
             // Only now does it count as queued. A worker cannot take in a block that a pause has cut short.
             for &link in &route.links {
-                if self.workers.count_sent(now, link, announcement.block_bytes.into()) {
+                if self.links.workers.count_sent(now, link, announcement.block_bytes.into()) {
                     self.announcer.add(now, link, announcement);
                     self.rate.count_announced(link, announcement.number, frames);
                 }
@@ -303,10 +221,10 @@ impl MulticastTransport {
         for (link, blocks) in self.announcer.take_due(now) {
             self.send_to(link, &FromRelay::Announced(blocks), out);
         }
-        if self.probes.is_empty() || self.queue.has_stream() {
+        if !self.links.has_probes() || self.queue.has_stream() {
             return;
         }
-        for (link, number) in mem::take(&mut self.probes) {
+        for (link, number) in self.links.take_probes() {
             self.answer_probe(link, number, out);
         }
     }
@@ -323,16 +241,17 @@ impl Transport for MulticastTransport {
     fn welcomed(&mut self, now: Time, link: &LinkSettings) {
         self.rate.expect_loss(link.loss.rate);
         // Workers may have hung up while no master listed this sender.
-        self.await_workers_until = now + WAIT_FOR_WORKERS;
-        self.counters.forget_reports();
+        self.links.expect_workers(now);
+        self.links.counters.forget_reports();
     }
 
     fn obey(&mut self, order: Order, _: &mut Outbox) {
         if let Order::RelayAssignment(assignment) = order {
             self.rate.set_cap(assignment.bits_per_second);
-            self.workers.limit_queues(MAX_BYTES_WAITING_AT_A_WORKER / u64::from(assignment.relays.max(1)));
-            self.counters.follow_master(assignment.serial, assignment.epoch);
-            self.assignment = Some(assignment);
+            self.links
+                .workers
+                .limit_queues(MAX_BYTES_WAITING_AT_A_WORKER / u64::from(assignment.relays.max(1)));
+            self.links.assign(assignment);
         }
     }
 
@@ -340,22 +259,32 @@ impl Transport for MulticastTransport {
         if link == self.socket_link {
             return self.receive_socket_report(now, body, out);
         }
-        let heard: Result<(), DecodeError> = message::decode(body).and_then(|message| {
-            Ok(match self.workers.address_of(link) {
-                Some(address) => self.receive_from_worker(now, link, address, message, out),
-                None => self.receive_hello(now, link, message, out),
-            }?)
-        });
-        if let Err(error) = heard {
-            tracing::debug!(%error, "hung up on a caller");
-            self.hang_up(now, link, out);
+        if self.links.has(link) {
+            // The kernel acknowledges it.
+            self.count_message(0);
+        }
+        match self.links.receive(now, link, body, self.queue.has_room_for_repair()) {
+            Heard::Hello { name, earlier } => {
+                if let Some(earlier) = earlier {
+                    self.hang_up(now, earlier, out);
+                }
+                self.greet(now, link, name, out);
+            }
+            Heard::Malformed | Heard::Request(Event::AskFingerprints { .. }) => self.hang_up(now, link, out),
+            Heard::Request(event) => {
+                if let Event::Repair { request, .. } = &event {
+                    self.rate.count_lost(link, request.block.number, request.missing.len());
+                }
+                self.events.push_back(event);
+            }
+            Heard::Probe(number) => self.answer_probe(link, number, out),
+            Heard::Answer(answer) => self.send_to(link, &answer, out),
+            Heard::Nothing => {}
         }
     }
 
     fn closed(&mut self, _: Time, link: LinkId) {
-        self.workers.remove(link);
-        self.probes.remove(&link);
-        self.open_fetches.remove(&link);
+        self.links.remove(link);
         self.rate.forget(link);
         self.announcer.take(link);
         if let Some(open) = &mut self.open {
@@ -368,28 +297,22 @@ impl Transport for MulticastTransport {
         self.send_due(now, out);
         self.announce_and_answer_probes(now, out);
         let next_bytes = self.mtu().filter(|_| self.queue.has_stream()).map_or(0, u64::from);
-        self.share.measure(now, self.assignment.and_then(|it| it.bits_per_second), next_bytes);
+        self.share.measure(now, self.links.assignment.and_then(|it| it.bits_per_second), next_bytes);
     }
 
     fn due_at(&mut self, now: Time) -> Option<Time> {
         let due_at = self.queue.due_at(self.rate.bits_per_second(), self.mtu()?);
         let waits = self.is_paused(now) && !self.queue.has_repairs();
         let due_at = due_at.map(|at| if waits { now + RECHECK_PAUSE_AFTER } else { at });
-        let report_at = self.counters.has_unreported().then_some(self.report_counts_at);
-        [due_at, self.announcer.due_at(), report_at].into_iter().flatten().min()
+        [due_at, self.announcer.due_at(), self.links.report_at()].into_iter().flatten().min()
     }
 
-    /// An idle link is reported at once, so that an epoch's figures are whole by its release.
     fn take_report(&mut self, now: Time) -> Option<ToMaster> {
-        let is_due = self.queue.take_fell_idle() || now >= self.report_counts_at;
-        (is_due && self.counters.has_unreported()).then(|| {
-            self.report_counts_at = now + REPORT_COUNTS_EVERY;
-            ToMaster::SenderTallies(self.counters.report())
-        })
+        self.links.take_report(now, self.queue.take_fell_idle())
     }
 
     fn shut_down(&mut self, out: &mut Outbox) {
-        for link in self.workers.links().into_iter().chain([self.socket_link]) {
+        for link in self.links.workers.links().into_iter().chain([self.socket_link]) {
             out.close(link);
         }
     }
@@ -399,7 +322,7 @@ impl Transport for MulticastTransport {
     }
 
     fn is_connected(&self) -> bool {
-        self.open.is_some() && self.assignment.is_some()
+        self.open.is_some() && self.links.assignment.is_some()
     }
 
     fn uses_its_rate(&self) -> bool {
@@ -423,7 +346,7 @@ impl Transport for MulticastTransport {
             // It was planned before the MTU was known, which no honest master asks for.
             return self.events.push_back(Event::Crossed(chunk));
         }
-        self.counters.follow_sender(serial);
+        self.links.counters.follow_sender(serial);
         self.queue.push(now, Content::multicast(burst, Some(chunk)));
     }
 
@@ -432,7 +355,7 @@ impl Transport for MulticastTransport {
     }
 
     fn room_for_fetch(&self, fetch: FetchId) -> Room {
-        match self.workers.address_of(fetch.link) {
+        match self.links.workers.address_of(fetch.link) {
             Some(_) if self.has_room_for_stream() => Room::Free,
             Some(_) => Room::Full,
             None => Room::Closed,
@@ -445,7 +368,7 @@ impl Transport for MulticastTransport {
 
     fn end_fetch(&mut self, fetch: FetchId, out: &mut Outbox) {
         let (link, message) = (fetch.link, FromRelay::Fetched { number: fetch.ticket });
-        self.open_fetches.entry(link).and_modify(|open| *open -= 1);
+        self.links.end_request(fetch);
         if self.queue.has_room_for_end() {
             self.queue.push_behind(Content::End { link, message });
         } else {
@@ -457,7 +380,7 @@ impl Transport for MulticastTransport {
         let is_for_the_asker = matches!(&burst.to, Receivers::These(these) if these[..] == [asker.address]);
         if let Some(open) = self.open.as_mut().filter(|_| is_for_the_asker) {
             let wire_bytes = open.datagrams.send_short(asker.link, out);
-            self.counters.count(Purpose::Repair, 0, wire_bytes);
+            self.links.counters.count(Purpose::Repair, 0, wire_bytes);
             self.queue.charge(wire_bytes);
         }
         self.queue.push_repair(match is_for_the_asker {
