@@ -118,5 +118,7 @@ def test_running_nodes_follow_a_new_master_to_peers_and_back(tmp_path):
             cluster.nodes["m0"]["argv"] = argv + flags
             cluster.restart("m0")
             assert_whole(cluster.epoch(epoch), corpus)
-            assert flags != PEERS or figures(cluster, epoch)["peer_bytes"] > 0
+            # These disks can hold the corpus, so only the epoch after is sure to need peers.
+            assert_whole(cluster.epoch(epoch + 1), corpus)
+            assert (figures(cluster, epoch + 1)["peer_bytes"] > 0) == (flags == PEERS)
             assert cluster.status()["spec"]["scheme"] == "ring"
