@@ -1,0 +1,75 @@
+# Workers that pass samples on
+
+Most clusters have no multicast, but a good network among the workers. There a short script that copies each sample from its last owner
+([benchmarks/peer_copy.py](../benchmarks/peer_copy.py)) was about nine times faster than `ring` through relays, with nothing on the narrow link.
+It survives no fault and keeps no budget. `--transport peers` is that script with our promises. [How to use it](../docs/peers.md).
+
+## The shape
+
+Workers pull. Each works out who owned its coming samples in the last release, asks that worker, and leaves whatever it does not get to the
+fetch path that catches up after every other fault. So there is no directory, no schedule at the master, and no new way to be wrong.
+
+Set aside on paper:
+
+- **Owners push.** The owner would have to know the taker's room, and a taker that was wiped would have to ask anyway.
+- **Fixed rounds, with a barrier between them.** They bound the disk neatly, but every round waits for its slowest pair.
+- **The first epoch by fetches too.** One state fewer, but its bytes would count as repair, and it could not be put in reading order with the other plain streams.
+
+`ring` could not tell one sample's owner without a table of its whole lane. `Scheme::owner` follows the one seat back to the start of the era
+instead. That takes no memory, and time in proportion to the rotations since: 256 at most for a large corpus.
+
+## Who vouches for a sample
+
+| from a sender, for each sample | bytes | of a 2 kB row |
+|---|---|---|
+| the whole label: size, hash, key | 40 to 70 | 2 to 3.5% |
+| **a 128-bit fingerprint of the label**; the peer sends the label | 16 | 0.8% |
+| one digest for all the labels of a pair | about 0 | about 0 |
+
+The digest fails as a whole when the peer lacks one sample, so it needs one of the others behind it. With the fingerprint a peer sends ordinary
+plain blocks, and all that follows the check of the label is the code that takes blocks from senders. Measured with 6 workers and 600,000 rows of 2 kB:
+7.8 MB an epoch on the link at a spare of 0.1, which is 0.65% of the corpus.
+
+## Room
+
+A sample is *owed* until its next owner's receipt, which follows that worker's sync. I expected to need a strict order to avoid deadlock, and did not.
+All that is owed is owed to workers that still lack something. Together those hold no more than their coming slices, so one has its whole spare
+free, and servers never wait. The order, each worker starting with its neighbour, only spreads the load.
+
+That argument fails for a sample larger than the spare, and when a fault loses receipts. A timer at the worker cannot tell this from
+trainers elsewhere that are simply slower, and would then throw away samples in every epoch. The master can: all have asked, all that are
+not ready wait for room, and nothing has moved for 0.7 s. It then lets those give up what they owe, as far as they need the room.
+
+A sample that has been handed over is not freed until its room is wanted. With the default spare it never is, so trainers that go back, and a next
+owner that is wiped, cost the link nothing. It also comes back to the same worker once in K epochs: 8 workers moved 3.08 GB where 3.52 GB changed owner.
+
+An owner with room for both slices says that it needs no receipts, which saves the taker its syncs.
+
+## Waiting for a peer
+
+Counting timeouts does not stop a peer that trickles, and a deadline for each message does not stop one that hangs up just before it. So an owner has one
+number, its lag: the time that we have waited for it, less what its answers would take at 4 Mbit/s. Dead, paused, busy, slow and lying owners all reach 8 s.
+The rate is fixed, and not relative to the others. A worker that is merely the slowest holds up the release by its own slice anyway.
+
+## What went wrong
+
+- **A wiped worker cost 2.51 slices** at a spare of 0.1. With an empty disk it copied its whole coming slice and gave receipts. Then its trainers came back
+  for the old one and pushed that out. It now keeps room for what its trainers lack.
+- **A receipt for a sample that was gone** (the simulation, 1 seed of 1,500). The plan chose what to await, and then shed a sample to fit a lower budget.
+  Now the exchange itself says what it awaits, afterwards.
+- **64 workers with small slices took 0.42 s an epoch, or else 0.11 s.** The last to finish planning had over 32 callers, and those that it turned away paused for 250 ms.
+  The pause now starts at 10 ms.
+- **A worker served nobody while it shrank its data file,** which after a large change of membership outlasts the 8 s. Reads and steps of the move now take turns.
+
+## Speed
+
+A block is read once into the message that carries it, stays in that message at the other end, and is hashed once, by the taker. Four owners have two
+requests of 1 MiB each under way. Six workers with slices of 300 MB in 1 MB samples, on one disk of a busy 32-core machine, with trainers that only ask:
+
+| | periods, s | a worker's CPU for each GB |
+|---|---|---|
+| `peer_copy.py` | 1.9 to 3.4 | |
+| `peers`, spare 2 | 0.9 to 1.0 | 1.7 s |
+| `peers`, spare 0.1 | 0.9 to 1.1 | 1.9 s |
+
+Those times are noisy. Separate machines are in [the comparison](../docs/comparison.md).
