@@ -239,9 +239,11 @@ impl Exchange {
         let keeping_up = self.visits.values().filter(|visit| visit.owner.lag < PASSED_OVER_AFTER);
         let mut open_bytes: u64 = keeping_up.flat_map(Visit::requests).map(|request| request.bytes).sum();
         let most_bytes = pacer.bytes_in(REQUEST_TAKES, MAX_REQUEST_BYTES);
-        // One request for each owner, and then a second.
+        // Owners take turns, or under a cap some would wait for so long that they hung up.
+        let mut visits: Vec<_> = self.visits.values_mut().collect();
+        visits.sort_by_key(|visit| visit.asked_at);
         for _ in 0..MAX_OPEN_REQUESTS {
-            for visit in self.visits.values_mut().filter(|visit| visit.can_ask()) {
+            for visit in visits.iter_mut().filter(|visit| visit.can_ask()) {
                 if open_bytes >= WINDOW_BYTES || now < pacer.free_at() || cache.backlog_is_full() {
                     return;
                 }
@@ -249,6 +251,7 @@ impl Exchange {
                     pacer.charge(now, request.bytes);
                     open_bytes += request.bytes;
                     reserved_bytes = reserved_bytes.saturating_add(request.room_bytes);
+                    visit.asked_at = now;
                 } else {
                     self.lacks_room |=
                         obstacle(&visit.owner, &self.wanted, cache, reserved_bytes) == Some(Obstacle::Room);

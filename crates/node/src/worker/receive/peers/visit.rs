@@ -15,7 +15,7 @@ use super::{
     wanted::WantedList,
 };
 use crate::{
-    LinkId, Outbox,
+    LinkId, Outbox, Time,
     worker::{
         cache::{Mark, SampleCache},
         tasks::{ArrivedBlock, BlockBytes},
@@ -24,6 +24,7 @@ use crate::{
 
 pub struct Visit {
     pub owner: Owner,
+    pub asked_at: Time,
     link: LinkId,
     /// Absent until the owner has welcomed us.
     needs_receipts: Option<bool>,
@@ -71,7 +72,7 @@ impl Part {
 
 impl Visit {
     pub fn new(owner: Owner, link: LinkId) -> Self {
-        Self { owner, link, needs_receipts: None, requests: VecDeque::new() }
+        Self { owner, asked_at: Time::ZERO, link, needs_receipts: None, requests: VecDeque::new() }
     }
 
     /// The owner, with all that it left unanswered to be asked for again.
