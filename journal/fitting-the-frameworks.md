@@ -74,3 +74,8 @@ Each example runs unchanged, and PyTorch's global hooks record the pixels that r
 The first record showed repeats in the pipeline's example: they were PyTorch's trial run to learn the shapes, so the example now states them.
 Importing a framework takes 10 to 17 s of CPU on a busy machine, far more than the training, so the tests import it once and fork the ranks, with
 torchrun's variables.
+
+## Not measured
+
+None of this has run on a GPU or under NCCL, since none could be had. `python benchmarks/gpu.py` sets ResNet-50 through reshuffle against local files,
+where the aim is 95%. It has only been rehearsed on a CPU, with 100 images.
