@@ -3,6 +3,36 @@
 [The first entry](multicast.md) has the design. This one has what a review of it found, and the figures since. All of it is from a Linux bridge;
 nothing ran on a real switch.
 
+## The table
+
+It is in [docs/multicast.md](../docs/multicast.md#measured), from `make fabric-table` at 77ef632 on an otherwise idle 32-core AMD EPYC VM.
+
+- **We ran three fabrics at once, and that was a mistake.** We had guessed five cores a job. It takes eight, and the VM's host was short of cores too. In the three `scaled` runs the VM waited for it
+  1,791 CPU seconds, and got 2,664; in `uncapped`, 597 for 1,194; in the other shared rows about a fifth or less; in the lone `scaled` run, 49 for 717. So only that run was truly quiet. `thousand` ran alone too.
+  Bytes do not depend on it.
+- The three rows with a wrong rate or slow ports are within 1.11 to 1.14 times the lone run's period, although they shared the machine.
+- The three faults ran at ea855f8 on another machine, at a load of over 130, for two epochs each.
+
+## What limits an uncapped job
+
+With 16 workers and a load of 5, one sender held 6.9 Gbit/s; the 2.3 to 5.3 of the first entry was other work on the machine. A bare loop sent 12.4 a minute later. `perf` showed the sender's event loop at a whole core:
+
+| share of that thread | in |
+|---|---|
+| 23% | waking the cores that do the bridge's copying, which a real card would not need |
+| 15% | reading frames that another core had made, to copy them for the cipher |
+| 11% | AES-GCM |
+| most of the rest | the kernel's sending |
+
+| option | moves off the loop | why not |
+|---|---|---|
+| seal in the encoders | a quarter | receivers are known only when a block leaves |
+| threads behind a queue | all | announcements would overtake their datagrams, and a full interface would no longer hold the sender back |
+| **the loop hands each turn's bursts to four threads, and waits** | all but the wait | |
+
+The next limit is near: at 6.9 Gbit/s the workers' loops took 0.7 of a core each, and 20 of the machine's 32 cores were busy, since it also plays the switch, the disks and the trainers.
+**We have no quiet run that shows a gain.** On the overloaded host one sender held 3.5 Gbit/s and two held 3.4, so there the sender was not the limit; the bare loop sent 5.9.
+
 ## A narrow link behind a switch
 
 Backing off had no test on real sockets. The first one, with two senders at four times what a switch carries, failed within its first few runs.
@@ -12,7 +42,7 @@ There were three causes. Figures are the gain of single runs on an overloaded ma
 
 | | gain |
 |---|---|
-| with only the first mended | 2.6, 4.1, 4.1, 5.2, 5.4, 5.7, and one run under 3 |
+| with only the first mended | 2.6, 4.1, 4.1, 5.2, 5.4, 5.7, and the run that failed the test |
 | with all three | 5.3, 5.5, 5.6 |
 
 1. **A request counted as loss only if it came within 100 to 200 ms.** Behind a long queue, or after TCP had to send an announcement again, none did. Now each worker's first
@@ -60,7 +90,7 @@ It is a field of the report and not a message, so an idle job is silent. An idle
 
 ## What the tests could not see
 
-- **The fuzzer never got past the seal.** A changed datagram failed it, so nothing that a worker with the key could send was tried. Examples now hold bare frames, which are sealed as they are fed.
+- **The fuzzer never got past the seal.** A changed datagram failed it, so nothing that a worker with the key could send was tried. Examples now hold bare frames, which are sealed as they are fed. `make fuzz` then found nothing in 240,000 inputs for the worker, 479,000 for the sender, 199,000 for the master and 373,000 datagrams.
 - **No planted bug was in this transport, and `make planted-bugs` ran none of its seeds.** The simulation also did not check `--rate`, and held the accounts only between two bounds.
 - **The drills counted bytes in front of a relay.** Under multicast they run in a network namespace, and `tc` counts. All eight passed at once, within the same limits.
 - **Loss was inflicted inside the workers.** `--port-loss` has the bridge drop single datagrams, by a draw for each port.
