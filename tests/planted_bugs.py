@@ -21,13 +21,14 @@ ROOT = Path(__file__).resolve().parent.parent
 FAULT_RUN_PACKAGES = ["reshuffle", "reshuffle-python", "reshuffle-test-disk"]
 NO_BUG = "no bug"
 # The simulation takes a job's transport from its seed.
-FIRST_SEEDS = {"relay": 0, "multicast": 1_000_000_000, "peers": 2_000_000_000}
+FIRST_SEEDS = {"relay": 0, "launches": 500_000_000, "multicast": 1_000_000_000, "peers": 2_000_000_000}
 
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
 CACHE = "node/src/worker/cache/mod.rs"
 DISCARDS = "node/src/worker/trainers/discards.rs"
 ELECTION = "node/src/master/election.rs"
 VISIT = "node/src/worker/receive/peers/visit.rs"
+LAUNCH = "node/src/master/launch.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *hash {", "if true {")
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
 MASTERS_IGNORE_THE_TERM = (ELECTION, "if term <= self.election.highest_term ||", "if true ||")
@@ -146,6 +147,18 @@ BUGS = {
     "release without saving the record": [
         ("node/src/master/barrier.rs", "self.save(out);", ""),
     ],
+    "launch before all have come": [
+        (LAUNCH, "if !members.names().iter().all(|name|", "if !members.names().iter().any(|name|"),
+    ],
+    "admit a worker of an earlier launch": [
+        (LAUNCH, "theirs < recorded.max(own.unwrap_or(0))", "theirs == 0")
+    ],
+    "take an earlier launch's later release": [
+        ("node/src/master/restore.rs", "(state.roster.launch.id, state.serial());", "state.serial();"),
+    ],
+    "keep a release from before a launch": [
+        ("node/src/worker/epoch.rs", "if roster.launch != self.job.roster.launch {", "if false {"),
+    ],
     "overrun the disk budget": [
         (
             "plan/src/disk_plan/budget.rs",
@@ -199,6 +212,10 @@ FOR_THE_SIMULATION_ONLY = {
     "let a trainer read what is not durable yet",
     "fetch for a read what the stream is about to bring",
     "leave a missed sample until the stream ends",
+    "launch before all have come",
+    "admit a worker of an earlier launch",
+    "take an earlier launch's later release",
+    "keep a release from before a launch",
     "believe a multicast header that was not announced",
     "multicast at twice the rate",
     "believe a peer's label",

@@ -47,6 +47,8 @@ pub enum Fault {
     CorpusOutage,
     Join,
     Leave,
+    /// Only in a job that was itself launched, and so not among [`Self::ALL`].
+    Launch,
 }
 
 impl Fault {
@@ -69,6 +71,7 @@ pub enum Repair {
     Corpus,
     StepDown(Host),
     ChangeSides(usize),
+    StaleLaunches,
 }
 
 /// The faults so far, and what later ones need to know of the past.

@@ -118,6 +118,7 @@ impl World {
                 self.scenario.corpus.fail_every(self.random.scale(1..64));
                 self.repair_after(lasts, Repair::Corpus);
             }
+            Fault::Launch => self.launch(lasts)?,
             Fault::Join | Fault::Leave => {
                 let names = vec![Host::Worker(worker).to_string()];
                 let (add, remove) = if fault == Fault::Join { (names, vec![]) } else { (vec![], names) };
@@ -153,6 +154,7 @@ impl World {
                 }
             }
             Repair::ChangeSides(worker) => self.change_sides(worker)?,
+            Repair::StaleLaunches => self.end_stale_launches(),
             Repair::Corpus => self.scenario.corpus.fail_every(0),
             Repair::StepDown(master) if self.leader != Some(master) => {
                 self.stop(master, Duration::ZERO, true)

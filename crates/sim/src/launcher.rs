@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem};
 
 use reshuffle_plan::{Checkpoint, Membership, Portion};
-use reshuffle_wire::control::{JobState, Release};
+use reshuffle_wire::control::{JobState, Launch, Release};
 
 use crate::{network::Host, random::Random, scenario::Scenario};
 
@@ -15,6 +15,7 @@ const SKIPPED_PERCENT: [u32; 6] = [0, 0, 0, 5, 50, 90];
 pub struct Launcher {
     pub release: Option<Release>,
     pub roster: Membership,
+    pub launch: Launch,
     pub releases: u64,
     /// Whether it now and then jumps, goes back, resumes from a checkpoint, or redoes an epoch after a change of
     /// membership. Trainers that discard then also go back within an epoch.
@@ -27,6 +28,8 @@ pub struct Launcher {
     next: Portion,
     /// What trainers are to drop their slices for, since the membership has changed.
     redoing: Option<Portion>,
+    /// What the trainers of a launch go back to, without naming its members.
+    anew: Option<Portion>,
     /// The release before the last, in which an old checkpoint may lie.
     earlier: Option<Release>,
     corpus_samples: u32,
@@ -52,6 +55,7 @@ impl Launcher {
         Self {
             release,
             roster,
+            launch: Launch::default(),
             releases,
             restless,
             resting,
@@ -59,6 +63,7 @@ impl Launcher {
             resumes,
             next,
             redoing,
+            anew: None,
             earlier,
             corpus_samples,
             finished,
@@ -70,6 +75,7 @@ impl Launcher {
     pub fn follow(&mut self, state: &JobState) {
         if self.release != state.release {
             (self.earlier, self.redoing) = (mem::replace(&mut self.release, state.release.clone()), None);
+            self.anew = None;
             if let Some(Release { epoch, .. }) = self.release {
                 self.releases += 1;
                 if self.resumes {
@@ -89,6 +95,11 @@ impl Launcher {
             let changed = self.release.as_ref().filter(|release| release.members != self.roster);
             let redone = changed.map(|it| it.epoch).filter(|_| self.restless && self.random.one_in(2));
             self.redoing = redone.map(|epoch| self.maybe_resume(2).unwrap_or(epoch.into()));
+        }
+        if mem::replace(&mut self.launch, state.roster.launch) != self.launch {
+            let overruled = self.release.as_ref().filter(|release| self.launch.overrules(release));
+            let begun_anew = overruled.map(|it| it.epoch).filter(|_| !self.random.one_in(3));
+            self.anew = begun_anew.map(|epoch| self.maybe_resume(2).unwrap_or(epoch.into()));
         }
     }
 
@@ -113,13 +124,15 @@ impl Launcher {
             .release
             .as_ref()
             .filter(|release| release.members.contains(worker) && self.redoing.is_none());
-        ours.filter(|&release| self.finished.get(&trainer) != Some(release))
+        ours.filter(|&release| {
+            !self.launch.overrules(release) && self.finished.get(&trainer) != Some(release)
+        })
     }
 
     pub fn next(&self) -> Wish {
         match &self.redoing {
             Some(portion) => (portion.clone(), Some(self.roster.clone())),
-            None => (self.next.clone(), None),
+            None => (self.anew.as_ref().unwrap_or(&self.next).clone(), None),
         }
     }
 

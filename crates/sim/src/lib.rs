@@ -8,7 +8,8 @@
 //! cargo run --profile sim -p reshuffle-sim -- replay 1234
 //! ```
 //!
-//! Seeds from 1000000000 on run over multicast, and the others through relays.
+//! Seeds from 1000000000 on run over multicast, from 2000000000 on between peers, and the others through relays.
+//! The second half of each of those ranges, such as from 500000000 on, has launches as by `reshuffle run`.
 
 mod bad_peer;
 mod clients;
@@ -20,6 +21,7 @@ pub mod fuzz;
 mod inject;
 mod judge;
 mod launcher;
+mod launches;
 mod ledger;
 mod masters;
 mod network;
@@ -36,5 +38,5 @@ mod world;
 pub use self::{
     faults::Fault,
     run::{Outcome, Sweep, replay, run, sweep},
-    scenario::{FIRST_MULTICAST_SEED, FIRST_PEERS_SEED},
+    scenario::{FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED},
 };

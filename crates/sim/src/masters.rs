@@ -26,6 +26,11 @@ impl World {
             self.find_the_leader();
             return standbys.into_iter().try_for_each(|host| self.take_over(host));
         }
+        // As with etcd, a master of a later launch takes the lead from one of an earlier.
+        let launch_of = |host: Host| self.scenario.launches.id_of(host);
+        if self.leader.is_some_and(|leader| standbys.iter().any(|&it| launch_of(it) > launch_of(leader))) {
+            self.expire_lease();
+        }
         if self.leader.is_some() || standbys.is_empty() {
             return Ok(());
         }
@@ -38,7 +43,7 @@ impl World {
         self.note(format_args!("{host} takes over its ledger"));
         let ledger_store = self.ledger_store(host);
         let (ledger, found) = (LedgerStore::elect(&ledger_store), ledger_store.borrow().record.clone());
-        let config = self.scenario.master_config(self.random.any() as u32);
+        let config = self.scenario.master_config(host, self.random.any() as u32);
         let outcome = Master::take_over(config, found, ledger, self.now);
         self.judge_saves(host)?;
         match outcome {
@@ -53,6 +58,9 @@ impl World {
     /// who sees both ends the older.
     fn find_the_leader(&mut self) {
         let term_led = |host| {
+            if self.scenario.launches.is_stale(host) {
+                return None;
+            }
             let process = self.processes.get(&host).filter(|process| self.now >= process.paused_until)?;
             match process.machine.as_ref()?.vitals(self.now)? {
                 Vitals::Leader(status) if status.leads => Some((status.term, host)),

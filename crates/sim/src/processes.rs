@@ -36,12 +36,12 @@ impl Scenario {
         (0..self.masters).map(|master| Host::Master(master).to_string()).collect()
     }
 
-    pub fn master_config(&self, incarnation: u32) -> MasterConfig {
+    pub fn master_config(&self, master: Host, incarnation: u32) -> MasterConfig {
         MasterConfig {
             incarnation,
             spec: self.spec.clone(),
-            members: self.first_members(),
-            launch: None,
+            members: self.members_for(master),
+            launch: self.launches.id_of(master),
             link: self.link.clone(),
             corpus: Default::default(),
             evict_after: self.evict_after,
@@ -72,7 +72,7 @@ impl Scenario {
             fresh_store_identity: u64::from(identity.incarnation) + 1,
             identity,
             masters: self.master_addresses(),
-            launch: None,
+            launch: self.launches.id_of(Host::Worker(worker)),
             disk: match self.workers[worker] {
                 WorkerSetup { disk_bytes: None, own_spare: Some(spare), .. } => DiskLimit::OwnSpare(spare),
                 WorkerSetup { disk_bytes, .. } => disk_bytes.into(),
@@ -155,6 +155,8 @@ impl World {
         self.note(format_args!("{host} exits: {why}"));
         match (host, &why) {
             (Host::Master(_), Exit::Deposed(_)) => {}
+            (_, Exit::Fatal(line))
+                if self.scenario.launches.is_stale(host) && line.contains("later launch") => {}
             (Host::Worker(worker), _) if self.judge.first_slice_exceeds_disk(worker) => {
                 self.scenario.workers[worker].disk_bytes = None;
             }

@@ -12,13 +12,16 @@ use reshuffle_wire::{
 };
 
 use crate::{
-    bad_peer::Misconduct, corpus::MemoryCorpus, fabric::FabricFaults, faults::Fault, network::Host,
-    random::Random,
+    bad_peer::Misconduct, corpus::MemoryCorpus, fabric::FabricFaults, faults::Fault, launches::Launches,
+    network::Host, random::Random,
 };
 
 /// Jobs from this seed on use multicast, and from the next on peers.
 pub const FIRST_MULTICAST_SEED: u64 = 1_000_000_000;
 pub const FIRST_PEERS_SEED: u64 = 2_000_000_000;
+
+/// In each transport's range of seeds, jobs from this one on are launched again and again.
+pub const FIRST_LAUNCH_SEED: u64 = 500_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultMix {
@@ -45,6 +48,7 @@ pub struct Scenario {
     /// The first `members` of these start the job; the rest may join.
     pub workers: Vec<WorkerSetup>,
     pub members: usize,
+    pub launches: Launches,
     pub evict_after: Duration,
     pub first_epoch: Epoch,
     pub longest_delay: Duration,
@@ -76,7 +80,9 @@ pub struct WorkerSetup {
 impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
+        let has_launches = seed % FIRST_MULTICAST_SEED >= FIRST_LAUNCH_SEED;
         let scenario = match random.below(40) {
+            _ if has_launches => Self::launches(random),
             0 => Self::faultless(random),
             1 => Self::master_crashes(random),
             2 => Self::slow_disks(random),
@@ -88,7 +94,7 @@ impl Scenario {
             ..FIRST_MULTICAST_SEED => scenario,
             FIRST_MULTICAST_SEED..FIRST_PEERS_SEED => scenario.over_multicast(random),
             // The bytes between peers are judged only where there is no fault.
-            _ if random.one_in(8) => Self::faultless(random).between_peers(random),
+            _ if !has_launches && random.one_in(8) => Self::faultless(random).between_peers(random),
             _ => scenario.between_peers(random),
         };
         scenario.maybe_start_early(&mut Random::new(seed, "early start"));
@@ -158,6 +164,7 @@ impl Scenario {
             senders: random.pick(&[1, 1, 2, 3]),
             relays: random.pick(&[1, 1, 2]),
             members,
+            launches: Launches::default(),
             evict_after: Duration::from_secs(3600),
             first_epoch: random.pick(&[0, 0, 0, 1, 7, 30]),
             longest_delay: random.millis(1..20),
@@ -287,6 +294,16 @@ impl Scenario {
         }
     }
 
+    /// Both an old launch and a new one are likely to have all that it takes to evict workers and release epochs.
+    fn launches(random: &mut Random) -> Self {
+        let mut scenario = Self::rival_masters(random);
+        scenario.faults.retain(|&fault| fault != Fault::Split || random.one_in(4));
+        scenario.faults.extend([Fault::Launch, Fault::KillMaster]);
+        scenario.shares_a_ledger = random.one_in(3);
+        scenario.launches = Launches::first(scenario.first_members(), scenario.nodes());
+        Self { fault_gap: random.millis(1000..6000), ..scenario }
+    }
+
     /// Most jobs' streams are over after a sync or two, before a backlog can build up. These are not.
     fn slow_disks(random: &mut Random) -> Self {
         let (Self { corpus, spec, workers, members, first_epoch, .. }, mut scenario) =
@@ -342,6 +359,11 @@ impl Scenario {
 
     pub fn first_members(&self) -> Membership {
         Membership::numbered(self.members).expect("a scenario has members")
+    }
+
+    /// Those that this master is started with.
+    pub fn members_for(&self, master: Host) -> Membership {
+        self.launches.members_for(master).cloned().unwrap_or_else(|| self.first_members())
     }
 
     pub fn nodes(&self) -> Vec<Host> {

@@ -338,12 +338,16 @@ impl World {
 
     /// The launcher goes by the one ledger. Of several it goes by the leader's, and takes later releases from any.
     pub fn tell_launcher(&self, master: Host, state: &JobState) {
+        if state.roster.launch.id != self.scenario.launches.latest() {
+            return;
+        }
         let mut launcher = self.launcher.borrow_mut();
+        let is_new_launch = launcher.launch.id != state.roster.launch.id;
         let known = launcher.release.as_ref().map_or(0, |release| release.serial);
         let is_current =
             self.leader == Some(master) && (state.serial() == known || self.judge.history.is_lost());
         let is_later = state.serial() > known && !self.judge.history.is_lost();
-        if self.scenario.shares_a_ledger || is_current || is_later {
+        if self.scenario.shares_a_ledger || is_current || is_later || is_new_launch {
             launcher.follow(state);
         }
     }

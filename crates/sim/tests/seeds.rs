@@ -1,4 +1,4 @@
-use reshuffle_sim::{FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, Fault, run, sweep};
+use reshuffle_sim::{FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, Fault, run, sweep};
 
 #[test]
 fn the_promises_hold_under_every_kind_of_fault() {
@@ -15,14 +15,25 @@ fn the_promises_hold_between_peers() {
     assert_all_pass(FIRST_PEERS_SEED..FIRST_PEERS_SEED + 750);
 }
 
+#[test]
+fn the_promises_hold_from_launch_to_launch() {
+    for first in [0, FIRST_PEERS_SEED].map(|transport| transport + FIRST_LAUNCH_SEED) {
+        assert!(faults_of_passing(first..first + 150).contains(&Fault::Launch));
+    }
+}
+
 fn assert_all_pass(seeds: std::ops::Range<u64>) {
+    assert_eq!(faults_of_passing(seeds), Fault::ALL);
+}
+
+fn faults_of_passing(seeds: std::ops::Range<u64>) -> Vec<Fault> {
     let sweep = sweep(seeds);
     assert!(
         sweep.failures.is_empty(),
         "see `cargo run -p reshuffle-sim -- replay SEED`: {:#?}",
         sweep.failures
     );
-    assert_eq!(Vec::from_iter(sweep.total.faults.into_keys()), Fault::ALL);
+    sweep.total.faults.into_keys().collect()
 }
 
 #[test]

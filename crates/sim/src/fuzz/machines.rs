@@ -121,7 +121,9 @@ fn start(host: Host, job: &Scenario, now: Time) -> Box<dyn Machine> {
     match host {
         Host::Master(_) => {
             let ledger = LedgerStore::elect(&LedgerStore::new(false, random));
-            Box::new(Master::take_over(job.master_config(1), None, ledger, now).expect("the ledger works"))
+            Box::new(
+                Master::take_over(job.master_config(host, 1), None, ledger, now).expect("the ledger works"),
+            )
         }
         Host::Sender(_) => {
             Box::new(InlineSender::new(job.sender_config(identity), job.corpus.clone(), random))

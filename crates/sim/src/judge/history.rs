@@ -1,13 +1,14 @@
 //! No two releases with one serial differ, whichever masters made them.
 //!
 //! Without a shared ledger that rests on the workers, and `docs/promises.md` names two cases in which it
-//! cannot: all that knew of a release forget it, or an operator removes a majority.
+//! cannot: all that knew of a release forget it, or an operator removes a majority. Each launch has a history
+//! of its own, which goes on from the release that it found.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{Order, Release, RoleInfo, ToMaster},
+    control::{JobState, LaunchId, Order, Release, RoleInfo, ToMaster},
     election::{Poll, ProposedRelease},
 };
 
@@ -16,7 +17,10 @@ use crate::network::Host;
 
 pub struct History {
     first_members: Membership,
-    /// By serial, from 1.
+    launch: LaunchId,
+    /// The release that the launch found, once it has taken effect.
+    found: Option<Option<Release>>,
+    /// By serial, from the one after that.
     releases: Vec<Release>,
     knowledge: BTreeMap<String, Knowledge>,
     removed_by_operator: BTreeSet<String>,
@@ -34,9 +38,32 @@ struct Knowledge {
 }
 
 impl History {
-    pub fn new(first_members: Membership) -> Self {
-        let (releases, knowledge, removed_by_operator) = Default::default();
-        Self { first_members, releases, knowledge, removed_by_operator, is_lost: false }
+    pub fn new(first_members: Membership, launch: LaunchId) -> Self {
+        let (found, releases, knowledge, removed_by_operator) = Default::default();
+        Self { first_members, launch, found, releases, knowledge, removed_by_operator, is_lost: false }
+    }
+
+    pub fn launch(&self) -> LaunchId {
+        self.launch
+    }
+
+    /// An operator's request may still be on its way, so those of the earlier launch count too.
+    pub fn begin_next_launch(&mut self, members: Membership) {
+        let removed_by_operator = std::mem::take(&mut self.removed_by_operator);
+        *self = Self { removed_by_operator, ..Self::new(members, self.launch + 1) };
+    }
+
+    /// Two masters of a launch find different releases only if all its workers lack one that a master has.
+    pub fn launch_took_effect(&mut self, state: &JobState) {
+        self.is_lost |= *self.found.get_or_insert_with(|| state.release.clone()) != state.release;
+    }
+
+    fn first_serial(&self) -> u64 {
+        self.found.as_ref().and_then(Option::as_ref).map_or(1, |found| found.serial + 1)
+    }
+
+    fn release(&self, serial: u64) -> Option<&Release> {
+        self.releases.get(serial.checked_sub(self.first_serial())? as usize)
     }
 
     /// One of the two cases has come about. From then on releases may contradict each other.
@@ -54,7 +81,8 @@ impl History {
             ToMaster::ChangeMembers { remove, .. } => self.removed_by_operator.extend(remove.iter().cloned()),
             ToMaster::Hello { role, voter, .. } => {
                 let RoleInfo::Worker { remembered, .. } = &**role else { return };
-                let told = remembered.as_ref().map_or(0, |state| state.serial());
+                let remembered = remembered.as_ref().filter(|state| state.roster.launch.id == self.launch);
+                let told = remembered.map_or(0, |state| state.serial());
                 let voted =
                     voter.accepted.as_ref().and_then(|it| as_release(it.serial, it.release.as_ref()?, None));
                 self.knowledge.insert(from.to_string(), Knowledge { told, voted, roster: None });
@@ -79,7 +107,7 @@ impl History {
     }
 
     pub fn released(&mut self, release: &Release) -> Verdict {
-        match self.releases.get(release.serial as usize - 1) {
+        match self.release(release.serial) {
             Some(earlier) => {
                 ensure!(earlier == release || self.is_lost, "promise 1: {release:?} contradicts {earlier:?}");
             }
@@ -90,14 +118,13 @@ impl History {
     }
 
     fn look_for_loss(&mut self) {
-        let is_lost = self.electorates().zip(1_u64..).any(|(voters, serial)| {
+        let is_lost = self.electorates().zip(self.first_serial()..).any(|(voters, serial)| {
             let kept = voters.names().iter().filter(|name| !self.removed_by_operator.contains(*name));
             let is_forgotten = |release: &Release| {
                 let knows = |it: &Knowledge| it.told >= serial || it.voted.as_ref() == Some(release);
                 !kept.clone().filter_map(|name| self.knowledge.get(name)).any(knows)
             };
-            kept.clone().count() * 2 < voters.names().len()
-                || self.releases.get(serial as usize - 1).is_some_and(is_forgotten)
+            kept.clone().count() * 2 < voters.names().len() || self.release(serial).is_some_and(is_forgotten)
         });
         self.is_lost |= is_lost;
     }

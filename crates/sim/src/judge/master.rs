@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{Checkpoint, Membership, Needs, Portion, PortionId};
 use reshuffle_wire::{
-    control::{Directive, Goal, GoalId, JobState, Order, Release, RoleInfo, ToMaster, WorkerReport},
+    control::{
+        Directive, Goal, GoalId, JobState, LaunchId, Order, Release, RoleInfo, ToMaster, WorkerReport,
+    },
     election::Poll,
 };
 
@@ -27,6 +29,7 @@ pub struct MasterWatch {
 #[derive(Default)]
 struct Conversation {
     remembered: Option<Release>,
+    remembered_launch: LaunchId,
     serial: u64,
     members: Option<Membership>,
     goal: Option<Goal>,
@@ -47,7 +50,8 @@ impl MasterWatch {
         match message {
             ToMaster::Hello { role, .. } => {
                 if let RoleInfo::Worker { remembered: Some(state), .. } = *role {
-                    conversation.remembered = state.release;
+                    (conversation.remembered, conversation.remembered_launch) =
+                        (state.release, state.roster.launch.id);
                 }
             }
             ToMaster::Worker(report) => conversation.report = report,
@@ -105,6 +109,7 @@ impl MasterWatch {
         );
         if let Some(roster) = roster {
             conversation.members = Some(roster.members.clone());
+            conversation.remembered.take_if(|_| conversation.remembered_launch < roster.launch.id);
         }
         let known = conversation.remembered.as_ref().filter(|_| is_first);
         let Some((serial, Portion { epoch, checkpoint }, members)) = release.clone() else {
@@ -135,7 +140,7 @@ impl MasterWatch {
         }
         let mut heard = self.conversations.iter().filter(|(end, _)| end.host == master);
         let is_restored = heard.any(|(_, talk)| talk.remembered == state.release);
-        // Only a job that has begun anew has two runs, between which a master may change.
+        // Only a job that has begun anew, or been launched again, has two histories, between which a master may change.
         if is_restored && history_is_lost {
             return Ok(None);
         }

@@ -5,6 +5,7 @@ mod damage;
 mod disk;
 mod fence;
 mod history;
+mod launch;
 mod link;
 mod master;
 mod peers;
@@ -17,15 +18,16 @@ mod worker;
 use std::collections::BTreeMap;
 
 use reshuffle_node::Time;
+use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{FromMaster, JobState, Release, Term, ToMaster},
+    control::{FromMaster, JobState, LaunchId, Release, Term, ToMaster},
     message,
 };
 
 pub use self::link::LinkWatch;
 use self::{
-    fence::Fence, history::History, master::MasterWatch, peers::PeerWatch, quorum::QuorumWatch,
-    slices::Slices, waits::WaitWatch, worker::WorkerWatch,
+    fence::Fence, history::History, launch::LaunchWatch, master::MasterWatch, peers::PeerWatch,
+    quorum::QuorumWatch, slices::Slices, waits::WaitWatch, worker::WorkerWatch,
 };
 use crate::{
     clients::Folder,
@@ -51,6 +53,10 @@ pub struct Judge {
     fence: Fence,
     masters: MasterWatch,
     quorums: BTreeMap<Host, QuorumWatch>,
+    launches: BTreeMap<Host, LaunchWatch>,
+    /// The launch that each process was started for.
+    launch_of: BTreeMap<Host, LaunchId>,
+    /// Of the latest launch.
     pub history: History,
     workers: Vec<WorkerWatch>,
     pub link: LinkWatch,
@@ -66,7 +72,9 @@ impl Judge {
             fence: Fence::default(),
             masters: MasterWatch::default(),
             quorums: BTreeMap::new(),
-            history: History::new(scenario.first_members()),
+            launches: BTreeMap::new(),
+            launch_of: BTreeMap::new(),
+            history: History::new(scenario.first_members(), scenario.launches.latest()),
             workers: folders.iter().enumerate().map(watch).collect(),
             link: LinkWatch::new(scenario),
             peers: PeerWatch::new(scenario),
@@ -78,11 +86,26 @@ impl Judge {
         self.fence.started(host);
         self.peers.started(host);
         self.waits.started(host);
+        let launch = scenario.launches.id_of(host);
+        self.launch_of.extend(launch.map(|id| (host, id)));
         match host {
-            Host::Master(_) => _ = self.quorums.insert(host, QuorumWatch::new(scenario)),
+            Host::Master(_) => {
+                self.quorums.insert(host, QuorumWatch::new(scenario, host));
+                self.launches
+                    .extend(launch.map(|id| (host, LaunchWatch::new(id, scenario.members_for(host)))));
+            }
             Host::Worker(worker) => self.workers[worker].restart(scenario),
             _ => {}
         }
+    }
+
+    pub fn launched(&mut self, members: Membership) {
+        self.history.begin_next_launch(members);
+    }
+
+    /// What an earlier launch goes on to do is no part of the history, and must only keep out of it.
+    fn is_stale(&self, host: Host) -> bool {
+        self.launch_of.get(&host).is_some_and(|&id| id < self.history.launch())
     }
 
     pub fn takes_a_turn(&mut self, host: Host, now: Time) {
@@ -96,12 +119,15 @@ impl Judge {
                 let order: FromMaster = read(body);
                 self.quorums.entry(from.host).and_modify(|watch| watch.ordered(from, &order.order));
                 self.fence.ordered(from, &order)?;
+                self.launches.get(&from.host).map_or(Ok(()), |watch| watch.ordered(from, &order.order))?;
                 self.masters.ordered(from, &order.order)
             }
             (host, Host::Master(_)) => {
                 let message = read(body);
                 self.fence.told_master(from, &message);
-                self.history.told_master(host, &message);
+                if !self.is_stale(host) {
+                    self.history.told_master(host, &message);
+                }
                 let Host::Worker(worker) = host else { return Ok(()) };
                 self.workers[worker].told_master(now, &message, &mut self.slices)
             }
@@ -124,13 +150,17 @@ impl Judge {
         match (at.host, at.peer) {
             (Host::Master(_), Host::Worker(_) | Host::Operator) => {
                 let message: ToMaster = read(body);
-                self.quorums.entry(at.host).and_modify(|watch| watch.heard(at, &message));
+                if !self.launches.get_mut(&at.host).is_some_and(|watch| watch.heard(at, &message)) {
+                    self.quorums.entry(at.host).and_modify(|watch| watch.heard(at, &message));
+                }
                 self.masters.heard(at, message);
             }
             (host, Host::Master(_)) => {
                 let order: FromMaster = read(body);
                 if let (true, Host::Worker(worker)) = (self.fence.admits(at, &order), host) {
-                    self.history.obeys(host, &order.order);
+                    if !self.is_stale(host) {
+                        self.history.obeys(host, &order.order);
+                    }
                     self.workers[worker].obeys(order, &mut self.slices)?;
                 }
             }
@@ -146,6 +176,7 @@ impl Judge {
 
     pub fn closed(&mut self, at: End) {
         self.fence.closed(at);
+        self.launches.entry(at.host).and_modify(|watch| watch.closed(at));
         self.peers.closed(at);
         self.waits.closed(at);
         match (at.host, at.peer) {
@@ -163,10 +194,19 @@ impl Judge {
 
     /// `before` is the release that the master's ledger held.
     pub fn saved(&mut self, master: Host, before: Option<Release>, term: Term, state: &JobState) -> Verdict {
-        self.quorums.get_mut(&master).expect("it has started").saved(master, term, state)?;
-        if let Some(release) = self.masters.saved(master, before, state, self.history.is_lost())? {
+        let (is_stale, watch) = (self.is_stale(master), self.launches.get_mut(&master));
+        let may_change_history =
+            self.history.is_lost() || is_stale || watch.as_ref().is_some_and(|watch| !watch.is_in_effect());
+        let is_launch = watch.map_or(Ok(false), |watch| watch.saved(master, state))?;
+        if is_launch && !is_stale {
+            self.history.launch_took_effect(state);
+        }
+        self.quorums.get_mut(&master).expect("it has started").saved(master, term, state, is_launch)?;
+        if let Some(release) = self.masters.saved(master, before, state, may_change_history)? {
             self.quorums[&master].released(master, &release, state)?;
-            self.history.released(&release)?;
+            if !is_stale {
+                self.history.released(&release)?;
+            }
             self.link.released(release, self.peers.released());
         }
         if state.is_filling { Ok(()) } else { self.link.close_period(&mut self.slices) }

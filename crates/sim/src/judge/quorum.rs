@@ -25,7 +25,9 @@ pub struct QuorumWatch {
     term: Option<Term>,
     run: RunId,
     members: Option<Membership>,
-    /// The members of the last release, or else the first.
+    /// Of the job, or of this master's launch.
+    first_members: Membership,
+    /// The members of the last release since, or else those.
     voters: Membership,
     workers: BTreeMap<String, Heard>,
     /// Removals that are not this master's own idea. Each holds until the master answers on its connection.
@@ -53,20 +55,21 @@ struct Heard {
 }
 
 impl QuorumWatch {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, master: Host) -> Self {
         let workers = (0..scenario.workers.len()).map(|it| (Host::Worker(it).to_string(), Heard::default()));
         Self {
             evict_after: scenario.evict_after,
             term: None,
             run: 0,
             members: None,
-            voters: scenario.first_members(),
+            first_members: scenario.members_for(master),
+            voters: scenario.members_for(master),
             workers: workers.collect(),
             asked_to_remove: Vec::new(),
             remembered: Vec::new(),
             last_turn: None,
             round: 0,
-            last_voters: scenario.first_members(),
+            last_voters: scenario.members_for(master),
         }
     }
 
@@ -138,7 +141,7 @@ impl QuorumWatch {
         Ok(())
     }
 
-    pub fn saved(&mut self, master: Host, term: Term, state: &JobState) -> Verdict {
+    pub fn saved(&mut self, master: Host, term: Term, state: &JobState, is_launch: bool) -> Verdict {
         if self.term.replace(term).is_some_and(|before| before != term) {
             let hears = |name: &String| self.hears(name, HEARD_FOR + TOLERANCE);
             let mut kept = state.roster.members.names().iter().filter(|name| self.voters.contains(name));
@@ -150,9 +153,8 @@ impl QuorumWatch {
         self.run = state.roster.run;
         let members = &state.roster.members;
         let before = self.members.replace(members.clone()).unwrap_or_else(|| members.clone());
-        if let Some(release) = &state.release {
-            self.last_voters = std::mem::replace(&mut self.voters, release.members.clone());
-        }
+        let voters = state.release_since_launch().map_or(&self.first_members, |release| &release.members);
+        self.last_voters = std::mem::replace(&mut self.voters, voters.clone());
         let left = before.names().iter().filter(|name| !members.contains(name));
         let mut was_asked_for = |name: &String| {
             let request = self.asked_to_remove.iter().position(|(_, asked)| asked == name);
@@ -160,7 +162,7 @@ impl QuorumWatch {
                 && request.map(|at| self.asked_to_remove.remove(at)).is_some()
         };
         let evicted: Vec<_> = left.filter(|name| !was_asked_for(name)).collect();
-        if evicted.is_empty() || self.remembered.contains(&state.roster) {
+        if evicted.is_empty() || is_launch || self.remembered.contains(&state.roster) {
             return Ok(());
         }
         for name in &evicted {

@@ -9,7 +9,7 @@ use std::{
 use reshuffle_node::{HEARTBEAT, Time};
 use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Wanted};
 use reshuffle_wire::{
-    control::{Directive, FromMaster, Goal, Order, Release, Term, ToMaster, WorkerReport},
+    control::{Directive, FromMaster, Goal, Launch, Order, Release, Term, ToMaster, WorkerReport},
     local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
     peer::ToPeer,
 };
@@ -50,6 +50,7 @@ struct Knowledge {
     /// Of the last directive, with its running time when it first reported after one of that term.
     term: (Term, Option<Duration>),
     roster: Option<Membership>,
+    launch: Launch,
     release: Option<Release>,
     goal: Option<Goal>,
     readable: Rc<[SampleId]>,
@@ -105,6 +106,9 @@ impl WorkerWatch {
         let (Directive { roster, release, goal, .. }, known) = (*directive, &mut self.process);
         if known.term.0 != term {
             known.term = (term, None);
+        }
+        if let Some(launch) = roster.as_ref().map(|it| it.launch).filter(|launch| *launch != known.launch) {
+            (known.launch, known.release) = (launch, None);
         }
         known.roster = roster.map(|roster| roster.members).or(known.roster.take());
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
@@ -397,7 +401,7 @@ impl Knowledge {
         self.release.as_ref().is_some_and(|release| {
             release.portion() == *portion
                 && release.members.contains(worker)
-                && members.as_ref().is_none_or(|named| *named == release.members)
+                && members.as_ref().map_or(!self.launch.overrules(release), |named| *named == release.members)
         })
     }
 }
