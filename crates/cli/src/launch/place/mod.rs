@@ -2,7 +2,8 @@
 //! where they meet.
 //!
 //! Each of those comes from the first source that has it: our own flags, torchrun's command line, torchrun's
-//! variables, the variables that scripts commonly set for it, and Slurm. With none, the launch is this machine.
+//! variables, the variables that scripts commonly set for it, Slurm, and PyTorch's own variables for one process
+//! a machine. With none, the launch is this machine.
 
 mod slurm;
 #[cfg(test)]
@@ -113,8 +114,13 @@ impl Place {
             head: variable(environment, "MASTER_ADDR")?,
             torch_port: variable(environment, "MASTER_PORT")?,
         };
+        let one_process_each = Hints {
+            machines: variable(environment, "WORLD_SIZE")?,
+            rank: variable(environment, "RANK")?,
+            ..Hints::default()
+        };
         let own = Hints { machines, rank: machine_rank, head, torch_port: None };
-        let hints = own.or(torchrun.hints()?).or(usual).or(slurm::hints(environment)?);
+        let hints = own.or(torchrun.hints()?).or(usual).or(slurm::hints(environment)?).or(one_process_each);
 
         let machines = hints.machines.unwrap_or(MachineCount::ONE);
         let (rank, head) = if machines == MachineCount::ONE {

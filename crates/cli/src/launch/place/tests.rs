@@ -33,6 +33,7 @@ fn each_launcher_gives_a_place() {
         ("NODE_RANK=0", "torchrun --nnodes 2:4 --rdzv-backend c10d --rdzv-endpoint a t.py", "2:4 ? a:7400"),
         ("PET_NNODES=3 PET_NODE_RANK=1 PET_MASTER_ADDR=a", "./train.sh", "3 1 a:7400"),
         ("NNODES=3 NODE_RANK=1 MASTER_ADDR=a MASTER_PORT=29502", "torchrun t.py", "3 1 a:15005"),
+        ("WORLD_SIZE=3 RANK=2 MASTER_ADDR=a", "python t.py", "3 2 a:7400"),
         (SLURM, "torchrun --nproc-per-node 8 t.py", "9 5 r2gpu07:7400"),
         ("SLURM_STEP_NODELIST=a,b[1-2] SLURM_STEP_NUM_TASKS=3 SLURM_PROCID=0", "t", "3 0 a:7400"),
     ] {
