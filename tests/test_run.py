@@ -131,6 +131,18 @@ def test_trainers_are_not_left_waiting_for_a_machine_whose_command_has_failed(si
     assert "the command on the machine of w1 has ended" in head.log.read_text()
 
 
+def test_the_others_stop_when_the_masters_run_is_killed_and_go_on_when_anothers_comes_back(site, corpus):
+    head, other, killed = machines = site.launch("abc")
+    train(machines, 0, corpus)
+    killed.cut_power()
+    again = site.start("c", NNODES=3, NODE_RANK=2)
+    assert train([head, other, again], 1, corpus) == ["w0", "w1", "w2"]
+    head.process.kill()
+    for machine in (other, again):
+        assert machine.exit_code() == 2
+        assert "the master's machine has left the launch" in machine.log.read_text()
+
+
 def test_a_machine_with_other_settings_does_not_count(site, corpus):
     head = site.start("a", "--launch-timeout", "8s", NNODES=2, NODE_RANK=0)
     other = site.start("b", "--seed", "1", NNODES=2, NODE_RANK=1)

@@ -41,9 +41,19 @@ impl MachineFolder {
         let root = root.map_or_else(default_root, |root| Ok(std::path::absolute(root)?))?;
         let paths = || (0..).map(|number| root.join(format!("run-{number}")));
         let was_ours = |path: &PathBuf| read_last_launch(path).is_some_and(|last| last.rank == rank);
+        let mut held: Option<PathBuf> = None;
         for path in paths().take_while(|path| path.exists()).filter(was_ours).chain(paths()) {
             match Self::claim_exactly(&path) {
-                Ok(folder) => return Ok(folder),
+                Ok(folder) => {
+                    if let (Some(held), None) = (held, folder.last_launch()) {
+                        logging::warning(&format!(
+                            "{} is in use, so this machine starts with no samples and no name; if an earlier launch still runs there, stop it first",
+                            held.display()
+                        ));
+                    }
+                    return Ok(folder);
+                }
+                Err(ClaimError::InUse) if read_last_launch(&path).is_some() => held = Some(path),
                 Err(ClaimError::InUse) => {}
                 Err(ClaimError::Foreign(name)) => {
                     bail!("{} holds {name:?}, which is not ours; give another --dir", path.display())

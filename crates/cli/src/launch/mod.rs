@@ -25,7 +25,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use reshuffle_wire::access::Role;
 use rustix::process::Signal;
 
@@ -166,11 +166,10 @@ impl<'a> Session<'a> {
         match (self.attendee.next(), &self.operator) {
             (Some(FromHead::Abort(line)), _) => return Err(anyhow!(line)),
             (Some(FromHead::Roll(roll)), Some(operator)) => operator.take_roll(roll),
-            (None, _)
-                if self.start.needs_the_head
-                    && self.attendee.silence() >= self.launch.args.launch_timeout =>
-            {
-                return Err(anyhow!("the head, which has the master, has been lost for --launch-timeout"));
+            (None, _) if self.start.needs_the_head => {
+                ensure!(!self.attendee.is_head_gone(), "the master's machine has left the launch");
+                let is_lost = self.attendee.silence() >= self.launch.args.launch_timeout;
+                ensure!(!is_lost, "the master's machine has been silent for --launch-timeout");
             }
             _ => {}
         }

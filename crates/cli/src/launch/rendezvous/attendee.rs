@@ -1,7 +1,8 @@
 //! A machine's link to the head. It has a thread of its own, so that the machine is heard while it indexes.
 
 use std::{
-    net::SocketAddr,
+    io::ErrorKind,
+    net::{SocketAddr, TcpStream},
     sync::mpsc::{self, Receiver, Sender},
     thread,
     time::{Duration, Instant},
@@ -23,9 +24,12 @@ use super::{
 };
 
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
+const PROBE_WITHIN: Duration = Duration::from_millis(500);
 const LAST_REPORT_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Attendee {
+    head: SocketAddr,
+    probed_at: Instant,
     stages: Sender<Stage>,
     news: Receiver<FromHead>,
     heard_at: Instant,
@@ -52,7 +56,14 @@ impl Attendee {
             let line = network.run(&mut link).map_or_else(|error| error.to_string(), |exit| exit.to_string());
             _ = link.pass_on.send(FromHead::Abort(line));
         });
-        Ok(Self { stages, news, heard_at: Instant::now(), is_dismissed: false })
+        Ok(Self {
+            head,
+            probed_at: Instant::now(),
+            stages,
+            news,
+            heard_at: Instant::now(),
+            is_dismissed: false,
+        })
     }
 
     pub fn report(&self, stage: Stage) {
@@ -79,6 +90,17 @@ impl Attendee {
         while !self.is_dismissed && Instant::now() < deadline {
             self.next();
         }
+    }
+
+    /// Whether the head's machine answers that nothing listens there, which shows that its `run` has ended.
+    /// It is asked only now and then, and only while it is silent.
+    pub fn is_head_gone(&mut self) -> bool {
+        if self.silence() < SILENT_AFTER || self.probed_at.elapsed() < SILENT_AFTER {
+            return false;
+        }
+        self.probed_at = Instant::now();
+        TcpStream::connect_timeout(&self.head, PROBE_WITHIN)
+            .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
     }
 
     pub fn silence(&self) -> Duration {
