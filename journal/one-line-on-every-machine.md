@@ -55,4 +55,19 @@ Staying until all commands have ended is right, and can last for ever: machine 0
 
 A head whose `run` restarts does not take up the old launch. It cannot tell a machine that has waited for it from one that was replaced and has just woken.
 
+## Tried
+
+`tests/schedulers.sh` runs it on Slurm 22.05, with three machines in network namespaces, over mutual TLS and `peers`.
+
+| job | outcome |
+|---|---|
+| 3 machines of 2 ranks, one worker killed | completed, accuracy 0.973, and the fault is in its report |
+| cancelled in mid-epoch | no process, sample or credentials left |
+| a corpus that does not exist | failed, with the line that says so |
+| the bare line under `srun`, and then again without the master's machine | went on as `w1` and `w2` |
+
+The head's first unit test found that of two machines that join at once, the second took the place of the first: it had no link yet, and so counted as absent.
+
+Not tried: GPUs, Slurm's cgroup plugins, IPv6, and more than five machines.
+
 What a launch does to the job is in [the next entry](a-launch-is-an-act.md).

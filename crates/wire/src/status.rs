@@ -4,7 +4,7 @@ use reshuffle_plan::{Checkpoint, Epoch, JobSpec, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    job_state::Term,
+    job_state::{LaunchId, Term},
     shared_link::{LinkSettings, Tally},
 };
 
@@ -15,6 +15,9 @@ pub struct Status {
     /// Present if only the rest of that epoch after this checkpoint was released.
     pub checkpoint: Option<Checkpoint>,
     pub term: Term,
+    /// The last launch by `reshuffle run` that has taken effect, or zero.
+    #[serde(default)]
+    pub launch: LaunchId,
     /// The master that says this has won its term, and hears a quorum of the workers.
     pub leads: bool,
     /// The membership of epochs not yet released.

@@ -10,7 +10,11 @@ use std::{
 
 use anyhow::Result;
 use reshuffle_shell::operator;
-use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
+use reshuffle_wire::{
+    access::Role,
+    control::{LaunchId, ToMaster},
+    status::Status,
+};
 
 use super::{
     place::MachineCount,
@@ -36,7 +40,8 @@ impl Operator {
         announce_when_blocked(masters.clone(), security.clone(), run);
         let ((rolls, new_rolls), (give_verdict, verdict)) = (mpsc::channel(), mpsc::channel());
         let ask = move |request: &ToMaster| operator::ask(&masters, request, &security, ASK_WITHIN).ok();
-        thread::spawn(move || give_verdict.send(watch(&new_rolls, count, ask)));
+        let launch = start.launch;
+        thread::spawn(move || give_verdict.send(watch(&new_rolls, launch, count, ask)));
         Ok(Self { rolls, verdict })
     }
 
@@ -53,6 +58,7 @@ impl Operator {
 /// Adds each machine that joins to the membership, once. Returns only when the job is stuck for good.
 fn watch(
     new_rolls: &Receiver<Roll>,
+    launch: LaunchId,
     count: MachineCount,
     ask: impl Fn(&ToMaster) -> Option<Status>,
 ) -> String {
@@ -60,14 +66,20 @@ fn watch(
     loop {
         thread::sleep(LOOK_EVERY);
         roll = new_rolls.try_iter().last().unwrap_or(roll);
-        // The head needs only a worker's credentials, so its word counts only where the launcher allows a join.
-        for (incarnation, name) in roll.joined.iter().take(count.max) {
+        let newcomers: Vec<_> =
+            roll.joined.iter().filter(|(incarnation, _)| !added.contains(incarnation)).collect();
+        let has_work = !newcomers.is_empty() || !roll.ended.is_empty();
+        // A later launch may have a master at one of our addresses.
+        let status =
+            has_work.then(|| ask(&ToMaster::AskStatus)).flatten().filter(|status| status.launch == launch);
+        if let (Some(Status { members, .. }), Some((incarnation, name))) = (&status, newcomers.first()) {
+            // The head needs only a worker's credentials, so it is held to what this machine's launcher allows.
+            let has_room = members.names().len() < count.max;
             let add = ToMaster::ChangeMembers { add: vec![name.clone()], remove: Vec::new() };
-            if !added.contains(incarnation) && ask(&add).is_some() {
+            if members.contains(name) || has_room && ask(&add).is_some() {
                 added.insert(*incarnation);
             }
         }
-        let status = (!roll.ended.is_empty()).then(|| ask(&ToMaster::AskStatus)).flatten();
         let deadlock = status.and_then(|status| deadlock(&status, &roll.ended));
         stuck_looks = if deadlock.is_some() { stuck_looks + 1 } else { 0 };
         if let Some(line) = deadlock.filter(|_| stuck_looks >= STUCK_AFTER_LOOKS) {

@@ -88,6 +88,7 @@ impl Record {
             epoch: release.map(|release| release.epoch),
             checkpoint: release.and_then(|release| release.checkpoint.clone()),
             term: self.term,
+            launch: self.state.roster.launch.id,
             leads: false,
             members: self.state.roster.members.clone(),
             released_members: release.map(|release| release.members.clone()),
