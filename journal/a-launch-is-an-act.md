@@ -54,7 +54,18 @@ Every node dials every master, which no real launch does, so only the ids keep t
 
     make sweep ARGS='--from 500000000 --seeds 4000'      # and from 1500000000 and 2500000000
 
-All 12,000 seeds pass. The first 4,200 had 10 failures. The one that I replayed was the simulated launcher's own, which asked for the released epoch for ever, and mending that ended them all. PLANTED
+All 12,000 seeds pass. The first 4,200 had 10 failures. The one that I replayed was the simulated launcher's own, which asked for the released epoch for ever, and mending that ended them all.
+
+Four bugs were planted (`make planted-bugs ARGS='--only launch --seeds 300'`). Of 300 seeds with launches, these fail:
+
+| bug | seeds |
+|---|---|
+| launch before all have come | 300 |
+| admit a worker of an earlier launch | 73 |
+| take an earlier launch's later release | 11 |
+| keep a release from before a launch | 2 |
+
+The simulation has the masters and the workers, and not `run` itself. `tests/test_launch.py` has that, on real processes, with etcd and with torchrun.
 
 ## What it costs
 

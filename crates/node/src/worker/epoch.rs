@@ -153,7 +153,7 @@ impl EpochState {
         if let Some(roster) = roster {
             // What an earlier launch released may be no part of this one's history. If it is, it comes again here.
             if roster.launch != self.job.roster.launch {
-                (self.job.release, self.job.jump) = (None, None);
+                self.job = JobState::new(self.job.spec.clone(), roster.clone(), None);
             }
             self.job.roster = roster;
         }
