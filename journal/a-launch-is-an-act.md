@@ -54,7 +54,7 @@ Every node dials every master, which no real launch does, so only the ids keep t
 
     make sweep ARGS='--from 500000000 --seeds 4000'      # and from 1500000000 and 2500000000
 
-All 12,000 seeds pass. The first 4,200 had 10 failures. The one that I replayed was the simulated launcher's own, which asked for the released epoch for ever, and mending that ended them all.
+All 12,000 seeds passed. The first 4,200 had 10 failures. The one that I replayed was the simulated launcher's own, which asked for the released epoch for ever, and mending that ended them all.
 
 Four bugs were planted (`make planted-bugs ARGS='--only launch --seeds 300'`). Of 300 seeds with launches, these fail:
 

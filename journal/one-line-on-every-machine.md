@@ -68,6 +68,16 @@ A head whose `run` restarts does not take up the old launch. It cannot tell a ma
 
 The head's first unit test found that of two machines that join at once, the second took the place of the first: it had no link yet, and so counted as absent.
 
-Not tried: GPUs, Slurm's cgroup plugins, IPv6, and more than five machines.
+By hand, with `tests/launches.py` on one busy 32-core machine, a debug build and 101 samples, so the times are rough:
+
+| | |
+|---|---|
+| five machines lose power, and two are launched again, without the master's: until they have read their slices | 2.5 s, three times |
+| 40 machines, from the start until all have read epoch 0 | 1.2 s |
+| `--masters 3 --senders 3 --evict-after 2s`, and the head loses power: until the next epoch is read | 4.2 s |
+
+A sender outside the launch, and typing and Ctrl-C on a terminal, worked too. No test holds these last three.
+
+Not tried: GPUs, Slurm's cgroup plugins, IPv6, and separate real machines.
 
 What a launch does to the job is in [the next entry](a-launch-is-an-act.md).
