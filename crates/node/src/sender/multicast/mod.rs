@@ -38,7 +38,7 @@ use self::{
     datagrams::DatagramSender,
     queue::{Content, LinkQueue, Transmission},
     rate::RateController,
-    share::ShareUsage,
+    share::{ShareUsage, WaitsFor},
 };
 use super::{
     transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport},
@@ -149,6 +149,18 @@ impl MulticastTransport {
     /// Whether the stream and the fetches must wait, because workers would miss them or drop them.
     fn is_paused(&mut self, now: Time) -> bool {
         self.links.awaits_workers(now) || self.links.must_pause(now, BEHIND_SOONER)
+    }
+
+    fn measure_share(&mut self, now: Time) {
+        let (share, rate) =
+            (self.links.assignment.and_then(|it| it.bits_per_second), self.rate.bits_per_second());
+        let waits_for = match self.mtu().and_then(|mtu| self.queue.due_at(rate, mtu)) {
+            Some(_) if rate != share || self.is_paused(now) => WaitsFor::SomethingElse,
+            Some(at) if at > now => WaitsFor::ItsShare,
+            Some(_) => WaitsFor::Nothing,
+            None => WaitsFor::SomethingElse,
+        };
+        self.share.measure(now, share, waits_for);
     }
 
     fn send_due(&mut self, now: Time, out: &mut Outbox) {
@@ -296,8 +308,7 @@ impl Transport for MulticastTransport {
         self.rate.adjust(now);
         self.send_due(now, out);
         self.announce_and_answer_probes(now, out);
-        let next_bytes = self.mtu().filter(|_| self.queue.has_stream()).map_or(0, u64::from);
-        self.share.measure(now, self.links.assignment.and_then(|it| it.bits_per_second), next_bytes);
+        self.measure_share(now);
     }
 
     fn due_at(&mut self, now: Time) -> Option<Time> {
