@@ -12,7 +12,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[2] / "tests"))
 
-from benchmarks.idle import early_start, overlap
+from benchmarks.idle import early_start, elastic, overlap
 from benchmarks.idle.job import Setup
 
 ROWS = {
@@ -20,6 +20,7 @@ ROWS = {
     "steady": overlap.steady,
     "restart": overlap.restart,
     "restart-earlier": overlap.restart_in_the_epoch_before,
+    "lost-machine": elastic.lost_machine,
 }
 
 
@@ -40,6 +41,7 @@ def parse_arguments():
     )
     parser.add_argument("--spread", type=float, default=0.2, help="how much faster the fastest trainer is")
     overlap.add_arguments(parser)
+    elastic.add_arguments(parser)
     return parser.parse_args()
 
 
