@@ -104,8 +104,12 @@ fn epoch_row(figures: &EpochFigures) -> String {
     if figures.peer_bytes > 0 {
         row += &format!(" {:>11}", show_bytes(figures.peer_bytes));
     }
+    if figures.is_rest {
+        row += "  the rest after a checkpoint";
+    }
+    let went_on = if figures.is_rest { "a later epoch" } else { "an epoch that was skipped" };
     match figures.abandoned_bytes {
         0 => row,
-        bytes => format!("{row}\n      {:>11} of that went on an epoch that was skipped", show_bytes(bytes)),
+        bytes => format!("{row}\n      {:>11} of that went on {went_on}", show_bytes(bytes)),
     }
 }

@@ -68,8 +68,8 @@ fn totals(Status { epochs, events, .. }: &Status) -> Markup {
             div { b { (seconds(|figures| figures.read_wait_s)) } "waited in reads" }
             div { b { (sum(|figures| figures.link_bytes)) } "link bytes" }
             div { b { (sum(|figures| figures.repair_bytes)) } "of which repair" }
-            @if epochs.iter().any(|figures| figures.abandoned_bytes > 0) {
-                div { b { (sum(|figures| figures.abandoned_bytes)) } "of which for skipped epochs" }
+            @if epochs.iter().any(|figures| skipped_bytes(figures) > 0) {
+                div { b { (sum(skipped_bytes)) } "of which for skipped epochs" }
             }
             @if has_peers(epochs) { div { b { (sum(|figures| figures.peer_bytes)) } "between peers" } }
             div { b { (faults.count()) } "faults on record" }
@@ -173,6 +173,11 @@ fn events(Status { epochs, events, .. }: &Status) -> Markup {
     }
 }
 
+/// What had come for the next epoch when trainers resumed the rest of one is kept, and so was not in vain.
+fn skipped_bytes(figures: &EpochFigures) -> u64 {
+    if figures.is_rest { 0 } else { figures.abandoned_bytes }
+}
+
 fn epochs(Status { epochs, .. }: &Status) -> Markup {
     let headings = [
         "epoch",
@@ -194,7 +199,7 @@ fn epochs(Status { epochs, .. }: &Status) -> Markup {
                 tr { @for heading in headings { th { (heading) } } @if has_peers { th { "peer bytes" } } }
                 @for figures in epochs {
                     tr {
-                        td { (figures.epoch) } td { (figures.workers) }
+                        td { (figures.epoch) @if figures.is_rest { " (rest)" } } td { (figures.workers) }
                         @for bytes in [figures.link_bytes, figures.repair_bytes, figures.uncoded_bytes] {
                             td { (show_bytes(bytes)) }
                         }
