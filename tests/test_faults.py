@@ -65,6 +65,16 @@ def test_the_promises_hold_in_every_drill_without_relays(tmp_path, transport, dr
     subprocess.run(command, cwd=Path(__file__).parent, env=os.environ | {"TMPDIR": str(tmp_path)}, check=True)
 
 
+@pytest.mark.parametrize(
+    ("seed", "scheme", "transport"), [(1, "ring", "relay"), (2, "structured", "multicast")]
+)
+def test_epochs_resume_on_other_machines_under_faults(tmp_path, seed, scheme, transport):
+    flags = ["--seed", str(seed), "--scheme", scheme, "--transport", transport]
+    checker = run.elastic_resumes(run.parse(flags), tmp_path)
+    assert checker.breaches() == []
+    assert any(line["saved"]["checkpoint"] for line in checker.lines["resumed"]), "no epoch was resumed twice"
+
+
 @pytest.mark.parametrize("bug", planted_bugs.BUGS)
 def test_a_planted_bug_still_applies(bug):
     assert planted_bugs.edited(planted_bugs.BUGS[bug])
@@ -160,6 +170,16 @@ def release_without_a_rank(lines):
             it["ranks"] = 2
 
 
+def resume(lines, w0="fb", w1="ga"):
+    """Without w2, after one sample each of epoch 2. Returns the last line."""
+    saved = {"checkpoint": None, "members": ["w0", "w1", "w2"], "trained": {"w0": 1, "w1": 1, "w2": 1}}
+    rest = {"kind": "resumed", "t": 24, "epoch": 2, "checkpoint": "w0,w1,w2:1", "members": ["w0", "w1"]}
+    for worker, keys in [("w0", w0), ("w1", w1)]:
+        hashes = [f"hash of {key}" for key in keys]
+        lines.append({**rest, "worker": worker, "saved": saved, "keys": list(keys), "hashes": hashes})
+    return lines[-1]
+
+
 # In epoch 2 the honest slices are cfb, dg and ea.
 DOCTORED = {
     "dealt twice": lambda lines: deal(lines, "w1", "dc"),
@@ -205,6 +225,12 @@ DOCTORED = {
     "status says 400": lambda lines: first(lines, "step").update(link_bytes=40_000),
     "though peers had its samples": lambda lines: lines[0].update(transport="peers"),
     "over half": lambda lines: lines[0].update(spare=2),
+    "trained on twice": lambda lines: resume(lines, w1="ge"),
+    "never be trained on": lambda lines: resume(lines, w1="g"),
+    "an even part": lambda lines: resume(lines, "fba", "g"),
+    "did not keep its own": lambda lines: resume(lines, "fa", "gb"),
+    "another rest": lambda lines: (resume(lines), resume(lines, w1="ag")),
+    "misread the rest": lambda lines: resume(lines)["hashes"].reverse(),
     "it stalled": lambda lines: again(lines, "failure", message="it stalled"),
     "no trainer got any epoch": list.clear,
 }
@@ -216,6 +242,12 @@ def judge(lines):
 
 def test_the_checker_passes_an_honest_record():
     assert judge(honest_record()) == []
+
+
+def test_the_checker_passes_an_honest_resume():
+    lines = honest_record()
+    resume(lines)
+    assert judge(lines) == []
 
 
 @pytest.mark.parametrize(("worker", "epoch", "t"), [("w1", 2, 31), ("w2", 4, 51)])

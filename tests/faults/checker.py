@@ -20,6 +20,11 @@ What has a `began` happened from then to `t`.
     no senders   began                                none ran, and no disk had been tampered with
     failure      message                              a node died by itself, or the job stalled
 
+Trainers that resume the rest of an epoch write one line, once they have read all of it:
+
+    resumed      worker, epoch, checkpoint, members, keys, hashes, and `saved`: the checkpoint and members of
+                 the slices that it was taken in, and how many samples each member had `trained` on
+
 These give `link_bytes` on a link that lost nothing, counted outside the job:
 
     fill         replaced_masters                     from empty disks until all were ready
@@ -93,6 +98,22 @@ def _successive(statuses):
 
 def _order(epoch):
     return -1 if epoch is None else epoch
+
+
+def _judge_rest(left, slices, members):
+    """Yields how `slices` fail to be a division of what workers had `left` among so many members."""
+    untrained, dealt = (Counter(key for keys in it.values() for key in keys) for it in (left, slices))
+    if repeated := dealt - untrained:
+        yield f"{repeated.total()} samples would be trained on twice, such as {min(repeated)!r}"
+    if len(slices) == members and (missed := untrained - dealt):
+        yield f"{missed.total()} samples would never be trained on, such as {min(missed)!r}"
+    even = untrained.total() / members
+    for worker, keys in slices.items():
+        if not math.floor(even) <= len(keys) <= math.ceil(even):
+            yield f"{worker} has {len(keys)} samples where an even part is {even:.1f}"
+        kept = left.get(worker, [])[: len(keys)]
+        if keys[: len(kept)] != kept:
+            yield f"{worker} did not keep its own samples"
 
 
 class Checker:
@@ -178,6 +199,27 @@ class Checker:
                 for key, digest in zip(keys, read["hashes"], strict=False):
                     if hashes.setdefault(key, digest) != digest:
                         yield f"{release}: {read['worker']} read wrong bytes for {key!r}"
+
+    def check_resumes(self):
+        """The rest of an epoch is what was left untrained, evenly divided. Survivors keep what they can."""
+        slices = {(it.epoch, None, it.members): it.slices for it in self.releases.values()}
+        saved_by_rest = {}
+        for line in self.lines["resumed"]:
+            rest, worker, keys = (
+                (line["epoch"], line["checkpoint"], tuple(line["members"])),
+                line["worker"],
+                line["keys"],
+            )
+            saved_by_rest[rest] = line["saved"]
+            if slices.setdefault(rest, {}).setdefault(worker, keys) != keys:
+                yield f"{worker} got another rest of epoch {line['epoch']} when it asked again"
+            if self.corpus and line["hashes"] != [self.corpus.get(key, [0, None])[1] for key in keys]:
+                yield f"{worker} misread the rest of epoch {line['epoch']}"
+        for (epoch, checkpoint, members), saved in saved_by_rest.items():
+            before = slices[epoch, saved["checkpoint"], tuple(saved["members"])]
+            left = {worker: keys[saved["trained"][worker] :] for worker, keys in before.items()}
+            breaches = _judge_rest(left, slices[epoch, checkpoint, members], len(members))
+            yield from (f"the rest of epoch {epoch} after {checkpoint}: {line}" for line in breaches)
 
     def check_barrier(self):
         """Nobody is released before every rank of every member has asked."""

@@ -4,7 +4,8 @@
 
 First come the drills, each of which aims one fault at one promise. Then come random faults, under load: a
 pass holds every fault once, in rounds of up to four at a time. The seed fixes the schedule, though not what
-the job is doing when each fault strikes. A run that breaks a promise leaves its folder behind.
+the job is doing when each fault strikes. They strike again while epochs are resumed on other machines.
+A run that breaks a promise leaves its folder behind.
 """
 
 import argparse
@@ -23,19 +24,20 @@ from faults.inject import FAULTS
 from faults.job import recorded_job
 from faults.link_counters import enter_own_network
 from faults.reference import record_reference
+from faults.resumes import ResumingLauncher
 
 SCHEMES = ["ring", "lookahead", "structured", "uncoded"]
 EVICT_AFTER_S = 5
 
 
-def draw_rounds(rng, job, passes):
+def draw_rounds(rng, job, passes, among=FAULTS):
     """Yields lists of (fault, victims), in which no node is a victim twice."""
     workers = job.cluster.workers
     candidates = {"member": workers, "trainer": workers[:2], "outsider": workers[-1:]}
     candidates |= {role: job.cluster.named(role) for role in ("master", "sender", "relay", "worker")}
     candidates["etcd"] = ["etcd"] if job.etcd else []
     everybody = [node["role"] for node in job.cluster.nodes.values()]
-    kinds = [(function, everybody if roles == ["everybody"] else roles) for function, roles in FAULTS]
+    kinds = [(function, everybody if roles == ["everybody"] else roles) for function, roles in among]
     kinds = [
         (it, roles)
         for it, roles in kinds
@@ -75,15 +77,27 @@ def inject_rounds(job, rng, passes):
     job.await_epochs(6)
 
 
+def lossy_job(args, folder, *flags):
+    write_corpus(folder / "corpus", args.samples, args.sample_size)
+    flags += (
+        "--seed",
+        args.seed,
+        "--rate",
+        args.rate,
+        "--loss",
+        args.loss,
+        "--loss-burst",
+        1 + args.seed % 3,
+    )
+    flags += ("--senders", 2, "--relays", 2, "--mtu", args.mtu)
+    settings = {"scheme": args.scheme, "spare": args.spare, "disk": args.disk, "transport": args.transport}
+    return recorded_job(folder, folder / "corpus", args.workers + 1, flags, args.standby, **settings)
+
+
 def random_faults(args, folder):
     """Runs a job under every fault, and returns its record's checker. The last worker starts as no member."""
     corpus, records = folder / "corpus", folder / "records"
-    write_corpus(corpus, args.samples, args.sample_size)
-    flags = ["--seed", args.seed, "--rate", args.rate, "--loss", args.loss, "--loss-burst", 1 + args.seed % 3]
-    flags += ["--senders", 2, "--relays", 2, "--evict-after", EVICT_AFTER_S]
-    flags += ["--mtu", args.mtu]
-    settings = {"scheme": args.scheme, "spare": args.spare, "disk": args.disk, "transport": args.transport}
-    with recorded_job(folder, corpus, args.workers + 1, flags, args.standby, **settings) as job:
+    with lossy_job(args, folder, "--evict-after", EVICT_AFTER_S) as job:
         job.change_members("remove", job.cluster.workers[-1])
         job.start_trainers(["--train-s", args.train_s, *(["--discard"] if args.discard else [])])
         inject_rounds(job, random.Random(args.seed), args.passes)
@@ -96,7 +110,20 @@ def random_faults(args, folder):
     return Checker(lines, list_corpus(corpus), read_lines([folder / "reference.jsonl"]))
 
 
-PARTS = {**DRILLS, "random_faults": random_faults}
+def elastic_resumes(args, folder):
+    """Resumes every epoch on other machines, under every fault but those of members and trainers."""
+    rng = random.Random(args.seed)
+    faults = [(it, roles) for it, roles in FAULTS if not {"member", "outsider", "trainer"} & set(roles)]
+    with lossy_job(args, folder) as job, ResumingLauncher(job, args.seed) as launcher:
+        for drawn in draw_rounds(rng, job, args.passes, faults):
+            in_parallel(lambda fault: inject_fault(job, *fault), [(*fault, rng.random()) for fault in drawn])
+            launcher.await_resumes(rng.choice([0, 1, 2]))
+        launcher.await_resumes(3)
+        job.await_epochs(0)
+    return Checker(read_lines((folder / "records").iterdir()), list_corpus(folder / "corpus"))
+
+
+PARTS = {**DRILLS, "random_faults": random_faults, "elastic_resumes": elastic_resumes}
 
 
 def parse(argv=None):
@@ -112,7 +139,7 @@ def parse(argv=None):
     parser.add_argument(
         "--patience-s", type=float, default=PATIENCE_S, help="for a slice that should be there"
     )
-    group = parser.add_argument_group("random_faults")
+    group = parser.add_argument_group("random_faults and elastic_resumes")
     group.add_argument("--passes", type=int, default=1, help="how often each fault strikes")
     group.add_argument("--workers", type=int, default=6, help="at the start; 5 or more")
     group.add_argument("--samples", type=int, default=499)

@@ -57,7 +57,7 @@ class Trainer:
         return part
 
     def train(self, epoch, seconds=0.0, timeout=None):
-        """Asks for the epoch, and reads all of its slice over `seconds`."""
+        """Asks for the epoch, reads all of its slice over `seconds`, and returns it."""
         part = self.receive(epoch, timeout)
         release = {"epoch": part.epoch, "members": part.members}
         self._try_stale_handle(epoch)
@@ -72,6 +72,7 @@ class Trainer:
             self.record_event("read", **release, hashes=hashes, stopped_by=type(error).__name__)
             raise
         self.record_event("read", **release, hashes=hashes)
+        return part
 
     def try_to_train(self, epoch, seconds=0.0, timeout=None):
         """Returns whether it read the slice, and records the error if not."""
