@@ -37,7 +37,7 @@ def train(options):
     torch.manual_seed(0)
     model = nn.Sequential(nn.Linear(64, 64), nn.Tanh(), nn.Linear(64, 10))
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1, momentum=0.9)
-    dataset = reshuffle.torch.Dataset(tail="pad", transform=decode)  # reshuffle
+    dataset = reshuffle.torch.Dataset(tail="pad", transform=decode, elastic=options.elastic)  # reshuffle
     loader = DataLoader(dataset, BATCH, num_workers=1, persistent_workers=True)
 
     first_epoch = 0
@@ -50,7 +50,7 @@ def train(options):
 
     ddp_model = nn.parallel.DistributedDataParallel(model)
     for epoch in range(first_epoch, options.epochs):
-        dataset.set_epoch(epoch, members=dataset.group_workers if options.elastic else None)  # reshuffle
+        dataset.set_epoch(epoch)  # reshuffle
         log(f"epoch {epoch}: {len(dataset)} samples a rank, on {' '.join(dataset.part.members)}")
         for step, (images, labels) in enumerate(loader, 1):
             optimizer.zero_grad()

@@ -156,6 +156,16 @@ def test_a_state_resumes_elsewhere_only_if_asked_and_counted(up):
             dataset.set_epoch(0)
 
 
+def test_a_dataset_that_is_not_elastic_redoes_the_epoch_under_the_members_that_it_names(up):
+    cluster = up(2)
+    _, state = train(resume(cluster, {}, 0, cluster.workers, 1, "drop"), 5, 1)
+    cluster.command("members", "remove", "w1")
+    dataset = Dataset(cluster.socket("w0"), tail="drop", timeout=PATIENCE_S)
+    dataset.load_state_dict(state)
+    dataset.set_epoch(0, members=["w0"])
+    assert len(dataset) == 101
+
+
 def test_a_state_may_be_loaded_after_set_epoch(up):
     cluster = up(1)
     (saver,) = resume(cluster, {}, 0, ["w0"], 1, "drop")

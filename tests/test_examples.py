@@ -1,6 +1,7 @@
 """The examples under real torchrun agents, each of which stands for one machine."""
 
 import contextlib
+import json
 import os
 import re
 import signal
@@ -10,39 +11,38 @@ from pathlib import Path
 
 import torch
 
+import record_elastic
 from cluster import PATIENCE_S, free_port, wait_until
 from launches import family
+from training_record import assert_each_once
 
 EXAMPLES = Path(__file__).parent.parent / "examples"
 TRAINING_SAMPLES = 1497
 
 
 class Training:
-    """One torchrun agent for each worker, writing to one log."""
+    """Torchrun agents that write to one log. At first there is one for each member."""
 
-    def __init__(self, cluster, log, agent_flags, script_flags):
-        self.log = log
-        self.agents = []
-        port = free_port()
-        for node, worker in enumerate(cluster.workers):
-            flags = agent_flags.format(port=port, node=node, is_host=int(node == 0)).split()
-            argv = [
-                sys.executable,
-                "-m",
-                "torch.distributed.run",
-                *flags,
-                EXAMPLES / "train.py",
-                *script_flags,
-            ]
-            variables = {
-                "RESHUFFLE_SOCKET": cluster.socket(worker),
-                "GLOO_SOCKET_IFNAME": "lo",
-                "OMP_NUM_THREADS": "1",
-            }
-            with log.open("ab") as output:
-                self.agents.append(
-                    subprocess.Popen(argv, env=os.environ | variables, stdout=output, stderr=output)
-                )
+    def __init__(self, cluster, log, agent_flags, script_flags, script=EXAMPLES / "train.py"):
+        self.log, self.agents = log, []
+        self._cluster, self._port = cluster, free_port()
+        self._agent_flags, self._script = agent_flags, [script, *script_flags]
+        for worker in cluster.status()["members"]:
+            self.start(worker)
+
+    def start(self, worker):
+        node = self._cluster.workers.index(worker)
+        flags = self._agent_flags.format(port=self._port, node=node, is_host=int(node == 0)).split()
+        argv = [sys.executable, "-m", "torch.distributed.run", *flags, *self._script]
+        variables = {
+            "RESHUFFLE_SOCKET": self._cluster.socket(worker),
+            "GLOO_SOCKET_IFNAME": "lo",
+            "OMP_NUM_THREADS": "1",
+        }
+        with self.log.open("ab") as output:
+            self.agents.append(
+                subprocess.Popen(argv, env=os.environ | variables, stdout=output, stderr=output)
+            )
 
     def wait_for(self, line):
         wait_until(lambda: line in self.log.read_text() or self.agents[0].poll() is not None, line)
@@ -95,23 +95,34 @@ def test_ddp_learns_and_after_a_kill_resumes_to_the_same_weights(up, digits, tmp
         assert re.findall(r"epoch (\d+): \d+ samples", training.log.read_text()) == ["6"]
 
 
-def test_elastic_training_goes_on_after_losing_a_machine(up, digits, tmp_path, monkeypatch):
+def test_elastic_training_loses_a_machine_and_gains_one_and_trains_on_each_sample_once(
+    up, digits, tmp_path, monkeypatch
+):
     monkeypatch.setenv("TORCH_DISABLE_SHARE_RDZV_TCP_STORE", "1")  # as docs/pytorch.md says
-    cluster = up(3, corpus=digits / "train")
+    cluster, record = up(4, corpus=digits / "train"), tmp_path / "record"
+    cluster.command("members", "remove", "w3")
+    record.mkdir()
     agents = (
         "--nnodes 2:3 --max-restarts 3 --local-addr 127.0.0.1 --rdzv-backend c10d "
         "--rdzv-endpoint 127.0.0.1:{port} "
         "--rdzv-conf is_host={is_host},last_call_timeout=5,keep_alive_interval=2"
     )
-    flags = [digits, "--checkpoint", tmp_path / "model.pt", "--elastic", "--epochs", "4", "--step-s", "0.03"]
-    with Training(cluster, tmp_path / "elastic.log", agents, flags) as training:
-        training.wait_for("epoch 1: saved after step 5")
+    # An epoch has 32 steps. Both stalls are in epoch 1, two steps after a checkpoint.
+    stalls = json.dumps({"w2": 39, "w1": 49})
+    flags = [record, stalls, digits, "--checkpoint", tmp_path / "model.pt", "--elastic", "--epochs", "4"]
+    with Training(cluster, tmp_path / "elastic.log", agents, flags, record_elastic.__file__) as training:
+        wait_until((record / "w2-stalled").exists, "w2 is at its step")
         training.kill(training.agents[2])
         cluster.kill("w2")
         cluster.command("members", "remove", "w2")
+        wait_until((record / "w1-stalled").exists, "w1 is at its step")
+        cluster.command("members", "add", "w3")
+        training.start("w3")
         assert training.finish() > 0.9
-        redone = torch.load(tmp_path / "model.pt")["data"]
         log = training.log.read_text()
-    assert "epoch 1: 499 samples a rank, on w0 w1 w2\n" in log
-    assert "epoch 1: 749 samples a rank, on w0 w1\n" in log
-    assert (redone["epoch"], redone["members"]) == (3, ["w0", "w1"])
+    for samples, members in [(499, "w0 w1 w2"), (629, "w0 w1"), (313, "w0 w1 w3")]:
+        assert f"epoch 1: {samples} samples a rank, on {members}\n" in log
+    launches = record_elastic.steps_that_count(record)
+    assert [list(map(len, ranks)) for ranks in launches] == [[37] * 3, [10] * 2, [20 + 64] * 3]
+    assert_each_once([steps for ranks in launches for steps in ranks], digits, 4, padding=[0, 2, 0, 0])
+    assert torch.load(tmp_path / "model.pt")["data"]["members"] == ["w0", "w1", "w3"]

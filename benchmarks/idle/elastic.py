@@ -15,7 +15,9 @@ LOST_IN_EPOCH = 2
 
 def add_arguments(parser):
     parser.add_argument("--lose", type=int, default=1, help="how many machines, in `lost-machine`")
-    parser.add_argument("--restart-s", type=float, default=5, help="from their removal to the trainers' return")
+    parser.add_argument(
+        "--restart-s", type=float, default=5, help="from their removal to the trainers' return"
+    )
 
 
 def lost_machine(setup):
@@ -55,7 +57,9 @@ def lost_machine(setup):
     later_bytes = rest["abandoned_bytes"] + sum(figures["link_bytes"] for figures in later)
     extra_bytes = later_bytes - len(later) * usual["link_bytes"]
     return [
-        Figure("link bytes for the rest", rest_bytes * args.workers / setup.corpus_bytes, "slice", 3 * args.lose),
+        Figure(
+            "link bytes for the rest", rest_bytes * args.workers / setup.corpus_bytes, "slice", 3 * args.lose
+        ),
         Figure("until all have their first batch", first_batch_at - resumed_at, "s"),
         Figure("wait for the next epoch", later[0]["wait_s"], "s"),
         Figure(f"extra in the next {len(later)} epochs", extra_bytes / setup.corpus_bytes, "pass"),
