@@ -57,6 +57,7 @@ def assert_once_but_for_the_tail(trained, datasets, corpus):
         ("lookahead", "pad", "multicast"),
         ("structured", "uneven", "relay"),
         ("uncoded", "pad", "relay"),
+        ("ring", "pad", "peers"),
     ],
 )
 def test_each_sample_is_trained_on_once_however_the_machines_change(up, corpus, scheme, tail, transport):

@@ -66,7 +66,8 @@ def test_the_promises_hold_in_every_drill_without_relays(tmp_path, transport, dr
 
 
 @pytest.mark.parametrize(
-    ("seed", "scheme", "transport"), [(1, "ring", "relay"), (2, "structured", "multicast")]
+    ("seed", "scheme", "transport"),
+    [(1, "ring", "relay"), (2, "structured", "multicast"), (3, "lookahead", "peers")],
 )
 def test_epochs_resume_on_other_machines_under_faults(tmp_path, seed, scheme, transport):
     flags = ["--seed", str(seed), "--scheme", scheme, "--transport", transport]

@@ -7,7 +7,7 @@ mod common;
 use std::time::Instant;
 
 use common::argument;
-use reshuffle_plan::{Membership, SEGMENTS, SchemeKind, scheme, slice};
+use reshuffle_plan::{Checkpoint, Membership, Rest, SEGMENTS, SchemeKind, scheme, slice};
 
 fn timed(work: impl FnOnce() -> String) {
     let start = Instant::now();
@@ -35,6 +35,17 @@ fn main() {
         let held = planner.as_mut().map_or(0, |planner| planner.holdings(first + 1, 0).len());
         format!("all that it holds then: {held} samples")
     });
+
+    let (count, half) = (members.count() as usize, spec.sizes.samples() / members.count() / 2);
+    let checkpoint = Checkpoint::new(None, &members, &[half], false).expect("one count serves for all");
+    for (what, count) in [("a survivor's, with one worker fewer", count - 1), ("a newcomer's", count + 1)] {
+        let then = Membership::numbered(count).expect("a sensible number of workers");
+        let last = then.index_of(&format!("w{}", count - 1)).expect("it is a member");
+        timed(|| {
+            let samples = Rest::new(&spec, first, &checkpoint, &then).slice(last).len();
+            format!("the rest of epoch {first}, {what}: {samples} samples")
+        });
+    }
 
     // Long enough for every lane to start a rotation, and then to go on from there.
     let mut planner = scheme(&spec, &members);
