@@ -189,14 +189,13 @@ impl Master {
     pub(super) fn stream_to(&self, &Portion { epoch, ref checkpoint }: &Portion) -> Stream {
         let state = &self.record.state;
         let workers = state.roster.members.count();
-        if checkpoint.is_some() {
+        let has_peers = self.record.link.peers.is_some();
+        if has_peers && state.release.is_some() && !self.slices_are_far_from_whole() {
+            Stream::Exchange
+        } else if checkpoint.is_some() {
             Stream::Rest
-        } else if self.record.link.peers.is_some() {
-            if state.release.is_some() && !self.slices_are_far_from_whole() {
-                Stream::Exchange
-            } else {
-                Stream::Owners
-            }
+        } else if has_peers {
+            Stream::Owners
         } else if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk, &state.spec, workers))
         {
             Stream::Everything

@@ -76,8 +76,10 @@ impl DiskPlan {
             entry.place = holding
                 .due
                 .map_or(Place::Lasting, |due| if due == 0 { Place::Slice } else { Place::DueIn(due) });
-            (entry.offered, entry.departure) =
-                (!matches!(share.stream, Stream::Step | Stream::Exchange), Some(Departure::after(holding)));
+            (entry.offered, entry.departure) = (
+                !matches!(share.stream, Stream::Step | Stream::Exchange | Stream::Rest),
+                Some(Departure::after(holding)),
+            );
         }
         for &last_use in &share.last_uses {
             if let Some(departure) = entries.get_mut(last_use.sample).and_then(|it| it.departure.as_mut()) {

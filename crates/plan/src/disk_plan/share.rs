@@ -32,9 +32,10 @@ impl Share {
         }
     }
 
-    /// For the rest of an epoch. Nothing is offered, so what the slice lacks is fetched.
-    pub fn of_rest(slice: &[SampleId]) -> Self {
+    /// For the rest of an epoch. Nothing is offered, so what the slice lacks comes from a peer or is fetched.
+    pub fn of_rest(stream: Stream, slice: &[SampleId]) -> Self {
         Self {
+            stream,
             holdings: slice.iter().map(|&sample| Holding { sample, due: Some(0) }).collect(),
             ..Self::NONE
         }

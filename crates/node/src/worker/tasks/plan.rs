@@ -112,6 +112,8 @@ impl PlanTask {
             Source { is_member: members.contains(&name), name, samples }
         };
         let mut sources: Vec<_> = by_owner.into_iter().map(source).collect();
+        // Trainers are waiting for the rest of an epoch, and a machine that it goes on without is most likely gone.
+        sources.retain(|source| source.is_member || portion.checkpoint.is_none());
         let before_us = sources.partition_point(|source| source.name < self.worker);
         sources.rotate_left(before_us);
         let named = postcard::to_stdvec(&(release, members, portion)).expect("writing to a Vec cannot fail");
@@ -139,7 +141,7 @@ impl PlanTask {
         };
         self.check_memory(members, *stream)?;
         if let Some(slice) = self.planner.slice_of_rest(&self.spec, portion, members, worker) {
-            return Ok(Share::of_rest(&slice.samples));
+            return Ok(Share::of_rest(*stream, &slice.samples));
         }
         let scheme = self.planner.scheme_for(&self.spec, members);
         Ok(Share::new(scheme, *stream, portion.epoch, worker, self.spec.sizes.samples()))
