@@ -71,7 +71,8 @@ def main():
     parser.add_argument("--elastic", action="store_true", help="train on whichever machines torchrun has")
     parser.add_argument("--step-s", type=float, default=0, help="slows each step, to leave time for a kill")
     options = parser.parse_args()
-    if options.elastic and os.environ.get("TORCHELASTIC_USE_AGENT_STORE") == "True":
+    may_restart = os.environ.get("TORCHELASTIC_MAX_RESTARTS", "0") != "0"
+    if options.elastic and may_restart and os.environ.get("TORCHELASTIC_USE_AGENT_STORE") == "True":
         parser.error("a restart may hang; use TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1 and --rdzv-backend c10d")
     dist.init_process_group("gloo")
     train(options)

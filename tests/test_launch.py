@@ -9,9 +9,11 @@ from pathlib import Path
 
 import pytest
 
+import record_elastic
 from cluster import free_port, wait_until
 from etcd_server import Etcd
 from launches import finish, train
+from training_record import assert_each_once
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
 
@@ -50,6 +52,35 @@ def test_a_minority_goes_on_under_its_names_without_the_masters_machine(site, co
     assert train(third, 2, corpus) == ["w2", "w4"]
     finish(third)
     assert train(site.launch("aefc"), 3, corpus) == ["w0", "w1", "w4", "w2"]
+
+
+def test_training_resumes_in_mid_epoch_on_the_machines_that_are_left(site, digits, tmp_path):
+    """Three machines of one rank lose the master's, and the other two are launched with two ranks each."""
+    record = tmp_path / "record"
+    record.mkdir()
+
+    def launch(hosts, ranks):
+        # An epoch has 32 steps, so the stall is in epoch 1, two steps after a checkpoint.
+        script = [
+            record_elastic.__file__,
+            record,
+            '{"w0": 39}',
+            digits,
+            "--checkpoint",
+            tmp_path / "model.pt",
+        ]
+        command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node", ranks, *script]
+        command += ["--elastic", "--epochs", 3]
+        return site.launch(hosts, "--corpus", digits / "train", command=command, MASTER_PORT=free_port())
+
+    first = launch("abc", 1)
+    wait_until((record / "w0-stalled").exists, "w0 is at its step")
+    for machine in first:
+        machine.cut_power()
+    assert [machine.exit_code() for machine in launch("cb", 2)] == [0, 0]
+    launches = record_elastic.steps_that_count(record)
+    assert [list(map(len, ranks)) for ranks in launches] == [[37] * 3, [20 + 24] * 4]
+    assert_each_once([steps for ranks in launches for steps in ranks], digits, 3, padding=[0, 3, 3])
 
 
 def test_machines_of_two_runs_of_a_job_can_be_launched_together(site, corpus):
