@@ -88,10 +88,20 @@ Both are computed for the reference job with 20 senders, where a worker is said 
 The master divided the cap evenly, and took it only from a sender that could not read the corpus. Now each says whether it sent 95% of its share in the last 100 ms, and the master's rule for relays does the rest.
 It is a field of the report and not a message, so an idle job is silent. An idle sender keeps an eighth of a busy one's share, for repairs and fetches.
 
+**That rule alone made a stalling sender worse.** It missed its share, was given less, missed that too, and still had its segments to send. The simulation found the same on very slow links. So a sender
+that waits only for its share now keeps it. With one of two senders stopped nine tenths of the time, on a busy machine, where the bytes need 3.7 s:
+
+| rule | median period, single runs |
+|---|---|
+| even shares | 20.0 s |
+| by bytes alone | we stopped it after six minutes, short of four epochs |
+| **by bytes, or by what it waits for** | 13.7 s |
+
 ## What the tests could not see
 
 - **The fuzzer never got past the seal.** A changed datagram failed it, so nothing that a worker with the key could send was tried. Examples now hold bare frames, which are sealed as they are fed. `make fuzz` then found nothing in 240,000 inputs for the worker, 479,000 for the sender, 199,000 for the master and 373,000 datagrams.
 - **No planted bug was in this transport, and `make planted-bugs` ran none of its seeds.** The simulation also did not check `--rate`, and held the accounts only between two bounds.
+  Of 1,000 seeds with both bugs planted, 184 now catch a header that was not announced, and 7 twice the rate.
 - **The drills counted bytes in front of a relay.** Under multicast they run in a network namespace, and `tc` counts. All eight passed at once, within the same limits.
 - **Loss was inflicted inside the workers.** `--port-loss` has the bridge drop single datagrams, by a draw for each port.
 - **The warnings at a job's start assumed a relay's headers.** At MTU 1500 any jump costs over 1.05 passes, and now it says so.
