@@ -54,12 +54,18 @@ The rate is fixed, and not relative to the others. A worker that is merely the s
 ## What went wrong
 
 - **A wiped worker cost 2.51 slices** at a spare of 0.1. With an empty disk it copied its whole coming slice and gave receipts. Then its trainers came back
-  for the old one and pushed that out. It now keeps room for what its trainers lack.
+  for the old one and pushed that out. It now keeps room for what its trainers lack. Wiped before, during or after the exchange, at spares
+  from 0.1 to 2, one worker of six then cost 1.02 to 1.83 slices.
 - **A receipt for a sample that was gone** (the simulation, 1 seed of 1,500). The plan chose what to await, and then shed a sample to fit a lower budget.
   Now the exchange itself says what it awaits, afterwards.
 - **64 workers with small slices took 0.42 s an epoch, or else 0.11 s.** The last to finish planning had over 32 callers, and those that it turned away paused for 250 ms.
   The pause now starts at 10 ms.
 - **A worker served nobody while it shrank its data file,** which after a large change of membership outlasts the 8 s. Reads and steps of the move now take turns.
+- **Under `--peer-rate` the first owner took every request.** The other three idled until they hung up, which counted as their lag, so an exchange of
+  over five minutes would have turned to the senders with no fault at all. I found it by reading, and no test is that long. Owners now take turns.
+
+Six bugs [planted](../tests/planted_bugs.py) in these mechanisms each failed 6 to 75 of 750 simulated jobs. A third of the jobs with faults have a peer that
+forges, trickles or stalls throughout.
 
 ## Speed
 
@@ -71,5 +77,8 @@ requests of 1 MiB each under way. Six workers with slices of 300 MB in 1 MB samp
 | `peer_copy.py` | 1.9 to 3.4 | |
 | `peers`, spare 2 | 0.9 to 1.0 | 1.7 s |
 | `peers`, spare 0.1 | 0.9 to 1.1 | 1.9 s |
+
+Connections are closed after each visit, so that their number does not grow with the job. Under TLS that costs about 2 ms of CPU for each pair in each epoch,
+which shows only with tiny slices: 64 workers with 120 samples of 32 kB each took 0.6 to 1.1 s an epoch, and 0.2 to 0.3 s without. A worker held 23 MB at most.
 
 Those times are noisy. Separate machines are in [the comparison](../docs/comparison.md).
