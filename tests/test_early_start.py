@@ -137,6 +137,16 @@ def test_reads_go_on_when_the_members_change(up, corpus):
     assert parts["w0"][300] == corpus[keys[300]]
 
 
+def test_what_lies_before_the_saved_position_makes_room_for_the_next_epoch(up, corpus):
+    cluster = up(2, "--scheme", "uncoded", "--spare", 0)
+    cluster.signal("s0", signal.SIGSTOP)
+    for part in cluster.epoch(0, early_start=True, first_position=590).values():
+        part.discard(range(590))
+    cluster.signal("s0", signal.SIGCONT)
+    await_whole(cluster, 0)
+    wait_until(lambda: cluster.status()["next"]["sent"] > 0.5, "epoch 1 arrives before anyone asks for it")
+
+
 def test_a_dataset_resumes_at_its_saved_position_on_ranks_with_loader_processes(up, corpus):
     def datasets(cluster, **options):
         return [

@@ -111,6 +111,13 @@ impl Discards {
         }
     }
 
+    /// Discards again what trainers let go before it had arrived, as when they resume with an early start.
+    pub fn repeat(&self, slice: &[SampleId], cache: &mut SampleCache) {
+        for (&sample, _) in slice.iter().zip(&self.discarded_in).filter(|(_, pass)| **pass > 0) {
+            cache.discard(sample, Discard::Again);
+        }
+    }
+
     fn longest_run(&self) -> Range<u32> {
         let (mut longest, mut start) = (0..0, 0);
         for run in self.discarded_in.split(|&pass| pass == 0) {

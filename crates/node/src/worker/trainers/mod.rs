@@ -64,6 +64,8 @@ pub struct TrainerSessions {
 enum SliceUse {
     /// It has not been worked out yet.
     NotBegun,
+    /// It was released early, and its stream still runs.
+    Arriving,
     Reading,
     /// All have asked for the coming epoch, so its samples need no keeping.
     GivenUp,
@@ -284,13 +286,19 @@ impl TrainerSessions {
     }
 
     fn update_slice_use(&mut self, state: &EpochState, cache: &mut SampleCache) {
-        if self.slice_use == SliceUse::NotBegun {
+        let has_arrived = self.slice_use == SliceUse::Arriving && !state.job.is_filling;
+        if self.slice_use == SliceUse::NotBegun || has_arrived {
             // Now, before a discard can take a sample's name with it.
             self.listing.request(Scope::Missing);
         }
+        if let Some(slice) = state.released_samples().filter(|_| has_arrived) {
+            self.discards.repeat(slice, cache);
+        }
         // Until the master makes the epoch asked for its goal, room made here would be filled with the wrong one.
         let asked = self.asking(state).cloned();
-        let slice_use = if asked.is_some() && asked.as_ref() == state.coming() {
+        let slice_use = if state.job.is_filling {
+            SliceUse::Arriving
+        } else if asked.is_some() && asked.as_ref() == state.coming() {
             SliceUse::GivenUp
         } else {
             SliceUse::Reading
