@@ -28,9 +28,10 @@ impl JobSpec {
         (queued * (QUEUED_SAMPLE_BYTES + 4.0 * receivers) + self.table_bytes(workers)) as u64
     }
 
-    /// What a sender needs besides, for a [`ReadingOrder`](crate::ReadingOrder).
+    /// What a sender needs besides, for a [`ReadingOrder`](crate::ReadingOrder). It is made with a scheme apart.
     pub fn reading_order_bytes(&self, workers: u32) -> u64 {
-        (f64::from(self.sizes.samples()) * (8.0 + 4.0 * self.copies(workers))) as u64
+        (f64::from(self.sizes.samples()) * (16.0 + 4.0 * self.copies(workers)) + self.table_bytes(workers))
+            as u64
     }
 
     fn copies(&self, workers: u32) -> f64 {

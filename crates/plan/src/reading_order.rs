@@ -2,11 +2,14 @@
 //!
 //! A plain stream lays the same layout in any order. This one lets trainers begin while it runs.
 
-use std::{mem, ops::Range};
+use std::{mem, ops::Range, thread};
 
 use smallvec::SmallVec;
 
-use crate::{Epoch, JobSpec, Membership, SEGMENTS, SampleId, Scheme, WorkerIx, in_training_order};
+use crate::{Epoch, JobSpec, Membership, SEGMENTS, SampleId, SchemeKind, WorkerIx, in_training_order};
+
+const SAMPLES_A_THREAD: u32 = 1 << 20;
+const MOST_THREADS: u32 = 8;
 
 /// The layout of one epoch, sorted by owner and by position in the owner's slice.
 pub struct ReadingOrder {
@@ -22,30 +25,67 @@ struct OwnedSamples {
     copies: Vec<u16>,
 }
 
+impl OwnedSamples {
+    fn push(&mut self, sample: SampleId, others: &[WorkerIx]) {
+        self.samples.push((sample, self.next_start()));
+        self.copies.push(others.len() as u16);
+        self.copies.extend(others.iter().map(|&worker| worker as u16));
+    }
+
+    fn append(&mut self, other: Self) {
+        let offset = self.next_start();
+        self.samples.reserve_exact(other.samples.len());
+        self.samples.extend(other.samples.iter().map(|&(sample, start)| (sample, offset + start)));
+        self.copies.reserve_exact(other.copies.len());
+        self.copies.extend(other.copies);
+    }
+
+    fn next_start(&self) -> u32 {
+        self.copies.len().try_into().expect("such a slice would not fit a worker")
+    }
+}
+
 impl ReadingOrder {
-    /// Takes one pass over the layout: the planning that the stream would otherwise do as it goes.
-    pub fn new(scheme: &mut dyn Scheme, spec: &JobSpec, members: &Membership, epoch: Epoch) -> Self {
+    /// Takes one pass over the layout. Nothing can be sent until it ends, so a large corpus gets several threads.
+    pub fn new(spec: &JobSpec, members: &Membership, epoch: Epoch) -> Self {
+        let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        // Each thread has a scheme of its own, and that of `structured` is as large as the corpus.
+        let most = if spec.scheme == SchemeKind::Structured { 1 } else { cores.min(MOST_THREADS) };
+        let threads = spec.sizes.samples().div_ceil(SAMPLES_A_THREAD).clamp(1, most);
+        Self::on_threads(spec, members, epoch, 1 << threads.ilog2())
+    }
+
+    fn on_threads(spec: &JobSpec, members: &Membership, epoch: Epoch, threads: usize) -> Self {
+        // Segments that are a power of two apart lie side by side in the corpus, so few lanes are planned twice.
+        let mut parts = in_parallel((0..threads as u32).collect(), |first| {
+            let mut scheme = crate::scheme(spec, members);
+            let mut slices = vec![OwnedSamples::default(); members.count() as usize];
+            for segment in (first..SEGMENTS).step_by(threads) {
+                scheme.holders(epoch, segment, &mut |sample, holders| {
+                    slices[holders[0] as usize].push(sample, &holders[1..]);
+                });
+            }
+            slices
+        });
         let mut slices = vec![OwnedSamples::default(); members.count() as usize];
-        for slice in &mut slices {
-            slice.samples.reserve_exact(spec.sizes.samples().div_ceil(members.count()) as usize);
+        for (worker, slice) in slices.iter_mut().enumerate() {
+            for part in &mut parts {
+                slice.append(mem::take(&mut part[worker]));
+            }
         }
-        for segment in 0..SEGMENTS {
-            scheme.holders(epoch, segment, &mut |sample, holders| {
-                let (&owner, others) = holders.split_first().expect("a sample has an owner");
-                let OwnedSamples { samples, copies } = &mut slices[owner as usize];
-                samples.push((sample, copies.len().try_into().expect("such a slice would not fit a worker")));
-                copies.push(others.len() as u16);
-                copies.extend(others.iter().map(|&worker| worker as u16));
-            });
-        }
-        for (slice, name) in slices.iter_mut().zip(members.names()) {
-            slice.copies.shrink_to_fit();
-            slice.samples = in_training_order(mem::take(&mut slice.samples), spec, epoch, name);
-        }
+        let each = slices.len().div_ceil(threads);
+        in_parallel(
+            slices.chunks_mut(each).zip(members.names().chunks(each)).collect(),
+            |(slices, names)| {
+                for (slice, name) in slices.iter_mut().zip(names) {
+                    slice.samples = in_training_order(mem::take(&mut slice.samples), spec, epoch, name);
+                }
+            },
+        );
         Self { slices }
     }
 
-    /// As [`Scheme::holders`]. Within the segment too, every slice's earlier samples come before any's later ones.
+    /// As [`Scheme::holders`](crate::Scheme::holders). Within the segment too, every slice's earlier samples come before any's later ones.
     pub fn holders(&self, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx])) {
         let parts: Vec<_> = (self.slices.iter())
             .map(|slice| &slice.samples[Self::positions(segment..segment + 1, slice.samples.len())])
@@ -70,5 +110,33 @@ impl ReadingOrder {
     /// The segment that carries this position. Absent if the slice has no such position.
     pub fn segment(position: usize, slice_samples: usize) -> Option<u32> {
         (position < slice_samples).then(|| (position * SEGMENTS as usize / slice_samples) as u32)
+    }
+}
+
+/// Like `map`, with a thread for each input.
+fn in_parallel<I: Send, O: Send>(inputs: Vec<I>, work: impl Fn(I) -> O + Sync) -> Vec<O> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = inputs.into_iter().map(|input| scope.spawn(|| work(input))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("planning does not panic")).collect()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SizeProfile;
+
+    #[test]
+    fn the_number_of_threads_has_no_say() {
+        let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(5000, |sample| sample.into()));
+        let [one, four] = [1, 4].map(|threads| {
+            let order = ReadingOrder::on_threads(&spec, &Membership::numbered(7).unwrap(), 9, threads);
+            let mut stream = Vec::new();
+            for segment in 0..SEGMENTS {
+                order.holders(segment, &mut |sample, holders| stream.push((sample, holders.to_vec())));
+            }
+            stream
+        });
+        assert_eq!((one.len(), one), (5000, four));
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{
-    Arrival, Epoch, Group, Holding, JobSpec, MAX_GROUP_SAMPLES, Mask, Membership, SEGMENTS, SampleId, Scheme,
-    SchemeKind, SizeProfile, Stream, WorkerIx, first_restarts, scheme, slice,
+    Arrival, Epoch, Group, Holding, JobSpec, MAX_GROUP_SAMPLES, Mask, Membership, ReadingOrder, SEGMENTS,
+    SampleId, Scheme, SchemeKind, SizeProfile, Stream, WorkerIx, first_restarts, scheme, slice,
 };
 
 type Disk = BTreeSet<SampleId>;
@@ -33,6 +33,8 @@ impl Job {
             let disks = self.check_layout(epoch);
             if let Some((_, before)) = previous.filter(|&(last, _)| Some(last) == epoch.checked_sub(1)) {
                 self.check_step(epoch, before, &disks);
+            } else {
+                self.check_reading_order(epoch, &disks);
             }
             previous = Some((epoch, disks));
         }
@@ -68,6 +70,24 @@ impl Job {
         }
         assert_eq!(sliced, samples as usize);
         disks
+    }
+
+    /// The stream in reading order lays the same layout, and brings each slice in training order.
+    fn check_reading_order(&mut self, epoch: Epoch, disks: &[Disk]) {
+        let order = ReadingOrder::new(&self.spec, &self.members, epoch);
+        let (mut laid, mut came) = (vec![Disk::new(); disks.len()], vec![Vec::new(); disks.len()]);
+        for segment in 0..SEGMENTS {
+            order.holders(segment, &mut |sample, holders| {
+                came[holders[0] as usize].push((sample, Some(segment)));
+                assert!(holders.iter().all(|&holder| laid[holder as usize].insert(sample)));
+            });
+        }
+        assert_eq!(laid, disks);
+        for (worker, came) in (0..).zip(came) {
+            let slice = self.slice(epoch, worker);
+            let segments = (0..).map(|position| ReadingOrder::segment(position, slice.len()));
+            assert!(slice.iter().copied().zip(segments).eq(came), "epoch {epoch}");
+        }
     }
 
     /// Peeling the stream turns one layout into the next, and each worker foresees its part in it.

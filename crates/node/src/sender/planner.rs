@@ -182,7 +182,7 @@ impl Tables {
         self.reading_order.take_if(|(epoch, _)| goal.early_start.is_none() || *epoch != goal.epoch);
         if goal.early_start.is_some() {
             let (_, order) = self.reading_order.get_or_insert_with(|| {
-                (goal.epoch, ReadingOrder::new(&mut *self.scheme, &self.spec, &self.members, goal.epoch))
+                (goal.epoch, ReadingOrder::new(&self.spec, &self.members, goal.epoch))
             });
             self.map.broadcasts_in(order, goal.stream, segment, add);
         } else {
