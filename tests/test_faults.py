@@ -48,6 +48,10 @@ def assert_no_breach_without_relays(tmp_path, flags):
     assert len({members for _, members in checker.releases}) > 1
 
 
+def test_the_promises_hold_under_every_fault_from_an_early_start(tmp_path):
+    assert run.random_faults(run.parse(["--seed", "6", "--early-start"]), tmp_path).breaches() == []
+
+
 def test_the_promises_hold_under_every_fault_while_trainers_discard(tmp_path):
     assert run.random_faults(run.parse(["--seed", "5", "--discard"]), tmp_path).breaches() == []
 
@@ -165,6 +169,25 @@ def expire_before_the_other_rank_asks(lines):
     expire(lines, "w1", 2, t=30.5)
 
 
+def read_early(lines, worker, position, began, t, **changes):
+    got = line(lines, "got", worker)
+    key, of = got["keys"][position], len(got["keys"])
+    sample = {"position": position, "of": of, "key": key, "hash": CORPUS[key][1]}
+    lines.append({**got, "kind": "early read", "began": began, "t": t, **sample, **changes})
+
+
+def wait_for_the_stream(lines):
+    lines.append({"kind": "paced", "t": 22})
+    read_early(lines, "w1", 0, 22.1, 22.9)
+    for position in range(2):
+        read_early(lines, "w0", position, 22.2 + position / 5, 22.3 + position / 5)
+
+
+def lose_what_was_read(lines):
+    read_early(lines, "w1", 0, 22.1, 22.2)
+    lines.append({"kind": "kept", "began": 22.5, "t": 22.6, "worker": "w1", "samples": 0})
+
+
 def release_without_a_rank(lines):
     for it in lines:
         if it["kind"] == "ask" and it["worker"] == "w1":
@@ -232,6 +255,10 @@ DOCTORED = {
     "did not keep its own": lambda lines: resume(lines, "fa", "gb"),
     "another rest": lambda lines: (resume(lines), resume(lines, w1="ag")),
     "misread the rest": lambda lines: resume(lines)["hashes"].reverse(),
+    "out of its place": lambda lines: read_early(lines, "w1", 0, 22.1, 22.2, key="g", hash="hash of g"),
+    "wrong bytes early": lambda lines: read_early(lines, "w1", 0, 22.1, 22.2, hash="hash of g"),
+    "waited half of the stream": wait_for_the_stream,
+    "kept 0 over a power cut": lose_what_was_read,
     "it stalled": lambda lines: again(lines, "failure", message="it stalled"),
     "no trainer got any epoch": list.clear,
 }

@@ -4,7 +4,8 @@
     python checker.py --corpus FOLDER --list > LISTING
 
 A record is JSON lines, each with a `kind` and a Unix time `t`. trainer.py writes `ask`, `got`, `read`,
-`error`, `stale read` and `told`. Whoever operates the job may add these, and each enables more checks.
+`early read`, `error`, `stale read` and `told`.
+Whoever operates the job may add these, and each enables more checks.
 What has a `began` happened from then to `t`.
 
     job          members, scheme, spare, disk         the settings at the start; disk is bytes or null.
@@ -18,6 +19,8 @@ What has a `began` happened from then to `t`.
     record lost                                       the job record was destroyed
     empty        began, worker                        its disk was empty, and the master knew it to be down
     no senders   began                                none ran, and no disk had been tampered with
+    kept         began, worker, samples               so many of its slice outlasted a power cut at `began`
+    paced                                             the faults are over, and the link sets the readers' pace
     failure      message                              a node died by itself, or the job stalled
 
 Trainers that resume the rest of an epoch write one line, once they have read all of it:
@@ -39,6 +42,7 @@ import json
 import math
 import os
 import re
+import statistics
 import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
@@ -282,6 +286,27 @@ class Checker:
             for line in self.lines["error"]:
                 if line["epoch"] in released and outage["began"] < line["t"] < outage["t"]:
                     yield f"epoch {line['epoch']} was released, but {line['worker']} had not saved its slice"
+
+    def check_early_start(self):
+        """A read gets its own sample, durable, and does not wait while the others read half of theirs."""
+        reads = self.lines["early read"]
+        for read in reads:
+            worker, position = read["worker"], read["position"]
+            release = self.releases.get((read["epoch"], tuple(read["members"])))
+            if release and (keys := release.slices.get(worker)) and keys[position] != read["key"]:
+                yield f"{release}: {worker} read {read['key']!r} early, out of its place"
+            if self.corpus and self.corpus.get(read["key"], [0, None])[1] != read["hash"]:
+                yield f"{worker} read wrong bytes early for {read['key']!r}"
+        for paced in self.lines["paced"]:
+            later = [read for read in reads if read["t"] > paced["t"]]
+            for read in later:
+                meanwhile = Counter(it["worker"] for it in later if read["began"] < it["began"] < read["t"])
+                if meanwhile and statistics.median(meanwhile.values()) > read["of"] / 2:
+                    yield f"{read['worker']} waited half of the stream for position {read['position']}"
+        for kept in self.lines["kept"]:
+            own = [read for read in reads if read["worker"] == kept["worker"] and read["t"] < kept["began"]]
+            if (count := len({read["position"] for read in own})) > kept["samples"]:
+                yield f"{kept['worker']} read {count} samples, and kept {kept['samples']} over a power cut"
 
     def check_map(self):
         """Nothing counts as held by a disk that is gone."""

@@ -290,6 +290,42 @@ def an_old_master_is_heard_again(drill):
     drill.train(5)
 
 
+@drill(prefetch=False, rate="4Mbit", loss=0.02, senders=2)
+def faults_in_an_early_start(drill):
+    """What was read outlasts a power cut. Then a sender, a disk and the master are lost, and reads go on."""
+    job, cluster, victim = drill.job, drill.cluster, drill.workers[0]
+    for trainer in drill.trainers.values():
+        trainer.early_start = True
+
+    def await_held(samples):
+        job.await_status(lambda it: min(by_worker(it, "held_samples").values()) >= samples, "samples arrive")
+
+    training = threading.Thread(target=drill.try_to_train, args=[0, PATIENCE_S], daemon=True)
+    training.start()
+    await_held(4)
+    began = time.time()
+    job.cut_power(list(cluster.nodes))
+    job.restart(*(name for name in cluster.nodes if name not in cluster.named("sender")))
+    status = job.await_status(lambda it: all(by_worker(it, "slice_samples").values()), "workers report")
+    for worker, samples in by_worker(status, "held_samples").items():
+        job.record.write("kept", began=began, worker=worker, samples=samples)
+    job.restart(*cluster.named("sender"))
+    await_held(8)
+    drill.replace_master()
+    await_held(12)
+    cluster.kill("s1")
+    cluster.kill(victim)
+    shutil.rmtree(job.folder(victim))
+    # Let the stream go on without it, past what its trainer waits for.
+    job.await_status(lambda it: by_worker(it, "held_samples")[drill.workers[1]] >= 18, "the others go on")
+    job.restart(victim)
+    await_held(1)
+    job.record.write("paced")
+    training.join(PATIENCE_S)
+    assert not training.is_alive(), "a read never ended"
+    drill.train(1)
+
+
 @drill()
 def no_fault(drill):
     """What an epoch costs, and whether `status` tells the truth about it."""

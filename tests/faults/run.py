@@ -99,7 +99,14 @@ def random_faults(args, folder):
     corpus, records = folder / "corpus", folder / "records"
     with lossy_job(args, folder, "--evict-after", EVICT_AFTER_S) as job:
         job.change_members("remove", job.cluster.workers[-1])
-        job.start_trainers(["--train-s", args.train_s, *(["--discard"] if args.discard else [])])
+        job.start_trainers(
+            [
+                "--train-s",
+                args.train_s,
+                *(["--discard"] * args.discard),
+                *(["--early-start"] * args.early_start),
+            ]
+        )
         inject_rounds(job, random.Random(args.seed), args.passes)
     lines = read_lines(records.iterdir())
     constants = ["--scheme", args.scheme, "--seed", args.seed, "--spare", args.spare]
@@ -150,6 +157,7 @@ def parse(argv=None):
     group.add_argument("--loss", type=float, default=0.02)
     group.add_argument("--train-s", type=float, default=0.05)
     group.add_argument("--discard", action="store_true", help="trainers discard what they have read")
+    group.add_argument("--early-start", action="store_true", help="trainers ask for an early start")
     return parser.parse_args(argv)
 
 

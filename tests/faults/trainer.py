@@ -20,6 +20,10 @@ import reshuffle
 ASK_TIMEOUT_S = 0.5
 
 
+def digest(sample):
+    return hashlib.sha256(sample).hexdigest()[:32]
+
+
 class Record:
     """A file of JSON lines. Each is durable when `write` returns, so a power cut cannot hide a request."""
 
@@ -38,9 +42,9 @@ class Record:
 
 
 class Trainer:
-    def __init__(self, socket, record, rank=0, ranks=1, discard=False):
+    def __init__(self, socket, record, rank=0, ranks=1, discard=False, early_start=False):
         self.worker = reshuffle.connect(socket, local_rank=rank, local_ranks=ranks, timeout=None)
-        self.record, self._discard = record, discard
+        self.record, self._discard, self.early_start = record, discard, early_start
         self.name = self.worker.name()
         self._identity = {"worker": self.name, "rank": rank, "ranks": ranks}
         self._part = None
@@ -49,11 +53,19 @@ class Trainer:
         self.record.write(kind, **self._identity, **fields)
 
     def receive(self, epoch, timeout=None):
-        """Asks for the epoch, and returns its slice unread."""
+        """Asks for the epoch, and returns its slice unread.
+
+        After an early start the keys come only with the samples. Each is then read and recorded as it comes.
+        """
         self.record_event("ask", epoch=epoch, timeout_s=timeout)
-        part = self.worker.epoch(epoch, timeout, progress=False)
-        release = {"epoch": part.epoch, "members": part.members}
-        self.record_event("got", **release, asked=epoch, samples=part.corpus_samples, keys=list(part.keys))
+        part = self.worker.epoch(epoch, timeout, early_start=self.early_start, progress=False)
+        release, got_at = {"epoch": part.epoch, "members": part.members}, time.time()
+        for position in range(len(part) if self.early_start else 0):
+            began = time.time()
+            sample = {"key": part.keys[position], "hash": digest(part[position])}
+            self.record_event("early read", **release, **sample, position=position, of=len(part), began=began)
+        keys = list(part.keys)
+        self.record_event("got", t=got_at, **release, asked=epoch, samples=part.corpus_samples, keys=keys)
         return part
 
     def train(self, epoch, seconds=0.0, timeout=None):
@@ -64,7 +76,7 @@ class Trainer:
         self._part, hashes = part, []
         try:
             for position, sample in enumerate(part):
-                hashes.append(hashlib.sha256(sample).hexdigest()[:32])
+                hashes.append(digest(sample))
                 if self._discard:
                     part.discard(position)
                 time.sleep(seconds / len(part))
@@ -131,8 +143,9 @@ def main():
     parser.add_argument("--rank", type=int, default=0)
     parser.add_argument("--ranks", type=int, default=1)
     parser.add_argument("--discard", action="store_true", help="discard each sample once it is read")
+    parser.add_argument("--early-start", action="store_true", help="begin before the slice is whole")
     args = parser.parse_args()
-    trainer = Trainer(args.socket, Record(args.record), args.rank, args.ranks, args.discard)
+    trainer = Trainer(args.socket, Record(args.record), args.rank, args.ranks, args.discard, args.early_start)
     trainer.follow_job(args.first, args.first + args.epochs - 1, args.train_s)
 
 
