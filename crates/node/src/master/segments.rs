@@ -116,7 +116,8 @@ impl SegmentScheduler {
         if let Some(slow) = &mut self.slow {
             if was_late {
                 slow.insert(sender);
-            } else {
+            // A chunk that nothing overtook may have been empty, and then says nothing.
+            } else if chunk.overtaken > 0 {
                 slow.remove(&sender);
             }
         }
