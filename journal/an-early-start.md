@@ -65,11 +65,12 @@ A change of members cuts it short too. Keeping a goal for other members than the
 
     make bench-idle ARGS='--rows early --transport relay'
 
-60 workers of 1,000 samples, mean 64 KB, sigma 1, a pass of 60 s, real PyTorch trainers. One run each, of a debug build in memory, on a 32-core VM under a load of 100 to 370 from
+60 workers of 1,000 samples, mean 64 KB, sigma 1, a pass of 60 s, real PyTorch trainers. Single runs of a debug build in memory, on a 32-core VM under a load of 100 to 370 from
 other work. Times count from the first trainer's request. The link alone needs 3.84 s for the first 64 samples.
 
 | | first 64 samples, normal start | early (limit 6 s) | end of epoch 0 (limit 66 s) | more link bytes (limit 1%) |
 |---|---|---|---|---|
-| `relay` | 62.7 s | 8.0 s | 62.5 s | 0.02% |
+| `relay`, at a load of 370 | 62.7 s | 8.0 s | 62.5 s | 0.02% |
+| `relay` again, at 170 | 62.8 s | 4.6 s | 61.2 s | 0.02% |
 | `multicast` | 64.4 s | 5.7 s | 64.7 s | 0.12% |
 | `peers` | 63.6 s | 5.3 s | 61.5 s | 0.02% |
