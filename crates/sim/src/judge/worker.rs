@@ -341,7 +341,11 @@ impl WorkerWatch {
         let mut readable = Vec::new();
         for (position, entry) in (first..).zip(entries) {
             let Some(entry) = entry else {
-                ensure!(may_lack_samples(request), "promise 2: {} leaves position {position} out", self.name);
+                ensure!(
+                    may_lack_samples(request) || self.was_discarded(position),
+                    "promise 2: {} leaves position {position} out",
+                    self.name
+                );
                 continue;
             };
             self.check_entry(position, entry, request, slices)?;

@@ -36,10 +36,11 @@ pub enum LookupPhase {
     Finishing(usize),
 }
 
-/// What a listing of the whole slice must contain.
+/// What a listing of the whole slice must contain. It never waits for a sample that was discarded, even if a
+/// restart has taken its key: a trainer that does read it will ask.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Completeness {
-    /// A trainer begins the epoch, so every sample must be there, but for those that were discarded.
+    /// A trainer begins the epoch, so every sample must be there.
     AllSamples,
     /// A loader process joins it. It needs every key, and a key that we never listed comes only with its bytes.
     AllNames,
@@ -54,8 +55,8 @@ impl Lookup<'_> {
     ) -> Option<Vec<Option<Entry>>> {
         let slice = self.slice;
         let needs_bytes = |this: &Self, position: usize| {
-            let is_to_be_read = wanted == Completeness::AllSamples && !this.discards.contains(position);
-            is_to_be_read || !this.listing.has(slice[position])
+            !this.discards.contains(position)
+                && (wanted == Completeness::AllSamples || !this.listing.has(slice[position]))
         };
         if *phase == LookupPhase::New {
             for (position, &sample) in slice.iter().enumerate() {
@@ -87,7 +88,7 @@ impl Lookup<'_> {
             // A sample may have been lost since it was counted.
             *position = (0..slice.len()).take_while(is_fit).count();
             if *position == slice.len() {
-                return Some(slice.iter().map(|&sample| self.listing.entry(sample, self.cache)).collect());
+                return Some(self.slice_so_far());
             }
         }
         self.make_fit(*slice.get(*position)?);
@@ -99,7 +100,7 @@ impl Lookup<'_> {
         self.slice.iter().any(|&sample| !self.listing.has(sample) && !self.is_held(sample))
     }
 
-    /// What there is of a slice that is still arriving. It waits for nothing.
+    /// What there is of the slice now. It waits for nothing.
     pub fn slice_so_far(&self) -> Vec<Option<Entry>> {
         self.slice.iter().map(|&sample| self.settled_entry(sample)).collect()
     }
