@@ -122,6 +122,9 @@ def honest_record():
                 {"kind": "got", "t": 10 * epoch + 2, **who, "asked": epoch, "samples": 7, "keys": keys},
                 {"kind": "read", "t": 10 * epoch + 3, **who, "hashes": [CORPUS[key][1] for key in keys]},
             ]
+    went_back = {"kind": "read again", "t": 24, "start": 1, "samples": [["g", "hash of g"]]}
+    lines.append({**line(lines, "read"), **went_back})
+    lines.append({"kind": "going back", "t": 24.1, "epoch": 2, "link_bytes": 210})
     lines.append({**line(lines, "ask"), "kind": "error", "t": 21.5, **TIMEOUT})
     return lines
 
@@ -259,6 +262,9 @@ DOCTORED = {
     "wrong bytes early": lambda lines: read_early(lines, "w1", 0, 22.1, 22.2, hash="hash of g"),
     "waited half of the stream": wait_for_the_stream,
     "kept 0 over a power cut": lose_what_was_read,
+    "other samples than the first time": lambda lines: line(lines, "read again").update(start=0),
+    "read bad bytes": lambda lines: line(lines, "read again").update(samples=[["g", "hash of d"]]),
+    "again took 40000": lambda lines: first(lines, "going back").update(link_bytes=40_000),
     "it stalled": lambda lines: again(lines, "failure", message="it stalled"),
     "no trainer got any epoch": list.clear,
 }

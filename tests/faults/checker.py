@@ -4,7 +4,7 @@
     python checker.py --corpus FOLDER --list > LISTING
 
 A record is JSON lines, each with a `kind` and a Unix time `t`. trainer.py writes `ask`, `got`, `read`,
-`early read`, `error`, `stale read` and `told`.
+`early read`, `read again`, `error`, `stale read` and `told`.
 Whoever operates the job may add these, and each enables more checks.
 What has a `began` happened from then to `t`.
 
@@ -34,6 +34,7 @@ These give `link_bytes` on a link that lost nothing, counted outside the job:
     step         epoch, status_bytes                  an epoch with no fault, and what `status` made of it
     recovery     name, wiped                          from when all were ready, over a fault, until they were
                                                       again; `wiped` counts the disks that it emptied
+    going back   epoch                                likewise, over that epoch's `read again` lines
 """
 
 import argparse
@@ -224,6 +225,23 @@ class Checker:
             left = {worker: keys[saved["trained"][worker] :] for worker, keys in before.items()}
             breaches = _judge_rest(left, slices[epoch, checkpoint, members], len(members))
             yield from (f"the rest of epoch {epoch} after {checkpoint}: {line}" for line in breaches)
+
+    def check_going_back(self):
+        """Discarded samples are right when read again. They cost their bytes, and as many that make way."""
+        read_bytes = Counter()
+        for line in self.lines["read again"]:
+            release, worker = self.releases[line["epoch"], tuple(line["members"])], line["worker"]
+            if [key for key, _ in line["samples"]] != release.slices.get(worker, [])[line["start"] :]:
+                yield f"{release}: {worker} went back, and read other samples than the first time"
+            for key, digest in line["samples"] if self.corpus else []:
+                size, true_digest = self.corpus.get(key, (0, None))
+                read_bytes[release.epoch] += size
+                if digest != true_digest:
+                    yield f"{release}: {worker} went back, and read bad bytes for {key!r}"
+        for line in self.lines["going back"] if self.corpus else []:
+            sent, read = line["link_bytes"], read_bytes[line["epoch"]]
+            if sent > 2 * read * HEADER_FACTOR + CONTROL_BYTES:
+                yield f"reading {read} bytes of epoch {line['epoch']} again took {sent}"
 
     def check_barrier(self):
         """Nobody is released before every rank of every member has asked."""

@@ -7,6 +7,7 @@ counts its bytes. Drills only act and record. The checker judges.
 
 import contextlib
 import errno
+import operator
 import shutil
 import signal
 import threading
@@ -250,6 +251,30 @@ def wipe_at_the_barrier(drill):
         job.record.write("empty", began=began, worker=victim)
         job.restart(victim)
     drill.train(2, 3)
+
+
+@drill(prefetch=False)
+def trainers_go_back(drill):
+    """All resume from a checkpoint after the next epoch has taken their room; then with new workers too."""
+    job, trainers, start = drill.job, drill.trainers.values(), SAMPLES // WORKERS * 15 // 16
+
+    def records():
+        return [(job.folder(name) / "reshuffle.header").read_bytes() for name in drill.workers]
+
+    for epoch, restarted in enumerate([[], drill.workers]):
+        drill.train(epoch)
+        job.await_status(lambda status: all(by_worker(status, "slice_samples").values()), "all plan the next")
+        unsaved = records()
+        for trainer in trainers:
+            trainer.discard_slice()
+        before = drill.await_idle()
+        wait_until(lambda old=unsaved: all(map(operator.ne, records(), old)), "the discards are saved")
+        for name in restarted:
+            drill.cluster.kill(name)
+        job.restart(*restarted)
+        in_parallel(lambda trainer, epoch=epoch: trainer.go_back(epoch, start, PATIENCE_S), trainers)
+        job.record.write("going back", epoch=epoch, link_bytes=drill.await_idle() - before)
+    drill.train(2)
 
 
 @drill(standby=True)

@@ -86,6 +86,18 @@ class Trainer:
         self.record_event("read", **release, hashes=hashes)
         return part
 
+    def discard_slice(self):
+        """Discards all of the slice that it read last."""
+        self._part.discard(range(len(self._part)))
+
+    def go_back(self, epoch, start, timeout=None):
+        """Asks for the epoch again, as after a restart, and reads and discards from that position on."""
+        part, samples = self.worker.epoch(epoch, timeout, progress=False), []
+        for position in range(start, len(part)):
+            samples.append((part.keys[position], hashlib.sha256(part[position]).hexdigest()[:32]))
+            part.discard(position)
+        self.record_event("read again", epoch=part.epoch, members=part.members, start=start, samples=samples)
+
     def try_to_train(self, epoch, seconds=0.0, timeout=None):
         """Returns whether it read the slice, and records the error if not."""
         try:
