@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, mem, ops::Range};
 
-use reshuffle_plan::Departure;
+use reshuffle_plan::{Cohort, Departure};
 
 use crate::{
     record::{CELL_BYTES, Slot},
@@ -55,6 +55,10 @@ impl Index {
             } else {
                 self.space.take_whole(FOR_MOVES_BYTES)
             };
+        }
+        if cohort == Cohort::OF_ONE.departure {
+            // A run would only use up the long holes, which the records of much divided samples need.
+            return self.take_anywhere(len);
         }
         self.take_or_grow(len, |index| index.take_from_run(len, cohort))
     }

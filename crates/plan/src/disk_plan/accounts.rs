@@ -220,8 +220,8 @@ impl DiskPlan {
     /// Counts the sample as come. One that was not expected, or comes a second time, is on its own.
     pub fn join_cohort(&mut self, sample: SampleId) -> Cohort {
         let departure = self.entries.get_mut(sample).and_then(|entry| entry.departure.take());
-        departure
-            .map_or(Cohort::OF_ONE, |departure| self.cohorts.join(departure, self.sizes.estimate(sample)))
+        let cohort = departure.map(|departure| self.cohorts.join(departure, self.sizes.estimate(sample)));
+        cohort.filter(|_| !self.room_is_scattered()).unwrap_or(Cohort::OF_ONE)
     }
 
     /// The stream has come to this segment. True once for each older cohort that it has used up by then,

@@ -58,6 +58,16 @@ impl DiskPlan {
         self.keep_room_for_trainers(0);
     }
 
+    pub(super) fn trainers_discard(&self) -> bool {
+        self.pinned_bytes < self.outgoing_bytes || !self.kept_discards.is_empty()
+    }
+
+    /// Whether nearly all the room that there is has come from discards, a sample here and there. A cohort's run
+    /// would then be cut at every hole, where a sample on its own gets the hole that fits it best.
+    pub(super) fn room_is_scattered(&self) -> bool {
+        self.trainers_discard() && self.outgoing_samples > 0 && !self.has_room(self.outgoing_bytes / 4)
+    }
+
     pub(super) fn unread_samples(&self) -> u32 {
         self.pinned_samples - self.kept_discards.len() as u32
     }
@@ -102,6 +112,7 @@ mod tests {
         assert_eq!(after_reading(0..SEGMENTS).pinned(), []);
     }
 
+    /// The headroom is 16 samples here.
     #[test]
     fn they_make_way_only_as_far_as_the_stream_is_late() {
         let segment_limits = [30.0, 13.44, 5.0].map(|training_s| {
@@ -109,7 +120,7 @@ mod tests {
             plan.unpin_discards_if_late(pace);
             plan.segment_limit(pace)
         });
-        assert_eq!(segment_limits, [512 - 128, 512 - 96, 512 - 16]);
+        assert_eq!(segment_limits, [512 - 128 - 16, 512 - 80 - 16, 512 - 16]);
     }
 
     #[test]

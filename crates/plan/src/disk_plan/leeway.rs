@@ -5,7 +5,6 @@
 //! it must. Those come plain when they are due. See journal/what-each-mechanism-buys.md.
 
 use super::accounts::DiskPlan;
-use crate::pace::Pace;
 
 /// With fewer workers than this, the unluckiest is not far behind the rest, and its losses weigh more.
 const MIN_WORKERS: u32 = 16;
@@ -15,20 +14,12 @@ const MIN_WORKERS: u32 = 16;
 const LEEWAY_SPARES: u64 = 3;
 
 impl DiskPlan {
-    /// The segments before this one may use the leeway, since there will be no time for them while trainers
-    /// read the rest of their slice.
-    pub(super) fn segments_due(&self, pace: Pace) -> u32 {
-        let slice_samples = self.slice_samples.max(1);
-        let trainers_discard = self.pinned_bytes < self.outgoing_bytes || !self.kept_discards.is_empty();
-        if !trainers_discard || self.sizes.samples().div_ceil(MIN_WORKERS) < slice_samples {
-            return 0;
-        }
-        pace.segments_due(self.unread_samples(), slice_samples)
-    }
-
     /// What is left of the leeway. It makes up only for bad luck: a shortage that all workers have would cost
     /// more link time than it won.
     pub(super) fn leeway_bytes(&self) -> u64 {
+        if self.sizes.samples().div_ceil(MIN_WORKERS) < self.slice_samples {
+            return 0;
+        }
         let spare_bytes = self.limit().saturating_sub(self.incoming_bytes);
         let root = u64::from(self.slice_samples.isqrt()).max(5 * LEEWAY_SPARES);
         (spare_bytes / root * LEEWAY_SPARES).saturating_sub(self.given_up_bytes)
@@ -38,7 +29,7 @@ impl DiskPlan {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Arrival, Budget, Holding, Share, SizeProfile};
+    use crate::{Arrival, Budget, Holding, Pace, Share, SizeProfile};
 
     const SIZE: u64 = 100;
 

@@ -3,6 +3,10 @@
 use super::{accounts::DiskPlan, entry::Place};
 use crate::{Pace, SEGMENTS, Stream};
 
+/// Room that comes free sample by sample is refilled at once, and in a file that stays full to the last byte, new
+/// samples are cut into ever more pieces. So this part of the budget is left free, unless the stream is late.
+const HEADROOM_DIVISOR: u32 = 64;
+
 impl DiskPlan {
     /// Whether the whole stream may come now: trainers hold no room that they could free, or nothing is
     /// awaited from it.
@@ -13,15 +17,24 @@ impl DiskPlan {
     /// The first segment of the stream that would not fit on the disk, given what trainers still read and the
     /// leeway that their `pace` calls for.
     pub fn segment_limit(&self, pace: Pace) -> u32 {
-        self.segment_limit_with(self.leeway_bytes().into(), self.segments_due(pace))
+        if !self.trainers_discard() {
+            return self.segment_limit_with(0, 0, 0);
+        }
+        let due = pace.segments_due(self.unread_samples(), self.slice_samples);
+        self.segment_limit_with(self.headroom_bytes(), self.headroom_bytes() + self.leeway_bytes(), due)
     }
 
     pub(super) fn segment_limit_without_leeway(&self) -> u32 {
-        self.segment_limit_with(0, 0)
+        self.segment_limit_with(self.headroom_bytes(), 0, 0)
     }
 
-    /// Only the segments before `due` may use the leeway.
-    fn segment_limit_with(&self, leeway: i128, due: u32) -> u32 {
+    /// None for a short slice, whose samples are too few to be cut up much.
+    fn headroom_bytes(&self) -> u64 {
+        if self.slice_samples < HEADROOM_DIVISOR { 0 } else { self.limit() / u64::from(HEADROOM_DIVISOR) }
+    }
+
+    /// Leaves `headroom` free. The segments before `due` may go `leeway` beyond that.
+    fn segment_limit_with(&self, headroom: u64, leeway: u64, due: u32) -> u32 {
         if self.is_unhindered() {
             return SEGMENTS;
         }
@@ -40,6 +53,7 @@ impl DiskPlan {
         if self.stream != Stream::Step {
             return if room < 0 { 0 } else { SEGMENTS };
         }
+        room -= i128::from(headroom);
         let mut segment_limit = SEGMENTS;
         for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
             let coming = arrival.wants.iter().filter(|&&sample| self.entries[sample].awaited);
@@ -48,7 +62,8 @@ impl DiskPlan {
             let freed = used.filter(|e| e.held && !e.pinned && e.uses == 1 && e.place == Place::None);
             room += freed.map(|entry| i128::from(entry.size)).sum::<i128>();
             if room < 0 {
-                let reach = if room + leeway < 0 { arrival.segment } else { arrival.segment.max(due) };
+                let reach =
+                    if room + i128::from(leeway) < 0 { arrival.segment } else { arrival.segment.max(due) };
                 segment_limit = segment_limit.min(reach);
             }
             if arrival.segment >= segment_limit {
