@@ -34,12 +34,16 @@ def steady(setup):
             sum(step["blocked_s"] for step in job.slowest.events("step", epoch)) for epoch in EPOCHS[1:]
         )
         link_bytes = job.link_bytes()
-    more = sum(link_bytes[SETTLED_EPOCHS]) / sum(link_bytes_without_discarding(setup)[SETTLED_EPOCHS]) - 1
+    sent, least = (sum(each[SETTLED_EPOCHS]) for each in (link_bytes, link_bytes_without_discarding(setup)))
+    more_bytes = Figure("more bytes than with no discards", 100 * (sent / least - 1), "%", 3)
+    if setup.args.transport == "peers":
+        # The link then carries little but heartbeats, so a ratio would only compare the two jobs' lengths.
+        more_bytes = Figure(more_bytes.name, (sent - least) / setup.corpus_bytes, "pass")
     return [
         Figure("mean wait", wait_s, "s"),
         Figure("slowest trainer's blocked reads", blocked_s, "s"),
         Figure("both, of the training time", 100 * (wait_s + blocked_s) / setup.training_s, "%", 3),
-        Figure("more bytes than with no discards", 100 * more, "%", 3),
+        more_bytes,
     ]
 
 
