@@ -61,6 +61,18 @@ and with `due` at `SEGMENTS` as well, when needed. One above the slice's length 
 
 A sixty-fourth of the slice is held back even when the stream is late. That is for ranks that read the same samples a moment apart, which so need no protocol of their own.
 
+## With real PyTorch, at full size
+
+`make bench-idle` with its defaults, over relays: one run, of a debug build, on a 32-core machine at a load of 100 to 200. Trust the bytes, and not the times.
+
+| row | bytes | time |
+|---|---|---|
+| `steady` | 0.003% more than with no discards | 16% of the training time, **a miss** against 3%. Five of eight epochs waited 0.2 s or less, and three 1.7 to 3.4 s |
+| `restart` | 0.019 pass more, against a limit of 0.15 | 2.9 s to the first batch |
+| `restart-earlier` | 0.89 pass more | 48 s to the first batch |
+
+On the quiet VMs above, no epoch with that training time waited over 0.01 s.
+
 ## Discards cut samples up
 
 I had not expected this one. Discards free the disk a sample here and a sample there, and the stream refills each hole at once. So the file is always full, which is
