@@ -235,6 +235,7 @@ FOR_THE_SIMULATION_ONLY = {
     "count a restarted worker before it has caught up",
     "release before a quorum has voted",
     "forget what an earlier master proposed",
+    "take the rest of an epoch for the whole",
     "release the rest of an epoch to those that ask for another checkpoint",
 }
 

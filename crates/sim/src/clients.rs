@@ -203,8 +203,8 @@ impl Machine for Trainer {
             self.hang_up(out);
         }
         if self.reading.is_none() && (unread.is_some() || !launcher.borrow().resting) {
-            let (Portion { epoch, checkpoint }, members) =
-                unread.map_or_else(|| launcher.borrow().next(), |it| (it.portion(), None));
+            let (Portion { epoch, checkpoint }, members) = unread
+                .map_or_else(|| launcher.borrow().next(now, self.config.worker), |it| (it.portion(), None));
             let first_position = self.config.slice_samples * launcher.borrow().skipped_percent[1] / 100;
             let (rank, early_start) = (self.config.rank, self.config.starts_early.then_some(first_position));
             self.ask(

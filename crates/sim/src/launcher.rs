@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, mem};
 
+use reshuffle_node::Time;
 use reshuffle_plan::{Checkpoint, Membership, Portion};
 use reshuffle_wire::control::{JobState, Launch, Release};
 
@@ -129,11 +130,16 @@ impl Launcher {
         })
     }
 
-    pub fn next(&self) -> Wish {
-        match &self.redoing {
+    /// What this worker's trainers ask for. Half of the time the first worker's have loaded another checkpoint.
+    pub fn next(&self, now: Time, worker: usize) -> Wish {
+        let (mut portion, members) = match &self.redoing {
             Some(portion) => (portion.clone(), Some(self.roster.clone())),
             None => (self.anew.as_ref().unwrap_or(&self.next).clone(), None),
+        };
+        if self.restless && worker == 0 && now.as_secs() % 4 < 2 && portion.checkpoint.is_some() {
+            portion.checkpoint = Checkpoint::new(None, &self.roster, &[1], false).ok();
         }
+        (portion, members)
     }
 
     pub fn finish(&mut self, trainer: Host, release: Release) {
