@@ -79,16 +79,8 @@ def inject_rounds(job, rng, passes):
 
 def lossy_job(args, folder, *flags):
     write_corpus(folder / "corpus", args.samples, args.sample_size)
-    flags += (
-        "--seed",
-        args.seed,
-        "--rate",
-        args.rate,
-        "--loss",
-        args.loss,
-        "--loss-burst",
-        1 + args.seed % 3,
-    )
+    flags += ("--seed", args.seed, "--rate", args.rate)
+    flags += ("--loss", args.loss, "--loss-burst", 1 + args.seed % 3)
     flags += ("--senders", 2, "--relays", 2, "--mtu", args.mtu)
     settings = {"scheme": args.scheme, "spare": args.spare, "disk": args.disk, "transport": args.transport}
     return recorded_job(folder, folder / "corpus", args.workers + 1, flags, args.standby, **settings)
