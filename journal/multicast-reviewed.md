@@ -8,8 +8,8 @@ nothing ran on a real switch.
 It is in [docs/multicast.md](../docs/multicast.md#measured), from `make fabric-table` at 77ef632 on an otherwise idle 32-core AMD EPYC VM.
 
 - **We ran three fabrics at once, and that was a mistake.** We had guessed five cores a job. It takes eight, and the VM's host was short of cores too. In the three `scaled` runs the VM waited for it
-  1,791 CPU seconds, and got 2,664; in `uncapped`, 597 for 1,194; in the other shared rows about a fifth or less; in the lone `scaled` run, 49 for 717. So only that run was truly quiet. `thousand` ran alone too.
-  Bytes do not depend on it.
+  1,791 CPU seconds, and got 2,664; in the other shared rows about a fifth or less; in the lone `scaled` run, 49 for 717. `thousand` ran alone too.
+  Bytes hardly depend on it. We then ran `uncapped`, and `scaled` twice more, alone on a quiet host at 2905df4: the three lone runs took 11.75, 11.77 and 11.81 s.
 - The three rows with a wrong rate or slow ports are within 1.11 to 1.14 times the lone run's period, although they shared the machine.
 - The three faults ran at ea855f8 on another machine, at a load of over 130, for two epochs each.
 
@@ -31,7 +31,14 @@ With 16 workers and a load of 5, one sender held 6.9 Gbit/s; the 2.3 to 5.3 of t
 | **the loop hands each turn's bursts to four threads, and waits** | all but the wait | |
 
 The next limit is near: at 6.9 Gbit/s the workers' loops took 0.7 of a core each, and 20 of the machine's 32 cores were busy, since it also plays the switch, the disks and the trainers.
-**We have no quiet run that shows a gain.** On the overloaded host one sender held 3.5 Gbit/s and two held 3.4, so there the sender was not the limit; the bare loop sent 5.9.
+So the gain here is small. On a quiet but slower VM, where the bare loop sent 7.9 Gbit/s (`make fabric-table ARGS='uncapped bare-loop --epochs 6'`):
+
+| | period of three runs | rate | the sender's cores |
+|---|---|---|---|
+| the loop alone | 1.14, 1.18, 1.29 s | 5.2 Gbit/s | 1.7 |
+| **four threads** | 1.00, 1.05, 1.07 s | 5.8 Gbit/s | 2.4 |
+
+A period also holds the end of the stream and the release, which the bare loop has not. We have not profiled what limits the second row. On an overloaded host two senders were no faster than one.
 
 ## A narrow link behind a switch
 
