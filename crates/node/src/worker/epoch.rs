@@ -16,7 +16,7 @@ use super::{
     cache::{DiskPlanInput, Readable, SampleCache},
     tasks::{DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task},
 };
-use crate::Memory;
+use crate::{Memory, Time};
 
 pub struct EpochState {
     name: String,
@@ -207,7 +207,7 @@ impl EpochState {
     }
 
     /// Turns the cache to the new plan, once there is one and the cache has drained.
-    pub fn apply_plan(&mut self, cache: &mut SampleCache) {
+    pub fn apply_plan(&mut self, now: Time, cache: &mut SampleCache) {
         // Sizes are known only roughly until samples arrive, so a slice may prove too big late.
         if self.is_in_effect()
             && let Some(line) = cache.plan().oversized_slice().and_then(|bytes| self.disk_shortfall(bytes))
@@ -221,12 +221,12 @@ impl EpochState {
             }));
         }
         match mem::replace(&mut self.phase, Phase::InEffect) {
-            Phase::Draining(plan) if cache.is_drained() => self.turn_cache(*plan, cache),
+            Phase::Draining(plan) if cache.is_drained() => self.turn_cache(now, *plan, cache),
             unchanged => self.phase = unchanged,
         }
     }
 
-    fn turn_cache(&mut self, plan: EpochPlan, cache: &mut SampleCache) {
+    fn turn_cache(&mut self, now: Time, plan: EpochPlan, cache: &mut SampleCache) {
         let released = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
         let mut readable = Readable::AsBefore;
         if let Slice::Unplanned(lease) = self.slice {
@@ -270,7 +270,7 @@ impl EpochState {
             }
             Err(_) => Share::keeping(cache.plan().held()),
         };
-        cache.switch_plan(DiskPlanInput { share, budget, readable, outgoing_bytes, is_filling });
+        cache.switch_plan(now, DiskPlanInput { share, budget, readable, outgoing_bytes, is_filling });
     }
 
     fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {

@@ -222,7 +222,7 @@ impl Worker {
         }
 
         state.plan_if_due(pool);
-        state.apply_plan(cache);
+        state.apply_plan(now, cache);
         cache.set_yields_room(state.goal.is_some_and(|goal| goal.yields_room));
         if let Some(line) = state.shortfall().filter(|_| state.is_at_the_start()) {
             out.fail(format!("worker {worker} {line}"));

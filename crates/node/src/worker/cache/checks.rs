@@ -3,6 +3,9 @@
 //! Time is counted in *rounds*: a new one begins at each release. Every sample of the coming slice must have
 //! been hashed in the present round, on arrival or by a check, before the worker is ready. And a restarted
 //! worker has hashed nothing, so it checks all that it holds, beginning with what the stream needs first.
+//!
+//! Reading back keeps step with the stream. At full speed it would take the disk just after a release, when
+//! trainers have nothing prefetched. See `journal/reading-back.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -23,6 +26,11 @@ pub const READ_ERRORS_MAY_LAST: Duration = ms(5000);
 const PAUSE_AFTER_READ_ERROR: Duration = ms(500);
 const BATCH_BYTES: u64 = 16 << 20;
 const BATCH_SAMPLES: usize = 4096;
+/// For each byte that arrives. An epoch brings a slice, so even all of one is read back by the stream's middle.
+const CREDIT_PER_BYTE: u64 = 2;
+const LEAST_CREDIT_BYTES: u64 = 1 << 20;
+/// A stream that brings nothing for so long is not waited for.
+const STREAM_IS_IDLE_AFTER: Duration = ms(1000);
 
 pub struct Checks {
     pub round: Round,
@@ -36,6 +44,9 @@ pub struct Checks {
     /// For each held sample whose last check met a read error, when the first in that row did.
     unreadable_since: BTreeMap<SampleId, Time>,
     paused_until: Time,
+    /// How much may be read back before more arrives, and until when that holds.
+    credit_bytes: u64,
+    follows_stream_until: Time,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,6 +68,8 @@ impl Checks {
             background: Background::Idle,
             unreadable_since: BTreeMap::new(),
             paused_until: Time::ZERO,
+            credit_bytes: 0,
+            follows_stream_until: Time::ZERO,
         }
     }
 
@@ -65,7 +78,8 @@ impl Checks {
     }
 
     /// Lists what the new plan needs checked.
-    pub fn schedule(&mut self, contents: &Contents) {
+    pub fn schedule(&mut self, now: Time, contents: &Contents) {
+        (self.credit_bytes, self.follows_stream_until) = (0, now + STREAM_IS_IDLE_AFTER);
         let Contents { store, plan, .. } = contents;
         let is_unverified =
             |sample: &SampleId| store.is_written(*sample) && store.verified_in(*sample).is_none();
@@ -77,6 +91,11 @@ impl Checks {
         tracing::debug!(of_the_slice = slice.len(), unverified = rest.len(), "samples to read back");
         let side_information = plan.side_information().map(|(_, sample)| sample).filter(is_unverified);
         (self.before_ready, self.afterwards) = (side_information.chain(slice).collect(), rest.into());
+    }
+
+    pub fn note_arrival(&mut self, now: Time, bytes: u64) {
+        self.credit_bytes += CREDIT_PER_BYTE * bytes;
+        self.follows_stream_until = now + STREAM_IS_IDLE_AFTER;
     }
 
     /// Checks a held sample ahead of all others, however recently it was hashed, and as its readers see it.
@@ -106,27 +125,42 @@ impl Checks {
         }
         let store = &contents.store;
         self.urgent.retain(|&sample| store.size_of(sample).is_some());
-        let batch = take_batch(self.urgent.extract_if(.., |&sample| store.is_written(sample)), contents);
+        let batch =
+            take_batch(self.urgent.extract_if(.., |&sample| store.is_written(sample)), BATCH_BYTES, contents);
         self.urgent_running.extend(&batch);
         (!batch.is_empty()).then(|| store.begin_check(&batch, Source::PageCache, self.round))
     }
 
-    pub fn begin_background(&mut self, contents: &Contents) -> Option<CheckTask> {
+    pub fn begin_background(&mut self, now: Time, contents: &Contents) -> Option<CheckTask> {
         if self.background != Background::Idle {
             return None;
         }
+        let most_bytes = self.allowance_bytes(now, contents)?;
         for (queue, phase) in [
             (&mut self.before_ready, Background::CheckingBeforeReady),
             (&mut self.afterwards, Background::CheckingAfterwards),
         ] {
             let due = std::iter::from_fn(|| queue.pop_front()).filter(|&it| is_due(it, self.round, contents));
-            let batch = take_batch(due, contents);
+            let batch = take_batch(due, most_bytes, contents);
             if !batch.is_empty() {
+                let bytes = batch.iter().filter_map(|&sample| contents.store.size_of(sample)).sum();
+                self.credit_bytes = self.credit_bytes.saturating_sub(bytes);
                 self.background = phase;
                 return Some(contents.store.begin_check(&batch, Source::Device, self.round));
             }
         }
         None
+    }
+
+    /// How much the next check in the background may read. Absent if it should wait for the stream.
+    fn allowance_bytes(&self, now: Time, contents: &Contents) -> Option<u64> {
+        // The stream itself waits for what a restarted worker has yet to verify.
+        let is_verifying =
+            self.before_ready.front().is_none_or(|&next| contents.store.verified_in(next).is_none());
+        if is_verifying || contents.plan.is_complete() || now >= self.follows_stream_until {
+            return Some(BATCH_BYTES);
+        }
+        (self.credit_bytes >= LEAST_CREDIT_BYTES).then_some(self.credit_bytes.min(BATCH_BYTES))
     }
 
     /// Drops what is damaged. If the slice needs it, it is then fetched like any other missing sample. Returns
@@ -169,9 +203,13 @@ fn is_due(sample: SampleId, round: Round, contents: &Contents) -> bool {
     contents.store.is_written(sample) && contents.store.verified_in(sample) != Some(round)
 }
 
-fn take_batch(mut samples: impl Iterator<Item = SampleId>, contents: &Contents) -> Vec<SampleId> {
+fn take_batch(
+    mut samples: impl Iterator<Item = SampleId>,
+    most_bytes: u64,
+    contents: &Contents,
+) -> Vec<SampleId> {
     let (mut batch, mut bytes) = (Vec::new(), 0);
-    while bytes < BATCH_BYTES
+    while bytes < most_bytes
         && batch.len() < BATCH_SAMPLES
         && let Some(sample) = samples.next()
     {

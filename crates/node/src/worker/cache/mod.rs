@@ -125,7 +125,7 @@ impl SampleCache {
     }
 
     /// Turns to a new plan: frees what it has no use for, and schedules the reading back.
-    pub fn switch_plan(&mut self, new: DiskPlanInput) {
+    pub fn switch_plan(&mut self, now: Time, new: DiskPlanInput) {
         assert!(self.is_drained(), "a plan is changed only between writes");
         let contents = &mut self.contents;
         contents.lose(&contents.store.drafts().collect::<Vec<_>>());
@@ -171,7 +171,7 @@ impl SampleCache {
             "a new disk plan"
         );
         self.reservation.begin_plan(contents);
-        self.checks.schedule(contents);
+        self.checks.schedule(now, contents);
     }
 
     /// Takes a whole block from a transport, which should bring no more while [`Self::backlog_is_full`].
@@ -312,7 +312,7 @@ impl SampleCache {
             if let Some(task) = self.checks.begin_urgent(&self.contents) {
                 pool.submit(Task::Check(Priority::Urgent, task));
             }
-            if let Some(task) = self.checks.begin_background(&self.contents) {
+            if let Some(task) = self.checks.begin_background(now, &self.contents) {
                 pool.submit(Task::Check(Priority::Background, task));
             }
         }
@@ -452,7 +452,7 @@ impl SampleCache {
         }
         let room_check_is_due = |this: &Self| this.reservation.room_check_at().is_some_and(|at| now >= at);
         if !room_check_is_due(self) {
-            self.place_decoded_blocks();
+            self.place_decoded_blocks(now);
             if let Some(task) = self.contents.store.begin_write() {
                 return Some(Task::Write(task));
             }
@@ -461,7 +461,7 @@ impl SampleCache {
     }
 
     /// Fills the next write. Stops early at a block for which a room check or a sync is about to bring room.
-    fn place_decoded_blocks(&mut self) {
+    fn place_decoded_blocks(&mut self, now: Time) {
         let mut bytes = 0;
         while bytes < WRITE_BYTES
             && let Some(block) = self.backlog.peek_decoded()
@@ -489,6 +489,7 @@ impl SampleCache {
             }
             let block = self.backlog.take_decoded().expect("it was just seen");
             bytes += block.memory_bytes;
+            self.checks.note_arrival(now, wanted_bytes);
             for completed in contents.place(block, self.checks.round) {
                 self.checks.check_urgently(completed);
             }

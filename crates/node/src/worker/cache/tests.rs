@@ -72,13 +72,16 @@ impl Rig {
     /// As after a release.
     fn follow(&mut self, share: Share, budget_bytes: u64, readable: &[SampleId]) {
         let (budget, outgoing_bytes) = (Budget::Fixed(budget_bytes), (readable.len() * self.size) as u64);
-        self.cache.switch_plan(DiskPlanInput {
-            share,
-            budget,
-            readable: Readable::NewSlice(readable),
-            outgoing_bytes,
-            is_filling: false,
-        });
+        self.cache.switch_plan(
+            self.now,
+            DiskPlanInput {
+                share,
+                budget,
+                readable: Readable::NewSlice(readable),
+                outgoing_bytes,
+                is_filling: false,
+            },
+        );
     }
 
     pub fn settle(&mut self) {
@@ -211,6 +214,24 @@ fn a_sample_that_came_before_the_last_release_is_read_back_and_mended_before_the
 }
 
 #[test]
+fn reading_back_keeps_step_with_the_stream_unless_that_is_idle() {
+    let mut rig = Rig::wanting(slice_of(8), 12, MIB);
+    for id in 0..8 {
+        rig.deliver(id, 0);
+    }
+    rig.follow(slice_of(12), u64::MAX, &[]);
+    let read_back = |rig: &Rig| {
+        (0..8).filter(|&id| rig.cache.store().verified_in(id) == Some(rig.cache.checks.round)).count()
+    };
+    rig.settle();
+    assert_eq!(read_back(&rig), 0);
+    rig.deliver(8, 0);
+    assert_eq!(read_back(&rig), 2);
+    rig.wait(2);
+    assert_eq!(read_back(&rig), 8);
+}
+
+#[test]
 fn after_a_restart_side_information_is_lacking_until_it_is_verified() {
     let mut rig = Rig::new(disk_with(0..3, 100), 6, 100);
     rig.flip_a_byte_of(1);
@@ -258,7 +279,7 @@ fn a_bad_sector_is_given_up_in_time_though_other_checks_succeed() {
     rig.cache.check_urgently(0);
     for _ in 0..12 {
         rig.cache.checks.begin_round();
-        rig.cache.checks.schedule(&rig.cache.contents);
+        rig.cache.checks.schedule(rig.now, &rig.cache.contents);
         rig.disk.fail_reads(true);
         rig.run_only(|task| matches!(task, Task::Check(Priority::Urgent, _)));
         rig.disk.fail_reads(false);
