@@ -59,29 +59,7 @@ Orders that came before the store was open used to be queued and merged. Now the
 Each copy carries the release in whose time it was last hashed. After a release, the samples of the coming slice with an older mark are read back in the
 file's order, 16 MiB to a task, and the worker is not ready before that has ended. Verification after a restart is the same queue, and so is the hash of a sample that came in stripes.
 
-It reads from the device, since a cache would vouch for bytes that the disk has lost. That costs a real read of over half a slice an epoch, which shows
-wherever the page cache holds the whole store and nothing caps the link. `reshuffle bench --workers 8 --samples 4000 --sample-size 1MB --epochs 5`, one run
-each, on a 32-core VM whose disk other work shared:
-
-| reading back | periods, s | workers' CPU, s |
-|---|---|---|
-| none, with one thread | 1.5 to 1.7 | 42 |
-| through the page cache | 1.4 to 2.0 | 43 |
-| **after dropping the range from the cache, and asking for it again** | 2.6 to 2.9 | 58 |
-| after dropping it only | 2.5 to 2.9 | 65 |
-| with `O_DIRECT` | 3.2 to 3.9 | 43 |
-
-`O_DIRECT` was our hope, since it leaves the cache alone. Our guess is that it lost because ext4 keeps writers out of a file during each such read. At full size
-the cache holds little of the store, and the second row would be no quicker than the third.
-
-We first dropped whole pages only. A check from outside damaged the device beneath a warm cache, and 3 or 4 samples in 100 were still bad two releases later: ext4 caches
-in folios of up to 2 MiB, and keeps one that the range covers in part. Rounding the range out to that mended it, but evicted most of a small store. Now the range
-is widened in steps, until `mincore` shows both of its ends gone. The table is from before both. Bytes read from the device in nine epochs of `reshuffle bench --workers 16`, one run each:
-
-| | rounded to 2 MiB | widened in steps |
-|---|---|---|
-| `--samples 3840 --sample-size 125000` | 9.5 GB | 3.7 GB |
-| `--samples 16000 --sample-size 16KB --sigma 1` | 6.9 GB | 3.4 GB |
+It reads from the device, past the page cache, and in step with the stream. [That took three attempts](reading-back.md).
 
 ## What it costs
 
