@@ -131,8 +131,17 @@ format: $(TOOLS_READY)
 	$(TOOLS)/bin/ruff format
 	$(TOOLS)/bin/ruff check --fix
 
-wheel: $(TOOLS_READY)
-	$(TOOLS)/bin/python -m pip wheel --no-deps --wheel-dir dist .
+# A manylinux wheel in dist/, which installs with no Rust. Maturin audits only the extension, so auditwheel
+# then checks the program too.
+GLIBC ?= 2.17
+WHEEL_VENV := $(TARGET)/wheel-venv
+wheel:
+	$(PYTHON) -m venv $(WHEEL_VENV)
+	$(WHEEL_VENV)/bin/pip install --quiet --no-cache-dir --requirement requirements-wheel.txt
+	rm -f dist/reshuffle-*.whl
+	PATH="$(WHEEL_VENV)/bin:$$PATH" pip wheel --no-deps --no-build-isolation --config-settings glibc=$(GLIBC) \
+		--wheel-dir dist .
+	$(WHEEL_VENV)/bin/auditwheel show dist/reshuffle-*.whl
 
 $(TOOLS)/bin/prometheus: | $(TOOLS_READY)
 	tests/install-prometheus.sh $(TOOLS)/bin

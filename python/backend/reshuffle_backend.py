@@ -7,6 +7,7 @@ extension, would put an interpreter in every node's memory.
 import base64
 import hashlib
 import json
+import platform
 import shlex
 import stat
 import subprocess
@@ -44,25 +45,27 @@ def build_editable(wheel_directory, config_settings=None, metadata_directory=Non
 
 
 def _with_program(build, wheel_directory, config_settings, metadata_directory):
-    """`pip install --config-settings profile=dev .` picks another Cargo profile than release."""
-    profile = ["--profile", (config_settings or {}).get("profile", "release")]
-    program = _build_program(profile)
-    arguments = shlex.join(maturin.get_maturin_pep517_args(config_settings) + profile)
+    """Builds the program, and adds it to the wheel that `build` makes.
+
+    Two of pip's `--config-settings` are ours. `profile=dev` picks another Cargo profile than release.
+    `glibc=2.17` makes a manylinux wheel for that glibc and later ones, and needs requirements-wheel.txt.
+    """
+    settings = config_settings or {}
+    profile = ["--profile", settings.get("profile", "release")]
+    cargo, portable = ["cargo", "build"], []
+    if glibc := settings.get("glibc"):
+        target = f"{platform.machine()}-unknown-linux-gnu"
+        cargo = ["cargo", "zigbuild", "--target", f"{target}.{glibc}"]
+        portable = ["--zig", "--target", target, "--compatibility", f"manylinux_{glibc.replace('.', '_')}"]
+    program = _build_program([*cargo, *profile])
+    arguments = shlex.join(maturin.get_maturin_pep517_args(config_settings) + profile + portable)
     name = build(wheel_directory, {"maturin.build-args": arguments}, metadata_directory)
     _add_script(Path(wheel_directory, name), program)
     return name
 
 
-def _build_program(profile):
-    command = [
-        "cargo",
-        "build",
-        "--bin",
-        "reshuffle",
-        "--message-format",
-        "json-render-diagnostics",
-        *profile,
-    ]
+def _build_program(cargo):
+    command = [*cargo, "--bin", "reshuffle", "--message-format", "json-render-diagnostics"]
     try:
         output = subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
     except FileNotFoundError:
