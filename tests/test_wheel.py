@@ -15,6 +15,7 @@ import importlib.metadata, importlib.resources, importlib.util, sys
 import reshuffle
 
 assert reshuffle.__file__.startswith(sys.prefix)
+assert reshuffle.__version__ == importlib.metadata.version("reshuffle") == sys.argv[2]
 assert importlib.util.find_spec("torch") is None
 assert importlib.resources.files(reshuffle).joinpath("py.typed").is_file()
 # The other tests have numpy anyway, and would not notice that ranks cannot find each other without it.
@@ -35,8 +36,11 @@ def test_the_wheel_alone_runs_a_job(up, corpus, tmp_path):
     python, program = (tmp_path / "clean/bin" / name for name in ("python", "reshuffle"))
     subprocess.run([*pip, "--python", python, "install", "--no-index", wheel], check=True)
 
+    version = subprocess.check_output([program, "--version"], text=True).split()[1]
+    assert f"\n## {version}\n" in (ROOT / "CHANGELOG.md").read_text()
+
     cluster = up(1, program=program)
     for node in cluster.nodes.values():
         assert os.path.samefile(f"/proc/{node['pid']}/exe", program), "a node must not run in an interpreter"
-    read_bytes = subprocess.check_output([python, "-I", "-c", TRAINER, cluster.socket("w0")])
+    read_bytes = subprocess.check_output([python, "-I", "-c", TRAINER, cluster.socket("w0"), version])
     assert int(read_bytes) == sum(map(len, corpus.values()))

@@ -9,6 +9,7 @@
 PyTorch users want `reshuffle.torch.Dataset`.
 """
 
+from reshuffle import _native
 from reshuffle._checkpoint import checkpoint
 from reshuffle._progress import Progress
 from reshuffle._row import row
@@ -28,6 +29,8 @@ from reshuffle.errors import (
     Unreachable,
     Unreadable,
 )
+
+__version__ = _native.VERSION
 
 __all__ = [
     "DividedTwice",

@@ -3,6 +3,8 @@ from typing import Any, final
 
 from typing_extensions import Self
 
+VERSION: str
+
 def unpack_row(packed: bytes, decode: Callable[[str, bytes], Any]) -> Any: ...
 def checkpoint(earlier: str | None, members: list[str], trained: list[int], pads: bool) -> str: ...
 

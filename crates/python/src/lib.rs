@@ -26,6 +26,10 @@ import_exception!(reshuffle.errors, Unreadable);
 mod _native {
     #[pymodule_export]
     use super::{Slice, Worker, checkpoint, row::unpack_row};
+
+    /// The workspace's, which the program and the wheel have too.
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
 }
 
 #[pyclass(frozen, module = "reshuffle._native")]
