@@ -1,0 +1,104 @@
+# Journal
+
+One entry for each design decision: the problem, every option that was tried with its numbers, the choice, and the wrong guesses. An entry tells how things
+stood when it was written. For how they stand now, read [the architecture](../docs/ARCHITECTURE.md) and [the benchmarks](../docs/benchmarks.md).
+
+## Where we stand
+
+- [The baseline, and where we stand against it](the-baseline.md): the first whole job, and every aim measured against it
+- [On real machines: throughput, and faults under load](on-real-machines.md): throughput and faults on 41 machines
+- [One real worker at full size](one-real-worker.md): one worker with a slice of 8 GB, and whole jobs by commit
+- [A fair comparison](a-fair-comparison.md): how the other loaders were set up
+- [What each mechanism buys](what-each-mechanism-buys.md): which optimisations were measured, and which removed
+- [A month in minutes](a-month-in-minutes.md): what grows over 20,000 epochs
+
+## The shuffle and its coding
+
+- [Mixing shapes, and the margin of spare](shape-mix-and-margin.md): fitting rings to the spare disk
+- [Random access to rings](random-access-to-rings.md): finding any epoch's slice without replaying them all
+- [Uneven sample sizes in rings](uneven-sizes.md): XOR pads to the longer sample
+- [Why lanes bend the statistics](lanes-and-statistics.md): where `ring` differs from chance
+- [Seats to workers](seats-to-workers.md): what a change of membership moves
+- [The structured cover](the-structured-cover.md): the published scheme, with whole samples
+- [Few workers: keepsakes](few-workers.md): an economy for small jobs, since removed
+- [What a header weighs](what-a-header-weighs.md): the bytes that each sample carries
+- [A forecast from the real planner](a-forecast-from-the-real-planner.md): how `plan` comes within 2%
+- [Warnings from the forecast](warnings-from-the-forecast.md): telling a job that it will gain little
+
+## Transports
+
+- [One broadcast, then each worker fetches what it lacks](one-broadcast-then-each-worker-fetches.md): the one path that catches up after every fault
+- [Lost frames: parity against resending](parity-against-resending.md): making lost frames good
+- [Multicast: the groups, the datagram, and the transport](multicast.md): the design
+- [Multicast, read by a second person and measured](multicast-reviewed.md): its review and its figures
+- [Workers that pass samples on](peers.md): copying from a sample's last owner
+- [A cheap data path](a-cheap-data-path.md): the CPU that a byte costs
+- [A slow relay must not hold up the link](a-slow-relay.md): dividing the cap among relays
+- [A link between sites](a-link-between-sites.md): long round trips
+- [A sender that never stalls, and a place for transports](a-sender-that-never-stalls.md): planning beside the event loop
+
+## The worker and its disk
+
+- [A worker that never waits](a-worker-that-never-waits.md): the event loop and its pool of threads
+- [Reading back](reading-back.md): finding damage on the disk before a release
+- [A store that never outgrows its samples](a-store-that-never-outgrows-its-samples.md): the data file and its index
+- [Writing a full disk in long runs](writing-in-runs.md): the cost of scattered writes
+- [A disk that stalls](a-disk-that-stalls.md): late epochs on a shared disk
+- [Sharing a full disk](sharing-a-full-disk.md): several workers on one file system
+- [What a tiny sample costs](tiny-samples.md): bookkeeping for samples of 500 bytes
+
+## Trainers' idle time
+
+- [How far the link may run ahead of the trainers](how-far-the-link-may-run-ahead.md): sending the next epoch during training
+- [The link at the turn of an epoch](the-turn-of-an-epoch.md): the idle link after a release
+- [No gap by default](no-gap-by-default.md): when to discard a sample that has been read
+- [An early start](an-early-start.md): training while the first epoch arrives
+- [Trainers that go back, or jump](going-back-and-jumping.md): what an epoch out of turn costs
+- [Resuming the rest of an epoch on other machines](elastic-resume.md): the rest of an epoch on other machines
+
+## Masters and launches
+
+- [Two masters, and a master that is cut off](two-masters.md): quorums, and one history
+- [Electing through etcd](electing-through-etcd.md): standby masters
+- [A launch is an operator's act](a-launch-is-an-act.md): going on with a minority of the machines
+- [One line on every machine](one-line-on-every-machine.md): `reshuffle run`
+- [One recipe under every scheduler](one-recipe-under-every-scheduler.md): Slurm and systemd
+- [Waiting instead of exiting](waiting-instead-of-exiting.md): faults that need an operator
+- [Looking up names](looking-up-names.md): a name server that is slow or down
+
+## Corpora
+
+- [A manifest that is read on demand](a-manifest-read-on-demand.md): 18 million keys and hashes
+- [Reading tar shards and S3 in place](tar-shards-and-s3-in-place.md): WebDataset with no conversion
+- [A store that answers late](a-store-that-answers-late.md): hiding an object store's delay
+- [Rows that stay compressed](rows-that-stay-compressed.md): Parquet, Arrow, JSONL and MDS
+- [Settings that select samples](settings-that-select-samples.md): why `--exclude` belongs to the job
+- [Class labels](class-labels.md): ImageFolder's classes
+
+## Python and the frameworks
+
+- [A client that holds nothing](a-client-that-holds-nothing.md): surviving forks and a worker's restart
+- [A map-style dataset](a-map-style-dataset.md): ranks, tails and resuming
+- [Catching a second division, and a second pass](catching-a-second-division.md): mistakes that raise
+- [Fitting the frameworks](fitting-the-frameworks.md): Lightning, Hugging Face, Accelerate and Ray
+
+## Security
+
+- [TLS under the poll loop](tls-under-the-poll-loop.md): mutual TLS with no host names
+- [Roles in certificates](roles-in-certificates.md): what a worker's key may not do
+
+## Operating and releasing
+
+- [Settings become flags](settings-become-flags.md): flags, the environment and one file
+- [Metrics from the loop itself](metrics-from-the-loop-itself.md): `/metrics` and `/health`
+- [A report without scripts](a-report-without-scripts.md): one HTML file, and how it groups events
+- [Versions, and fields that can be added](versions-and-new-fields.md): messages and files that can change
+- [One wheel with a native program](one-wheel-with-a-native-program.md): packaging, and manylinux
+
+## Testing
+
+- [Simulating whole jobs](simulating-whole-jobs.md): the real state machines on a simulated clock
+- [Checking the promises from outside](checking-the-promises-from-outside.md): the fault run and its checker
+- [Fuzzing with recorded runs](fuzzing-with-recorded-runs.md): hostile bytes
+- [Checks that had been loosened](checks-that-had-been-loosened.md): tests that had been made to fit
+- [One build, and tests side by side](one-build-and-parallel-tests.md): keeping `make test` short
