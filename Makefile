@@ -86,7 +86,7 @@ fabric:
 	PATH="$(TARGET)/release:$$PATH" $(PYTHON) benchmarks/fabric.py $(ARGS)
 
 # A whole job there, over multicast: make fabric-job ARGS='--workers 240 --samples 57600'
-# The jobs of docs/multicast.md: make fabric-table ARGS='scaled uncoded'
+# The jobs of docs/benchmarks.md: make fabric-table ARGS='scaled uncoded'
 # Workers that copy from each other: make fabric-peers ARGS='--workers 60 --samples 14400 --wipe w7'
 fabric-job fabric-table fabric-peers:
 	cargo build --release -p reshuffle -p reshuffle-python
@@ -106,7 +106,7 @@ bench-idle: $(TOOLS_READY)
 	install $(TARGET)/release/libreshuffle_native.so python/reshuffle/_native.abi3.so
 	PATH="$(TARGET)/release:$$PATH" $(VENV)/bin/python -m benchmarks.idle $(ARGS)
 
-# Against other loaders, as in docs/comparison.md: make compare ARGS='--workers 32 --runs 1'
+# Against other loaders, as in docs/benchmarks.md: make compare ARGS='--workers 32 --runs 1'
 # Streaming wants an older numpy, so it gets an environment apart. Naming torch's version keeps pip from
 # fetching a second one.
 compare: $(TOOLS_READY)
@@ -130,6 +130,7 @@ format: $(TOOLS_READY)
 	cargo fmt --all
 	$(TOOLS)/bin/ruff format
 	$(TOOLS)/bin/ruff check --fix
+	$(TOOLS)/bin/python docs/python_api.py > docs/python-api.md
 
 # A manylinux wheel in dist/, which installs with no Rust. Maturin audits only the extension, so auditwheel
 # then checks the program too.

@@ -22,7 +22,7 @@ def add_entry(shard, name, data):
 def main(folder):
     images, labels = load_digits(return_X_y=True)
     images = images.astype("uint8")
-    (folder / "train").mkdir(parents=True)
+    (folder / "train").mkdir(parents=True, exist_ok=True)
     for digit in range(10):
         with tarfile.open(folder / f"train/{digit}.tar", "w") as shard:
             for number, (image, label) in enumerate(zip(images, labels, strict=True)):

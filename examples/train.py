@@ -1,6 +1,6 @@
 """DDP on the digits, through reshuffle. Resumes mid-epoch, and with --elastic survives a lost machine.
 
-Run it under torchrun, with $RESHUFFLE_SOCKET naming each machine's worker; docs/pytorch.md has the commands.
+Run it under `reshuffle run` and torchrun; the README's quickstart has the commands.
 The lines that reshuffle needs are marked.
 """
 

@@ -2,7 +2,7 @@
 
 **The problem.** The aim was a quarter of the time of any peer that really reshuffles, at 16 or more workers. Whoever
 writes the benchmark also sets up the peers, so each choice below was made in the peer's favour. The results are in
-`docs/comparison.md`.
+`docs/benchmarks.md`.
 
 **Which cache DistributedSampler gets.** Passes an epoch at 16 workers with three slices of disk, in epochs 13 to 16,
 against 0.152 for `ring`:

@@ -43,7 +43,7 @@ again after a master's crash. Now the hello is timed too. The runs above were be
 ## What is left
 
 - **The kernel.** Those runs had `tcp_wmem` and `tcp_rmem` raised. With Linux's default of 4 MB to send, the same job took 11.9 s at 150 ms.
-  A process cannot lift that limit itself, so [operating.md](../docs/operating.md#between-sites) says to.
+  A process cannot lift that limit itself, so [operating.md](../docs/relays.md#between-sites) says to.
 - **A master on the workers' side.** Then the period stayed at 7.2 to 7.5 s. A sender has 24 chunks of the stream at once, and each then takes
   two round trips and a queue to be replaced. A chunk is at least a 1,024th of the stream, so by arithmetic this binds only periods under about 130 round trips.
   More chunks would let a slow sender hold up more of the stream, so the page says where to put the master.

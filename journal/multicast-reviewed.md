@@ -5,7 +5,7 @@ nothing ran on a real switch.
 
 ## The table
 
-It is in [docs/multicast.md](../docs/multicast.md#measured), from `make fabric-table` at 77ef632 on an otherwise idle 32-core AMD EPYC VM.
+It is in [docs/multicast.md](../docs/benchmarks.md#multicast), from `make fabric-table` at 77ef632 on an otherwise idle 32-core AMD EPYC VM.
 
 - **We ran three fabrics at once, and that was a mistake.** We had guessed five cores a job. It takes eight, and the VM's host was short of cores too. In the three `scaled` runs the VM waited for it
   1,791 CPU seconds, and got 2,664; in the other shared rows about a fifth or less; in the lone `scaled` run, 49 for 717. `thousand` ran alone too.

@@ -81,4 +81,4 @@ requests of 1 MiB each under way. Six workers with slices of 300 MB in 1 MB samp
 Connections are closed after each visit, so that their number does not grow with the job. Under TLS that costs about 2 ms of CPU for each pair in each epoch,
 which shows only with tiny slices: 64 workers with 120 samples of 32 kB each took 0.6 to 1.1 s an epoch, and 0.2 to 0.3 s without. A worker held 23 MB at most.
 
-Those times are noisy. Separate machines are in [the comparison](../docs/comparison.md).
+Those times are noisy. Separate machines are in [the comparison](../benchmarks/compare/README.md).

@@ -98,7 +98,7 @@ def test_ddp_learns_and_after_a_kill_resumes_to_the_same_weights(up, digits, tmp
 def test_elastic_training_loses_a_machine_and_gains_one_and_trains_on_each_sample_once(
     up, digits, tmp_path, monkeypatch
 ):
-    monkeypatch.setenv("TORCH_DISABLE_SHARE_RDZV_TCP_STORE", "1")  # as docs/pytorch.md says
+    monkeypatch.setenv("TORCH_DISABLE_SHARE_RDZV_TCP_STORE", "1")  # as docs/resuming.md says
     cluster, record = up(4, corpus=digits / "train"), tmp_path / "record"
     cluster.command("members", "remove", "w3")
     record.mkdir()

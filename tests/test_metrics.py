@@ -159,4 +159,4 @@ def test_the_alerts_and_the_guide_name_exactly_the_metrics_that_exist(up):
         return set(re.findall(r"\breshuffle_\w+", (ROOT / path).read_text()))
 
     wait_until(lambda: "reshuffle_node_missing_samples" in served(), "w0 works on the next epoch")
-    assert named_in("deploy/prometheus-alerts.yml") <= served() == named_in("docs/operating.md")
+    assert named_in("deploy/prometheus-alerts.yml") <= served() == named_in("docs/monitoring.md")

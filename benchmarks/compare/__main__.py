@@ -1,6 +1,6 @@
 """One corpus, worker count, disk budget and capped link through Streaming, DistributedSampler and reshuffle.
 
-`make compare` installs what this needs and runs it. docs/comparison.md has the method and the results.
+`make compare` installs what this needs and runs it. README.md beside it has the method and the results.
 """
 
 import argparse
