@@ -1,0 +1,135 @@
+"""The documents: their commands run, their links lead somewhere, and their indexes are whole."""
+
+import functools
+import os
+import re
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from markdown_it import MarkdownIt
+
+from cluster import PATIENCE_S
+
+ROOT = Path(__file__).parents[1]
+PAGES = sorted(
+    page
+    for folder in ("", "docs", "journal", "benchmarks/*")
+    for page in ROOT.glob(os.path.join(folder, "*.md"))
+)
+GUIDES = [page for page in PAGES if page.parent.name != "journal"]
+
+
+@functools.cache
+def tokens(page):
+    return MarkdownIt().enable("table").parse(page.read_text())
+
+
+def links(page):
+    """(file, anchor) of each link and picture that is not a URL."""
+    for token in (child for block in tokens(page) for child in block.children or []):
+        target = token.attrs.get("href") or token.attrs.get("src")
+        if target and "://" not in target:
+            path, _, anchor = target.partition("#")
+            yield (page.parent / path).resolve() if path else page, anchor
+
+
+def anchors(page):
+    """Those that GitHub gives the page's headings."""
+    blocks = tokens(page)
+    titles = (blocks[at + 1].content for at, block in enumerate(blocks) if block.type == "heading_open")
+    return {re.sub(r"[^\w -]", "", title.lower()).replace(" ", "-") for title in titles}
+
+
+def shell_blocks(page, section=None):
+    heading, blocks = None, tokens(page)
+    for at, block in enumerate(blocks):
+        if block.type == "heading_open":
+            heading = blocks[at + 1].content
+        elif block.info == "sh" and section in (None, heading):
+            yield block.content
+
+
+def paste(script, folder):
+    """Runs a script in a folder that stands for a clone, and returns what it printed.
+
+    Namespaces of its own give it the fixed ports that it uses, and end whatever it leaves running.
+    """
+    (folder / "examples").symlink_to(ROOT / "examples")
+    namespaces = ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc"]
+    variables = {
+        "PYTHONPATH": str(ROOT / "python"),
+        "XDG_CACHE_HOME": str(folder),
+        "GLOO_SOCKET_IFNAME": "lo",
+    }
+    done = subprocess.run(
+        [*namespaces, "bash", "-ec", f"ip link set lo up\n{script}"],
+        cwd=folder,
+        env=os.environ | variables,
+        capture_output=True,
+        text=True,
+        timeout=2 * PATIENCE_S,
+    )
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def test_the_quickstart_trains_as_pasted(tmp_path):
+    # test_wheel.py covers the installation, whose release build would take minutes here.
+    install, train = shell_blocks(ROOT / "README.md", "Quickstart")
+    assert 'pip install ".[torch]"' in install
+    printed = paste(train, tmp_path)
+    assert "on w0 w1" in printed
+    assert float(re.search(r"accuracy ([\d.]+)", printed)[1]) > 0.95
+    first, *later = re.findall(r"^ +\d+ +[\d.]+ (\w+)", printed, re.MULTILINE)
+    assert (first, set(later)) == ("MB", {"kB"}), "the units of each epoch's link bytes"
+
+
+def test_the_readmes_forecast_names_a_transport(tmp_path):
+    [forecast] = shell_blocks(ROOT / "README.md", "When it helps")
+    assert "use --transport peers" in paste(forecast, tmp_path)
+
+
+def test_the_guides_commands_name_only_flags_that_exist():
+    usage = functools.cache(lambda verb: subprocess.check_output(["reshuffle", verb, "--help"], text=True))
+    lines = (
+        line
+        for page in GUIDES
+        for block in shell_blocks(page)
+        for line in block.replace("\\\n", "").splitlines()
+    )
+    commands = [
+        shlex.split(line.split(" -- ")[0], comments=True)
+        for line in lines
+        if re.match(r" *reshuffle \w", line)
+    ]
+    assert len(commands) > 20
+    for _, verb, *words in commands:
+        unknown = {word for word in words if word.startswith("--")} - set(
+            re.findall(r"--[\w-]+", usage(verb))
+        )
+        assert not unknown, f"reshuffle {verb}"
+
+
+def test_every_link_leads_somewhere():
+    broken = [
+        f"{page.relative_to(ROOT)}: {file}#{anchor}"
+        for page in PAGES
+        for file, anchor in links(page)
+        if not file.exists() or (anchor and anchor not in anchors(file))
+    ]
+    assert not broken, "\n".join(broken)
+
+
+@pytest.mark.parametrize("folder", ["docs", "journal"])
+def test_the_index_names_every_page(folder):
+    index = ROOT / folder / "README.md"
+    missing = set(index.parent.glob("*.md")) - {index} - {file for file, _ in links(index)}
+    assert not missing, f"give each a line in {index}"
+
+
+def test_the_python_reference_is_that_of_the_source():
+    made = subprocess.check_output([sys.executable, ROOT / "docs/python_api.py"], text=True)
+    assert made == (ROOT / "docs/python-api.md").read_text(), "run `make format`"
