@@ -155,6 +155,10 @@ impl QuorumWatch {
         let before = self.members.replace(members.clone()).unwrap_or_else(|| members.clone());
         let voters = state.release_since_launch().map_or(&self.first_members, |release| &release.members);
         self.last_voters = std::mem::replace(&mut self.voters, voters.clone());
+        // This master chose neither of these, so an operator's request is still to be carried out.
+        if is_launch || self.remembered.contains(&state.roster) {
+            return Ok(());
+        }
         let left = before.names().iter().filter(|name| !members.contains(name));
         let mut was_asked_for = |name: &String| {
             let request = self.asked_to_remove.iter().position(|(_, asked)| asked == name);
@@ -162,7 +166,7 @@ impl QuorumWatch {
                 && request.map(|at| self.asked_to_remove.remove(at)).is_some()
         };
         let evicted: Vec<_> = left.filter(|name| !was_asked_for(name)).collect();
-        if evicted.is_empty() || is_launch || self.remembered.contains(&state.roster) {
+        if evicted.is_empty() {
             return Ok(());
         }
         for name in &evicted {
