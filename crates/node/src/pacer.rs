@@ -20,10 +20,23 @@ impl Pacer {
     }
 
     pub fn charge(&mut self, now: Time, bytes: u64) {
-        if let Some(rate) = self.bits_per_second {
-            let takes = Duration::from_secs_f64(bytes as f64 * 8.0 / rate.max(1) as f64);
+        if let Some(takes) = self.time_for(bytes) {
             self.free_at = self.free_at.max(now.saturating_sub(CATCH_UP)) + takes;
         }
+    }
+
+    /// Puts right a charge that had to be made before the message's length was known.
+    pub fn correct(&mut self, now: Time, charged_bytes: u64, bytes: u64) {
+        match charged_bytes.checked_sub(bytes) {
+            Some(excess) => {
+                self.free_at = self.free_at.saturating_sub(self.time_for(excess).unwrap_or_default())
+            }
+            None => self.charge(now, bytes - charged_bytes),
+        }
+    }
+
+    fn time_for(&self, bytes: u64) -> Option<Duration> {
+        self.bits_per_second.map(|rate| Duration::from_secs_f64(bytes as f64 * 8.0 / rate.max(1) as f64))
     }
 
     /// How much goes in so long, but no more than `most`.

@@ -45,7 +45,8 @@ struct Caller {
     is_welcomed: bool,
     /// Samples, and their stripe. One is read at a time, so that the answers are in order.
     requests: VecDeque<(Vec<SampleId>, u32)>,
-    is_being_served: bool,
+    /// What the pacer was charged for the read under way, if there is one.
+    reading_bytes: Option<u64>,
     /// When it last began a request, or was answered. Whoever has waited longest is served first.
     active_at: Time,
 }
@@ -105,7 +106,7 @@ impl PeerServer {
         let requests = VecDeque::new();
         self.callers.insert(
             link,
-            Caller { exchange, is_welcomed: false, requests, is_being_served: false, active_at: now },
+            Caller { exchange, is_welcomed: false, requests, reading_bytes: None, active_at: now },
         );
     }
 
@@ -145,7 +146,9 @@ impl PeerServer {
     pub fn finish(&mut self, now: Time, served: Served, out: &mut Outbox) {
         self.reads -= 1;
         if let Some(caller) = self.callers.get_mut(&served.caller) {
-            (caller.is_being_served, caller.active_at) = (false, now);
+            let bytes = (served.head.len() + served.blocks.len()) as u64;
+            self.pacer.correct(now, caller.reading_bytes.take().unwrap_or(0), bytes);
+            caller.active_at = now;
             out.send_parts(served.caller, served.head, [served.blocks]);
         }
     }
@@ -166,7 +169,7 @@ impl PeerServer {
                 (caller.is_welcomed, caller.active_at) = (true, now);
                 out.send(link, &FromPeer::Welcome { needs_receipts: cache.plan().needs_receipts() });
             }
-            let stays = caller.is_being_served
+            let stays = caller.reading_bytes.is_some()
                 || !caller.requests.is_empty()
                 || now < caller.active_at + IDLE_CALLER_STAYS;
             if !stays {
@@ -191,15 +194,17 @@ impl PeerServer {
 
     fn begin_reads(&mut self, now: Time, cache: &SampleCache, pool: &mut dyn DiskPool) -> Option<Time> {
         while self.reads < MOST_SERVES {
-            let waiting =
-                self.callers.iter_mut().filter(|(_, it)| !it.is_being_served && !it.requests.is_empty());
+            let waiting = self
+                .callers
+                .iter_mut()
+                .filter(|(_, it)| it.reading_bytes.is_none() && !it.requests.is_empty());
             let (&link, caller) = waiting.min_by_key(|(_, caller)| caller.active_at)?;
             if now < self.pacer.free_at() {
                 return Some(self.pacer.free_at());
             }
             let (mut samples, stripe) = caller.requests.pop_front()?;
             let bytes = keep_within_a_request(&mut samples, cache);
-            (caller.is_being_served, self.reads) = (true, self.reads + 1);
+            (caller.reading_bytes, self.reads) = (Some(bytes), self.reads + 1);
             self.pacer.charge(now, bytes);
             let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
             pool.submit(Task::Serve(ServeTask { caller: link, labels, stripe, buffers }));
@@ -208,7 +213,7 @@ impl PeerServer {
     }
 }
 
-/// Drops the samples that go beyond what a caller may ask for at once. Returns the most that the rest will take.
+/// Drops the samples that go beyond what a caller may ask for at once. Returns the most that the rest weigh, without labels.
 fn keep_within_a_request(samples: &mut Vec<SampleId>, cache: &SampleCache) -> u64 {
     let mut bytes = 0;
     samples.retain(|&sample| {

@@ -18,13 +18,13 @@ use crate::{
 };
 
 impl Receiver {
-    fn turn(&mut self, now: Time, rig: &mut Rig, out: &mut Outbox) {
+    pub(super) fn turn(&mut self, now: Time, rig: &mut Rig, out: &mut Outbox) {
         self.poll_transport(now, || ToRelay::Ping, &rig.cache, out);
         self.poll(now, Reading::default(), &mut rig.cache, out);
     }
 
     /// With one relay, which has answered.
-    fn connected(rig: &mut Rig) -> Self {
+    pub(super) fn connected(rig: &mut Rig) -> Self {
         let (mut receiver, out) = (Self::new(), &mut Outbox::default());
         receiver.transport.set_relays(
             Time::ZERO,
@@ -36,7 +36,7 @@ impl Receiver {
         receiver
     }
 
-    fn hear(&mut self, now: Time, message: &FromRelay, rig: &mut Rig) {
+    pub(super) fn hear(&mut self, now: Time, message: &FromRelay, rig: &mut Rig) {
         let (body, out) = (&message::encode(message)[LENGTH_BYTES..], &mut Outbox::default());
         self.transport.receive(now, RELAY, body, &mut rig.cache, out);
     }

@@ -9,6 +9,8 @@
 //! | this one | whom to visit next, and how much to ask for at once |
 
 mod owner;
+#[cfg(test)]
+mod tests;
 mod visit;
 mod wanted;
 
@@ -130,6 +132,7 @@ impl PeerTransport {
             Ok(None) => {}
             Ok(Some(answer)) => {
                 self.received_bytes += body.len() as u64;
+                self.pacer.correct(now, answer.asked_bytes, body.len() as u64);
                 visit.owner.lag = visit.owner.lag.saturating_sub(time_for(answer.genuine_bytes, &self.pacer));
                 exchange.unwritten.push_back(answer);
             }

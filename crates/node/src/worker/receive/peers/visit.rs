@@ -35,7 +35,7 @@ pub struct Visit {
 #[derive(Default)]
 pub struct Request {
     parts: Vec<Part>,
-    /// The most that its answer can weigh.
+    /// The most that the samples in its answer can weigh. Their labels come on top.
     pub bytes: u64,
     /// The most room that it can take on the disk. A sample's first stripe takes all of the sample's.
     pub room_bytes: u64,
@@ -46,6 +46,8 @@ pub struct Answer {
     pub mark: Mark,
     /// Of these samples no more will come, whether or not they came whole.
     pub ended: Vec<SampleId>,
+    /// These two are its request's.
+    pub asked_bytes: u64,
     pub room_bytes: u64,
     /// Of the blocks that were what we had asked for.
     pub genuine_bytes: u64,
@@ -162,7 +164,7 @@ impl Visit {
         wanted: &WantedList,
         cache: &mut SampleCache,
     ) -> Answer {
-        let Request { mut parts, room_bytes, .. } = request;
+        let Request { mut parts, bytes: asked_bytes, room_bytes } = request;
         parts.sort_unstable_by_key(|part| wanted.sample(part.index));
         let (mut has_come, mut genuine_bytes) = (vec![false; parts.len()], 0);
         for bytes in blocks {
@@ -201,7 +203,7 @@ impl Visit {
                 bytes: genuine_bytes,
             });
         }
-        Answer { mark: cache.mark(), ended, room_bytes, genuine_bytes }
+        Answer { mark: cache.mark(), ended, asked_bytes, room_bytes, genuine_bytes }
     }
 
     /// Sends the receipts for all that is durable.
