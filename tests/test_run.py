@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -141,6 +142,18 @@ def test_the_others_stop_when_the_masters_run_is_killed_and_go_on_when_anothers_
     for machine in (other, again):
         assert machine.exit_code() == 2
         assert "the master's machine has left the launch" in machine.log.read_text()
+
+
+def test_a_launch_that_is_suspended_for_longer_than_its_limits_goes_on(site, corpus):
+    machines = site.launch("ab", "--evict-after", "10s", "--launch-timeout", "10s")
+    train(machines, 0, corpus)
+    for machine in machines:
+        machine.signal_all(signal.SIGSTOP)
+    time.sleep(11)
+    for machine in machines:
+        machine.signal_all(signal.SIGCONT)
+    train(machines, 1, corpus)
+    finish(machines)
 
 
 def test_a_machine_with_other_settings_does_not_count(site, corpus):

@@ -20,6 +20,7 @@ use reshuffle_wire::{
 
 use super::{
     HEARTBEAT_EVERY, SILENT_AFTER, TICK,
+    awake::AwakeClock,
     protocol::{Arrival, FromHead, Stage, ToHead},
 };
 
@@ -32,7 +33,11 @@ pub struct Attendee {
     probed_at: Instant,
     stages: Sender<Stage>,
     news: Receiver<FromHead>,
-    heard_at: Instant,
+    began_at: Instant,
+    clock: AwakeClock,
+    /// By that clock.
+    heard_at: Time,
+    looked_at: Time,
     is_dismissed: bool,
 }
 
@@ -61,7 +66,10 @@ impl Attendee {
             probed_at: Instant::now(),
             stages,
             news,
-            heard_at: Instant::now(),
+            began_at: Instant::now(),
+            clock: AwakeClock::default(),
+            heard_at: Time::ZERO,
+            looked_at: Time::ZERO,
             is_dismissed: false,
         })
     }
@@ -72,8 +80,9 @@ impl Attendee {
 
     /// Waits a moment for the head's next word.
     pub fn next(&mut self) -> Option<FromHead> {
+        self.looked_at = self.clock.read(self.began_at.elapsed());
         let news = self.news.try_recv().inspect_err(|_| thread::sleep(TICK)).ok()?;
-        self.heard_at = Instant::now();
+        self.heard_at = self.looked_at;
         self.is_dismissed |= matches!(news, FromHead::Over | FromHead::Abort(_));
         Some(news)
     }
@@ -103,8 +112,9 @@ impl Attendee {
             .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
     }
 
+    /// For how long the head has said nothing while this machine listened.
     pub fn silence(&self) -> Duration {
-        self.heard_at.elapsed()
+        self.looked_at - self.heard_at
     }
 }
 

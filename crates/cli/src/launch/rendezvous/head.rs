@@ -16,6 +16,7 @@ use reshuffle_wire::{
 
 use super::{
     HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
+    awake::AwakeClock,
     protocol::{Arrival, FromHead, Job, NodeKind, Roles, Settings, Stage, Start, ToHead},
     running::{Participant, Running},
 };
@@ -26,6 +27,8 @@ const CLOSE_WITHIN: Duration = Duration::from_secs(1);
 pub struct Head {
     /// The incarnation of the head's own machine.
     own: u64,
+    /// All times here are by this, but for `decide_at`.
+    clock: AwakeClock,
     settings: Settings,
     last_call: Duration,
     /// How long a silent machine is waited for after a good run.
@@ -70,6 +73,7 @@ impl Head {
     pub fn new(own: &Arrival, last_call: Duration, patience: Duration) -> Self {
         Self {
             own: own.incarnation,
+            clock: AwakeClock::default(),
             settings: own.settings.clone(),
             last_call,
             patience,
@@ -256,6 +260,7 @@ fn participants(
 
 impl Machine for Head {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        let now = self.clock.read(now);
         match (message::decode(&body), self.callers.get_mut(&link)) {
             (Ok(ToHead::Arrive(arrival, launch)), None) => {
                 let is_same = |caller: &mut Caller| caller.arrival.incarnation == arrival.incarnation;
@@ -288,6 +293,7 @@ impl Machine for Head {
             return self.decide_at;
         }
         self.decide_at = now + TICK;
+        let now = self.clock.read(now);
         for (link, answer) in self.decide(now) {
             let told = &mut self.callers.get_mut(&link).expect("only callers are answered").told;
             if told.as_ref() != Some(&answer) {

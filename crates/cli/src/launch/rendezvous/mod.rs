@@ -5,6 +5,7 @@
 
 mod assignment;
 mod attendee;
+mod awake;
 mod head;
 pub mod protocol;
 mod running;

@@ -124,3 +124,15 @@ fn a_range_of_machines_starts_after_the_last_call_and_takes_in_no_more_than_the_
     meeting.pass(1, &[0, 2, 3], &Stage::Running);
     assert!(matches!(meeting.last_word_to(1), Some(FromHead::Abort(_))));
 }
+
+#[test]
+fn a_head_that_was_paused_does_not_take_that_for_the_others_silence() {
+    let mut meeting = Meeting::new("2");
+    meeting.arrive(0);
+    meeting.arrive(1);
+    meeting.pass(2, &[0, 1], &PREPARED);
+    meeting.now += Duration::from_secs(3600);
+    meeting.pass(1, &[], &Stage::Running);
+    meeting.pass(2, &[0, 1], &Stage::Running);
+    assert!(meeting.start_of(1).is_some(), "{:?}", meeting.last_word_to(1));
+}
