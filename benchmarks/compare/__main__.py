@@ -1,4 +1,4 @@
-"""One corpus, worker count, disk budget and capped link through Streaming, DistributedSampler and reshuffle.
+"""One corpus, worker count, disk budget and capped link through reshuffle and its rivals.
 
 `make compare` installs what this needs and runs it. README.md beside it has the method and the results.
 """
@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 
 try:
-    from . import mosaic, ours, sampler, tables
+    from . import mosaic, ours, sampler, script, tables
 except ModuleNotFoundError as error:
     sys.exit(f"{error.name} is not installed; `make compare` installs it and runs this")
 from .job import BATCH, Job
@@ -25,7 +25,11 @@ SWEEP_EPOCHS = 4
 # Streaming's own default of 64 MiB would put most of this corpus in one shard.
 DEFAULT_SHARDS_PER_WORKER = 8
 
-OURS = {f"reshuffle `{scheme}`": partial(ours.start, scheme=scheme) for scheme in ["ring", "lookahead"]}
+OURS = {
+    "reshuffle `ring`": partial(ours.start, flags=["--scheme", "ring"]),
+    "reshuffle `lookahead`": partial(ours.start, flags=["--scheme", "lookahead"]),
+    "reshuffle `peers`": partial(ours.start, flags=["--transport", "peers"]),
+}
 
 
 def global_streaming(shard_samples):
@@ -33,16 +37,17 @@ def global_streaming(shard_samples):
     return partial(mosaic.start, shard_samples=shard_samples, shuffle_algo="naive", predownload=BATCH)
 
 
-def reshuffling_peers(shard_samples):
+def reshuffling_rivals(shard_samples):
     return {
         f"Streaming, global shuffle, {shard_samples} a shard": global_streaming(shard_samples),
         "DistributedSampler, no cache": sampler.start,
         "DistributedSampler, LRU cache": partial(sampler.start, policy=sampler.LeastRecentlyUsed),
         "DistributedSampler, cache with foresight": partial(sampler.start, policy=sampler.Foresight),
+        "a script that copies from the last owner": script.start,
     }
 
 
-def staying_peers(job):
+def staying_rivals(job):
     default = partial(mosaic.start, shard_samples=job.slice_samples // DEFAULT_SHARDS_PER_WORKER)
     return {
         "Streaming, default": default,
@@ -65,8 +70,8 @@ def best_shard_samples(job, at_once):
 
 
 def compare(job, args):
-    peers = reshuffling_peers(args.shard_samples or best_shard_samples(job, args.at_once))
-    contenders = OURS | peers | staying_peers(job)
+    rivals = reshuffling_rivals(args.shard_samples or best_shard_samples(job, args.at_once))
+    contenders = OURS | rivals | staying_rivals(job)
     runs = {name: [] for name in contenders}
     for seed in range(1, args.runs + 1):
         print(f"run {seed} of {args.runs}", file=sys.stderr)
@@ -74,7 +79,7 @@ def compare(job, args):
             runs[name].append(run)
         if args.json:
             args.json.write_text(json.dumps(runs))
-    shares = tables.shares(job, runs, OURS, peers)
+    shares = tables.shares(job, runs, OURS, rivals)
     print(tables.cost(job, runs), tables.times(job, runs), shares, tables.mixing(runs), sep="\n\n")
 
 
@@ -99,7 +104,7 @@ def parse_args():
     if min(args.workers, args.slice_samples, args.sample_bytes, args.mbit, args.runs, args.at_once) <= 0:
         parser.error("counts, sizes and the cap must be above 0")
     if args.slice_samples % BATCH:
-        parser.error(f"--slice-samples must be a multiple of the batch, {BATCH}, so that no peer pads")
+        parser.error(f"--slice-samples must be a multiple of the batch, {BATCH}, so that no rival pads")
     if args.epochs <= tables.LAST_EPOCHS:
         parser.error(f"--epochs must be over {tables.LAST_EPOCHS}")
     return args

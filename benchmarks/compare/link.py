@@ -1,4 +1,4 @@
-"""The peers' shared link: one HTTP server on loopback, all of whose responses share one token bucket."""
+"""The rivals' shared link: one HTTP server on loopback, all of whose responses share one token bucket."""
 
 import contextlib
 import itertools
@@ -69,7 +69,7 @@ def serve(root, bits_per_second):
 
 
 class LinkService:
-    """The part of a `Service` that all peers share."""
+    """The part of a `Service` that all rivals share."""
 
     def __init__(self, job, folder, link):
         self.job, self.folder, self.link = job, folder, link

@@ -28,8 +28,8 @@ class Reshuffling:
 
 
 @contextlib.contextmanager
-def start(job, folder, scheme):
-    flags = ["--scheme", scheme, "--seed", job.seed, "--disk", job.disk_bytes, "--spare", DISK_SLICES - 1]
+def start(job, folder, flags):
+    flags = [*flags, "--seed", job.seed, "--disk", job.disk_bytes, "--spare", DISK_SLICES - 1]
     flags += ["--rate", f"{job.bits_per_second / 1e6}Mbit"]
     with Cluster(job.corpus, folder / "run", job.workers, *flags) as cluster:
         yield Reshuffling(cluster)

@@ -53,15 +53,17 @@ def times(job, runs):
     return table(head, [[name, *row(each)] for name, each in runs.items()])
 
 
-def shares(job, runs, ours, peers):
-    def share(name, peer, span):
-        our_times, their_times = ([seconds(run, span) for run in runs[who]] for who in (name, peer))
+def shares(job, runs, ours, rivals):
+    def share(name, rival, span):
+        our_times, their_times = ([seconds(run, span) for run in runs[who]] for who in (name, rival))
         return f"{median(our_times) / median(their_times):.2f} ({max(our_times) / min(their_times):.2f})"
 
     columns = [(name, label, span) for name in ours for label, span in list(spans(job).items())[1:]]
     head = ["our time over theirs: medians (our worst over their best)"]
     head += [f"{name}, {label}" for name, label, _ in columns]
-    return table(head, [[peer, *(share(name, peer, span) for name, _, span in columns)] for peer in peers])
+    return table(
+        head, [[rival, *(share(name, rival, span) for name, _, span in columns)] for rival in rivals]
+    )
 
 
 def mixing(runs):
