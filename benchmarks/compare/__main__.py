@@ -6,6 +6,7 @@
 import argparse
 import json
 import multiprocessing
+import re
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
@@ -70,8 +71,12 @@ def best_shard_samples(job, at_once):
 
 
 def compare(job, args):
-    rivals = reshuffling_rivals(args.shard_samples or best_shard_samples(job, args.at_once))
-    contenders = OURS | rivals | staying_rivals(job)
+    def chosen(contenders):
+        return {name: start for name, start in contenders.items() if re.search(args.only, name)}
+
+    our_own = chosen(OURS)
+    rivals = chosen(reshuffling_rivals(args.shard_samples or best_shard_samples(job, args.at_once)))
+    contenders = our_own | rivals | chosen(staying_rivals(job))
     runs = {name: [] for name in contenders}
     for seed in range(1, args.runs + 1):
         print(f"run {seed} of {args.runs}", file=sys.stderr)
@@ -79,7 +84,7 @@ def compare(job, args):
             runs[name].append(run)
         if args.json:
             args.json.write_text(json.dumps(runs))
-    shares = tables.shares(job, runs, OURS, rivals)
+    shares = tables.shares(job, runs, our_own, rivals)
     print(tables.cost(job, runs), tables.times(job, runs), shares, tables.mixing(runs), sep="\n\n")
 
 
@@ -99,6 +104,7 @@ def parse_args():
     parser.add_argument(
         "--shard-samples", type=int, help="for Streaming's global shuffle, instead of the sweep"
     )
+    parser.add_argument("--only", default="", metavar="REGEX", help="the contenders whose names it matches")
     parser.add_argument("--json", type=Path, help="also write every epoch's figures here")
     args = parser.parse_args()
     if min(args.workers, args.slice_samples, args.sample_bytes, args.mbit, args.runs, args.at_once) <= 0:
