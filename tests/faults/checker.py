@@ -397,13 +397,16 @@ class Checker:
         sizes = sorted((size for size, _ in self.corpus.values()), reverse=True)
         # Allow for the fewest members, since a worker may fetch for a membership that no trainer ever sees.
         fewest = self._fewest_members()
+        corpus_bytes = sum(sizes)
         largest_budget = (
-            sum(sizes[: math.ceil(len(sizes) / fewest)]) + self.job["spare"] * sum(sizes) / fewest
+            sum(sizes[: math.ceil(len(sizes) / fewest)]) + self.job["spare"] * corpus_bytes / fewest
         )
         over = set()
         for usage in self.lines["disk"]:
             worker = usage["worker"]
-            budget = self.job["disk"] or self._steady_budget(worker, usage["t"], sum(sizes)) or largest_budget
+            budget = (
+                self.job["disk"] or self._steady_budget(worker, usage["t"], corpus_bytes) or largest_budget
+            )
             bookkeeping = BOOKKEEPING_BYTES + BOOKKEEPING_BYTES_A_SAMPLE * min(len(sizes), budget / smallest)
             too_much = usage["sample_bytes"] > budget or usage["total_bytes"] > budget + bookkeeping
             if too_much and worker not in over:
