@@ -23,6 +23,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Few workers: keepsakes](few-workers.md): an economy for small jobs, since removed
 - [What a header weighs](what-a-header-weighs.md): the bytes that each sample carries
 - [A forecast from the real planner](a-forecast-from-the-real-planner.md): how `plan` comes within 2%
+- [Forecasting a network, and idle time](forecasting-a-network-and-idle-time.md): which transport `plan` recommends, and how long trainers wait
 - [Warnings from the forecast](warnings-from-the-forecast.md): telling a job that it will gain little
 
 ## Transports

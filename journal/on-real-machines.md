@@ -213,3 +213,50 @@ these machines reached 4.1 to 5.0 Gbit/s, and no higher cap was tried.
 **Power cuts with slow disks**, at `f9c7c87`, on eight machines of one core: a master with its record in files, and 24 workers on six disks held to 11 MiB/s, where the job
 needs 12. There were 10 power cuts of the master and sender, 4 of a worker's machine, 2 of all machines, and 4 one-way partitions. **78 epochs, 386,400 samples read: no breach**, with no reference and no
 looks at disks. Once the disks were held back, the median period was 3.8 s and the worst 19.6 s; the bytes need 3.1.
+
+## Between peers
+
+**The benchmark had to change first.** It met its machines in etcd and gathered their keys at the end, so one lost machine ended the run, and the fault runs above were driven by hand.
+Now it is `python -m benchmarks.machines`, and any machine but the observer may fail.
+
+| how records reach the checker | verdict |
+|---|---|
+| copied at the end | a destroyed machine's requests are gone, and the checker then says that epochs were released before it had asked |
+| each line acknowledged before the trainer goes on | a trainer that is cut off would stop asking, which is the very thing to test |
+| **sent by a thread as soon as it is durable, and all again after a break** | kept |
+
+Each host also works out its part of the corpus's listing with a second implementation of the generator, and the observer says how busy each kind of machine was.
+Two faults of my own: the observer missed an eviction in the run's last second, and reported a breach; and the checker weighed the whole corpus at each look at a disk, which with 240 workers took minutes.
+
+**Against the script**, at `1ccf381`. 30 VMs of 2 cores with a worker each, ten of them with a sender too, and one more for the master:
+
+```sh
+python benchmarks/peer_copy.py --me HOST --hosts ... --samples 30000 --dir D
+python -m benchmarks.machines --me HOST --job NAME --dir D --observer a --masters a --senders ... --hosts ... \
+    --corpus synthetic:samples=30000,size=1000000 --transport peers --seed N [--credentials K]
+```
+
+| in turn | periods, s | median of the runs' medians |
+|---|---|---|
+| a first, shorter script, which copies even what a worker keeps | 9.51, 9.12, 8.29, 8.40; 8.12, 7.42, 7.78, 7.20; 7.55, 7.19, 7.69, 6.92 | 7.60 |
+| `peers` | 8.50, 6.84, 6.87, 6.71; 8.10, 6.69, 7.00, 6.46; 7.36, 6.25, 6.22, 6.07 | **6.84** |
+| `peer_copy.py` | 8.55, 7.05, 8.51, 7.72; 7.70, 7.16, 7.25, 6.77; 7.52, 6.83, 7.08, 6.97 | 7.21 |
+| `peers` with TLS | 9.10, 7.37, 7.03, 7.03; 8.45, 7.01, 7.31, 6.70; 8.20, 7.43, 7.31, 7.06 | 7.20 |
+
+The aim was 1.1 times the script, and it took 0.90 and 0.95. The machines were 67% busy and the slowest 89%, but only 17 points of that were in our nodes (21 with TLS): the tunnels set the pace.
+Neither side's trainers read in the timed epochs. From its third epoch `peers` copies 3% less than the script, since it still holds the samples that come back.
+On another set of machines and an earlier build, in single runs, it took 5.6 s; 5.9 s with `--spare 0.1`; and 6.7 s under trainers that hashed every sample, where the first script took 7.3 s.
+
+**Faults**, at `8ae7cb7`: 12 workers with slices of 1 GB, two senders, three masters with etcd, TLS, and `--evict-after 30s --train-s 0 --readmit`. A normal epoch took 7 s and 0.2 MB on the link.
+**One run, 43 epochs, 518,909 samples read, 1,153 looks at disks: no breach**, against the listing but with no reference.
+
+| fault | the epoch that it struck |
+|---|---|
+| power cut on one worker's machine, 2 s | 13.2 s, 0.2 MB |
+| on three | 12.7 s, 0.2 MB |
+| on all masters and etcd | 13.3 s, 0.2 MB |
+| on five | 15.3 s, 217 MB |
+| two cut off for 60 s, and evicted after 30 | 35.6 s, 1,052 MB; and 9.4 s, 0.2 MB when they were added again |
+| one destroyed, and evicted after 30 s | 31.9 s, 930 MB |
+
+With no faults and no cap, `ring` through four relays on two machines took 6.4 s there, and `peers` 7.6 s, in one run each: a worker's tunnel then carries half as much, as it sends nothing.
