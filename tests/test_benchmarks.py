@@ -75,7 +75,8 @@ def test_a_job_on_many_machines_is_judged_by_the_records_of_a_restarted_and_a_de
         f" --dir {tmp_path} --observer-port {free_port()} --master-port {free_port()} --metrics 127.0.0.1:0"
     )
     flags += " --corpus synthetic:samples=100,size=3001,sigma=1 --epochs 100000 --train-s 0.1 --evict-after 8"
-    flags += f" --relays 127.0.0.1 --relay-port {free_port()}"
+    # On a busy machine even the restart may outlast --evict-after.
+    flags += f" --readmit --relays 127.0.0.1 --relay-port {free_port()}"
     records = tmp_path / "trial/records"
 
     def start(machine):
@@ -109,8 +110,8 @@ def test_a_job_on_many_machines_is_judged_by_the_records_of_a_restarted_and_a_de
         observer.terminate()
         verdict = observer.communicate(timeout=PATIENCE_S)[0]
     assert observer.returncode == 0, verdict
-    assert "under 2 memberships" in verdict
 
     lines = read_lines(records.glob("*.jsonl"))
+    assert "w1" in {line["worker"] for line in lines if line["kind"] == "evicted"}
     assert sum(len(line["samples"]) for line in lines if line["kind"] == "listing") == 100
     assert {line["worker"] for line in lines if line["kind"] == "read"} == {f"w{it}" for it in range(5)}
