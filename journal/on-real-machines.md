@@ -226,7 +226,8 @@ Now it is `python -m benchmarks.machines`, and any machine but the observer may 
 | **sent by a thread as soon as it is durable, and all again after a break** | kept |
 
 Each host also works out its part of the corpus's listing with a second implementation of the generator, and the observer says how busy each kind of machine was.
-Two faults of my own: the observer missed an eviction in the run's last second, and reported a breach; and the checker weighed the whole corpus at each look at a disk, which with 240 workers took minutes.
+Three faults of the harness: the observer missed an eviction in the run's last second, and reported a breach; it dated one by the master's clock, which does not follow
+when the system's is stepped, and reported another; and the checker weighed the whole corpus at each look at a disk, which with 240 workers took minutes.
 
 **Against the script**, at `1ccf381`. 30 VMs of 2 cores with a worker each, ten of them with a sender too, and one more for the master:
 

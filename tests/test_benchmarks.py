@@ -13,6 +13,7 @@ import pytest
 
 from cluster import PATIENCE_S, free_port, wait_until
 from faults.checker import Checker, read_lines
+from faults.observe import master_lag_s
 
 ROOT = Path(__file__).parents[1]
 
@@ -115,3 +116,9 @@ def test_a_job_on_many_machines_is_judged_by_the_records_of_a_restarted_and_a_de
     assert "w1" in {line["worker"] for line in lines if line["kind"] == "evicted"}
     assert sum(len(line["samples"]) for line in lines if line["kind"] == "listing") == 100
     assert {line["worker"] for line in lines if line["kind"] == "read"} == {f"w{it}" for it in range(5)}
+
+
+def test_the_times_of_a_master_are_moved_only_as_far_as_its_clock_is_seen_to_be_off():
+    status = {"epochs": [{"released_unix_s": 100.0}], "next": {"elapsed_s": 5.0}}
+    lags = [master_lag_s(status, asked_at, asked_at + 2) for asked_at in (104, 116, 90)]
+    assert lags == [0, 11, -13]

@@ -2,6 +2,7 @@
 
 import os
 import re
+import time
 
 DATA_FILE = "reshuffle.data"
 
@@ -13,6 +14,7 @@ class StatusRecorder:
         self._record, self._evictions = record, set()
 
     def write(self, began, status):
+        lag_s = master_lag_s(status, began, time.time())
         self._record.write(
             "status",
             began=began,
@@ -26,7 +28,15 @@ class StatusRecorder:
             if evicted and event["unix_s"] not in self._evictions:
                 self._evictions.add(event["unix_s"])
                 for worker in evicted[1].split(", "):
-                    self._record.write("evicted", t=event["unix_s"], worker=worker)
+                    self._record.write("evicted", t=event["unix_s"] + lag_s, worker=worker)
+
+
+def master_lag_s(status, asked_at, answered_at):
+    """The least that the master's clock must be behind ours. It does not follow a step of the system's."""
+    if not status["epochs"]:
+        return 0.0
+    master_now = status["epochs"][-1]["released_unix_s"] + status["next"]["elapsed_s"]
+    return min(max(master_now, asked_at), answered_at) - master_now
 
 
 def disk_usage(folder):
