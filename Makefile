@@ -142,7 +142,7 @@ wheel:
 	rm -f dist/reshuffle-*.whl
 	PATH="$(WHEEL_VENV)/bin:$$PATH" pip wheel --no-deps --no-build-isolation --config-settings glibc=$(GLIBC) \
 		--wheel-dir dist .
-	$(WHEEL_VENV)/bin/auditwheel show dist/reshuffle-*.whl
+	$(WHEEL_VENV)/bin/auditwheel show dist/reshuffle-*.whl | grep '"manylinux_$(subst .,_,$(GLIBC))_'
 
 $(TOOLS)/bin/prometheus: | $(TOOLS_READY)
 	tests/install-prometheus.sh $(TOOLS)/bin
