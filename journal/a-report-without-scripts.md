@@ -15,3 +15,17 @@ and for a job of 2,100 epochs:
 - With 2,000 epochs a fault's bar was a faint hairline, so bars have a least width.
 - A worker paused for 4.5 s gave that epoch a period of 4.55 s and a wait of 0.02 s. The master times the wait from the last
   request that *reaches* it, and the paused worker held its trainer's back. The period is therefore drawn in the same plot.
+
+## Like events
+
+Under load one report listed 85 faults, nearly all of them workers that had been silent for a moment. The few that mattered were lost among them.
+
+| option | why not |
+|---|---|
+| record only long silences | the log and the metrics would lose them, and many short ones are how an overloaded machine shows |
+| merge neighbouring events | silences and returns alternate, so few neighbours are alike |
+| group within each epoch | a job that is overloaded throughout still has two rows an epoch |
+| give each event a type and a node in the record | the right shape if anything else needed it, but records already written have only the text |
+
+Chosen: events share a row, over the whole record, if they differ only in their node and their numbers. The row opens with no script, so nothing is hidden, and
+the plots still count each epoch's faults. Changes of membership are grouped only if their texts are the same. The record still keeps just 200 events, so a flood of one kind can push others out.

@@ -158,5 +158,39 @@ def test_the_report_loads_nothing_and_runs_nothing(long_job):
     assert len(page) < 1_000_000
 
 
+def test_the_report_groups_like_events_and_loses_none(long_job):
+    events = []
+    for number in range(85):
+        events += [
+            ("fault", f"worker w{number % 40} fell silent"),
+            ("recovery", f"worker w{number % 40} is heard again"),
+        ]
+    events += [("fault", f"worker w{number}: {number}5 MB are free") for number in (1, 2, 1)]
+    events += [("fault", "sender w1 fell silent"), ("fault", "worker w7 disconnected")]
+    events += [("membership", f"--evict-after removed w{number}") for number in (7, 8)]
+    path = long_job.run / "masters/m0/job.json"
+    record = json.loads(path.read_text())
+    record["events"] = [
+        {"unix_s": at, "serial": 601 + at, "kind": kind, "text": text}
+        for at, (kind, text) in enumerate(events)
+    ]
+    path.write_text(json.dumps(record))
+    page = long_job.command("report", "--output", "-")
+
+    table = xml.fromstring(re.search("<h2>Events</h2>(<table>.*?</table>)", page)[1])
+    rows = [(epoch.text, what.text or what.findtext(".//summary")) for _, epoch, what in list(table)[1:]]
+    assert rows == [
+        ("600 to 768", "each of 40 workers fell silent (85 events)"),
+        ("601 to 769", "each of 40 workers is heard again (85 events)"),
+        ("770 to 772", "each of workers w1, w2: 15 MB are free (3 events)"),
+        ("773", "sender w1 fell silent"),
+        ("774", "worker w7 disconnected"),
+        ("775", "--evict-after removed w7"),
+        ("776", "--evict-after removed w8"),
+    ]
+    assert len(table.findall(".//p")) == 85 + 85 + 3
+    assert "<b>90</b>faults on record, of 4 kinds" in page
+
+
 def test_a_job_with_no_epoch_yet_has_a_report(up):
     assert "No epoch has been released yet" in up(2).command("report", "--output", "-")

@@ -1,12 +1,13 @@
 //! One HTML page that needs no network and runs no script, so that it can be mailed and kept. `maud`
 //! escapes all text, some of which comes from other machines.
 
+mod events;
 mod plot;
 
 use anyhow::Result;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use plotters::style::RGBColor;
-use reshuffle_wire::status::{EpochFigures, EventKind, JobEvent, Status};
+use reshuffle_wire::status::{EpochFigures, EventKind, Status};
 
 use self::plot::{Axis, Scale, Series};
 use crate::{
@@ -44,7 +45,7 @@ pub fn render(status: &Status) -> Result<String> {
                 } @else {
                     p { "No epoch has been released yet." }
                 }
-                (events(status))
+                (events::table(status))
                 (epochs(status))
             }
         }
@@ -57,6 +58,7 @@ fn totals(Status { epochs, events, .. }: &Status) -> Markup {
         |bytes: fn(&EpochFigures) -> u64| show_bytes(epochs.iter().map(bytes).fold(0, u64::saturating_add));
     let seconds = |each: fn(&EpochFigures) -> f64| format!("{:.2} s", epochs.iter().map(each).sum::<f64>());
     let (steady, faults) = (Steady::of(epochs), events.iter().filter(|event| event.kind == EventKind::Fault));
+    let kinds_of_fault = events::group(events).into_iter().filter(events::Group::is_fault).count();
     html! {
         .totals {
             @if let Some(steady) = &steady {
@@ -72,7 +74,10 @@ fn totals(Status { epochs, events, .. }: &Status) -> Markup {
                 div { b { (sum(skipped_bytes)) } "of which for skipped epochs" }
             }
             @if has_peers(epochs) { div { b { (sum(|figures| figures.peer_bytes)) } "between peers" } }
-            div { b { (faults.count()) } "faults on record" }
+            div {
+                b { (faults.count()) } "faults on record"
+                @match kinds_of_fault { 0 => {}, 1 => ", of one kind", kinds => { ", of " (kinds) " kinds" } }
+            }
         }
         p {
             @if steady.is_some() {
@@ -147,30 +152,6 @@ fn figure(title: &str, axis: &Axis, scale: &Scale, series: &[Series]) -> Result<
             (PreEscaped(plot::draw(axis, scale, series)?))
         }
     })
-}
-
-fn events(Status { epochs, events, .. }: &Status) -> Markup {
-    let epoch_of =
-        |event: &JobEvent| match epochs.binary_search_by_key(&event.serial, |figures| figures.serial) {
-            Ok(place) => epochs[place].epoch.to_string(),
-            Err(place) if place == epochs.len() => "next".into(),
-            Err(_) => "earlier".into(),
-        };
-    html! {
-        h2 { "Events" }
-        @if events.is_empty() {
-            p { "No fault, and no change of membership." }
-        } @else {
-            table {
-                tr { th { "time (UTC)" } th { "epoch" } th { "what happened" } }
-                @for event in events {
-                    tr.fault[event.kind == EventKind::Fault] {
-                        td { (time_of(event.unix_s)) } td { (epoch_of(event)) } td { (event.text) }
-                    }
-                }
-            }
-        }
-    }
 }
 
 /// What had come for the next epoch when trainers resumed the rest of one is kept, and so was not in vain.
