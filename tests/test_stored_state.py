@@ -1,0 +1,79 @@
+"""This version resumes what each earlier one left. If one of these fails, mend the code, and not the archive.
+
+stored_state.py made the archives, and says what is in them.
+"""
+
+import json
+import re
+import subprocess
+import tarfile
+
+import pytest
+
+from cluster import Cluster, assert_whole
+from launches import finish, train
+from stored_state import BATCH, EPOCH, MACHINES, STORED, WORKERS, dataset_of, keys_of, keys_on, loader_of
+
+VERSIONS = ["0.1.0"]
+
+
+@pytest.fixture(params=VERSIONS)
+def saved(request, tmp_path):
+    with tarfile.open(STORED / f"{request.param}.tar.gz") as archive:
+        archive.extractall(tmp_path, filter="tar")
+    return json.loads((tmp_path / "saved.json").read_text())
+
+
+@pytest.fixture
+def corpus(saved, tmp_path):
+    folder = tmp_path / "corpus"
+    return {str(file.relative_to(folder)): file.read_bytes() for file in folder.glob("*/*")}
+
+
+@pytest.fixture
+def resumed(saved, tmp_path):
+    with Cluster(tmp_path / "corpus", tmp_path / "up", WORKERS, "--seed", 7) as cluster:
+        yield cluster
+
+
+def test_up_goes_on_from_its_stored_folder(resumed, saved, corpus):
+    assert resumed.status()["epoch"] == EPOCH
+    parts = resumed.epoch(EPOCH)
+    assert keys_of(parts) == saved["up"]["slices"]
+    assert_whole(parts, corpus)
+    assert_whole(resumed.epoch(EPOCH + 1), corpus)
+    assert [figures["epoch"] for figures in resumed.status()["epochs"]] == list(range(EPOCH + 2))
+
+
+def test_stored_checkpoints_resume_at_their_sample(resumed, saved):
+    saved = saved["up"]
+    dataset = dataset_of(resumed, "w0")
+    dataset.load_state_dict(saved["dataset"])
+    dataset.set_epoch(EPOCH)
+    assert [dataset[at] for at in range(len(dataset))] == saved["slices"]["w0"][BATCH:]
+
+    loader = loader_of(resumed, "w1")
+    loader.load_state_dict(saved["loader"])
+    assert [key for batch in loader for key in batch] == saved["slices"]["w1"][BATCH:]
+
+    survivors = sorted(saved["rest"])
+    resumed.command("members", "remove", *(set(resumed.workers) - set(survivors)))
+    rest = resumed.epoch(EPOCH, survivors, members=survivors, checkpoint=saved["checkpoint"])
+    assert keys_of(rest) == saved["rest"]
+
+
+def test_run_goes_on_from_its_stored_disks(site, saved, corpus):
+    # With no sender, the samples can only come from the disks.
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=site.folder, check=True)
+    machines = site.launch(MACHINES, "--senders", 0, "--manifest", "manifest")
+    assert keys_on(machines, EPOCH) == saved["run"]
+    train(machines, EPOCH, corpus)
+    finish(machines)
+    # A worker can do without its header, but would forget its copy of the job record.
+    for log in (machine.dir / f"run-0/logs/w{rank}.log" for rank, machine in enumerate(machines)):
+        assert re.search(r"origin: Own, kept: \d+, dropped: 0", log.read_text())
+
+    machines = site.launch(MACHINES)
+    train(machines, EPOCH + 1, corpus)
+    finish(machines)
+    assert [figures["epoch"] for figures in machines[0].status()["epochs"]] == list(range(EPOCH + 2))
