@@ -14,6 +14,7 @@ from reshuffle._checkpoint import checkpoint
 from reshuffle._progress import Progress
 from reshuffle._row import row
 from reshuffle._slice import Slice
+from reshuffle._validation import ValidationPart
 from reshuffle._webdataset import fields
 from reshuffle._worker import Job, Worker, connect
 from reshuffle.errors import (
@@ -47,6 +48,7 @@ __all__ = [
     "Timeout",
     "Unreachable",
     "Unreadable",
+    "ValidationPart",
     "Worker",
     "checkpoint",
     "connect",

@@ -73,17 +73,38 @@ class Keys(_LazySequence[str]):
         return repr(list(self))
 
 
-class Slice(_LazySequence[bytes]):
-    """One epoch's samples in training order. `part[i]` is a sample's bytes, checked against its hash.
-
-    A slice can be shared between threads, inherited by a fork, or pickled to another process on this
-    machine. Reading raises `SliceExpired` once all local ranks have asked for another epoch.
-    """
+class Samples(_LazySequence[bytes]):
+    """Some of a worker's samples, in order. `part[i]` is a sample's bytes, checked against its hash."""
 
     def __init__(self, socket: str, native: _native.Slice) -> None:
         super().__init__(native)
         self._socket = socket
         _open_slices.add(native)
+
+    @property
+    def keys(self) -> Sequence[str]:
+        """Each sample's path inside the corpus. Bytes that are not UTF-8 appear as in `os.fsdecode`."""
+        return Keys(self._native)
+
+    @cached_property
+    def members(self) -> list[str]:
+        """The membership that fixed these samples, sorted."""
+        return self._native.members
+
+    @property
+    def worker(self) -> str:
+        return self._native.worker
+
+    def _fetch(self, position: int) -> bytes:
+        return self._native.read(position)
+
+
+class Slice(Samples):
+    """One epoch's samples in training order. `part[i]` is a sample's bytes, checked against its hash.
+
+    A slice can be shared between threads, inherited by a fork, or pickled to another process on this
+    machine. Reading raises `SliceExpired` once all local ranks have asked for another epoch.
+    """
 
     @classmethod
     def reopen(cls, socket: str, lease: int) -> "Slice":
@@ -91,22 +112,8 @@ class Slice(_LazySequence[bytes]):
         return cls(socket, _native.Slice.reopen(socket, lease))
 
     @property
-    def keys(self) -> Sequence[str]:
-        """Each sample's path inside the corpus. Bytes that are not UTF-8 appear as in `os.fsdecode`."""
-        return Keys(self._native)
-
-    @property
     def epoch(self) -> int:
         return self._native.epoch
-
-    @cached_property
-    def members(self) -> list[str]:
-        """The membership that fixed this slice, sorted."""
-        return self._native.members
-
-    @property
-    def worker(self) -> str:
-        return self._native.worker
 
     @property
     def job(self) -> str:
@@ -145,9 +152,6 @@ class Slice(_LazySequence[bytes]):
         """
         groups = (group if isinstance(group, Iterable) else [group] for group in positions)
         self._native.discard([self._position(index) for group in groups for index in group])
-
-    def _fetch(self, position: int) -> bytes:
-        return self._native.read(position)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Slice.reopen, (self._socket, self.lease)

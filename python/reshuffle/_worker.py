@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from reshuffle import _native
 from reshuffle._progress import Progress, ProgressDisplay
 from reshuffle._slice import Slice
+from reshuffle._validation import ValidationPart
 
 SOCKET_VARIABLE = "RESHUFFLE_SOCKET"
 MAX_EPOCH = 2**64 - 1
@@ -30,6 +31,8 @@ class Job:
     """Whether this worker has a slice in it. One that joined since starts at the next epoch."""
     classes: list[str]
     """The top folders of a corpus of plain files, sorted as torchvision's ImageFolder sorts them."""
+    class_depths: tuple[int, int]
+    """How many folders come before the class's in a training sample's key, and in a validation sample's."""
 
 
 class Worker:
@@ -99,6 +102,21 @@ class Worker:
             return Slice(self.socket, native)
         finally:
             display.clear()
+
+    def validation(
+        self, timeout: float | None = None, *, members: Iterable[str] | None = None
+    ) -> ValidationPart:
+        """Returns this machine's part of the validation split, once its worker holds that.
+
+        Call it at any time and as often as you like. It waits for no other trainer, and the epoch goes on.
+
+        Args:
+            timeout: Seconds after which to raise `Timeout`.
+            members: Those who divide the split: the released epoch's members, which is the default, or the
+                job's, if these have changed since. Any others raise `MembershipMismatch`.
+        """
+        names = None if members is None else list(members)
+        return ValidationPart(self.socket, self._native_worker().validation(names, timeout))
 
     def name(self, timeout: float | None = None) -> str:
         """The worker's name in the job."""

@@ -51,7 +51,7 @@ impl Job {
             spare: SPARE,
             sizes: SizeProfile::of(workers * slice_samples, |_| sample_bytes),
             corpus: corpus.digest(),
-            classes: String::new(),
+            classes: Default::default(),
         };
         let members = Membership::numbered(workers as usize)?;
         let mut scheme = reshuffle_plan::scheme(&spec, &members);

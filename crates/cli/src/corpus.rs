@@ -10,9 +10,10 @@ use reshuffle_corpus::{
     Format, IndexOptions, Location, Selection, TokenWindow, default_manifest_path, default_staging_root,
     staging_path,
 };
+use reshuffle_plan::SizeProfile;
 use reshuffle_wire::status::CorpusPaths;
 
-use crate::host::path_text;
+use crate::{host::path_text, units::show_bytes};
 
 /// These go wherever `--corpus` goes.
 #[derive(clap::Args, Clone, Debug)]
@@ -24,6 +25,9 @@ pub struct SelectionFlags {
     /// Leave out files and folders that match; may be repeated
     #[arg(long, value_name = "GLOB")]
     exclude: Vec<String>,
+    /// Hold out files and folders that match as the validation split, which trainers read apart; may be repeated
+    #[arg(long, value_name = "GLOB")]
+    validation: Vec<String>,
     /// The columns that rows keep, separated by commas [default: all]
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     columns: Vec<String>,
@@ -44,6 +48,7 @@ impl SelectionFlags {
         let selection = Selection {
             format: self.format,
             exclude: self.exclude.iter().cloned().collect(),
+            validation: self.validation.iter().cloned().collect(),
             columns: self.columns.iter().cloned().collect(),
             window: self
                 .window
@@ -113,4 +118,15 @@ impl CorpusSpec {
         );
         Ok(())
     }
+}
+
+/// The size of the validation split, if there is one.
+pub fn describe_validation(sizes: &SizeProfile) -> Option<String> {
+    let samples = sizes.validation_ids().len();
+    (samples > 0).then(|| {
+        format!(
+            "{samples} more samples ({}) are held out for validation",
+            show_bytes(sizes.validation_bytes())
+        )
+    })
 }

@@ -125,7 +125,7 @@ impl JobFlags {
             spare: self.spare,
             sizes,
             corpus,
-            classes: manifest.classes().into(),
+            classes: manifest.classes(),
         }
     }
 

@@ -10,7 +10,7 @@ use std::{
 
 use once_cell::race::OnceBox;
 use reshuffle_plan::{Epoch, JobId, Membership};
-use reshuffle_wire::local::{Entry, Lease, Request, Response, RestHeader, SliceHeader};
+use reshuffle_wire::local::{Entry, Lease, Request, Response, RestHeader, SliceHeader, ValidationRequest};
 
 use crate::{
     error::ClientError,
@@ -33,7 +33,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 const POSITIONS_PER_DISCARD: usize = 16_384;
 
-/// A worker's samples for one epoch, in training order.
+/// A worker's samples for one epoch, in training order; or its part of the validation split.
 #[derive(Debug)]
 pub struct Slice {
     socket: PathBuf,
@@ -152,7 +152,7 @@ impl Slice {
         let entry = self.entry(position, on_wait)?;
         if let Some(extents) = &entry.extents
             && let Ok(files) = self.files.recent(&self.header)
-            && files.lease().is_ok_and(|lease| lease == self.header.lease)
+            && (self.header.is_validation() || files.lease().is_ok_and(|lease| lease == self.header.lease))
             && read_verified(&files.data, extents, &entry.hash, buffer).is_ok()
         {
             return Ok(());
@@ -226,7 +226,16 @@ impl Slice {
 
     /// Asks the worker where a good copy lies, which it fetches if need be.
     fn locate(&self, position: usize, exchange: &mut Exchange) -> Result<Vec<Extent>, ClientError> {
-        match exchange.ask(&Request::Locate { lease: self.header.lease, position: position as u32 })? {
+        let (header, position) = (&self.header, position as u32);
+        let request = if header.is_validation() {
+            Request::Validation(ValidationRequest {
+                members: Some(header.members.clone()),
+                position: Some(position),
+            })
+        } else {
+            Request::Locate { lease: header.lease, position }
+        };
+        match exchange.ask(&request)? {
             Answer::Other(Response::Located(Entry { extents: Some(extents), .. })) => Ok(extents.into_vec()),
             _ => Err(exchange.protocol_error()),
         }

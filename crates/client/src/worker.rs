@@ -6,7 +6,7 @@ use std::{
 };
 
 use reshuffle_plan::{Membership, Portion};
-use reshuffle_wire::local::{JobSummary, LocalRank, Request, Response};
+use reshuffle_wire::local::{JobSummary, LocalRank, Request, Response, ValidationRequest};
 
 use crate::{
     error::ClientError,
@@ -70,6 +70,22 @@ impl Worker {
             Answer::Other(Response::Identity { name, job }) => Ok(Identity { name, job }),
             _ => Err(exchange.protocol_error()),
         }
+    }
+
+    /// Returns once this worker holds its part of the validation split. It waits for no other trainer or worker,
+    /// and leaves the slice as it is. By default the split is divided among the members of the last release.
+    pub fn validation(
+        &self,
+        members: Option<Membership>,
+        timeout: Option<Duration>,
+        on_wait: OnWait,
+    ) -> Result<Slice, ClientError> {
+        let exchange = Exchange::new(&self.socket, "the validation split".into(), timeout, on_wait);
+        Slice::request(
+            &self.socket,
+            exchange,
+            &Request::Validation(ValidationRequest { members, position: None }),
+        )
     }
 
     /// Gives up the previous slice, and returns when every member has asked for this epoch, or this rest of one, and holds

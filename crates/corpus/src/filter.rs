@@ -1,4 +1,4 @@
-//! Applies `--exclude` to a listing.
+//! Applies `--exclude` or `--validation` to a listing.
 
 use std::{
     collections::BTreeSet,
@@ -11,40 +11,40 @@ use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
 
 use crate::{CorpusError, key::printable};
 
-/// The `--exclude` globs, ready to be applied to one listing.
-pub struct Filter(Vec<Exclusion>);
+/// The globs of one flag, ready to be applied to one listing.
+pub struct Filter(Vec<Pattern>);
 
-struct Exclusion {
+struct Pattern {
     pattern: String,
     globs: GlobSet,
     has_matched: AtomicBool,
 }
 
 impl Filter {
-    pub fn new(patterns: &BTreeSet<String>) -> Result<Self, CorpusError> {
-        let exclusions = patterns.iter().map(|pattern| {
+    pub fn new(flag: &str, patterns: &BTreeSet<String>) -> Result<Self, CorpusError> {
+        let compiled = patterns.iter().map(|pattern| {
             let globs = compile(pattern).map_err(|error| {
-                let name = format!("--exclude {}", printable(pattern.as_bytes()));
+                let name = format!("{flag} {}", printable(pattern.as_bytes()));
                 let problem = format!("is not a glob: {}", error.kind());
                 CorpusError::unusable(name, problem, "write one like '*.json'")
             })?;
-            Ok(Exclusion { pattern: pattern.clone(), globs, has_matched: false.into() })
+            Ok(Pattern { pattern: pattern.clone(), globs, has_matched: false.into() })
         });
-        exclusions.collect::<Result<_, _>>().map(Self)
+        compiled.collect::<Result<_, _>>().map(Self)
     }
 
-    pub fn excludes(&self, path: &[u8]) -> bool {
-        let mut is_excluded = false;
-        for exclusion in self.0.iter().filter(|exclusion| exclusion.globs.is_match(OsStr::from_bytes(path))) {
-            exclusion.has_matched.store(true, Relaxed);
-            is_excluded = true;
+    pub fn matches(&self, path: &[u8]) -> bool {
+        let mut is_match = false;
+        for pattern in self.0.iter().filter(|pattern| pattern.globs.is_match(OsStr::from_bytes(path))) {
+            pattern.has_matched.store(true, Relaxed);
+            is_match = true;
         }
-        is_excluded
+        is_match
     }
 
     /// The globs that have matched no path so far. A mistyped one would let the wrong samples in.
     pub fn unmatched(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().filter(|exclusion| !exclusion.has_matched.load(Relaxed)).map(|it| it.pattern.as_str())
+        self.0.iter().filter(|pattern| !pattern.has_matched.load(Relaxed)).map(|it| it.pattern.as_str())
     }
 }
 

@@ -95,7 +95,8 @@ impl FileCorpus {
     }
 
     fn is_all_staged(&self) -> bool {
-        self.files.staged.iter().map(|staged| staged.copy.bytes).sum::<u64>() >= self.manifest.sizes().bytes()
+        self.files.staged.iter().map(|staged| staged.copy.bytes).sum::<u64>()
+            >= self.manifest.sizes().all_bytes()
     }
 }
 

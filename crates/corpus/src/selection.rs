@@ -13,6 +13,8 @@ pub struct Selection {
     pub format: Format,
     /// Globs for files and folders to leave out. One without a slash matches a name at any depth.
     pub exclude: BTreeSet<String>,
+    /// Globs of the same kind, for the files that are the validation split.
+    pub validation: BTreeSet<String>,
     /// The columns that rows keep. Empty for all.
     pub columns: BTreeSet<String>,
     /// Needed by [`Format::Tokens`], and refused by the others.
@@ -57,12 +59,13 @@ impl Selection {
 
     /// All that decides the samples of one file. Earlier results for a file hold while this is the same.
     pub(crate) fn within_a_file(&self) -> Self {
-        Self { exclude: BTreeSet::new(), ..self.clone() }
+        Self { exclude: BTreeSet::new(), validation: BTreeSet::new(), ..self.clone() }
     }
 
     fn flags(&self) -> Vec<(&'static str, String)> {
         let mut flags = vec![("format", self.format.to_string())];
         flags.extend(self.exclude.iter().map(|glob| ("exclude", glob.clone())));
+        flags.extend(self.validation.iter().map(|glob| ("validation", glob.clone())));
         flags.extend(self.columns.iter().map(|column| ("columns", column.clone())));
         if let Some(TokenWindow { tokens, token_bytes }) = self.window {
             flags.extend([("window", tokens.to_string()), ("token-bytes", token_bytes.to_string())]);
@@ -75,7 +78,7 @@ impl Selection {
 impl fmt::Display for Selection {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let typed = self.flags().into_iter().map(|(flag, value)| match flag {
-            "exclude" | "columns" => {
+            "exclude" | "validation" | "columns" => {
                 format!("--{flag} '{}'", printable(value.as_bytes()).replace('\'', r"'\''"))
             }
             _ => format!("--{flag} {value}"),

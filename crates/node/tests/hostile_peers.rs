@@ -52,7 +52,8 @@ unsafe impl GlobalAlloc for Capped {
 
 /// Samples of one byte. The profile is made as a peer would make it, since listing billions takes long.
 fn job(scheme: SchemeKind, spare: f64, samples: u32) -> JobSpec {
-    let runs = postcard::to_stdvec(&[vec![(samples, u64::from(samples), 1u64, 1u64)], vec![]]).unwrap();
+    let runs =
+        postcard::to_stdvec(&[vec![(samples, u64::from(samples), 1u64, 1u64)], vec![], vec![]]).unwrap();
     JobSpec::of_sizes(scheme, spare, postcard::from_bytes(&runs).unwrap())
 }
 

@@ -16,10 +16,20 @@ pub struct JobSpec {
     pub sizes: SizeProfile,
     /// The manifest's digest, which covers every key, size and hash.
     pub corpus: [u8; 32],
-    /// For trainers: the top folders of a tree of files, sorted and joined by slashes. They follow from the keys,
-    /// but no worker sees all of those.
+    /// For trainers. They follow from the keys, but no worker sees all of those.
     #[serde(default)]
-    pub classes: String,
+    pub classes: Classes,
+}
+
+/// The classes of a tree of files.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Classes {
+    /// The folders' names, sorted and joined by slashes.
+    pub names: String,
+    /// How many folders come before the class's in the key of a training sample.
+    pub depth: u32,
+    /// The same for a validation sample.
+    pub validation_depth: u32,
 }
 
 /// Tells one job from another. It is derived from the spec, so it survives the loss of the job record.
@@ -31,7 +41,7 @@ impl JobSpec {
 
     /// A job with seed 0 on no corpus in particular, for planning with no payload.
     pub fn of_sizes(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> Self {
-        Self { seed: 0, scheme, spare, sizes, corpus: [0; 32], classes: String::new() }
+        Self { seed: 0, scheme, spare, sizes, corpus: [0; 32], classes: Default::default() }
     }
 
     /// One worker's spare. The layouts and the budget that they must fit both go by this.

@@ -21,9 +21,10 @@ mod segments;
 mod sizes;
 mod structured;
 mod uncoded;
+mod validation;
 
 pub use disk_plan::{Budget, Cohort, Departure, Discard, DiskLimit, DiskPlan, Share};
-pub use job::{JobId, JobSpec, SchemeKind};
+pub use job::{Classes, JobId, JobSpec, SchemeKind};
 pub use label::{Fingerprint, Label};
 pub use membership::{Membership, MembershipError};
 pub use needs::{Broadcast, Needs, StorageMap, Wanted, bits, peel};
@@ -35,9 +36,11 @@ pub use scheme::{
     Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme, Stream, chain,
 };
 pub use sizes::SizeProfile;
+pub use validation::validation_part;
 
 /// A sample's rank when the corpus is sorted by size, with ties broken by a hash of the key.
 /// Nearby ids have like sizes, which lets a scheme match sizes without a table of the corpus.
+/// A validation split is ranked by itself, after the training samples.
 pub type SampleId = u32;
 
 /// A worker's position in a [`Membership`].

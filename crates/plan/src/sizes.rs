@@ -13,12 +13,18 @@ const MAX_RUNS: usize = 1024;
 ///
 /// If samples are stored compressed, that holds only for their sizes before compression. The methods tell of
 /// the stored sizes, so bounds may then be wide, and sizes need not grow with the id.
+///
+/// The ids of a validation split follow those of the training samples. Methods that take one sample know both
+/// kinds. Totals are of the training samples unless they say otherwise, so no scheme sees the split.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SizeProfile {
     runs: Vec<Run>,
     /// The same runs before compression. Empty if that made no difference.
     #[serde(default)]
     uncompressed: Vec<Run>,
+    /// The runs of the validation split as it is stored, counted from its own first sample.
+    #[serde(default)]
+    validation: Vec<Run>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +52,39 @@ impl SizeProfile {
                 _ => runs.push(run),
             }
         }
-        Self { runs, uncompressed: Vec::new() }
+        Self::of_runs(runs)
+    }
+
+    fn of_runs(runs: Vec<Run>) -> Self {
+        Self { runs, uncompressed: Vec::new(), validation: Vec::new() }
+    }
+
+    /// These training samples, followed by those of `split`.
+    pub fn with_validation(self, split: Self) -> Self {
+        Self { validation: split.runs, ..self }
+    }
+
+    pub fn without_validation(self) -> Self {
+        Self { validation: Vec::new(), ..self }
+    }
+
+    /// The ids of the validation split.
+    pub fn validation_ids(&self) -> Range<SampleId> {
+        self.samples()..self.samples().saturating_add(self.validation.last().map_or(0, |run| run.end))
+    }
+
+    pub fn validation_bytes(&self) -> u64 {
+        self.validation.last().map_or(0, |run| run.bytes_to_end)
+    }
+
+    /// Of the training samples and the validation split.
+    pub fn all_samples(&self) -> u32 {
+        self.validation_ids().end
+    }
+
+    /// Of the training samples and the validation split.
+    pub fn all_bytes(&self) -> u64 {
+        self.bytes() + self.validation_bytes()
     }
 
     /// The profile of these samples once each is compressed to its `stored_size`.
@@ -61,14 +99,14 @@ impl SizeProfile {
             runs.push(run);
             before = run;
         }
-        if runs == self.runs { self } else { Self { runs, uncompressed: self.runs } }
+        if runs == self.runs { self } else { Self { runs, uncompressed: self.runs, ..self } }
     }
 
     /// The profile before compression. Slices may depend only on this one, since another version of the
     /// compressor gives other stored sizes.
     pub fn uncompressed(&self) -> Self {
         let runs = if self.uncompressed.is_empty() { &self.runs } else { &self.uncompressed };
-        Self { runs: runs.clone(), uncompressed: Vec::new() }
+        Self::of_runs(runs.clone())
     }
 
     pub fn samples(&self) -> u32 {
@@ -83,57 +121,76 @@ impl SizeProfile {
         self.runs.iter().map(|run| run.largest).max().unwrap_or(0)
     }
 
-    /// The least disk that every one of so many workers needs, since any may be dealt the heaviest slice.
+    /// The least disk that every one of so many workers needs, since any may be dealt the heaviest slice. It
+    /// includes a part of the validation split.
     pub fn least_disk(&self, workers: u32) -> u64 {
+        self.least_slice(workers).saturating_add(self.validation_bytes() / u64::from(workers))
+    }
+
+    fn least_slice(&self, workers: u32) -> u64 {
         let smallest = self.runs.iter().map(|run| run.smallest).min().unwrap_or(0);
         let fullest = smallest.saturating_mul(self.samples().div_ceil(workers).into());
         self.bytes().div_ceil(workers.into()).max(self.largest()).max(fullest)
     }
 
-    /// A disk that holds a slice of so many workers' in all but freak epochs: four standard deviations and
-    /// the largest sample above the mean, unless even the largest samples together take less.
+    /// A disk that holds a slice of so many workers' in all but freak epochs, and a part of the validation split.
     pub fn ample_disk(&self, workers: u32) -> u64 {
+        self.ample_slice(workers).saturating_add(self.ample_validation_part(workers))
+    }
+
+    pub(crate) fn ample_validation_part(&self, workers: u32) -> u64 {
+        Self::of_runs(self.validation.clone()).ample_slice(workers)
+    }
+
+    /// Four standard deviations and the largest sample above the mean, unless even the largest samples together
+    /// take less.
+    fn ample_slice(&self, workers: u32) -> u64 {
         let (samples, count) = (self.samples(), self.samples().div_ceil(workers));
         let mean = self.bytes() as f64 / f64::from(samples.max(1));
         let deviation = mean * (f64::from(count) * (self.unevenness() - 1.0)).sqrt();
         let likely = (mean * f64::from(count.saturating_sub(1)) + 4.0 * deviation) as u64;
         let heaviest = self.estimate_range(samples - count..samples);
-        likely.saturating_add(self.largest()).min(heaviest).max(self.least_disk(workers))
+        likely.saturating_add(self.largest()).min(heaviest).max(self.least_slice(workers))
     }
 
     /// The least and the most that the sample's size can be.
     pub fn bounds(&self, sample: SampleId) -> (u64, u64) {
-        let run = self.runs.get(self.runs.partition_point(|run| run.end <= sample));
+        let (runs, sample) = self.split_of(sample);
+        let run = runs.get(runs.partition_point(|run| run.end <= sample));
         run.map_or((0, 0), |run| (run.smallest, run.largest))
     }
 
     /// The mean size of the sample's run, which without compression is within a sixteenth of its own.
     pub fn estimate(&self, sample: SampleId) -> u64 {
-        self.estimate_range(sample..sample.saturating_add(1))
+        let (runs, sample) = self.split_of(sample);
+        bytes_before(runs, sample.saturating_add(1)) - bytes_before(runs, sample)
+    }
+
+    /// The runs of the sample's split, and its number there.
+    fn split_of(&self, sample: SampleId) -> (&[Run], SampleId) {
+        sample.checked_sub(self.samples()).map_or((&self.runs, sample), |number| (&self.validation, number))
     }
 
     pub fn estimate_range(&self, samples: Range<SampleId>) -> u64 {
-        self.bytes_before(samples.end) - self.bytes_before(samples.start)
+        bytes_before(&self.runs, samples.end) - bytes_before(&self.runs, samples.start)
     }
 
     /// How many of the smallest samples it takes to make up `fraction` of all bytes.
     pub(crate) fn smallest_making_up(&self, fraction: f64) -> SampleId {
-        first_where(0..self.samples(), |end| self.bytes_before(end) as f64 >= fraction * self.bytes() as f64)
+        first_where(0..self.samples(), |end| {
+            bytes_before(&self.runs, end) as f64 >= fraction * self.bytes() as f64
+        })
     }
 
     /// The runs that overlap `within`, cut to fit, each with its mean size.
     pub fn runs(&self, within: Range<SampleId>) -> impl Iterator<Item = (Range<SampleId>, f64)> {
         let first = self.runs.partition_point(|run| run.end <= within.start);
         (first..self.runs.len()).map_while(move |index| {
-            let (before, run) = (self.run_before(index), self.runs[index]);
+            let (before, run) = (run_before(&self.runs, index), self.runs[index]);
             let mean = (run.bytes_to_end - before.bytes_to_end) as f64 / f64::from(run.end - before.end);
             let samples = before.end.max(within.start)..run.end.min(within.end);
             (!samples.is_empty()).then_some((samples, mean))
         })
-    }
-
-    fn run_before(&self, index: usize) -> Run {
-        index.checked_sub(1).map_or(Run::default(), |index| self.runs[index])
     }
 
     /// The mean squared size over the squared mean size: 1 for equal sizes, and more the more they vary.
@@ -144,18 +201,14 @@ impl SizeProfile {
         (squares * f64::from(self.samples()) / (bytes * bytes)).max(1.0)
     }
 
-    fn bytes_before(&self, sample: SampleId) -> u64 {
-        let index = self.runs.partition_point(|run| run.end <= sample);
-        let Some(run) = self.runs.get(index) else { return self.bytes() };
-        let before = self.run_before(index);
-        let bytes = u128::from(run.bytes_to_end - before.bytes_to_end) * u128::from(sample - before.end);
-        before.bytes_to_end + (bytes / u128::from(run.end - before.end)) as u64
-    }
-
     /// Whether a profile that came from a peer or a file is safe to use.
     pub fn is_valid(&self) -> bool {
-        let uncompressed = self.uncompressed();
-        self.has_valid_runs() && uncompressed.has_valid_runs() && uncompressed.samples() == self.samples()
+        let (uncompressed, split) = (self.uncompressed(), Self::of_runs(self.validation.clone()));
+        self.has_valid_runs()
+            && uncompressed.has_valid_runs()
+            && uncompressed.samples() == self.samples()
+            && (split.runs.is_empty() || split.has_valid_runs())
+            && self.samples().checked_add(split.samples()).is_some()
     }
 
     fn has_valid_runs(&self) -> bool {
@@ -167,4 +220,16 @@ impl SizeProfile {
             && self.runs.iter().all(|run| run.smallest <= run.largest && run.largest <= self.bytes())
             && self.bytes() < 1 << 60
     }
+}
+
+fn run_before(runs: &[Run], index: usize) -> Run {
+    index.checked_sub(1).map_or(Run::default(), |index| runs[index])
+}
+
+fn bytes_before(runs: &[Run], sample: SampleId) -> u64 {
+    let index = runs.partition_point(|run| run.end <= sample);
+    let before = run_before(runs, index);
+    let Some(run) = runs.get(index) else { return before.bytes_to_end };
+    let bytes = u128::from(run.bytes_to_end - before.bytes_to_end) * u128::from(sample - before.end);
+    before.bytes_to_end + (bytes / u128::from(run.end - before.end)) as u64
 }

@@ -15,6 +15,7 @@ use reshuffle_client::{self as client, ClientError, Lease, LocalRank, OnWait, Pr
 use reshuffle_plan::{Checkpoint, Epoch, Membership, Portion};
 
 import_exception!(reshuffle.errors, Error);
+import_exception!(reshuffle.errors, MembershipMismatch);
 import_exception!(reshuffle.errors, Refused);
 import_exception!(reshuffle.errors, Removed);
 import_exception!(reshuffle.errors, SliceExpired);
@@ -35,8 +36,9 @@ mod _native {
 #[pyclass(frozen, module = "reshuffle._native")]
 struct Worker(client::Worker);
 
-/// (id, corpus samples, members, last epoch released, whether this worker has a slice in it, classes)
-type Job = (String, u32, Vec<String>, Option<Epoch>, bool, Vec<String>);
+/// (id, corpus samples, members, last epoch released, whether this worker has a slice in it, classes, and
+/// their depths in the keys of training and validation samples)
+type Job = (String, u32, Vec<String>, Option<Epoch>, bool, Vec<String>, (u32, u32));
 
 #[pymethods]
 impl Worker {
@@ -57,10 +59,25 @@ impl Worker {
         let timeout = duration(timeout)?;
         let identity = blocking(py, None, |on_wait| self.0.identify(timeout, on_wait))?;
         let job = identity.job.map(|job| {
-            let classes = job.classes.split_terminator('/').map(String::from).collect();
-            (job.id.to_string(), job.corpus_samples, job.members.into(), job.epoch, job.has_slice, classes)
+            let classes = job.classes.names.split_terminator('/').map(String::from).collect();
+            let depths = (job.classes.depth, job.classes.validation_depth);
+            (
+                job.id.to_string(),
+                job.corpus_samples,
+                job.members.into(),
+                job.epoch,
+                job.has_slice,
+                classes,
+                depths,
+            )
         });
         Ok((identity.name, job))
+    }
+
+    fn validation(&self, py: Python, members: Option<Vec<String>>, timeout: Option<f64>) -> PyResult<Slice> {
+        let members = members.map(Membership::new).transpose().map_err(value_error)?;
+        let timeout = duration(timeout)?;
+        blocking(py, None, |on_wait| self.0.validation(members, timeout, on_wait)).map(Slice)
     }
 
     #[expect(clippy::too_many_arguments, reason = "they are those of `Worker.epoch`, in Python")]
@@ -211,6 +228,7 @@ fn exception(error: ClientError) -> PyErr {
         ClientError::TimedOut { .. } => Timeout::new_err(message),
         ClientError::Refused(Refusal::Expired) => SliceExpired::new_err(message),
         ClientError::Refused(Refusal::Removed(_)) => Removed::new_err(message),
+        ClientError::Refused(Refusal::OtherMembers(_)) => MembershipMismatch::new_err(message),
         ClientError::Refused(_) => Refused::new_err(message),
         ClientError::Unreadable { .. } => Unreadable::new_err(message),
         ClientError::OutOfRange { .. } => PyIndexError::new_err(message),

@@ -154,7 +154,7 @@ impl Scenario {
                 spare: 2.0,
                 sizes,
                 corpus: digest,
-                classes: String::new(),
+                classes: Default::default(),
             },
             link: LinkSettings::default(),
             fabric: FabricFaults::default(),

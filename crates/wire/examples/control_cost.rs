@@ -43,7 +43,7 @@ fn main() {
         spare: 2.0,
         sizes,
         corpus: [200; 32],
-        classes: String::new(),
+        classes: Default::default(),
     };
     let progress =
         GoalProgress { goal: 400, segment_limit: 1024, slice_samples: 18_000, ..Default::default() };

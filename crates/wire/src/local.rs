@@ -7,7 +7,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use reshuffle_plan::{Checkpoint, Epoch, JobId, Membership, Portion};
+use reshuffle_plan::{Checkpoint, Classes, Epoch, JobId, Membership, Portion};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -51,6 +51,17 @@ pub enum Request {
     /// The entry at this position was not listed. Answered, once its sample has arrived, by one `Entries` from
     /// that position on with no gap; or by `Refused`; by `Waiting` meanwhile.
     Await { lease: Lease, position: u32 },
+    /// This has no bearing on the barrier or on the released slice.
+    Validation(ValidationRequest),
+}
+
+/// For the worker's part of the validation split. Answered by `Refused`, or as follows; by `Waiting` meanwhile.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ValidationRequest {
+    /// Those who divide the split: the last release's members, or the job's. By default the first, if there is one.
+    pub members: Option<Membership>,
+    /// With a position this is as `Locate`. Without, it is answered by `Slice` once the whole part is there.
+    pub position: Option<u32>,
 }
 
 /// Which of the machine's trainers is asking, and how many there are.
@@ -87,7 +98,7 @@ pub struct JobSummary {
     /// Whether this worker has a slice in it. One that joined since starts at the next.
     pub has_slice: bool,
     /// As in the job's spec.
-    pub classes: String,
+    pub classes: Classes,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -98,6 +109,7 @@ pub struct Progress {
     pub waiting_for: String,
 }
 
+/// A validation part has [`NO_LEASE`] and epoch 0, and its `corpus_samples` are those of the split.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SliceHeader {
     pub lease: Lease,
@@ -114,6 +126,10 @@ pub struct SliceHeader {
 }
 
 impl SliceHeader {
+    pub fn is_validation(&self) -> bool {
+        self.lease == NO_LEASE
+    }
+
     pub fn portion(&self) -> Portion {
         Portion { epoch: self.epoch, checkpoint: self.rest.as_ref().map(|rest| rest.checkpoint.clone()) }
     }
@@ -147,6 +163,11 @@ pub enum Refusal {
     Removed(String),
     #[error("{0}")]
     Invalid(String),
+    #[error(
+        "the validation split is divided among the members of this epoch or the next, which are {0}; \
+         start trainers on exactly those, or ask for the split again if they have changed"
+    )]
+    OtherMembers(String),
 }
 
 impl Message for Request {

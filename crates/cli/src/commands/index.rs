@@ -3,7 +3,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use reshuffle_corpus::{IndexOptions, Location, default_staging_root};
 
-use crate::{corpus::SelectionFlags, flags, indexing, units::show_bytes};
+use crate::{
+    corpus::{SelectionFlags, describe_validation},
+    flags, indexing,
+    units::show_bytes,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,6 +40,9 @@ pub fn run(args: Args) -> Result<()> {
         show_bytes(sizes.bytes()),
         path.display()
     );
+    if let Some(split) = describe_validation(sizes) {
+        println!("{split}");
+    }
     if options.staging.is_some_and(|folder| folder.exists()) {
         println!("the staged samples are in {}", corpus.staging_path().display());
     }

@@ -14,8 +14,16 @@ pub struct Args {
     #[command(flatten)]
     run: Run,
     /// The epoch, counting from 0
-    #[arg(long, value_name = "T", allow_negative_numbers = true)]
-    epoch: Epoch,
+    #[arg(
+        long,
+        value_name = "T",
+        allow_negative_numbers = true,
+        required_unless_present = "validation_part"
+    )]
+    epoch: Option<Epoch>,
+    /// Print the worker's part of the validation split instead
+    #[arg(long, conflicts_with_all = ["epoch", "checkpoint"])]
+    validation_part: bool,
     /// The worker whose slice it is
     #[arg(long, value_name = "NAME")]
     worker: String,
@@ -44,10 +52,17 @@ pub fn run(args: Args) -> Result<()> {
     let worker = members.index_of(&args.worker);
     let worker =
         worker.with_context(|| format!("{} is not a member; name one, or give --members", args.worker))?;
-    let (spec, epoch) = (&status.spec, args.epoch);
-    let slice = match &args.checkpoint {
-        Some(checkpoint) => Rest::new(spec, epoch, checkpoint, &members).slice(worker),
-        None => {
+    let spec = &status.spec;
+    let slice = match (args.epoch, &args.checkpoint) {
+        (None, _) => {
+            ensure!(
+                !spec.sizes.validation_ids().is_empty(),
+                "this job has no validation split; start one with --validation GLOB"
+            );
+            reshuffle_plan::validation_part(&spec.sizes, &members, &args.worker)
+        }
+        (Some(epoch), Some(checkpoint)) => Rest::new(spec, epoch, checkpoint, &members).slice(worker),
+        (Some(epoch), None) => {
             reshuffle_plan::slice(&mut *reshuffle_plan::scheme(spec, &members), spec, &members, epoch, worker)
         }
     };

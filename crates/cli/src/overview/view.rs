@@ -67,6 +67,9 @@ impl<'a> View<'a> {
             format!("job     {}", describe_job(status)),
             format!("epoch   {epoch}{steady}"),
         ];
+        if let Some(split) = crate::corpus::describe_validation(&status.spec.sizes) {
+            lines.insert(1, format!("        {split}"));
+        }
         lines.extend(self.trainers_waits());
         let Some(next) = &status.next else {
             lines.push("no master is running; this is the record that the last one left".into());

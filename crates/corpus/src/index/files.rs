@@ -8,7 +8,7 @@ use super::{
     indexed_file::{ByPath, IndexedFile},
     listing::Listing,
     options::IndexOptions,
-    ranking,
+    ranking, validation,
 };
 use crate::{
     Change, CorpusError, IndexStage, Manifest, Selection,
@@ -35,7 +35,8 @@ pub fn index(
 ) -> Result<Manifest, CorpusError> {
     let selection = &options.selection;
     let Listing { files, skips_metadata, fingerprint } = Listing::of(source, selection, meter)?;
-    let classes = classes::of(&files, selection.format);
+    let validation = validation::filter(source.location(), selection, &files)?;
+    let classes = classes::of(&files, selection.format, &validation);
     let (mut known, expected) = match old.as_ref().map(|old| earlier_results(old, options)).transpose() {
         Ok(Some(known)) if !options.refresh => (known.clone(), Some(known)),
         Err(error) if !options.refresh => return Err(error),
@@ -88,7 +89,7 @@ pub fn index(
     if let Some(staging) = &staging {
         staging.keep_only(&files.staged);
     }
-    let manifest = ranking::write_manifest(source.location(), &indexed, files, path)?;
+    let manifest = ranking::write_manifest(source.location(), &indexed, &validation, files, path)?;
     checkpoint.remove();
     Ok(manifest)
 }

@@ -66,7 +66,7 @@ impl IndexedFile {
         let in_place = files.without_samples.iter().map(|file| empty(file.clone(), None));
         let mut all: ByPath =
             staged.chain(in_place).map(|indexed| (indexed.file.path.clone(), indexed)).collect();
-        for sample in 0..manifest.sizes().samples() {
+        for sample in 0..manifest.sizes().all_samples() {
             let Entry { size, uncompressed_size, hash, key, place } = manifest.entry(sample)?;
             let Place { path_bytes, offset, stamp } = place.ok_or_else(|| manifest.damaged_at(sample))?;
             let (path, suffix) = key.split_at(path_bytes);

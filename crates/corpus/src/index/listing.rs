@@ -30,7 +30,7 @@ pub fn is_unchanged(
     meter: &ProgressMeter,
 ) -> Result<bool, CorpusError> {
     let sum = Mutex::new(0u128);
-    list(source, &Filter::new(&indexed.selection.exclude)?, meter, &|file| {
+    list(source, &Filter::new("--exclude", &indexed.selection.exclude)?, meter, &|file| {
         if !(indexed.skips_metadata && is_metadata(&file.path)) {
             let fingerprint = file.fingerprint();
             let mut sum = sum.lock().unwrap();
@@ -46,7 +46,7 @@ impl Listing {
         selection: &Selection,
         meter: &ProgressMeter,
     ) -> Result<Self, CorpusError> {
-        let (filter, files) = (Filter::new(&selection.exclude)?, Mutex::new(Vec::new()));
+        let (filter, files) = (Filter::new("--exclude", &selection.exclude)?, Mutex::new(Vec::new()));
         list(source, &filter, meter, &|file| files.lock().unwrap().push(file))?;
         for glob in filter.unmatched() {
             tracing::warn!("--exclude '{glob}' matches nothing in {}", source.location());
@@ -144,8 +144,7 @@ fn mds_shards(
             let names = shard.zip_data.into_iter().chain([shard.raw_data]);
             let paths: Vec<_> = names.map(|name| [folder, name.basename.as_bytes()].concat()).collect();
             let mut present = paths.iter().filter(is_present);
-            if present.next().is_none()
-                && !paths.iter().any(|path| filter.excludes(path) || is_metadata(path))
+            if present.next().is_none() && !paths.iter().any(|path| filter.matches(path) || is_metadata(path))
             {
                 let problem = format!("is missing, though {} lists it", source.name(&index.path));
                 let remedy = "put it back, or leave it out with --exclude";

@@ -8,6 +8,7 @@ mod listing;
 mod options;
 mod ranking;
 mod synthetic;
+mod validation;
 
 use std::path::Path;
 

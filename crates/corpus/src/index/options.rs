@@ -18,9 +18,10 @@ impl IndexOptions {
     pub(super) fn check(&self, location: &Location) -> Result<(), CorpusError> {
         let Selection { format, window, .. } = self.selection;
         let (problem, remedy) = match (location, format, window) {
-            (Location::Synthetic(_), ..) if self.selection != Selection::default() => {
-                ("is generated, and has no files to select from", "drop --format, --exclude and --columns")
-            }
+            (Location::Synthetic(_), ..) if self.selection != Selection::default() => (
+                "is generated, and has no files to select from",
+                "drop --format, --exclude and --columns, and any --validation",
+            ),
             (_, Format::Tokens, None) => {
                 ("is to be cut into windows of tokens", "give --window and --token-bytes")
             }

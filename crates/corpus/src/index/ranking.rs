@@ -1,7 +1,8 @@
 //! Gives the samples their ids, and writes the manifest.
 //!
 //! Ids go by size, so that a scheme can match sizes without a table of the corpus. It is the size before
-//! compression, so that no slice depends on the compressor.
+//! compression, so that no slice depends on the compressor. The validation split comes last, so the training samples
+//! have the ids that they would have without it.
 
 use std::path::Path;
 
@@ -10,7 +11,9 @@ use reshuffle_plan::SizeProfile;
 
 use super::indexed_file::IndexedFile;
 use crate::{
-    CorpusError, Location, Manifest, key,
+    CorpusError, Location, Manifest,
+    filter::Filter,
+    key,
     manifest::{Draft, Entry, Files, Origin, Place},
     source::Stamp,
 };
@@ -18,21 +21,24 @@ use crate::{
 pub fn write_manifest(
     corpus: &Location,
     indexed: &[IndexedFile],
+    validation: &Filter,
     files: Files,
     path: &Path,
 ) -> Result<Manifest, CorpusError> {
     let mut ranked: Vec<_> = indexed
         .par_iter()
         .flat_map_iter(|file| {
+            let is_validation = validation.matches(&file.file.path);
             file.samples.iter().map(move |sample| {
-                ((sample.uncompressed_size, key::tie_break(&file.key(sample))), file, sample)
+                ((is_validation, sample.uncompressed_size, key::tie_break(&file.key(sample))), file, sample)
             })
         })
         .collect();
     ranked.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.key(a.2).cmp(&b.1.key(b.2))));
     let corpus = corpus.to_string();
+    let training = ranked.partition_point(|((is_validation, ..), ..)| !is_validation);
     let samples = match u32::try_from(ranked.len()) {
-        Ok(0) => return Err(CorpusError::Empty { corpus }),
+        Ok(_) if training == 0 => return Err(CorpusError::Empty { corpus }),
         Ok(samples) => samples,
         Err(_) => return Err(CorpusError::unusable(corpus, "has 2^32 samples or more", "split it")),
     };
@@ -53,7 +59,11 @@ pub fn write_manifest(
     let (widest, total) = widths.reduce(|| (0, 0), |a, b| (a.0.max(b.0), a.1 + b.1));
     let slot_bytes = widest.min(total / ranked.len() * 3 / 2);
 
-    let sample = |id: u32| ranked[id as usize].2;
-    let sizes = SizeProfile::of(samples, |id| sample(id).uncompressed_size).compressed(|id| sample(id).size);
+    let [sizes, split] = [&ranked[..training], &ranked[training..]].map(|ranked| {
+        let sample = |id: u32| ranked[id as usize].2;
+        SizeProfile::of(ranked.len() as u32, |id| sample(id).uncompressed_size)
+            .compressed(|id| sample(id).size)
+    });
+    let sizes = sizes.with_validation(split);
     Draft { origin: Origin::Files(files), sizes, slot_bytes, entry: &entry }.write(path)
 }

@@ -7,7 +7,7 @@
 //! Slots have one width, so a label costs one read and no table. Every part is *sealed*: a checksum, then
 //! postcard. A slot's checksum is keyed by its manifest and id, so a misplaced slot fails like a damaged one.
 
-use reshuffle_plan::{Label, SampleId, SizeProfile};
+use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -40,6 +40,7 @@ pub struct Summary {
 
 /// What the manifest was made from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a manifest has only one")]
 pub enum Origin {
     Synthetic(Synthetic),
     Files(Files),
@@ -61,8 +62,7 @@ pub struct Files {
     pub compressor: String,
     /// The columns of all rows, if their format has a schema.
     pub schema: Option<String>,
-    /// The top folders, sorted and joined by slashes, if each file is one sample.
-    pub classes: String,
+    pub classes: Classes,
 }
 
 /// A file whose samples are read from its staged copy.

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use reshuffle_plan::{Label, SampleId, SizeProfile};
+use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 
 use super::format::{
     Entry, MAGIC, MAX_ENTRY_BYTES, MAX_SUMMARY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary, slot_offset,
@@ -83,11 +83,11 @@ impl Manifest {
         Err(CorpusError::OtherSelection { path: self.path().into(), made_with, wanted })
     }
 
-    /// For the job's spec: the top folders of a tree of plain files, sorted and joined by slashes.
-    pub fn classes(&self) -> &str {
+    /// For the job's spec. Only a tree of plain files has any.
+    pub fn classes(&self) -> Classes {
         match self.origin() {
-            Origin::Files(files) => &files.classes,
-            Origin::Synthetic(_) => "",
+            Origin::Files(files) => files.classes.clone(),
+            Origin::Synthetic(_) => Classes::default(),
         }
     }
 
@@ -118,7 +118,7 @@ impl Manifest {
 
     pub(crate) fn entry(&self, sample: SampleId) -> Result<Entry, CorpusError> {
         let Summary { sizes, slot_bytes, salt, .. } = &self.0.summary;
-        if sample >= sizes.samples() {
+        if sample >= sizes.all_samples() {
             return Err(CorpusError::OutOfRange { sample, part: "entry in the manifest".into() });
         }
         let read = |offset, bytes| {
@@ -164,7 +164,7 @@ fn read_summary(file: &fs::File) -> Option<Summary> {
     unseal(&sealed, 0).filter(|summary: &Summary| {
         summary.sizes.is_valid()
             && (MIN_SLOT_BYTES..=MAX_ENTRY_BYTES).contains(&summary.slot_bytes)
-            && slot_offset(summary.sizes.samples(), summary.slot_bytes) <= start
+            && slot_offset(summary.sizes.all_samples(), summary.slot_bytes) <= start
     })
 }
 

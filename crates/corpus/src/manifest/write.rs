@@ -50,7 +50,7 @@ impl Draft<'_> {
     }
 
     fn write_to(self, path: &Path) -> io::Result<()> {
-        let samples = self.sizes.samples();
+        let samples = self.sizes.all_samples();
         let slot_bytes = self.slot_bytes.clamp(MIN_SLOT_BYTES, MAX_ENTRY_BYTES);
         let table = Table {
             file: fs::File::create(path)?,

@@ -85,7 +85,7 @@ impl Folder {
             names
                 .into_par_iter()
                 .map(|name| [&path, separator, name.as_bytes()].concat())
-                .filter(|path| !filter.excludes(path))
+                .filter(|path| !filter.matches(path))
                 .try_for_each(|path| self.walk(path, &above, filter, found))?;
         }
         Ok(())

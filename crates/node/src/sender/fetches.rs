@@ -78,7 +78,7 @@ impl FetchServer {
         {
             self.backlog_bytes -= fetch.memory_bytes();
             self.queue
-                .add([fetch.into_batch(|sample| sample < sizes.samples() && Some(sample) != unreadable)]);
+                .add([fetch.into_batch(|sample| sample < sizes.all_samples() && Some(sample) != unreadable)]);
             self.queue.submit(pool, sizes);
         }
     }

@@ -3,7 +3,7 @@
 //! An order takes effect in two steps. What it says is known at once, so the worker can report it and refuse
 //! trainers that read an older slice. What follows from it for the disk takes a plan, which goes through [`Phase`].
 
-use std::{mem, sync::Arc};
+use std::{collections::BTreeSet, mem, sync::Arc};
 
 use reshuffle_plan::{Budget, DiskLimit, Portion, SampleId, Share};
 use reshuffle_wire::{
@@ -14,7 +14,10 @@ use twox_hash::XxHash3_64;
 
 use super::{
     cache::{DiskPlanInput, Readable, SampleCache},
-    tasks::{DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task},
+    tasks::{
+        DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task,
+        ValidationPart,
+    },
 };
 use crate::{Memory, Time};
 
@@ -37,6 +40,7 @@ pub struct EpochState {
     newcomers: Vec<SampleId>,
     /// Of the plan that the cache follows.
     exchange: Option<Arc<ExchangePlan>>,
+    validation: Vec<ValidationPart>,
 }
 
 enum Phase {
@@ -77,6 +81,7 @@ impl EpochState {
             shortfall: None,
             newcomers: Vec::new(),
             exchange: None,
+            validation: Vec::new(),
         }
     }
 
@@ -132,6 +137,11 @@ impl EpochState {
         self.exchange.as_ref().filter(|_| self.is_in_effect())
     }
 
+    /// The parts of the validation split that the cache keeps, unless its plan is out of date.
+    pub fn validation(&self) -> Option<&[ValidationPart]> {
+        self.is_in_effect().then_some(&self.validation)
+    }
+
     pub fn shortfall(&self) -> Option<&String> {
         self.shortfall.as_ref()
     }
@@ -170,7 +180,10 @@ impl EpochState {
         let target = Target { release, members, goal, is_filling };
         let is_new_release = self.target.as_ref().is_none_or(|old| old.release != target.release);
         let carries_on = self.target.as_ref() == Some(&target) && !must_plan_anew;
-        if carries_on || (target.goal.is_none() && !is_new_release) {
+        // Trainers may read the validation split before they ask for any epoch.
+        let has_split = !self.job.spec.sizes.validation_ids().is_empty();
+        let divides_anew = has_split && self.target.as_ref().is_none_or(|old| old.members != target.members);
+        if carries_on || (target.goal.is_none() && !is_new_release && !divides_anew) {
             return;
         }
         tracing::debug!(goal = ?target.goal, is_new_release, members = target.members.count(), "a new target");
@@ -178,7 +191,7 @@ impl EpochState {
             self.slice = Slice::Unplanned(target.release.as_ref().and_then(|release| self.lease_on(release)));
         }
         // With no goal and no release there is nothing to go by yet, and all that is held is kept.
-        if target.goal.is_some() || target.release.is_some() {
+        if target.goal.is_some() || target.release.is_some() || has_split {
             self.phase = match self.phase {
                 Phase::Planning { .. } => Phase::Planning { is_outdated: true },
                 _ => Phase::Due,
@@ -218,6 +231,7 @@ impl EpochState {
                 share: Err(line),
                 newcomers: Vec::new(),
                 exchange: None,
+                validation: self.validation.clone(),
             }));
         }
         match mem::replace(&mut self.phase, Phase::InEffect) {
@@ -235,8 +249,12 @@ impl EpochState {
         }
         let least_size =
             |sample| cache.store().size_of(sample).unwrap_or_else(|| cache.sizes().bounds(sample).0);
+        self.validation = plan.validation;
+        let validation =
+            BTreeSet::from_iter(self.validation.iter().flat_map(|part| part.samples.iter().copied()));
+        let validation_bytes = validation.iter().copied().map(least_size).fold(0, u64::saturating_add);
         let share = plan.share.and_then(|share| {
-            let least_bytes = share.slice().map(least_size).fold(0, u64::saturating_add);
+            let least_bytes = share.slice().map(least_size).fold(validation_bytes, u64::saturating_add);
             self.disk_shortfall(least_bytes).map_or(Ok(share), Err)
         });
         self.shortfall = share.as_ref().err().cloned();
@@ -265,18 +283,24 @@ impl EpochState {
             Ok(share) if self.coming().is_some() => share,
             // A new master has yet to name a goal, and whatever is held may serve for that.
             Ok(_) => {
-                budget = budget.at_least(cache.store().capacity_bytes(), outgoing_bytes);
+                budget = budget.at_least(
+                    cache.store().capacity_bytes(),
+                    outgoing_bytes.saturating_add(validation_bytes),
+                );
                 Share::keeping(cache.plan().held())
             }
             Err(_) => Share::keeping(cache.plan().held()),
         };
+        let share = Share { validation: validation.into_iter().collect(), ..share };
         cache.switch_plan(now, DiskPlanInput { share, budget, readable, outgoing_bytes, is_filling });
     }
 
     fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {
         let disk = self.disk.fixed_bytes().filter(|&disk| disk < slice_bytes)?;
+        let and =
+            if self.job.spec.sizes.validation_ids().is_empty() { "" } else { " and its validation part" };
         Some(format!(
-            "needs {slice_bytes} bytes or more for its slice, but its --disk is {disk}; \
+            "needs {slice_bytes} bytes or more for its slice{and}, but its --disk is {disk}; \
              restart it with more, or add workers"
         ))
     }

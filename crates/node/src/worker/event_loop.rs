@@ -22,8 +22,8 @@ use super::{
     receive::{Probe, Reading, Receiver},
     serve::PeerServer,
     storage::Storage,
-    tasks::{DiskPool, Done, Task, Watchdog},
-    trainers::TrainerSessions,
+    tasks::{DiskPool, Done, Split, Task, Watchdog},
+    trainers::{TrainerSessions, ValidationSessions},
 };
 use crate::{Follower, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
 
@@ -49,6 +49,7 @@ pub struct Worker {
     server: PeerServer,
     needs: NeedsReporter,
     trainers: TrainerSessions,
+    validation: ValidationSessions,
     last_report: WorkerReport,
     /// The last that this master was sent.
     checkpoint_sent: Option<CheckpointId>,
@@ -76,6 +77,7 @@ impl Worker {
             receiver: Receiver::new(),
             server: PeerServer::new(),
             needs: NeedsReporter::default(),
+            validation: ValidationSessions::new(name.clone(), &config.trainer_files),
             trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of, discards),
             last_report: WorkerReport::default(),
             checkpoint_sent: None,
@@ -165,12 +167,14 @@ impl Worker {
                     self.trainers.discard(lease, &positions, state, cache);
                 }
             }
+            Ok(Request::Validation(request)) => self.validation.take(now, link, request),
             Ok(request) => self.trainers.take(now, link, request, out),
             Err(error) => {
                 // A trainer of another version reads ours from any answer.
                 out.send(link, &Response::Refused(Refusal::Invalid(error.to_string())));
                 out.close(link);
                 self.trainers.hung_up(link);
+                self.validation.hung_up(link);
             }
         }
     }
@@ -192,7 +196,12 @@ impl Worker {
             }
             Done::Plan(planned) => self.state.as_mut().expect(BEGUN).finish_planning(*planned),
             Done::Cache(done) => self.storage.cache_mut().expect(BEGUN).finish(now, done),
-            Done::List(listed) => self.trainers.finish_list(listed, self.storage.cache_mut().expect(BEGUN)),
+            Done::List(Split::Training, listed) => {
+                self.trainers.finish_list(listed, self.storage.cache_mut().expect(BEGUN))
+            }
+            Done::List(Split::Validation, listed) => {
+                self.validation.finish_list(listed, self.storage.cache_mut().expect(BEGUN))
+            }
             Done::Serve(served) => self.server.finish(now, served, out),
             Done::SaveRecord(outcome) => self.record.finish(now, outcome),
             Done::WriteLease(lease) => self.trainers.finish_lease_write(lease),
@@ -241,6 +250,7 @@ impl Worker {
             self.receiver.fill_gaps(now, released, cache, out);
         }
         let mut due = Vec::from_iter(self.trainers.serve(state, cache, pool, out).then_some(now));
+        self.validation.serve(now, state, cache, pool, out);
         if state.is_in_effect() {
             let is_early = state.goal.is_some_and(|goal| goal.early_start.is_some());
             due.extend(self.receiver.poll(now, Reading { slice: released, is_early }, cache, out));
@@ -350,6 +360,13 @@ impl Worker {
         let progress =
             |trainers: &_| Progress { held_samples, slice_samples, waiting_for: waiting_for(trainers) };
         self.trainers.reassure(now, progress, out);
+        let waiting_for =
+            || match self.storage.problem(now).or_else(|| self.state.as_ref()?.shortfall().cloned()) {
+                Some(problem) => format!("{} ({problem})", self.name),
+                None if self.master.is_welcomed() => "a sender to supply validation samples".into(),
+                None => self.master.awaited(),
+            };
+        self.validation.reassure(now, waiting_for, out);
     }
 }
 
@@ -404,6 +421,7 @@ impl Machine for Worker {
         } else {
             self.receiver.peers.closed(now, link);
             self.server.closed(link);
+            self.validation.hung_up(link);
             self.trainers.hung_up(link);
         }
     }

@@ -8,9 +8,10 @@ use super::{
     entry::{Entry, Place},
     sample_map::SampleMap,
     share::Share,
+    validation::ValidationTotals,
     victim::{Claim, Victim},
 };
-use crate::{Arrival, SampleId, SizeProfile, Stream};
+use crate::{Arrival, Holding, SampleId, SizeProfile, Stream};
 
 pub struct DiskPlan {
     pub(super) sizes: SizeProfile,
@@ -48,6 +49,7 @@ pub struct DiskPlan {
     pub(super) pinned_bytes: u64,
     /// A lower bound on the coming slice, which becomes exact as its samples arrive.
     pub(super) incoming_bytes: u64,
+    pub(super) validation: ValidationTotals,
     /// One for each [`Claim`], built the first time that room is short for it. Entries go stale and
     /// are checked when popped.
     pub(super) victims: [Option<BinaryHeap<Victim>>; 2],
@@ -69,7 +71,8 @@ impl DiskPlan {
         outgoing_bytes: u64,
     ) -> Self {
         let held: Vec<_> = held.into_iter().collect();
-        let samples = share.holdings.iter().map(|it| it.sample).chain(held.iter().map(|it| it.0)).collect();
+        let placed = share.holdings.iter().map(|it| it.sample).chain(share.validation.iter().copied());
+        let samples = placed.chain(held.iter().map(|it| it.0)).collect();
         let mut entries = SampleMap::new(samples, |sample| Entry::new(sizes.bounds(sample).0, Place::None));
         for &holding in &share.holdings {
             let entry = &mut entries[holding.sample];
@@ -80,6 +83,11 @@ impl DiskPlan {
                 !matches!(share.stream, Stream::Step | Stream::Exchange | Stream::Rest),
                 Some(Departure::after(holding)),
             );
+        }
+        for &sample in &share.validation {
+            let entry = &mut entries[sample];
+            (entry.place, entry.departure) =
+                (Place::Validation, Some(Departure::after(Holding { sample, due: None })));
         }
         for &last_use in &share.last_uses {
             if let Some(departure) = entries.get_mut(last_use.sample).and_then(|it| it.departure.as_mut()) {
@@ -122,6 +130,7 @@ impl DiskPlan {
             outgoing_bytes: outgoing_bytes.max(pinned_bytes),
             pinned_bytes,
             incoming_bytes: slice().map(|entry| entry.size).sum(),
+            validation: ValidationTotals::of(entries.values()),
             victims: [None, None],
             pushed_out: 0,
             given_up_bytes: 0,
@@ -240,9 +249,9 @@ impl DiskPlan {
         (self.slice_samples - self.slice_missing, self.slice_samples)
     }
 
-    /// The slice is whole and no side information is still on its way.
+    /// The slice and the validation part are whole, and no side information is still on its way.
     pub fn is_complete(&self) -> bool {
-        self.slice_missing == 0 && self.awaited == 0
+        self.slice_missing == 0 && self.validation.missing_samples == 0 && self.awaited == 0
     }
 
     /// More than a twentieth of a slice is still expected from the stream.
@@ -268,6 +277,7 @@ impl DiskPlan {
     pub fn learn_size(&mut self, sample: SampleId, size: u64) {
         let Some(entry) = self.entries.get_mut(sample).filter(|entry| !entry.held) else { return };
         let (was, place, pinned) = (std::mem::replace(&mut entry.size, size), entry.place, entry.pinned);
+        self.validation.replace(&Entry { size: was, ..*entry }, entry);
         if pinned {
             self.pinned_bytes = self.pinned_bytes - was + size;
             self.outgoing_bytes = self.outgoing_bytes.max(self.pinned_bytes);
@@ -283,6 +293,7 @@ impl DiskPlan {
         let before = *entry;
         change(entry);
         let after = *entry;
+        self.validation.replace(&before, &after);
         let bytes = |entry: Entry| if entry.held { entry.size } else { 0 };
         let missing = |entry: Entry| u32::from(entry.place == Place::Slice && !entry.held);
         self.used_bytes = self.used_bytes - bytes(before) + bytes(after);

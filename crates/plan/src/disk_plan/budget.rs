@@ -33,7 +33,7 @@ impl From<Option<u64>> for DiskLimit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Budget {
     Fixed(u64),
-    /// The larger of the outgoing and the incoming slice, plus this much.
+    /// The larger of the outgoing and the incoming slice, and the validation part, plus this much.
     SlicePlus(u64),
 }
 
@@ -52,7 +52,9 @@ impl Budget {
         match limit.into() {
             DiskLimit::JobSpare => 1.0 + spec.spare >= f64::from(workers),
             DiskLimit::OwnSpare(spare) => 1.0 + spare >= f64::from(workers),
-            DiskLimit::Bytes(bytes) => bytes >= spec.sizes.bytes(),
+            DiskLimit::Bytes(bytes) => {
+                bytes >= spec.sizes.bytes().saturating_add(spec.sizes.ample_validation_part(workers))
+            }
         }
     }
 

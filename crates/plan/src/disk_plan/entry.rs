@@ -30,6 +30,8 @@ pub struct Entry {
 /// Ordered from most to least precious.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Place {
+    /// In the worker's part of the validation split. It is worth as much as a slice, and a [`Rank`] decides.
+    Validation,
     Slice,
     /// Of the last slice, and its next owner has yet to take it.
     Owed,
@@ -40,6 +42,14 @@ pub enum Place {
     /// Of the last slice, and its next owner has it. It stays until its room is wanted, in case trainers go back.
     HandedOver,
     None,
+}
+
+/// Among samples of equal worth, from most to least precious: what trainers may read now comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    Pinned,
+    Validation,
+    Other,
 }
 
 impl Entry {
@@ -63,15 +73,23 @@ impl Entry {
 
     pub fn worth(&self) -> Place {
         match self {
-            Self { pinned: true, .. } => Place::Slice,
+            Self { pinned: true, .. } | Self { place: Place::Validation, .. } => Place::Slice,
             Self { uses: 1.., .. } => self.place.min(Place::Decoding),
             _ => self.place,
         }
     }
 
+    pub fn rank(&self) -> Rank {
+        match self {
+            Self { pinned: true, .. } => Rank::Pinned,
+            Self { place: Place::Validation, .. } => Rank::Validation,
+            _ => Rank::Other,
+        }
+    }
+
     /// The stream will not bring it, so it must be asked for plain.
     pub fn is_fetched(&self) -> bool {
-        !self.held && !self.awaited && (self.place == Place::Slice || self.restore)
+        !self.held && !self.awaited && (self.place <= Place::Slice || self.restore)
     }
 
     /// Only trainers, or its next owner, keep it on the disk.

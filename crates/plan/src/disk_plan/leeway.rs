@@ -20,7 +20,7 @@ impl DiskPlan {
         if self.sizes.samples().div_ceil(MIN_WORKERS) < self.slice_samples {
             return 0;
         }
-        let spare_bytes = self.limit().saturating_sub(self.incoming_bytes);
+        let spare_bytes = self.limit().saturating_sub(self.incoming_bytes + self.validation.bytes);
         let root = u64::from(self.slice_samples.isqrt()).max(5 * LEEWAY_SPARES);
         (spare_bytes / root * LEEWAY_SPARES).saturating_sub(self.given_up_bytes)
     }

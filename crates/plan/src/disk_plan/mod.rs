@@ -3,13 +3,14 @@
 //!
 //! | module | decides |
 //! |---|---|
-//! | `accounts` | nothing: it holds [`DiskPlan`] itself, to which the next six add their methods |
+//! | `accounts` | nothing: it holds [`DiskPlan`] itself, to which the next seven add their methods |
 //! | `wants` | what to await from the stream, and what to fetch plain |
 //! | `room` | what to give up when room is short |
 //! | `segment_limit` | how far the stream may run ahead of the trainers |
 //! | `discards` | how long to keep what trainers have discarded |
 //! | `leeway` | how much further, at the cost of copies, to keep up with trainers that discard |
 //! | `exchange` | what to keep for other workers, where they pass samples on |
+//! | `validation` | what the worker's part of the validation split takes |
 //! | `budget` | how much the disk may hold |
 //! | `cohorts` | which samples should lie side by side |
 
@@ -26,6 +27,7 @@ mod segment_limit;
 mod share;
 #[cfg(test)]
 mod tests;
+mod validation;
 mod victim;
 mod wants;
 

@@ -13,12 +13,13 @@ use crate::SampleId;
 impl DiskPlan {
     /// The budget in bytes, as far as the sizes of the slices are known.
     pub fn budget_bytes(&self) -> u64 {
-        self.budget.bytes(self.outgoing_bytes.max(self.incoming_bytes))
+        self.budget_with(self.outgoing_bytes.max(self.incoming_bytes))
     }
 
     /// The least room with which the job can go on: for what trainers still read, and then the coming slice.
+    /// The validation part comes on top.
     pub fn slice_bytes(&self) -> u64 {
-        self.pinned_bytes.max(self.incoming_bytes)
+        self.pinned_bytes.max(self.incoming_bytes).saturating_add(self.validation.bytes)
     }
 
     /// The room for what trainers still read.
@@ -40,9 +41,10 @@ impl DiskPlan {
         self.used_bytes
     }
 
-    /// The least that the coming slice can weigh, if that is more than the budget.
+    /// The least that the coming slice and the validation part can weigh, if that is more than the budget.
     pub fn oversized_slice(&self) -> Option<u64> {
-        (self.incoming_bytes > self.budget.bytes(self.incoming_bytes)).then_some(self.incoming_bytes)
+        let bytes = self.incoming_bytes.saturating_add(self.validation.bytes);
+        (bytes > self.budget.bytes(bytes)).then_some(bytes)
     }
 
     pub fn has_room(&self, bytes: u64) -> bool {
@@ -51,8 +53,8 @@ impl DiskPlan {
 
     /// As [`Self::has_room`], counting the room of samples that have been handed over, but not what is kept for trainers.
     pub fn has_room_to_spare(&self, bytes: u64) -> bool {
-        (self.used_bytes - self.idle_bytes).saturating_add(self.kept_room_bytes).saturating_add(bytes)
-            <= self.limit()
+        let kept_bytes = self.kept_room_bytes.saturating_add(self.validation.missing_bytes);
+        (self.used_bytes - self.idle_bytes).saturating_add(kept_bytes).saturating_add(bytes) <= self.limit()
     }
 
     /// Whether to fetch `sample` now, with `in_flight` bytes already asked for. While trainers still
@@ -66,6 +68,7 @@ impl DiskPlan {
     fn is_urgent(&self, sample: SampleId) -> bool {
         let is_urgent = |entry: &Entry| {
             entry.pinned
+                || (entry.place == Place::Validation && self.validation_fits())
                 || (self.outgoing_samples == 0 && self.kept_room_bytes == 0 && entry.place == Place::Slice)
         };
         self.entries.get(sample).is_some_and(is_urgent)
@@ -79,7 +82,7 @@ impl DiskPlan {
         // A trainer's repair may push out the coming slice, which can be fetched once it has moved on.
         let may_take = |victim: &Entry, taken: u64| match victim.worth().cmp(&entry.worth()) {
             std::cmp::Ordering::Greater => true,
-            _ if entry.worth() == Place::Slice => entry.pinned && !victim.pinned,
+            _ if entry.worth() == Place::Slice => entry.rank() < victim.rank(),
             order => order.is_eq() && taken + victim.size < size,
         };
         if !entry.pinned {
@@ -153,8 +156,9 @@ impl DiskPlan {
             let placed = self.entries.iter().filter(|(_, entry)| entry.place != Place::None);
             placed.map(|(sample, entry)| (entry.place, !entry.held, sample, size(sample, entry)))
         };
-        let slice_bytes = placed().filter(|(place, ..)| *place == Place::Slice).map(|item| item.3).sum();
-        let (limit, mut bytes) = (self.budget.bytes(self.outgoing_bytes.max(slice_bytes)), 0);
+        let bytes_in = |place| placed().filter(|item| item.0 == place).map(|item| item.3).sum::<u64>();
+        let slice_bytes = self.outgoing_bytes.max(bytes_in(Place::Slice));
+        let (limit, mut bytes) = (self.budget.bytes(slice_bytes + bytes_in(Place::Validation)), 0);
         if placed().map(|item| item.3).sum::<u64>() <= limit {
             return self.sorted(|entry| entry.place != Place::None && !entry.held);
         }
@@ -162,7 +166,7 @@ impl DiskPlan {
         let mut layout: Vec<_> = placed().collect();
         layout.sort_unstable();
         let fitting = layout.into_iter().filter(|&(place, _, _, size)| {
-            let fits = place == Place::Slice || bytes + size <= limit;
+            let fits = place <= Place::Slice || bytes + size <= limit;
             bytes += if fits { size } else { 0 };
             fits
         });

@@ -12,6 +12,8 @@ pub struct Share {
     pub last_uses: Vec<LastUse>,
     /// For an exchange: its last slice. What the coming one lacks of that is kept for its next owners.
     pub owed: Vec<SampleId>,
+    /// Its samples of the validation split. No stream brings them, and they come on top of the spare.
+    pub validation: Vec<SampleId>,
 }
 
 impl Share {
@@ -22,6 +24,7 @@ impl Share {
         arrivals: Vec::new(),
         last_uses: Vec::new(),
         owed: Vec::new(),
+        validation: Vec::new(),
     };
 
     /// For a worker that cannot take part: it wants nothing, and keeps what it has for when it can.

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use super::entry::{Entry, Place};
+use super::entry::{Entry, Place, Rank};
 use crate::SampleId;
 
 /// What room is wanted for.
@@ -24,7 +24,7 @@ pub(super) struct Victim {
     is_cheap: bool,
     worth: Place,
     /// So the search for a victim ends at the first that trainers may read, and need not pass over them all.
-    is_unpinned: bool,
+    rank: Rank,
     /// Among equals the lowest id, which as a rule is the smallest sample, so that no more is given up than must be.
     pub sample: Reverse<SampleId>,
 }
@@ -36,7 +36,7 @@ impl Victim {
         Self {
             is_cheap: worth == Place::None || can_come_again,
             worth,
-            is_unpinned: !entry.pinned,
+            rank: entry.rank(),
             sample: Reverse(sample),
         }
     }

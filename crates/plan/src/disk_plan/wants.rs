@@ -70,7 +70,7 @@ impl DiskPlan {
     }
 
     /// What the stream will not bring and so must be fetched plain: what trainers are waiting to read,
-    /// then the coming slice, then lasting copies.
+    /// then the validation part, then the coming slice, then lasting copies.
     pub fn to_fetch(&self) -> Vec<SampleId> {
         let mut samples = self.sorted(|entry| !entry.held && (entry.pinned || entry.is_fetched()));
         samples.sort_by_cached_key(|&sample| (!self.entries[sample].pinned, self.entries[sample].place));
@@ -83,7 +83,7 @@ impl DiskPlan {
     }
 
     pub fn wants(&self, sample: SampleId) -> bool {
-        self.is(sample, |e| !e.held && (e.pinned || e.awaited || e.restore || e.place == Place::Slice))
+        self.is(sample, |e| !e.held && (e.pinned || e.awaited || e.restore || e.place <= Place::Slice))
     }
 
     /// Where in the stream the sample comes, if that is known.

@@ -3,6 +3,7 @@
 mod chart;
 mod table;
 mod transports;
+mod validation;
 
 use std::{
     fs,
@@ -17,11 +18,14 @@ use reshuffle_forecast::{
     Forecast, Idle, Job, KeyBytes, Training, caveat, forecast, idle_times, least_passes, least_spare,
     usual_epochs, warnings,
 };
-use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
+use reshuffle_plan::{Budget, Classes, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
 use reshuffle_wire::repair::RepairMode;
 use serde::Serialize;
 
-use self::transports::{BY_PREFERENCE, NetworkFlags};
+use self::{
+    transports::{BY_PREFERENCE, NetworkFlags},
+    validation::ValidationCost,
+};
 use crate::{
     corpus::CorpusSpec,
     flags::{self, CorpusFlags, JobFlags, Transport},
@@ -85,6 +89,8 @@ struct Report {
     schemes: Vec<Row>,
     #[serde(skip_serializing_if = "Option::is_none")]
     idle: Option<Vec<Idle>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    validation: Option<ValidationCost>,
     #[serde(flatten)]
     choice: Option<Choice>,
 }
@@ -122,21 +128,23 @@ pub fn run(args: Args) -> Result<()> {
         "between peers the period does not depend on the spare; leave out --target-period and --svg"
     );
     let corpus = Samples::open(&args.corpus.spec(flags.seed)?)?;
+    let rates = args.network.rates(flags);
+    let validation = ValidationCost::of(&corpus.profile, args.workers.count(), rates.link);
     let job = Job {
         // No scheme looks at the digest.
         spec: JobSpec {
             seed: flags.seed,
             scheme: flags.scheme(),
             spare: flags.spare,
-            sizes: corpus.profile,
+            sizes: corpus.profile.without_validation(),
             corpus: [0; 32],
             classes: corpus.classes,
         },
         members: args.workers.clone(),
         sizes: &*corpus.sizes,
         key_bytes: corpus.key_bytes,
-        disk: args.disk,
-        rates: args.network.rates(flags),
+        disk: args.disk.map(|disk| disk.saturating_sub(validation.map_or(0, |it| it.disk_bytes_a_worker))),
+        rates,
         loss: flags.loss,
         transport: flags.transport_to_forecast()?,
     };
@@ -175,10 +183,14 @@ pub fn run(args: Args) -> Result<()> {
                 .transpose()?,
             chosen: chosen.clone(),
             idle,
+            validation,
         };
         writeln!(out, "{}", serde_json::to_string(&report)?)?;
     } else {
         table::write_job(out, &job, flags.rate.is_none())?;
+        if let Some(validation) = validation {
+            writeln!(out, "{validation}")?;
+        }
         // Between peers all schemes cost the same.
         if flags.transport != Transport::Peers {
             table::write_schemes(out, &job, rows)?;
@@ -254,7 +266,7 @@ struct Samples {
     profile: SizeProfile,
     sizes: Box<dyn Fn(SampleId) -> u64 + Sync>,
     key_bytes: KeyBytes,
-    classes: String,
+    classes: Classes,
 }
 
 impl Samples {
@@ -263,14 +275,14 @@ impl Samples {
         if let Location::Synthetic(synthetic) = corpus.location {
             let key_bytes = KeyBytes::of(&synthetic.some_keys());
             let sizes = Box::new(move |sample| synthetic.size(sample));
-            return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes, classes: String::new() });
+            return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes, classes: Default::default() });
         }
         let manifest =
             indexing::index(&corpus.location, &corpus.default_manifest_path(), &corpus.index_options())?;
         Ok(Self {
             profile: manifest.sizes().clone(),
             key_bytes: KeyBytes::of(&manifest.some_keys()?),
-            classes: manifest.classes().into(),
+            classes: manifest.classes(),
             sizes: Box::new(move |sample| manifest.size(sample)),
         })
     }

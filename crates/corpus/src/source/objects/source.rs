@@ -77,7 +77,7 @@ impl Objects {
     /// `None` for what is not a file of the corpus.
     async fn describe(&self, listed: ObjectMeta, filter: &Filter) -> Result<Option<File>, CorpusError> {
         let path = listed.location.as_ref().strip_prefix(&self.root).unwrap_or_default().as_bytes();
-        if path.is_empty() || filter.excludes(path) {
+        if path.is_empty() || filter.matches(path) {
             return Ok(None);
         }
         if listed.size > 0 && listed.e_tag.is_some() && !self.store.is_web() {
@@ -164,7 +164,7 @@ impl Objects {
             };
             self.head(name.as_bytes()).await?.map(found).ok_or_else(missing)
         };
-        let wanted = names.iter().filter(|name| !filter.excludes(name.as_bytes()));
+        let wanted = names.iter().filter(|name| !filter.matches(name.as_bytes()));
         stream::iter(wanted).map(head).buffered(LISTING_HEADS).try_collect().await
     }
 

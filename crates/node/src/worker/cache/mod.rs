@@ -241,9 +241,10 @@ impl SampleCache {
         self.contents.plan.stop_owing();
     }
 
-    /// Trainers want to read this sample, so it is kept, or fetched if need be.
+    /// Trainers want to read this sample, so it is kept, or fetched if need be. The validation part always is.
     pub fn pin(&mut self, sample: SampleId) {
-        if !self.plan().is_pinned(sample) && !self.plan().is_on_its_way(sample) {
+        let is_for_training = sample < self.sizes().samples();
+        if is_for_training && !self.plan().is_pinned(sample) && !self.plan().is_on_its_way(sample) {
             self.contents.plan.pin(sample);
             self.contents.note_shortage();
         }

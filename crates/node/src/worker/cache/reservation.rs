@@ -179,7 +179,7 @@ impl Reservation {
 
     /// Two lengths of the file: what the slices need, and what it should be, which is the budget or the ceiling.
     fn lengths(&self, contents: &Contents) -> (u64, u64) {
-        let most = contents.plan.budget_bytes().min(contents.sizes.bytes());
+        let most = contents.plan.budget_bytes().min(contents.sizes.all_bytes());
         let needed = self.needed_bytes(contents).min(most);
         (needed, self.ceiling_bytes.unwrap_or(most).clamp(needed, most))
     }
@@ -198,7 +198,7 @@ impl Reservation {
             .capacity_bytes()
             .min(self.ceiling_bytes.unwrap_or(u64::MAX).max(self.needed_bytes(contents)));
         // The segment limit goes by the most that samples may weigh, which can add up to more than the whole corpus.
-        let capacity = if capacity < contents.sizes.bytes() { capacity } else { u64::MAX };
+        let capacity = if capacity < contents.sizes.all_bytes() { capacity } else { u64::MAX };
         let limit = contents.plan.limit();
         contents.plan.set_capacity(capacity);
         contents.changes += u64::from(contents.plan.limit() != limit);

@@ -8,7 +8,8 @@
 //! | serve another worker | up to [`MOST_SERVES`] |
 //! | open, write, grow or shrink | 1 |
 //! | check | 1 urgent, and 1 in the background |
-//! | sync; list; plan; save the record; write the lease | 1 of each |
+//! | list | 1 for the slice, and 1 for the validation part |
+//! | sync; plan; save the record; write the lease | 1 of each |
 
 mod decode;
 mod plan;
@@ -18,8 +19,10 @@ mod watchdog;
 
 pub use self::{
     decode::{ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, Piece},
-    plan::{EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target},
+    plan::{
+        EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target, ValidationPart,
+    },
     serve::{ServeTask, Served},
-    task::{CacheDone, DiskPool, Done, InlinePool, MOST_DECODES, MOST_SERVES, Priority, Task},
+    task::{CacheDone, DiskPool, Done, InlinePool, MOST_DECODES, MOST_SERVES, Priority, Split, Task},
     watchdog::Watchdog,
 };

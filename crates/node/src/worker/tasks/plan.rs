@@ -51,6 +51,16 @@ pub struct EpochPlan {
     pub newcomers: Vec<SampleId>,
     /// Present if workers pass samples on to reach the goal.
     pub exchange: Option<ExchangePlan>,
+    /// Under the release's membership, and under the target's if that is another.
+    pub validation: Vec<ValidationPart>,
+}
+
+/// This worker's part of the validation split under one membership.
+#[derive(Clone)]
+pub struct ValidationPart {
+    pub members: Membership,
+    /// In reading order.
+    pub samples: Arc<[SampleId]>,
 }
 
 pub struct ExchangePlan {
@@ -85,7 +95,18 @@ impl PlanTask {
         let coming = share.iter().flat_map(Share::slice);
         let newcomers: Vec<_> = coming.filter(|sample| ours.binary_search(sample).is_err()).collect();
         let exchange = share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers));
-        PlanOutcome { planner: self.planner, plan: EpochPlan { released, share, newcomers, exchange } }
+        let plan = EpochPlan { released, share, newcomers, exchange, validation: self.validation() };
+        PlanOutcome { planner: self.planner, plan }
+    }
+
+    fn validation(&self) -> Vec<ValidationPart> {
+        let Target { release, members, .. } = &self.target;
+        let released = release.as_ref().map(|release| &release.members).filter(|&it| it != members);
+        let part = |members: &Membership| ValidationPart {
+            samples: reshuffle_plan::validation_part(&self.spec.sizes, members, &self.worker).into(),
+            members: members.clone(),
+        };
+        released.into_iter().chain([members]).map(part).collect()
     }
 
     /// Each worker begins with the next one in the membership, and goes round. So all are visited by equally many

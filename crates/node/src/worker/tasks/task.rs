@@ -38,7 +38,7 @@ pub enum Task {
     Grow(GrowTask),
     Shrink(ShrinkTask),
     Check(Priority, CheckTask),
-    List(ListTask),
+    List(Split, ListTask),
     Serve(ServeTask),
     SaveRecord(Header),
     WriteLease(WriteLease, Lease),
@@ -49,7 +49,7 @@ pub enum Done {
     Open(Box<Result<Store, OpenError>>),
     Plan(Box<PlanOutcome>),
     Cache(CacheDone),
-    List(Listed),
+    List(Split, Listed),
     Serve(Served),
     SaveRecord(io::Result<()>),
     WriteLease(Lease),
@@ -72,8 +72,15 @@ pub enum Priority {
     Background,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Split {
+    #[default]
+    Training,
+    Validation,
+}
+
 impl Task {
-    pub const MOST_AT_ONCE: usize = MOST_DECODES + MOST_SERVES + 8;
+    pub const MOST_AT_ONCE: usize = MOST_DECODES + MOST_SERVES + 9;
 
     /// Blocks.
     pub fn run(self, disk: &dyn Disk) -> Done {
@@ -88,7 +95,7 @@ impl Task {
             Self::Grow(task) => Done::Cache(CacheDone::Grow(task.run(disk))),
             Self::Shrink(task) => Done::Cache(CacheDone::Shrink(task.run(disk))),
             Self::Check(priority, task) => Done::Cache(CacheDone::Check(priority, task.run(disk))),
-            Self::List(task) => Done::List(task.run(disk)),
+            Self::List(split, task) => Done::List(split, task.run(disk)),
             Self::Serve(task) => Done::Serve(task.run(disk)),
             Self::SaveRecord(header) => Done::SaveRecord(header.write(disk)),
             Self::WriteLease(write, lease) => {

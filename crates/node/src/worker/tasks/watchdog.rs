@@ -45,7 +45,7 @@ impl Access {
             Task::Plan(_) => None,
             Task::Decode(_) => Some(Self::Decode),
             Task::Check(..) => Some(Self::Check),
-            Task::List(_) => Some(Self::List),
+            Task::List(..) => Some(Self::List),
             Task::Open { .. } | Task::Write(_) | Task::Grow(_) | Task::Shrink(_) => Some(Self::Write),
             Task::Serve(_) => Some(Self::Serve),
             Task::Sync(_) => Some(Self::Sync),
@@ -59,7 +59,7 @@ impl Access {
             Done::Plan(_) => None,
             Done::Cache(CacheDone::Decode(_)) => Some(Self::Decode),
             Done::Cache(CacheDone::Check(..)) => Some(Self::Check),
-            Done::List(_) => Some(Self::List),
+            Done::List(..) => Some(Self::List),
             Done::Open(_) | Done::Cache(CacheDone::Write(_) | CacheDone::Grow(_) | CacheDone::Shrink(_)) => {
                 Some(Self::Write)
             }

@@ -8,11 +8,12 @@ use rustc_hash::FxHashMap;
 
 use crate::worker::{
     cache::SampleCache,
-    tasks::{DiskPool, Task},
+    tasks::{DiskPool, Split, Task},
 };
 
 #[derive(Default)]
 pub struct Listing {
+    split: Split,
     names: FxHashMap<SampleId, Name>,
     requested: Option<Scope>,
     is_reading: bool,
@@ -27,6 +28,10 @@ pub enum Scope {
 }
 
 impl Listing {
+    pub fn of_validation() -> Self {
+        Self { split: Split::Validation, ..Self::default() }
+    }
+
     pub fn clear(&mut self) {
         self.names = FxHashMap::default();
     }
@@ -48,7 +53,7 @@ impl Listing {
     pub fn begin_read_if_due(&mut self, slice: &[SampleId], cache: &SampleCache, pool: &mut dyn DiskPool) {
         let Some(scope) = self.requested.take_if(|_| !self.is_reading) else { return };
         let samples = slice.iter().copied().filter(|&sample| scope == Scope::All || !self.has(sample));
-        pool.submit(Task::List(cache.store().begin_list(samples)));
+        pool.submit(Task::List(self.split, cache.store().begin_list(samples)));
         self.is_reading = true;
     }
 

@@ -10,6 +10,7 @@
 //! | `listing` | the keys and hashes of that slice |
 //! | `lookup` | how to get its samples ready for a trainer |
 //! | `read_wait` | how long they have waited for those |
+//! | `validation` | the requests for the validation split, which touch none of the above |
 
 mod barrier;
 mod discards;
@@ -17,6 +18,7 @@ mod lease;
 mod listing;
 mod lookup;
 mod read_wait;
+mod validation;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -27,7 +29,6 @@ use reshuffle_wire::{
     local::{self, Entry, Lease, NO_LEASE, Refusal, Request, Response, SliceHeader},
 };
 
-pub use self::discards::SavedDiscards;
 use self::{
     barrier::{Ask, Barrier},
     discards::Discards,
@@ -36,6 +37,7 @@ use self::{
     lookup::{Completeness, Lookup, LookupPhase},
     read_wait::ReadWait,
 };
+pub use self::{discards::SavedDiscards, validation::ValidationSessions};
 use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
 use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
 
@@ -334,7 +336,7 @@ impl TrainerSessions {
                 };
                 open
             }
-            Request::Discard { .. } | Request::Identify => return Some(Vec::new()),
+            Request::Discard { .. } | Request::Identify | Request::Validation(_) => return Some(Vec::new()),
         };
         let slice = state.released_samples().filter(|_| self.lease_file.says(lease))?;
         let mut lookup = Lookup { slice, listing: &mut self.listing, discards: &mut self.discards, cache };

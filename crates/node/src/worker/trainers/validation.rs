@@ -1,0 +1,151 @@
+//! Answers trainers' requests for the validation split.
+//!
+//! The cache keeps the worker's part by itself, so there is no barrier, lease or discard here. A request waits
+//! only while samples are missing, as at the start or after damage.
+
+use std::{collections::BTreeMap, mem, path::PathBuf, time::Duration};
+
+use reshuffle_plan::SampleId;
+use reshuffle_store::tasks::Listed;
+use reshuffle_wire::local::{NO_LEASE, Progress, Refusal, Response, SliceHeader, ValidationRequest};
+
+use super::{
+    ENTRIES_A_MESSAGE, REASSURE_EVERY,
+    discards::{Discards, SavedDiscards},
+    listing::Listing,
+    lookup::{Completeness, Lookup, LookupPhase},
+};
+use crate::{
+    LinkId, Outbox, Time,
+    machine::ms,
+    names::some_of,
+    worker::{
+        cache::SampleCache,
+        epoch::EpochState,
+        tasks::{DiskPool, ValidationPart},
+    },
+};
+
+/// How long a request may name another membership than ours, since a trainer may hear of a change first.
+const MEMBERSHIP_MAY_LAG: Duration = ms(5000);
+
+pub struct ValidationSessions {
+    name: String,
+    data_file: PathBuf,
+    lease_file: PathBuf,
+    listing: Listing,
+    waiters: BTreeMap<LinkId, Waiter>,
+}
+
+struct Waiter {
+    request: ValidationRequest,
+    /// How far the lookup has got, and in which part.
+    lookup: Option<(ValidationPart, LookupPhase)>,
+    /// Since when the request has named a membership that we do not know.
+    mismatched_at: Option<Time>,
+    reassure_at: Time,
+}
+
+impl ValidationSessions {
+    pub fn new(name: String, files: &super::TrainerFiles) -> Self {
+        let (data_file, lease_file) = (files.data.clone(), files.lease.clone());
+        Self { name, data_file, lease_file, listing: Listing::of_validation(), waiters: BTreeMap::new() }
+    }
+
+    pub fn take(&mut self, now: Time, link: LinkId, request: ValidationRequest) {
+        let waiter = Waiter { request, lookup: None, mismatched_at: None, reassure_at: now + REASSURE_EVERY };
+        self.waiters.insert(link, waiter);
+    }
+
+    pub fn hung_up(&mut self, link: LinkId) {
+        self.waiters.remove(&link);
+    }
+
+    pub fn finish_list(&mut self, listed: Listed, cache: &mut SampleCache) {
+        self.listing.finish_read(listed, cache);
+    }
+
+    /// Answers whoever can be answered.
+    pub fn serve(
+        &mut self,
+        now: Time,
+        state: &EpochState,
+        cache: &mut SampleCache,
+        pool: &mut dyn DiskPool,
+        out: &mut Outbox,
+    ) {
+        let Some(parts) = state.validation() else { return };
+        let mut waiters = mem::take(&mut self.waiters);
+        waiters.retain(|&link, waiter| {
+            let answer = self.answer(now, waiter, parts, state, cache);
+            for response in answer.iter().flatten() {
+                out.send(link, response);
+            }
+            answer.is_none()
+        });
+        self.waiters = waiters;
+        if self.listing.is_busy() {
+            let samples: Vec<SampleId> = parts.iter().flat_map(|part| part.samples.iter().copied()).collect();
+            self.listing.begin_read_if_due(&samples, cache, pool);
+        }
+    }
+
+    /// Tells those who wait how things stand, a few times a second.
+    pub fn reassure(&mut self, now: Time, waiting_for: impl Fn() -> String, out: &mut Outbox) {
+        for (&link, waiter) in self.waiters.iter_mut().filter(|(_, waiter)| now >= waiter.reassure_at) {
+            waiter.reassure_at = now + REASSURE_EVERY;
+            out.send(
+                link,
+                &Response::Waiting(Progress { waiting_for: waiting_for(), ..Progress::default() }),
+            );
+        }
+    }
+
+    /// Absent if the trainer has to wait on.
+    fn answer(
+        &mut self,
+        now: Time,
+        waiter: &mut Waiter,
+        parts: &[ValidationPart],
+        state: &EpochState,
+        cache: &mut SampleCache,
+    ) -> Option<Vec<Response>> {
+        let (job, refuse) = (&state.job, |refusal| Some(vec![Response::Refused(refusal)]));
+        if job.spec.sizes.validation_ids().is_empty() {
+            let line = "this job has no validation split; start it with --validation GLOB";
+            return refuse(Refusal::Invalid(line.into()));
+        }
+        let release = job.release.as_ref().filter(|release| !job.roster.launch.overrules(release));
+        let current = release.map_or(&job.roster.members, |release| &release.members);
+        let members = waiter.request.members.as_ref().unwrap_or(current);
+        let Some(part) = parts.iter().find(|part| part.members == *members) else {
+            let has_waited = now >= *waiter.mismatched_at.get_or_insert(now) + MEMBERSHIP_MAY_LAG;
+            return refuse(Refusal::OtherMembers(some_of(current.names().iter()))).filter(|_| has_waited);
+        };
+        waiter.lookup.take_if(|(begun_in, _)| begun_in.members != part.members);
+        let (_, phase) = waiter.lookup.get_or_insert_with(|| (part.clone(), LookupPhase::New));
+        let discards = &mut Discards::restored(SavedDiscards::default());
+        let mut lookup = Lookup { slice: &part.samples, listing: &mut self.listing, discards, cache };
+        if let Some(position) = waiter.request.position {
+            if position as usize >= part.samples.len() {
+                return refuse(Refusal::Invalid(format!("the validation part has no position {position}")));
+            }
+            return Some(vec![Response::Located(lookup.one_sample(position as usize, phase)?)]);
+        }
+        let entries = lookup.whole_slice(Completeness::AllSamples, phase)?;
+        let header = SliceHeader {
+            lease: NO_LEASE,
+            job: job.spec.id(),
+            epoch: 0,
+            members: part.members.clone(),
+            worker: self.name.clone(),
+            count: entries.len() as u32,
+            corpus_samples: job.spec.sizes.validation_ids().len() as u32,
+            rest: None,
+            data_file: self.data_file.clone(),
+            lease_file: self.lease_file.clone(),
+        };
+        let pages = entries.chunks(ENTRIES_A_MESSAGE).map(|page| Response::Entries(page.into()));
+        Some([Response::Slice(header)].into_iter().chain(pages).collect())
+    }
+}

@@ -1,0 +1,63 @@
+//! Divides the validation split among the members.
+//!
+//! Neither the epoch nor the seed enters, so a sample stays with its worker until the membership changes, and then
+//! [most still do](crate::seats).
+
+use crate::{
+    Membership, Permutation, RandomKey, SampleId, SizeProfile,
+    seats::{Seats, Stratum},
+};
+
+/// The worker's part in reading order, which is a fixed shuffle, so that its first samples are a fair draw too.
+/// Parts differ in length by one at most. A worker that is no member has an empty one.
+pub fn validation_part(sizes: &SizeProfile, members: &Membership, worker: &str) -> Vec<SampleId> {
+    let ids = sizes.validation_ids();
+    let Some(worker) = members.index_of(worker).filter(|_| !ids.is_empty()) else { return Vec::new() };
+    let samples = ids.len() as u32;
+    let mut seats = Vec::from_iter(Seats::new(0, members, [Stratum::uncut(0..samples, 1)]).of(worker));
+    seats.sort_unstable();
+    let shuffle = Permutation::new(RandomKey::new(0, "validation"), samples);
+    seats.into_iter().map(|seat| ids.start + shuffle.forward(seat)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn parts(samples: u32, workers: usize) -> Vec<Vec<SampleId>> {
+        let sizes = SizeProfile::of(7, |_| 1).with_validation(SizeProfile::of(samples, |_| 1));
+        let part =
+            |number| validation_part(&sizes, &Membership::numbered(workers).unwrap(), &format!("w{number}"));
+        (0..workers).map(part).collect()
+    }
+
+    #[test]
+    fn each_sample_is_in_one_part_and_parts_are_even() {
+        for (samples, workers) in [(0, 2), (1, 1), (3, 5), (100, 7), (70_001, 3)] {
+            let (parts, least) = (parts(samples, workers), samples as usize / workers);
+            assert!(parts.iter().all(|part| (least..=least + 1).contains(&part.len())));
+            let mut all = parts.concat();
+            all.sort_unstable();
+            assert_eq!(all, Vec::from_iter(7..7 + samples));
+        }
+    }
+
+    #[test]
+    fn a_new_member_moves_little_more_than_its_own_part() {
+        for (samples, workers) in [(1_000, 4), (50_000, 16), (50_000, 240)] {
+            let (before, after) = (parts(samples, workers), parts(samples, workers + 1));
+            let kept = before.iter().zip(&after).map(|(before, after)| {
+                BTreeSet::from_iter(before).intersection(&BTreeSet::from_iter(after)).count()
+            });
+            let (moved, least) = (samples as usize - kept.sum::<usize>(), after[workers].len());
+            assert!(moved <= least * 2, "{moved} samples move, and {least} must");
+        }
+    }
+
+    #[test]
+    fn the_division_never_changes() {
+        assert_eq!(parts(8, 3), [vec![14, 11, 9], vec![8, 7], vec![10, 13, 12]]);
+    }
+}
