@@ -121,6 +121,7 @@ impl Worker {
         }
         self.needs.restart(now, None);
         self.checkpoint_sent = None;
+        self.receiver.transport.expect_new_list(now);
         // Let the last master's stream arrive first, or this one would be asked to send it again.
         if self.storage.cache().is_some_and(|cache| cache.plan().awaits_stream()) {
             self.receiver.transport.probe(Probe::Queued, out);

@@ -26,6 +26,7 @@ use super::multicast::{DatagramStream, GroupMember};
 use crate::{LinkId, Outbox, Time, machine::ms, relay_links::RelayLinks, worker::cache::SampleCache};
 
 const SAY_BUSY_EVERY: Duration = ms(200);
+const RELAYS_FIND_A_MASTER_WITHIN: Duration = ms(500);
 
 /// All requests share one series of numbers.
 pub type RequestId = u64;
@@ -46,6 +47,8 @@ pub struct RelayTransport {
     member: Option<GroupMember>,
     uses_relays: bool,
     say_busy_at: Time,
+    /// Until then a relay that is off the list may only have yet to find a new master.
+    list_is_whole_at: Time,
 }
 
 /// What is kept for each link to a relay.
@@ -86,6 +89,7 @@ impl RelayTransport {
             member: None,
             uses_relays: true,
             say_busy_at: Time::ZERO,
+            list_is_whole_at: Time::ZERO,
         }
     }
 
@@ -134,6 +138,12 @@ impl RelayTransport {
     /// When a request for lost datagrams may be due.
     pub fn due_at(&mut self) -> Option<Time> {
         self.links.confirmed().filter_map(|link| link.state.datagrams.as_ref()?.due_at()).min()
+    }
+
+    /// A new master lists relays one by one, as they find it. Meanwhile they go on with our fetches, and to ask
+    /// another would have those samples sent twice.
+    pub fn expect_new_list(&mut self, now: Time) {
+        self.list_is_whole_at = now + RELAYS_FIND_A_MASTER_WITHIN;
     }
 
     pub fn set_relays(&mut self, now: Time, relays: Vec<RelayAddress>, out: &mut Outbox) {
@@ -249,7 +259,9 @@ impl RelayTransport {
                 || matches!(it.fingerprints, Some((_, None)))
         });
         let mut ended: Vec<_> = self.links.take_lost().into_iter().flat_map(|it| it.fetches).collect();
-        ended.extend(self.links.overheard().flat_map(|it| it.fetches.drain(..)));
+        if now >= self.list_is_whole_at {
+            ended.extend(self.links.overheard().flat_map(|it| it.fetches.drain(..)));
+        }
         for link in self.links.confirmed() {
             let Connection { assembler, datagrams, fetches, probes, .. } = &mut link.state;
             let mut requests = assembler.requests();
