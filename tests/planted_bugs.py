@@ -21,7 +21,13 @@ ROOT = Path(__file__).resolve().parent.parent
 FAULT_RUN_PACKAGES = ["reshuffle", "reshuffle-python", "reshuffle-test-disk"]
 NO_BUG = "no bug"
 # The simulation takes a job's transport from its seed.
-FIRST_SEEDS = {"relay": 0, "launches": 500_000_000, "multicast": 1_000_000_000, "peers": 2_000_000_000}
+FIRST_SEEDS = {
+    "relay": 0,
+    "validation": 250_000_000,
+    "launches": 500_000_000,
+    "multicast": 1_000_000_000,
+    "peers": 2_000_000_000,
+}
 
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
 CACHE = "node/src/worker/cache/mod.rs"
@@ -33,6 +39,16 @@ TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *ha
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
 MASTERS_IGNORE_THE_TERM = (ELECTION, "if term <= self.election.highest_term ||", "if true ||")
 BUGS = {
+    "take the validation part out of the spare": [
+        (
+            "plan/src/disk_plan/validation.rs",
+            "slice_bytes.saturating_add(self.validation.bytes)",
+            "slice_bytes",
+        ),
+    ],
+    "forget the validation part of the released epoch when the members change": [
+        ("node/src/worker/tasks/plan.rs", ".filter(|&it| it != members);", ".filter(|_| false);"),
+    ],
     "acknowledge before sync": [
         ("node/src/worker/cache/syncs.rs", "if contents.plan.is_complete() {", "if false {"),
         (CACHE, "is_complete && self.store().is_all_durable() && ", "is_complete && "),
@@ -235,6 +251,8 @@ FOR_THE_SIMULATION_ONLY = {
     "count a restarted worker before it has caught up",
     "release before a quorum has voted",
     "forget what an earlier master proposed",
+    "take the validation part out of the spare",
+    "forget the validation part of the released epoch when the members change",
     "take the rest of an epoch for the whole",
     "release the rest of an epoch to those that ask for another checkpoint",
 }

@@ -25,7 +25,7 @@ use crate::{launcher::Launcher, network::Host, random::Random};
 const LOOK_UP_EVERY: Duration = Duration::from_millis(250);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// As many as the real client makes before it reports a sample unreadable.
-const MAX_LOCATES: u32 = 8;
+pub const MAX_LOCATES: u32 = 8;
 
 /// What a trainer shares with the worker on its machine.
 #[derive(Clone, Default)]
@@ -236,11 +236,11 @@ impl Machine for Operator {
     }
 }
 
-fn dial(address: &str, out: &mut Outbox) -> LinkId {
+pub fn dial(address: &str, out: &mut Outbox) -> LinkId {
     // The simulated network has no credentials, and so ignores whom a link expects.
     out.dial_master(address)
 }
 
-fn send(link: LinkId, value: &impl message::Message, out: &mut Outbox) {
+pub fn send(link: LinkId, value: &impl message::Message, out: &mut Outbox) {
     out.actions.push(Action::Send { link, head: message::encode(value), tail: Default::default() });
 }

@@ -23,6 +23,8 @@ use crate::random::Random;
 pub struct MemoryCorpus {
     labels: Vec<Label>,
     contents: Vec<Vec<u8>>,
+    /// The others are the validation split.
+    training_samples: u32,
     /// Every read whose number is a multiple of this fails for now; none does while it is 0.
     fail_every: AtomicU64,
     reads: AtomicU64,
@@ -34,6 +36,20 @@ impl MemoryCorpus {
     /// With few `variants`, samples of one size are often identical.
     pub fn new(mut sizes: Vec<u64>, variants: u32) -> Self {
         sizes.sort_unstable();
+        Self::of(sizes.len() as u32, sizes, variants)
+    }
+
+    /// A corpus with training samples of the same sizes, and a validation split.
+    pub fn with_validation(&self, mut split: Vec<u64>) -> Self {
+        split.sort_unstable();
+        Self::of(
+            self.training_samples,
+            self.labels.iter().map(|label| label.size).chain(split).collect(),
+            u32::MAX,
+        )
+    }
+
+    fn of(training_samples: u32, sizes: Vec<u64>, variants: u32) -> Self {
         let content = |(sample, size): (SampleId, u64)| {
             let mut bytes = vec![0; size as usize];
             blake3::Hasher::new().update(&(sample % variants).to_le_bytes()).finalize_xof().fill(&mut bytes);
@@ -41,11 +57,13 @@ impl MemoryCorpus {
         };
         let contents: Vec<_> = (0..).zip(sizes).map(content).collect();
         let labels = (0..).zip(&contents).map(|(id, bytes)| Label::of(id, format!("s{id}"), bytes)).collect();
-        Self { labels, contents, fail_every: 0.into(), reads: 0.into() }
+        Self { labels, contents, training_samples, fail_every: 0.into(), reads: 0.into() }
     }
 
     pub fn sizes(&self) -> SizeProfile {
-        SizeProfile::of(self.labels.len() as u32, |sample| self.label_of(sample).size)
+        let profile = |labels: &[Label]| SizeProfile::of(labels.len() as u32, |it| labels[it as usize].size);
+        let (training, split) = self.labels.split_at(self.training_samples as usize);
+        profile(training).with_validation(profile(split))
     }
 
     pub fn label_of(&self, sample: SampleId) -> &Label {

@@ -33,10 +33,11 @@ mod run;
 mod scenario;
 mod split;
 mod trace;
+mod validator;
 mod world;
 
 pub use self::{
     faults::Fault,
     run::{Outcome, Sweep, replay, run, sweep},
-    scenario::{FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED},
+    scenario::{FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_VALIDATION_SEED},
 };

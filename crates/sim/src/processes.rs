@@ -23,6 +23,7 @@ use crate::{
     network::{Host, Packet},
     pool::SimulatedPool,
     scenario::{Scenario, WorkerSetup},
+    validator::Validator,
     world::{Event, Process, World},
 };
 
@@ -120,7 +121,13 @@ impl World {
                     folder: self.folders[worker].clone(),
                     launcher: self.launcher.clone(),
                 };
-                Box::new(Trainer::new(config, random))
+                let trainer = Trainer::new(config, random);
+                if scenario.spec.sizes.validation_ids().is_empty() {
+                    Box::new(trainer)
+                } else {
+                    let (folder, launcher) = (self.folders[worker].clone(), self.launcher.clone());
+                    Box::new(Validator::new(trainer, worker, folder, launcher, self.random.fork()))
+                }
             }
             Host::Operator => Box::new(Operator(self.requests.clone())),
         };

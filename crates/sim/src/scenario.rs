@@ -23,6 +23,9 @@ pub const FIRST_PEERS_SEED: u64 = 2_000_000_000;
 /// In each transport's range of seeds, jobs from this one on are launched again and again.
 pub const FIRST_LAUNCH_SEED: u64 = 500_000_000;
 
+/// With launches and without, jobs from this one on have a validation split.
+pub const FIRST_VALIDATION_SEED: u64 = 250_000_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultMix {
     /// No faults, and a job for which half the bytes of uncoded delivery are promised.
@@ -98,6 +101,9 @@ impl Scenario {
             _ => scenario.between_peers(random),
         };
         scenario.maybe_start_early(&mut Random::new(seed, "early start"));
+        if seed % FIRST_LAUNCH_SEED >= FIRST_VALIDATION_SEED {
+            scenario.add_validation(&mut Random::new(seed, "validation"));
+        }
         scenario
     }
 
@@ -357,6 +363,20 @@ impl Scenario {
         self.trainers_resume = self.fault_mix == FaultMix::Random;
     }
 
+    /// Its samples are like the others. Most fixed disks are given room for a part.
+    fn add_validation(&mut self, random: &mut Random) {
+        let samples = self.spec.sizes.samples() as usize;
+        let most = if self.long_pass.is_some() { samples / 20 } else { samples / random.pick(&[1, 4, 20]) };
+        let split =
+            (0..=random.below(1 + most)).map(|_| self.corpus.label_of(random.below(samples) as u32).size);
+        self.corpus = Arc::new(self.corpus.with_validation(split.collect()));
+        self.spec.sizes = self.corpus.sizes();
+        let part_bytes = self.spec.sizes.validation_bytes() / self.members as u64;
+        for disk_bytes in self.workers.iter_mut().filter_map(|worker| worker.disk_bytes.as_mut()) {
+            *disk_bytes += part_bytes * random.pick(&[0, 1, 1, 2]);
+        }
+    }
+
     pub fn first_members(&self) -> Membership {
         Membership::numbered(self.members).expect("a scenario has members")
     }
@@ -398,6 +418,7 @@ impl fmt::Display for Scenario {
         let JobSpec { scheme, spare, sizes, .. } = &self.spec;
         writeln!(f, "{fault_mix:?}: {faults:?}{}", if self.disks_lag { ", and slow syncs" } else { "" })?;
         writeln!(f, "{scheme}, spare {spare}, {} samples, {} bytes", sizes.samples(), sizes.bytes())?;
+        writeln!(f, "validation: {:?}, {} bytes", sizes.validation_ids(), sizes.validation_bytes())?;
         let ledgers = if self.shares_a_ledger { "one ledger" } else { "a ledger each" };
         writeln!(
             f,

@@ -1,4 +1,6 @@
-use reshuffle_sim::{FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, Fault, run, sweep};
+use reshuffle_sim::{
+    FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
+};
 
 #[test]
 fn the_promises_hold_under_every_kind_of_fault() {
@@ -20,6 +22,17 @@ fn the_promises_hold_from_launch_to_launch() {
     for first in [0, FIRST_PEERS_SEED].map(|transport| transport + FIRST_LAUNCH_SEED) {
         assert!(faults_of_passing(first..first + 150).contains(&Fault::Launch));
     }
+}
+
+#[test]
+fn the_promises_hold_with_a_validation_split() {
+    for first in
+        [0, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED].map(|transport| transport + FIRST_VALIDATION_SEED)
+    {
+        assert!(faults_of_passing(first..first + 120).contains(&Fault::Wipe));
+    }
+    let first = FIRST_LAUNCH_SEED + FIRST_VALIDATION_SEED;
+    assert!(faults_of_passing(first..first + 40).contains(&Fault::Launch));
 }
 
 fn assert_all_pass(seeds: std::ops::Range<u64>) {

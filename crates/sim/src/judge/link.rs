@@ -131,7 +131,7 @@ impl LinkWatch {
             return Ok(());
         }
         let Some(last) = last else {
-            let corpus_bytes = slices.spec.sizes.bytes();
+            let corpus_bytes = slices.spec.sizes.all_bytes();
             ensure!(
                 payload_bytes == corpus_bytes,
                 "the first epoch took {payload_bytes} bytes of packets, for a corpus of {corpus_bytes}"

@@ -12,6 +12,7 @@ mod peers;
 mod quorum;
 mod rest;
 mod slices;
+mod validation;
 mod waits;
 mod worker;
 
@@ -135,6 +136,9 @@ impl Judge {
                 let response = read(body);
                 self.waits.answered(now, from, &response)?;
                 self.workers[worker].answered(from, &response, &mut self.slices)
+            }
+            (Host::Worker(worker), Host::Relay(_) | Host::Sender(_)) => {
+                self.workers[worker].told_relay(&read(body), &self.slices)
             }
             (Host::Worker(worker), Host::Worker(_)) => {
                 if !from.is_from_peer() {

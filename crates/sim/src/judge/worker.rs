@@ -12,9 +12,10 @@ use reshuffle_wire::{
     control::{Directive, FromMaster, Goal, Launch, Order, Release, Term, ToMaster, WorkerReport},
     local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
     peer::ToPeer,
+    relay::ToRelay,
 };
 
-use super::{Verdict, disk::DiskWatch, ensure, slices::Slices};
+use super::{Verdict, disk::DiskWatch, ensure, slices::Slices, validation::ValidationWatch};
 use crate::{
     clients::Folder,
     launcher::Wish,
@@ -56,6 +57,8 @@ struct Knowledge {
     readable: Rc<[SampleId]>,
     coming: Rc<[SampleId]>,
     coming_bytes: u64,
+    validation: ValidationWatch,
+    validation_bytes: u64,
     /// Its last word to the master was that it holds the coming slice.
     acknowledged: bool,
     /// As of its first needs for each epoch: copies that it had freed, or that the stream does not offer.
@@ -123,9 +126,16 @@ impl WorkerWatch {
             }
         }
         (known.goal, known.acknowledged) = (goal, false);
+        let released = known.release.as_ref().map_or(roster, |release| &release.members);
+        let is_overruled = known.release.as_ref().is_some_and(|release| known.launch.overrules(release));
+        let memberships = [released, roster, if is_overruled { roster } else { released }];
+        let divides_anew = known.validation.directed(&self.name, memberships, slices)?;
+        known.validation_bytes = slices.corpus.bytes_of(&known.validation.samples());
         let spare = self.setup.own_spare.unwrap_or(slices.spec.spare);
         let spare_bytes = spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count());
-        let budget = |slice_bytes| self.setup.disk_bytes.unwrap_or(slice_bytes + spare_bytes as u64);
+        let budget = |slice_bytes| {
+            self.setup.disk_bytes.unwrap_or(slice_bytes + known.validation_bytes + spare_bytes as u64)
+        };
         let readable_bytes = slices.corpus.bytes_of(&*known.readable);
         if let Some(coming) = coming {
             known.coming = slices.of(&coming, roster, &self.name)?;
@@ -135,7 +145,7 @@ impl WorkerWatch {
             let least_bytes =
                 if resumes_again { slices.spec.sizes.bytes() / u64::from(roster.count()) } else { 0 };
             self.disk.set_budget(budget(known.coming_bytes.max(readable_bytes).max(least_bytes)));
-        } else if is_new_release {
+        } else if is_new_release || divides_anew {
             self.disk.suspend_budget(budget(readable_bytes));
         }
         Ok(())
@@ -146,7 +156,9 @@ impl WorkerWatch {
     }
 
     pub fn slice_exceeds_disk(&self) -> bool {
-        self.setup.disk_bytes.is_some_and(|disk| self.process.coming_bytes > disk)
+        self.setup
+            .disk_bytes
+            .is_some_and(|disk| self.process.coming_bytes + self.process.validation_bytes > disk)
     }
 
     pub fn told_master(&mut self, now: Time, message: &ToMaster, slices: &mut Slices) -> Verdict {
@@ -192,6 +204,10 @@ impl WorkerWatch {
         let is_ready = report.progress.is_some_and(|progress| progress.ready.is_some());
         if !std::mem::replace(&mut known.acknowledged, is_ready) && is_ready {
             self.disk.check_read_back(known.coming.iter().copied(), "acknowledged")?;
+            let part =
+                known.validation.samples().into_iter().filter(|&it| !self.disk.was_damaged_at_the_start(it));
+            self.disk.check_durable(part, "acknowledged validation")?;
+            known.validation.note_arrivals(&self.disk);
         }
         Ok(())
     }
@@ -201,6 +217,15 @@ impl WorkerWatch {
         match message {
             ToPeer::Receipt(samples) if self.nothing_fails => {
                 self.disk.check_durable(samples.iter().copied(), "gave a receipt for")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn told_relay(&mut self, message: &ToRelay, slices: &Slices) -> Verdict {
+        match message {
+            ToRelay::Fetch { wanted, .. } if self.nothing_fails || self.only_master_fails => {
+                self.process.validation.fetches_once(&self.name, &wanted.samples, &self.disk, slices)
             }
             _ => Ok(()),
         }
@@ -241,7 +266,9 @@ impl WorkerWatch {
     }
 
     pub fn asked(&mut self, at: End, request: Request) {
-        let mut later = self.process.requests.iter().filter(|(end, _)| end.peer == at.peer && **end > at);
+        let for_training =
+            self.process.requests.iter().filter(|(_, (it, _))| !matches!(it, Request::Validation(_)));
+        let mut later = for_training.filter(|(end, _)| end.peer == at.peer && **end > at);
         if let (Request::Epoch { rank, early_start, .. }, None) = (&request, later.next()) {
             self.process.early_ranks.extend(early_start.map(|_| rank.index));
             self.process.asks.extend(wish_of(&request).map(|wish| (rank.index, wish)));
@@ -256,6 +283,9 @@ impl WorkerWatch {
         let (known, name) = (&self.process, &self.name);
         let (request, listed) = known.requests.get(&from).cloned().ok_or("an answer to no request")?;
         match (response, &request) {
+            (_, Request::Validation(request)) => {
+                self.process.validation.answered(from, request, response, &self.disk, slices)?
+            }
             (Response::Waiting(_), _) => {}
             (Response::Slice(header), _) => self.check_header(header, &request, slices)?,
             (Response::Entries(page), Request::Await { position, .. }) => {
