@@ -7,7 +7,7 @@ from typing import Any
 from lightning.pytorch import LightningDataModule, Trainer
 from torch.utils.data import DataLoader
 
-from reshuffle.torch import EpochLoader
+from reshuffle.torch import EpochLoader, ValidationLoader
 
 __all__ = ["DataModule"]
 
@@ -15,17 +15,20 @@ __all__ = ["DataModule"]
 class DataModule(LightningDataModule):
     """Trains on a DataLoader of a `reshuffle.torch.Dataset`, and keeps its position in each checkpoint.
 
-    For validation, subclass it and add `val_dataloader` as usual.
-
     Args:
         loader: With a `batch_size`, and no sampler or `shuffle`. It may be made before the process group.
+        validation: The same, of a `reshuffle.torch.ValidationDataset`.
     """
 
-    def __init__(self, loader: DataLoader[Any]) -> None:
+    def __init__(self, loader: DataLoader[Any], validation: DataLoader[Any] | None = None) -> None:
         super().__init__()
         self._loader = loader
         self._epochs: _TrainerLoader | None = None
         self._loaded_state: dict[str, Any] = {}
+        # Only then, since a data module that has this hook hides the model's own.
+        if validation is not None:
+            self._validation = validation
+            self.val_dataloader = self._validation_loader  # type: ignore[method-assign]
 
     def train_dataloader(self) -> EpochLoader:
         assert self.trainer, "only a Trainer can ask for this loader"
@@ -35,6 +38,10 @@ class DataModule(LightningDataModule):
             self._epochs.load_state_dict(self._loaded_state)
             self._loaded_state = {}
         return self._epochs
+
+    def _validation_loader(self) -> ValidationLoader:
+        assert self.trainer, "only a Trainer can ask for this loader"
+        return ValidationLoader(self._validation, dp_rank=_data_parallel_rank(self.trainer))
 
     # Lightning saves a loader's state too, but never loads it if `estimated_stepping_batches` was read first.
     def state_dict(self) -> dict[str, Any]:
@@ -46,11 +53,15 @@ class DataModule(LightningDataModule):
             self._epochs.load_state_dict(self._loaded_state)
 
 
+def _data_parallel_rank(trainer: Trainer) -> int | None:
+    return (trainer.distributed_sampler_kwargs or {}).get("rank")
+
+
 class _TrainerLoader(EpochLoader):
     """Follows a Trainer's epochs, and keeps its count of batches true."""
 
     def __init__(self, loader: DataLoader[Any], trainer: Trainer) -> None:
-        super().__init__(loader, dp_rank=(trainer.distributed_sampler_kwargs or {}).get("rank"))
+        super().__init__(loader, dp_rank=_data_parallel_rank(trainer))
         self.trainer = trainer
         # Lightning tells a loader's sampler of each epoch, and not the loader.
         self.sampler = SimpleNamespace(set_epoch=self._start_epoch)

@@ -4,15 +4,17 @@ import math
 from pathlib import Path
 from typing import Any, NamedTuple, cast
 
+import torch
 import transformers
+from accelerate.utils import find_batch_size
 from torch.utils.data import DataLoader
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState, TrainerCallback, TrainerState
 from transformers.trainer_utils import get_last_checkpoint
 
 from reshuffle import StateMismatch
-from reshuffle.accelerate import data_parallel_rank
-from reshuffle.torch import EpochLoader
+from reshuffle.accelerate import data_parallel_rank, gather_uneven, prepare_validation
+from reshuffle.torch import EpochLoader, ValidationDataset, ValidationLoader
 
 __all__ = ["Trainer"]
 
@@ -53,11 +55,15 @@ class ReshufflePosition(TrainerCallback, ExportableState):
 class Trainer(transformers.Trainer):
     """A `transformers.Trainer` whose `train_dataset` is a `reshuffle.torch.Dataset`.
 
+    Its `eval_dataset` may be a `reshuffle.torch.ValidationDataset`, or any other.
+
     It combines with other subclasses: `class Mine(reshuffle.transformers.Trainer, Seq2SeqTrainer)`.
     """
 
     _resumed: TrainerState | None = None
     _start = _Start(0, 0)
+    _batch_samples = 0
+    _validation_loader: tuple[ValidationDataset[Any], ValidationLoader] | None = None
 
     def train(self, resume_from_checkpoint: str | bool | None = None, *args: Any, **options: Any) -> Any:
         checkpoint = resume_from_checkpoint
@@ -83,12 +89,46 @@ class Trainer(transformers.Trainer):
         )
         return EpochLoader(loader, dp_rank=dp_rank)
 
+    def _get_dataloader(
+        self, dataset: Any, description: str, batch_size: int, *args: Any, **options: Any
+    ) -> Any:
+        """Keeps the validation split's loader, and so any persistent processes, for the next evaluation."""
+        if not isinstance(dataset, ValidationDataset):
+            return super()._get_dataloader(dataset, description, batch_size, *args, **options)
+        if self._validation_loader is None or self._validation_loader[0] is not dataset:
+            stock = super()._get_dataloader(cast(Any, range(batch_size)), description, batch_size)
+            loader = DataLoader(
+                dataset, batch_size, **{name: getattr(stock, name) for name in LOADER_OPTIONS}
+            )
+            self._validation_loader = dataset, prepare_validation(self.accelerator, loader)
+        return self._validation_loader[1]
+
+    def evaluation_loop(self, dataloader: Any, *args: Any, **options: Any) -> Any:
+        # The stock loop puts its own function back when it ends.
+        if isinstance(dataloader, ValidationLoader):
+            self.gather_function = self._gather_uneven
+        return super().evaluation_loop(dataloader, *args, **options)
+
+    def prediction_step(self, model: Any, inputs: Any, *args: Any, **options: Any) -> Any:
+        if self.gather_function == self._gather_uneven:
+            self._batch_samples = find_batch_size(inputs)
+        return super().prediction_step(model, inputs, *args, **options)
+
+    def _gather_uneven(self, tensors: Any) -> Any:
+        """Weighs a batch's loss by its samples. The stock loop has repeated it as if the batch were full."""
+        full, samples = self.args.eval_batch_size, self._batch_samples
+        if isinstance(tensors, torch.Tensor) and tensors.shape == (full,) and samples != full:
+            tensors = tensors[:1].repeat(samples)
+        return gather_uneven(self.accelerator, tensors)
+
     def get_resumed_dataloader(self, dataloader: Any, num_batches: int) -> Any:
         """Skips nothing, since the loader itself starts at the saved sample."""
         return dataloader
 
     def num_examples(self, dataloader: Any) -> int:
         """Counts every rank's samples, since our dataset has only this one's."""
+        if isinstance(dataloader, ValidationLoader):
+            return dataloader.split_samples
         if not isinstance(dataloader, EpochLoader):
             return super().num_examples(dataloader)
         total_batch_size = self.get_total_train_batch_size(self.args) // self.args.gradient_accumulation_steps

@@ -2,7 +2,16 @@
 
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._epoch_loader import EpochLoader
-from reshuffle.torch._image_folder import ImageFolder
+from reshuffle.torch._image_folder import ImageFolder, ValidationImageFolder
 from reshuffle.torch._positions import Tail
+from reshuffle.torch._validation import ValidationDataset, ValidationLoader
 
-__all__ = ["Dataset", "EpochLoader", "ImageFolder", "Tail"]
+__all__ = [
+    "Dataset",
+    "EpochLoader",
+    "ImageFolder",
+    "Tail",
+    "ValidationDataset",
+    "ValidationImageFolder",
+    "ValidationLoader",
+]

@@ -259,14 +259,7 @@ class Dataset(torch.utils.data.Dataset[T]):
             self._needs_group = False
 
     def _await_job(self) -> Job:
-        worker, deadline = self._worker(), time.monotonic() + STARTUP_TIMEOUT_S
-        while (job := worker.job(STARTUP_TIMEOUT_S)) is None:
-            if time.monotonic() > deadline:
-                raise Timeout(
-                    f"the worker at {self._socket} has not heard from a master; check that one runs"
-                )
-            time.sleep(0.05)
-        return job
+        return await_job(self._worker())
 
     def _start_at(self, part: Slice, start: int) -> None:
         self._cursor.set(Cursor(part.lease, start, self._cursor.get().generation + 1))
@@ -342,3 +335,13 @@ class Dataset(torch.utils.data.Dataset[T]):
                 f"rank {self._tail} {max(dropped, repeated)} samples an epoch; give each the same number",
                 stacklevel=3,
             )
+
+
+def await_job(worker: Worker) -> Job:
+    """The job, once the worker has heard of it."""
+    deadline = time.monotonic() + STARTUP_TIMEOUT_S
+    while (job := worker.job(STARTUP_TIMEOUT_S)) is None:
+        if time.monotonic() > deadline:
+            raise Timeout(f"the worker at {worker.socket} has not heard from a master; check that one runs")
+        time.sleep(0.05)
+    return job

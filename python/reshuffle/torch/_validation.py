@@ -1,0 +1,181 @@
+"""One rank's samples of the validation split, and batches of them that keep all ranks in step."""
+
+import math
+import os
+import time
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, TypeVar, cast
+
+import torch.distributed as dist
+import torch.utils.data
+from torch.utils.data import DataLoader, SequentialSampler
+
+from reshuffle import DividedTwice, Error, ValidationPart, Worker, connect
+from reshuffle.torch._dataset import STARTUP_TIMEOUT_S
+from reshuffle.torch._loader import current_divider, current_loader
+from reshuffle.torch._ranks import Ranks
+from reshuffle.torch._replicas import Replica
+
+T = TypeVar("T")
+
+# A sample that has moved on the disk, as after a wipe, costs a call to the worker until it is listed anew.
+LIST_AGAIN_AFTER_S = 60.0
+
+# What a loader with other batches keeps of a DataLoader.
+LOADER_OPTIONS = (
+    "collate_fn",
+    "num_workers",
+    "pin_memory",
+    "timeout",
+    "worker_init_fn",
+    "multiprocessing_context",
+    "prefetch_factor",
+    "persistent_workers",
+)
+
+
+class ValidationDataset(torch.utils.data.Dataset[T]):
+    """This rank's samples of the validation split. Over all ranks each comes exactly once, in a fixed order.
+
+    Give it to a DataLoader with no sampler, and read it at any time. Ranks may differ in their number of
+    samples; `ValidationLoader` gives them the same number of batches. If a process group exists, making a
+    dataset is a collective call.
+
+    Args:
+        socket: This machine's worker; by default $RESHUFFLE_SOCKET.
+        transform: Turns `(key, sample_bytes)` into an item. Without one, the item is that pair.
+        timeout: Seconds to wait for the worker to hold its part, before raising `reshuffle.Timeout`.
+        group: The ranks that divide the split, if not the default process group.
+        local: `(local_rank, local_ranks)`, to set them by hand and ignore any process group.
+    """
+
+    def __init__(
+        self,
+        socket: str | os.PathLike[str] | None = None,
+        *,
+        transform: Callable[[str, bytes], T] | None = None,
+        timeout: float | None = None,
+        group: "dist.ProcessGroup | None" = None,
+        local: tuple[int, int] | None = None,
+    ) -> None:
+        self.transform = transform
+        self._timeout = timeout
+        self._socket = connect(socket, timeout=STARTUP_TIMEOUT_S).socket
+        self._ranks = Ranks(*local) if local else Ranks.from_environment()
+        self._needs_group = local is None
+        self._members: list[str] | None = None
+        self._part: ValidationPart | None = None
+        self._listed_at = 0.0
+        self._join_group(group)
+
+    @property
+    def part(self) -> ValidationPart:
+        """The whole machine's part of the split."""
+        if self._part is None or time.monotonic() > self._listed_at + LIST_AGAIN_AFTER_S:
+            self._part = ValidationPart.open(self._socket, self._members, self._timeout)
+            self._members, self._listed_at = self._part.members, time.monotonic()
+        return self._part
+
+    def __len__(self) -> int:
+        _refuse_division(current_divider())
+        return len(self._positions(self.part))
+
+    def __getitem__(self, index: int) -> T:
+        part = self.part
+        position = self._positions(part)[index]
+        return self._item(part.keys[position], part[position])
+
+    def __getitems__(self, indices: Sequence[int]) -> list[T]:
+        _refuse_dividing_loader()
+        return [self[index] for index in indices]
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Checks the loader now, since a process that it spawns will not have it on the stack."""
+        _refuse_dividing_loader()
+        return self.__dict__ | {"_part": None}
+
+    def _item(self, key: str, sample: bytes) -> T:
+        return cast(T, (key, sample)) if self.transform is None else self.transform(key, sample)
+
+    def _worker(self) -> Worker:
+        return Worker(self._socket, 0, 1)
+
+    def _positions(self, part: ValidationPart) -> range:
+        return range(self._ranks.local_rank, len(part), self._ranks.local_ranks)
+
+    def _join_group(self, group: "dist.ProcessGroup | None", dp_rank: int | None = None) -> Replica | None:
+        """Learns the ranks from the process group, if there is one by now. A collective call."""
+        if not (dist.is_available() and dist.is_initialized()):
+            return None
+        name = self._worker().name(STARTUP_TIMEOUT_S)
+        if self._needs_group:
+            self._ranks, self._needs_group = Ranks.from_group(name, group), False
+        if replica := None if dp_rank is None else Replica.gather(name, dp_rank):
+            self._ranks = replica.ranks
+        if self._ranks.by_worker:
+            self._members, self._part = sorted(self._ranks.by_worker), None
+        return replica
+
+    def _steps(self, batch_size: int) -> int:
+        """A number of batches that every rank can fill. All work out the same one."""
+        part, ranks = self.part, self._ranks.per_worker
+        fewest = part.split_samples // len(part.members) // max(ranks)
+        most = math.ceil(math.ceil(part.split_samples / len(part.members)) / min(ranks))
+        if not fewest:
+            raise Error(
+                f"the validation split has only {part.split_samples} samples, so some ranks would get no "
+                "batch; hold out more, or read the dataset with a plain DataLoader"
+            )
+        return min(math.ceil(most / batch_size), fewest)
+
+
+class ValidationLoader:
+    """Wraps the DataLoader of a `ValidationDataset`, so that all ranks take the same number of steps.
+
+    Nothing is padded or dropped. Instead a rank's samples are spread evenly over the steps, so batches may be
+    smaller than `batch_size`. They are larger only where a rank would otherwise have no sample for a step, as
+    with a `batch_size` of 1. It is no DataLoader itself, so frameworks do not divide it again. If a process
+    group exists, making one is a collective call.
+
+    Args:
+        loader: With a `batch_size`, and no sampler or `shuffle`.
+        dp_rank: As for `EpochLoader`.
+    """
+
+    def __init__(self, loader: DataLoader[Any], *, dp_rank: int | None = None) -> None:
+        dataset, batch_size = loader.dataset, loader.batch_size
+        if not isinstance(dataset, ValidationDataset):
+            raise TypeError(f"the loader must read a ValidationDataset, not a {type(dataset).__name__}")
+        if batch_size is None or loader.drop_last or not isinstance(loader.sampler, SequentialSampler):
+            raise ValueError(
+                "give the DataLoader a batch_size, and no sampler, shuffle=True or drop_last=True; "
+                "the validation split is already divided, and each sample counts"
+            )
+        self._replica = dataset._join_group(None, dp_rank)
+        self.split_samples = dataset.part.split_samples
+        """How many samples a pass has, over all ranks."""
+        samples, steps = len(dataset), dataset._steps(batch_size)
+        batches = [range(samples * step // steps, samples * (step + 1) // steps) for step in range(steps)]
+        options = {name: getattr(loader, name) for name in LOADER_OPTIONS}
+        self._loader = DataLoader(dataset, batch_sampler=cast(Any, batches), **options)
+        self._turns = range(steps * (len(self._replica.readers) if self._replica else 1))
+
+    def __len__(self) -> int:
+        return len(self._turns)
+
+    def __iter__(self) -> Iterator[Any]:
+        return self._replica.broadcast(self._loader, self._turns) if self._replica else iter(self._loader)
+
+
+def _refuse_dividing_loader() -> None:
+    if loader := current_loader():
+        _refuse_division(loader.divider)
+
+
+def _refuse_division(divider: str | None) -> None:
+    if divider:
+        raise DividedTwice(
+            f"the validation split is already divided among the ranks, but a {divider} divides it again, so "
+            "most of it would be left out. To fix it, give the DataLoader no sampler, and hand it to a "
+            "framework as docs/validation.md shows, or wrapped in reshuffle.torch.ValidationLoader"
+        )

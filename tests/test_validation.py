@@ -1,0 +1,170 @@
+"""A validation split comes from the same job, each sample once, and crosses the link once."""
+
+import json
+import os
+import pickle
+import shutil
+import statistics
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import torchvision
+from torch.utils.data import DataLoader
+
+import reshuffle
+from cluster import PATIENCE_S, assert_whole, free_port, in_parallel, wait_until, write_corpus
+from reshuffle.torch import ImageFolder, ValidationImageFolder
+from test_image_folder import write_images
+
+
+def write_split(folder, samples, sample_bytes=2000):
+    """Writes folder/val, and returns {key: bytes}."""
+    return {f"val/{key}": it for key, it in write_corpus(folder / "val", samples, sample_bytes).items()}
+
+
+def validation(cluster, workers=None, **options):
+    workers = workers or cluster.workers
+    return {name: cluster.connect(name).validation(PATIENCE_S, **options) for name in workers}
+
+
+def keys_of(parts):
+    return {name: list(part.keys) for name, part in parts.items()}
+
+
+def payloads(cluster, epochs):
+    """The bytes of samples sent for each of the first epochs. A count is final once the next is released."""
+    return [epoch["payload_bytes"] for epoch in cluster.status()["epochs"][:epochs]]
+
+
+@pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
+def test_it_crosses_the_link_once_and_changes_no_slice_and_no_later_byte(up, corpus, tmp_path, transport):
+    """The split is larger than all the spares together."""
+    split = write_split(tmp_path / "corpus", 53, sample_bytes=20_000)
+    cluster, without = (
+        up(4, "--transport", transport, flag, "val") for flag in ("--validation", "--exclude")
+    )
+    first = validation(cluster)
+    for epoch in range(6):
+        slices = cluster.epoch(epoch)
+        assert_whole(first, split)
+        assert keys_of(validation(cluster)) == keys_of(first)
+        assert_whole(slices, corpus)
+        assert keys_of(slices) == keys_of(without.epoch(epoch))
+    expected = payloads(without, 5)
+    expected[0] += sum(map(len, split.values()))
+    assert payloads(cluster, 5) == expected
+
+    printed = cluster.command("slice", "--validation-part", "--worker", "w1")
+    assert list(map(json.loads, printed.splitlines())) == first["w1"].keys
+    assert "53 more samples" in cluster.command("status")
+    assert list(pickle.loads(pickle.dumps(first["w0"]))) == list(first["w0"])
+    with pytest.raises(reshuffle.Refused, match="--validation"):
+        validation(without)
+
+
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_it_survives_a_kill_damage_a_wipe_and_a_change_of_membership(up, corpus, tmp_path, transport):
+    split = write_split(tmp_path / "corpus", 211)
+    cluster = up(4, "--transport", transport, "--validation", "val")
+    cluster.epoch(0)
+    parts = validation(cluster)
+    before = keys_of(parts)
+
+    cluster.kill("s0")
+    cluster.kill("w1")
+    cluster.restart("w1")
+    assert_whole(validation(cluster), split)  # with no sender to fetch from
+    cluster.restart("s0")
+
+    data = max(Path(cluster.nodes["w0"]["dir"]).iterdir(), key=lambda path: path.stat().st_size)
+    with data.open("r+b") as file:
+        file.seek(data.read_bytes().index(parts["w0"][3]))
+        file.write(b"damage")
+    cluster.kill("w2")
+    shutil.rmtree(cluster.nodes["w2"]["dir"])
+    cluster.restart("w2")
+    assert_whole(parts, split)
+    assert keys_of(validation(cluster)) == before
+
+    # Until the next release, the split can be read under either membership.
+    cluster.command("members", "remove", "w3")
+    rest = ["w0", "w1", "w2"]
+    wait_until(lambda: all(cluster.connect(name).job().members == rest for name in rest), "all have heard")
+    assert_whole(validation(cluster, rest) | {"w3": parts["w3"]}, split)
+    cluster.kill("w3")
+    after = validation(cluster, rest, members=rest)
+    assert_whole(after, split)
+    assert sum(len(set(before[name]) - set(after[name].keys)) for name in rest) < len(before["w3"]) / 2
+
+    assert_whole(cluster.epoch(1, rest), corpus)
+    assert keys_of(validation(cluster, rest)) == keys_of(after)
+    with pytest.raises(reshuffle.MembershipMismatch, match="w0, w1, w2"):
+        validation(cluster, ["w0"], members=cluster.workers)
+
+
+def test_both_splits_have_the_labels_of_torchvision(up, folder):
+    for name in ("train", "val"):
+        write_images(folder / name)
+    shutil.rmtree(folder / "val/10")  # the first class, so labels from the split alone would all be wrong
+    to_tensor = torchvision.transforms.ToTensor()
+    theirs = torchvision.datasets.ImageFolder(folder / "train", to_tensor)
+    expected = sorted((label, image.tolist()) for image, label in theirs)
+    cluster = up(2, "--validation", "val", corpus=folder)
+    sockets = list(map(cluster.socket, cluster.workers))
+    training = [ImageFolder(socket, tail="uneven", transform=to_tensor) for socket in sockets]
+    in_parallel(lambda dataset: dataset.set_epoch(0), training)
+    split = [
+        ValidationImageFolder(it, transform=to_tensor, local=(rank, 2)) for it in sockets for rank in (0, 1)
+    ]
+
+    def items(datasets):
+        assert all(dataset.class_to_idx == theirs.class_to_idx for dataset in datasets)
+        loaders = (DataLoader(dataset, batch_size=None) for dataset in datasets)
+        return sorted((label, image.tolist()) for loader in loaders for image, label in loader)
+
+    assert items(training) == expected
+    assert items(split) == [item for item in expected if item[0] != theirs.class_to_idx["10"]]
+
+
+def test_rows_are_held_out_by_their_file_and_plan_counts_them(up, folder):
+    for name, numbers in {"train-0": range(40), "dev-0": range(40, 47), "dev-1": range(47, 51)}.items():
+        rows = (json.dumps({"number": number, "text": "word " * 9 * number}) + "\n" for number in numbers)
+        (folder / f"{name}.jsonl").write_text("".join(rows))
+    cluster = up(2, "--validation", "dev-*", corpus=folder)
+
+    def numbers(parts):
+        rows = (reshuffle.row(sample) for part in parts.values() for sample in part)
+        return sorted(row["number"] for row in rows)
+
+    assert numbers(cluster.epoch(0)) == list(range(40))
+    assert numbers(validation(cluster)) == list(range(40, 51))
+
+    def plan(glob):
+        argv = ["reshuffle", "plan", "--corpus", folder, "--workers", "2", "--json", "--validation", glob]
+        return subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+
+    assert json.loads(plan("dev-*").stdout)["validation"]["samples"] == 11
+    assert "--validation 'val' matches" in plan("val").stderr
+    assert "no file left to train on" in plan("*.jsonl").stderr
+
+
+def test_frameworks_count_each_sample_once(up, corpus, tmp_path):
+    """One of the four ranks has a sample more than the others, which alone would take another step."""
+    numbers = list(range(len(write_split(tmp_path / "corpus", 33))))
+    cluster = up(2, "--validation", "val")
+    torchrun = f"-m torch.distributed.run --nproc-per-node 4 --master-port {free_port()}".split()
+    script = [Path(__file__).with_name("validate_with.py"), tmp_path, *map(cluster.socket, cluster.workers)]
+    variables = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
+    with subprocess.Popen([sys.executable, *torchrun, *script], env=variables) as agent:
+        try:
+            assert agent.wait(3 * PATIENCE_S) == 0
+        finally:
+            agent.terminate()  # a kill would leave its ranks running
+    for rank in range(4):
+        results = json.loads((tmp_path / f"rank{rank}.json").read_text())
+        for name in ("with_pytorch", "with_replicas", "with_accelerate", "with_transformers"):
+            assert sorted(results[name]["numbers"]) == numbers, name
+        for name in ("with_lightning", "with_transformers"):
+            assert results[name]["loss"] == pytest.approx(statistics.mean(numbers)), name
