@@ -75,6 +75,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Rows that stay compressed](rows-that-stay-compressed.md): Parquet, Arrow, JSONL and MDS
 - [Settings that select samples](settings-that-select-samples.md): why `--exclude` belongs to the job
 - [Class labels](class-labels.md): ImageFolder's classes
+- [A validation split](a-validation-split.md): samples that no stream offers
 
 ## Python and the frameworks
 
