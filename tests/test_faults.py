@@ -291,6 +291,18 @@ def test_a_slice_may_expire_once_its_worker_or_the_job_has_moved_on(worker, epoc
     assert judge(lines) == []
 
 
+@pytest.mark.parametrize(
+    ("added", "added_at", "is_excused"), [("w3", 70.5, True), ("w0", 70.5, False), ("w3", 69, False)]
+)
+def test_disks_may_grow_between_a_removal_and_an_addition_that_overlaps_it(added, added_at, is_excused):
+    result = ["w0", "w3"]
+    removal = {"kind": "members", "began": 70, "t": 71, "add": [], "remove": ["w1"], "result": result}
+    addition = {**removal, "began": added_at - 0.1, "t": added_at, "add": [added], "remove": []}
+    for_one_member = {"kind": "disk", "t": 70.2, "worker": "w0", "sample_bytes": 1400, "total_bytes": 9000}
+    breaches = judge([*honest_record(), removal, addition, for_one_member])
+    assert any("budget" in breach for breach in breaches) != is_excused
+
+
 @pytest.mark.parametrize("breach", DOCTORED)
 def test_the_checker_notices_a_doctored_record(breach):
     lines = honest_record()

@@ -469,7 +469,11 @@ class Checker:
         meanwhile = [
             c for c in self.lines["members"] if c["began"] <= removal["t"] and removal["began"] <= c["t"]
         ]
-        return set(removal["result"]).difference(*(change["add"] for change in meanwhile))
+        added = {name for change in meanwhile for name in change["add"]}
+        newcomers = {
+            name for name in added if False in self._may_be_member(name, removal["began"], removal["t"])
+        }
+        return set(removal["result"]) - newcomers
 
     def _steady_budget(self, worker, t, corpus_bytes):
         """The exact budget, if the membership is steady and the disk is the worker's own.
