@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -183,3 +184,16 @@ def test_the_next_experiment_replaces_the_data_unless_a_live_node_holds_it(site,
     changed = run("--seed", "1", corpus=corpus | write_corpus(tmp_path / "corpus", samples=120))
     finish(changed)
     assert "so this is a new job" in changed[0].log.read_text()
+
+
+def test_a_folder_that_is_deleted_under_a_launch_serves_it_and_the_next(site, corpus):
+    machines = site.launch("ab")
+    train(machines, 0, corpus)
+    for machine in machines:
+        shutil.rmtree(machine.dir, ignore_errors=True)
+        for role, pid in machine.nodes().items():
+            if role != "keep-command":
+                os.kill(pid, signal.SIGKILL)
+    train(machines, 1, corpus)
+    finish(machines)
+    assert train(site.launch("ba"), 2, corpus) == ["w1", "w0"]

@@ -105,6 +105,18 @@ impl MachineFolder {
         })
     }
 
+    /// Writes again what marks the folder as ours, if that has been deleted under the launch. The nodes make their
+    /// folders anew, and the next launch would take those for a stranger's.
+    pub fn restore_marks(&self, launch: &LastLaunch) -> io::Result<()> {
+        let (lock, last_launch) = (self.path.join(LOCK), self.path.join(LAST_LAUNCH));
+        if !lock.exists() || !last_launch.exists() {
+            DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+            overwrite(&lock, &[])?;
+            overwrite(&last_launch, &serde_json::to_vec(launch)?)?;
+        }
+        Ok(())
+    }
+
     fn remove_data(&self) -> Result<()> {
         if self.node_dir(Role::Worker).exists() {
             logging::notice(&format!("replacing the data of an earlier job in {}", self.path.display()));

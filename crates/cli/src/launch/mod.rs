@@ -59,8 +59,7 @@ impl Launch {
     pub fn run(&self) -> Result<u8> {
         let (mut attendee, head) = self.attend()?;
         let outcome = self.await_start(&mut attendee).and_then(|start| {
-            let Start { launch: id, job, worker, members, .. } = start.clone();
-            self.folder.begin(&LastLaunch { id, job, worker, members, rank: self.place.rank })?;
+            self.folder.begin(&self.record_of(&start))?;
             Session::start(self, &start, &mut attendee)?.run()
         });
         attendee.leave(
@@ -72,6 +71,12 @@ impl Launch {
             attendee.next();
         }
         outcome
+    }
+
+    /// What the folder keeps for the next launch.
+    fn record_of(&self, start: &Start) -> LastLaunch {
+        let Start { launch: id, job, worker, members, .. } = start.clone();
+        LastLaunch { id, job, worker, members, rank: self.place.rank }
     }
 
     fn corpus(&self) -> CorpusSpec {

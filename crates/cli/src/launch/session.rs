@@ -16,7 +16,7 @@ use super::{
     operator::Operator,
     rendezvous::{
         Attendee,
-        protocol::{FromHead, Roles, Stage, Start},
+        protocol::{FromHead, LastLaunch, Roles, Stage, Start},
     },
 };
 use crate::{host::path_text, logging};
@@ -30,6 +30,7 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 pub struct Session<'a> {
     launch: &'a Launch,
     start: &'a Start,
+    record: LastLaunch,
     attendee: &'a mut Attendee,
     signals: Signals,
     nodes: Nodes,
@@ -54,6 +55,7 @@ impl<'a> Session<'a> {
         Ok(Self {
             launch,
             start,
+            record: launch.record_of(start),
             attendee,
             signals: Signals::catch()?,
             nodes: Nodes::start(launch, start)?,
@@ -109,6 +111,8 @@ impl<'a> Session<'a> {
             }
             _ => {}
         }
+        // A disk that refuses this is the nodes' to report.
+        _ = self.launch.folder.restore_marks(&self.record);
         self.nodes.keep_running()?;
         self.operator.as_ref().and_then(Operator::verdict).map_or(Ok(()), |line| Err(anyhow!(line)))
     }
