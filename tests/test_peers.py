@@ -108,9 +108,10 @@ def test_a_job_keeps_its_scheme_and_its_slices_under_every_transport(tmp_path):
             assert cluster.status()["spec"]["scheme"] == "lookahead"
 
 
-def test_running_nodes_follow_a_new_master_to_peers_and_back(tmp_path):
+@pytest.mark.parametrize("spare", [2, 0.5])
+def test_running_nodes_follow_a_new_master_to_peers_and_back(tmp_path, spare):
     corpus = write_corpus(tmp_path / "corpus", 90, 20_000)
-    with Cluster(tmp_path / "corpus", tmp_path / "run", 3) as cluster:
+    with Cluster(tmp_path / "corpus", tmp_path / "run", 3, "--spare", spare) as cluster:
         assert_whole(cluster.epoch(0), corpus)
         argv = cluster.nodes["m0"]["argv"]
         for epoch, flags in [(10, PEERS), (20, ["--transport", "multicast"]), (30, PEERS), (40, [])]:
@@ -118,7 +119,8 @@ def test_running_nodes_follow_a_new_master_to_peers_and_back(tmp_path):
             cluster.nodes["m0"]["argv"] = argv + flags
             cluster.restart("m0")
             assert_whole(cluster.epoch(epoch), corpus)
-            # These disks can hold the corpus, so only the epoch after is sure to need peers.
+            # With a spare of 2 the disks can hold the corpus, so only the epoch after is sure to need peers.
+            assert flags != PEERS or spare == 2 or figures(cluster, epoch)["peer_bytes"] > 0
             assert_whole(cluster.epoch(epoch + 1), corpus)
             assert (figures(cluster, epoch + 1)["peer_bytes"] > 0) == (flags == PEERS)
             assert cluster.status()["spec"]["scheme"] == "ring"
