@@ -173,3 +173,26 @@ At `9b70aa8` another rig made 820 runs of up to 64 workers, with 21,000 faults a
 [a stall under runs of lost frames](parity-against-resending.md#a-run-of-lost-frames-stalled-the-barrier), and that `members add` could return while the worker still told trainers that it was removed.
 Both are mended. Four kinds of small job went over a limit on bytes with no warning of it, and now get one: three workers with tiny samples, a few heavy samples among light ones,
 light samples on a disk just short of the layout, and jumps with huge samples. It also saw that what a master's crash sends twice grows with the senders, by about a window each. That is [mended](checks-that-had-been-loosened.md).
+
+## Peers and `reshuffle run`, checked by other hands
+
+The rig gave each node a network namespace and most workers a file system of their own, so the kernel counted the bytes. It made 46 runs of 2 to 12 workers, with
+3,700 epochs and 5 million reads hashed, over all four schemes, spares of 0.1, 1.1 and 2, and samples from none to tens of megabytes. Among 1,700 faults were kills, pauses,
+wiped, old, damaged and full disks, slow and cut links, bits flipped in a peer's answers, evictions, and changes of membership and of transport. No byte or slice was wrong,
+no release early, and no disk over its budget. Three runs stalled because the rig's own joiner asked for an epoch that had been released without it, as `status` said.
+With no fault no sample came from a sender after the first epoch, and 36 wipes cost 0.08 to 1.45 slices each. Samples damaged on a loop device, beneath a page cache that still had
+them intact, were found and mended within two releases, under relays and under peers. `run` went through about 50 launches: signals, exit codes, orphans, minorities, stale launches, second experiments.
+
+| found | cause | now |
+|---|---|---|
+| `--peer-rate` let samples of 200 B pass at 1.45 times the cap, and held those of 4.4 MB to 0.55 of it | Both ends charged a sample's largest possible size, and nothing for its label. The one test had samples of 10 kB | Each corrects its charge by the answer's length. Each direction is tested alone, and so is asking owners in turn |
+| A job that was suspended for longer than `--evict-after` or `--launch-timeout` ended when it was resumed | `run` took its own pause for the others' silence | It counts only time for which it ran, as the master does |
+| After `--dir` was deleted under a launch, the next one refused it as a stranger's | The nodes made their folders again, but nobody the launch's marks | `run` writes them again |
+| The simulation's judge saw an eviction in seed 2000003690 | It used up an operator's removal on a roster that the master had only restored | The master was right, and the judge is mended |
+
+Left as they are:
+
+- **An owner just above the least rate is waited for.** One of four that could send only 20 Mbit/s made an epoch of 50 MB slices take 14 s, with the sender idle. A rate relative to the
+  other owners would mend that. But a bad port is slow both ways, so that worker's own slice would hold the release up as long, and a liar can simply not be ready.
+- **A signal that is sent to every process of a machine reaches the command twice,** once from its sender and once from `run`.
+- **SIGUSR1 ends a `run` that is still waiting for the other machines,** since there is no command yet to pass it to.

@@ -62,7 +62,7 @@ The rate is fixed, and not relative to the others. A worker that is merely the s
   The pause now starts at 10 ms.
 - **A worker served nobody while it shrank its data file,** which after a large change of membership outlasts the 8 s. Reads and steps of the move now take turns.
 - **Under `--peer-rate` the first owner took every request.** The other three idled until they hung up, which counted as their lag, so an exchange of
-  over five minutes would have turned to the senders with no fault at all. I found it by reading, and no test is that long. Owners now take turns.
+  over five minutes would have turned to the senders with no fault at all. I found it by reading. Owners now take turns.
 
 Six bugs [planted](../tests/planted_bugs.py) in these mechanisms each failed 6 to 75 of 750 simulated jobs. A third of the jobs with faults have a peer that
 forges, trickles or stalls throughout.
