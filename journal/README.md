@@ -43,6 +43,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A worker that never waits](a-worker-that-never-waits.md): the event loop and its pool of threads
 - [Reading back](reading-back.md): finding damage on the disk before a release
 - [A store that never outgrows its samples](a-store-that-never-outgrows-its-samples.md): the data file and its index
+- [When the index outgrows its allowance](when-the-index-outgrows-its-allowance.md): who pays for samples that lie in many pieces
 - [Writing a full disk in long runs](writing-in-runs.md): the cost of scattered writes
 - [A disk that stalls](a-disk-that-stalls.md): late epochs on a shared disk
 - [Sharing a full disk](sharing-a-full-disk.md): several workers on one file system

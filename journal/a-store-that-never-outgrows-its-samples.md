@@ -53,7 +53,7 @@ cut. With no headroom it took 17.4 extents to 10.7 (30,000 samples of 1 MB, 100 
 
 Headroom helps only if the file may reach into it, hence `allow_growth_to`. **The limit that remains:** a worker that holds tens
 of thousands of uneven samples, and fills its budget to the last byte for many epochs, passes the bookkeeping allowance. Its sample
-bytes still never pass the budget.
+bytes still never pass the budget. [The spare has since come to pay for that](when-the-index-outgrows-its-allowance.md).
 
 ## Syncs
 

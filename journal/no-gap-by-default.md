@@ -91,7 +91,7 @@ Ring, sigma 1, keys of 40 bytes, 100 epochs. Each cell is the extents a sample, 
 | both, with 1/16 left free | 3.0, 79% | 3.2, 133% |
 | **both, and its record in the hole that fits it best too** | **3.8, 75%** | **3.6, 107%** |
 
-From the fourth row on, the model also frees what is left when the epoch ends, as a worker does. **That is still over the allowance,** by 9 bytes a sample, and is listed as a known limit. Samples of one size are never cut.
+From the fourth row on, the model also frees what is left when the epoch ends, as a worker does. That is still over the allowance, by 9 bytes a sample, which [the spare now pays for](when-the-index-outgrows-its-allowance.md). Samples of one size are never cut.
 The idle times above are from before these three changes.
 
 ## What it costs

@@ -38,6 +38,7 @@ pub(crate) struct Holdings {
     packed: FxHashMap<SampleId, Packed>,
     /// The extents of the samples that do not lie in one piece.
     split: FxHashMap<SampleId, Box<[(u64, u64)]>>,
+    key_bytes: u64,
 }
 
 /// A [`Held`] with only its first extent's offset.
@@ -55,6 +56,10 @@ pub(crate) struct Packed {
 impl Holdings {
     pub fn len(&self) -> usize {
         self.packed.len()
+    }
+
+    pub fn mean_key_bytes(&self) -> u64 {
+        self.key_bytes.checked_div(self.len() as u64).unwrap_or(0)
     }
 
     /// In ascending order.
@@ -97,6 +102,7 @@ impl Holdings {
             .packed
             .insert(sample, Packed { copy, slot, offset, size, key_bytes, is_recovered, verified_in });
         assert!(replaced.is_none(), "sample {sample} is held twice");
+        self.key_bytes += u64::from(key_bytes);
         if extents.len() > 1 {
             self.split.insert(sample, extents[..].into());
         }
@@ -106,6 +112,7 @@ impl Holdings {
         let packed = self.packed.remove(&sample)?;
         let held = self.unpack(sample, &packed);
         self.split.remove(&sample);
+        self.key_bytes -= u64::from(held.key_bytes);
         Some(held)
     }
 

@@ -139,6 +139,16 @@ impl Store {
         self.space.used() - self.runs.unused_bytes()
     }
 
+    /// The length of the index, once all that is placed has been written.
+    pub fn index_bytes(&self) -> u64 {
+        self.index.space.end()
+    }
+
+    /// Of the held samples.
+    pub fn mean_key_bytes(&self) -> u64 {
+        self.held.mean_key_bytes()
+    }
+
     pub fn is_writing(&self) -> bool {
         self.is_writing
     }

@@ -15,7 +15,9 @@
 //! | `syncs` | when to sync, and what may be freed then |
 //! | `checks` | what to read back |
 //! | `reservation` | how long the data file is |
+//! | `allowance` | how long the index may be |
 
+mod allowance;
 mod backlog;
 mod checks;
 mod contents;
@@ -473,6 +475,9 @@ impl SampleCache {
             if segment.is_some_and(|it| contents.plan.cohort_has_left_by(it)) && self.syncs.holds_back_room()
             {
                 self.syncs.sync_soon();
+            }
+            if self.reservation.make_way_for_index(contents) {
+                return;
             }
             let wanted_bytes = contents.room_wanted_for(block);
             if wanted_bytes > 0 && !contents.plan.has_room(wanted_bytes) {

@@ -9,6 +9,8 @@
 //!
 //! The coming slice is given back only while the master says that some worker's trainers wait for room. They
 //! must finish their epoch before the next can begin, so keeping it could stall the job for good.
+//!
+//! Side information also gives way to an index that outgrows its [allowance](super::allowance).
 
 use std::{io, time::Duration};
 
@@ -17,7 +19,10 @@ use reshuffle_store::{
     tasks::{GrowTask, Grown, ShrinkTask, Shrunk},
 };
 
-use super::contents::Contents;
+use super::{
+    allowance::{Growth, index_excess_bytes},
+    contents::Contents,
+};
 use crate::{Time, machine::ms};
 
 const CHECK_ROOM_EVERY: Duration = ms(250);
@@ -30,6 +35,8 @@ pub struct Reservation {
     phase: Phase,
     /// How long side information may make the data file. Set by giving back, and lifted by the next plan.
     ceiling_bytes: Option<u64>,
+    /// The part of the budget that is left to the index.
+    for_index_bytes: u64,
     /// What the last room check asked for, as (needed, wanted). Asking for no more before the next would be futile.
     asked_for: (u64, u64),
     /// A write or a sync has found the disk full since the last room check. A quota shows in no other way.
@@ -59,6 +66,7 @@ impl Reservation {
         Self {
             phase: Phase::Unplanned,
             ceiling_bytes: None,
+            for_index_bytes: 0,
             asked_for: (0, 0),
             was_refused: false,
             index_growth: IndexGrowth::Allowed,
@@ -90,6 +98,17 @@ impl Reservation {
             self.phase = Phase::Resting { room_check_at: Time::ZERO };
         }
         would_help
+    }
+
+    /// Brings the next room check forward if the index is about to outgrow what is left to it. Returns whether it did.
+    pub fn make_way_for_index(&mut self, contents: &Contents) -> bool {
+        let is_due = self.room_check_at().is_some()
+            && index_excess_bytes(contents, Growth::Imminent) > self.for_index_bytes;
+        if is_due {
+            self.for_index_bytes = index_excess_bytes(contents, Growth::OfAnEpoch);
+            self.phase = Phase::Resting { room_check_at: Time::ZERO };
+        }
+        is_due
     }
 
     pub fn note_failure(&mut self, error: &io::Error) {
@@ -151,6 +170,8 @@ impl Reservation {
             self.phase =
                 Phase::Resting { room_check_at: if is_stuck { now + CHECK_ROOM_EVERY } else { now } };
             self.index_growth = IndexGrowth::Allowed;
+            // Only now is the index as short as it will get.
+            self.for_index_bytes = index_excess_bytes(contents, Growth::OfAnEpoch);
             self.tell_plan(contents);
         }
         step
@@ -177,11 +198,20 @@ impl Reservation {
         Ok(())
     }
 
-    /// Two lengths of the file: what the slices need, and what it should be, which is the budget or the ceiling.
+    /// Two lengths of the file: what the slices need, and what it should be, which is the budget or less.
     fn lengths(&self, contents: &Contents) -> (u64, u64) {
         let most = contents.plan.budget_bytes().min(contents.sizes.all_bytes());
         let needed = self.needed_bytes(contents).min(most);
-        (needed, self.ceiling_bytes.unwrap_or(most).clamp(needed, most))
+        (needed, self.side_information_limit(contents).clamp(needed, most))
+    }
+
+    /// How long side information may make the data file, if that is less than the budget.
+    fn side_information_limit(&self, contents: &Contents) -> u64 {
+        let beside_index = match self.for_index_bytes {
+            0 => u64::MAX,
+            bytes => contents.plan.budget_bytes().saturating_sub(bytes),
+        };
+        beside_index.min(self.ceiling_bytes.unwrap_or(u64::MAX))
     }
 
     fn needed_bytes(&self, contents: &Contents) -> u64 {
@@ -196,7 +226,7 @@ impl Reservation {
         let capacity = contents
             .store
             .capacity_bytes()
-            .min(self.ceiling_bytes.unwrap_or(u64::MAX).max(self.needed_bytes(contents)));
+            .min(self.side_information_limit(contents).max(self.needed_bytes(contents)));
         // The segment limit goes by the most that samples may weigh, which can add up to more than the whole corpus.
         let capacity = if capacity < contents.sizes.all_bytes() { capacity } else { u64::MAX };
         let limit = contents.plan.limit();

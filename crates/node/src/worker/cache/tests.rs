@@ -1,3 +1,5 @@
+mod bookkeeping;
+
 use reshuffle_plan::{Arrival, Holding, JobId, Label, Stream};
 use reshuffle_store::{BlockingStore, File, MemoryDisk};
 use reshuffle_wire::block::{Header, encode};
@@ -34,11 +36,14 @@ pub fn slice_of(samples: SampleId) -> Share {
     layout((0..samples).map(|sample| (sample, 0)))
 }
 
-/// A cache with samples of one size, whose tasks run when the test says.
+/// A cache whose tasks run when the test says.
 pub struct Rig {
     pub cache: SampleCache,
     pub disk: MemoryDisk,
+    /// Of the samples that it makes up itself.
     size: usize,
+    /// The most that all files together have taken after any task.
+    peak_bytes: u64,
     now: Time,
     tasks: Vec<Task>,
 }
@@ -55,10 +60,13 @@ impl DiskPool for Vec<Task> {
 
 impl Rig {
     pub fn new(disk: MemoryDisk, samples: SampleId, size: usize) -> Self {
-        let (store, sizes) =
-            (Store::open(&disk, JOB, "w0", 1).unwrap(), SizeProfile::of(samples, |_| size as u64));
+        Self::with_sizes(disk, SizeProfile::of(samples, |_| size as u64))
+    }
+
+    fn with_sizes(disk: MemoryDisk, sizes: SizeProfile) -> Self {
+        let (store, size) = (Store::open(&disk, JOB, "w0", 1).unwrap(), sizes.estimate(0) as usize);
         let cache = SampleCache::new(store, sizes, Memory { bytes: 1 << 30 });
-        Self { cache, disk, size, now: Time::ZERO, tasks: Vec::new() }
+        Self { cache, disk, size, peak_bytes: 0, now: Time::ZERO, tasks: Vec::new() }
     }
 
     /// On an empty disk with room for everything.
@@ -103,6 +111,8 @@ impl Rig {
                 panic!("not the cache's task")
             };
             self.cache.finish(self.now, done);
+            let taken = self.disk.file_len(File::Data) + self.disk.bookkeeping_bytes();
+            self.peak_bytes = self.peak_bytes.max(taken);
         }
     }
 
@@ -115,9 +125,13 @@ impl Rig {
 
     /// One packet, the XOR of these samples.
     pub fn accept(&mut self, ids: &[SampleId], stripe: u32) {
-        let (labels, bytes): (Vec<_>, Vec<_>) = ids.iter().map(|&id| sample(id, self.size)).unzip();
+        self.accept_labelled(ids.iter().map(|&id| sample(id, self.size)).collect(), stripe);
+    }
+
+    fn accept_labelled(&mut self, samples: Vec<(Label, Vec<u8>)>, stripe: u32) {
+        let (labels, bytes): (Vec<_>, Vec<_>) = samples.into_iter().unzip();
         let (header, mut buffer) =
-            (Header { labels, packets: [(1 << ids.len()) - 1].into_iter().collect(), stripe }, Vec::new());
+            (Header { labels, packets: [(1 << bytes.len()) - 1].into_iter().collect(), stripe }, Vec::new());
         let block = encode::<()>(&header, &mut buffer, &mut Vec::new(), |index, offset, into| {
             into.copy_from_slice(&bytes[index][offset as usize..][..into.len()]);
             Ok(())
@@ -580,7 +594,7 @@ fn a_large_sample_that_trainers_read_is_not_dropped_for_want_of_large_holes() {
     store.sync().unwrap();
     let sizes = SizeProfile::of(SAMPLES + 1, |id| if id == 0 { 2_000_000 } else { 100 });
     let cache = SampleCache::new(Store::open(&disk, JOB, "w0", 1).unwrap(), sizes, Memory { bytes: 1 << 30 });
-    let mut rig = Rig { cache, disk, size: 100, now: Time::ZERO, tasks: Vec::new() };
+    let mut rig = Rig { cache, disk, size: 100, peak_bytes: 0, now: Time::ZERO, tasks: Vec::new() };
     rig.follow(layout((2..=SAMPLES).step_by(2).map(|id| (id, 0))), 4_000_000, &[0]);
     rig.wait(5);
     assert!(rig.held().contains(&0), "what trainers read was dropped");

@@ -1,0 +1,32 @@
+//! What bookkeeping may add to a worker's budget, and what the budget must pay if the index needs more.
+//!
+//! A disk that stays full cuts new samples into pieces, and each piece lengthens a record. No placement bounds
+//! their number, so the data file gives way by as much as the index is too long.
+//! See journal/when-the-index-outgrows-its-allowance.md.
+
+use super::contents::Contents;
+
+const BYTES_A_SAMPLE: u64 = 128;
+/// A longer key adds its excess to the allowance.
+const KEY_BYTES: u64 = 60;
+/// Of the allowance's 256 KiB. The rest is for the header, twice, and for the second records of a move.
+const BYTES_AN_INDEX: u64 = 64 << 10;
+
+/// How much more the index is expected to take, in bytes a sample.
+#[derive(Clone, Copy)]
+pub enum Growth {
+    /// Enough for the blocks that are placed before the data file has given way.
+    Imminent = 4,
+    /// Each new sample makes about one cut, so this lasts an epoch and samples seldom move under trainers.
+    OfAnEpoch = 16,
+}
+
+/// By how much the index would pass its allowance, once it has grown so.
+pub fn index_excess_bytes(contents: &Contents, growth: Growth) -> u64 {
+    let Contents { store, plan, sizes, .. } = contents;
+    // The number held falls and rises within an epoch, while the index keeps its length.
+    let mean_bytes = (sizes.bytes() as f64 / f64::from(sizes.samples())).max(1.0);
+    let samples = ((plan.budget_bytes() as f64 / mean_bytes) as u64).min(sizes.samples().into());
+    let bytes_a_sample = BYTES_A_SAMPLE + store.mean_key_bytes().saturating_sub(KEY_BYTES) - growth as u64;
+    store.index_bytes().saturating_sub(BYTES_AN_INDEX + samples * bytes_a_sample)
+}

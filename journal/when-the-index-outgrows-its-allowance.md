@@ -1,0 +1,51 @@
+# When the index outgrows its allowance
+
+## The problem
+
+Bookkeeping may add 128 bytes a sample and 256 KiB to a worker's budget. A record takes about 55 bytes, its key, and 6 to 9 bytes for each piece that the sample lies in.
+A disk that stays full [cuts samples up](a-store-that-never-outgrows-its-samples.md#fragmentation-a-little-headroom-beats-a-clever-allocator), and
+[discarding keeps it full](no-gap-by-default.md#discards-cut-samples-up): a model reached 107% of the allowance after three remedies.
+
+Before looking for a fourth, I ran that model on other jobs. It is a throwaway copy of the store's `placement` example: ring, one worker of 32, slices of 4,000 samples of 1 kB on average,
+keys of 40 bytes, 100 epochs. Each cell is the pieces a sample, and the bookkeeping as a share of its allowance.
+
+| spare | sigma | no discards | read in training order | read in order of size |
+|---|---|---|---|---|
+| 2 | 0.1 | 1.2, 76% | 1.7, 81% | 1.8, 81% |
+| 2 | 1 | 1.3, 89% | 2.5, 92% | 3.6, **103%** |
+| 2 | 2 | 1.0, 75% | 1.7, **134%** | 1.8, **123%** |
+| 1 | 1 | 11.5, **147%** | 8.8, 100% | 14.7, **127%** |
+| 0 | 1 | 46, **241%** | 44, **240%** | 45, **243%** |
+
+- The 107% had come from reading in order of size, by accident: sample ids are sorted so.
+- Discards are not the cause. Any layout that wants all of its disk does the same, and worse.
+- Few pieces are not enough either. At sigma 2 the long records of a few large samples leave holes in the index.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+|---|---|
+| more headroom, or samples placed by when they will be read | It helps on average and bounds nothing. 1/16 of the disk left free had taken 3.6 pieces to 3.2. |
+| shorter records | It buys one or two pieces a sample, once. |
+| moving samples together | Each new sample makes a cut, so each must be paid for by about one move. That doubles the writes of a disk that already limits the period, and needs free room to copy into. |
+| an epoch with no discards whenever the index is long | One worker holds up the stream for all, and it does nothing for the lower rows. |
+| **the data file gives way by as much as the index is too long** | |
+
+## What was built
+
+The operator is promised a total: the budget plus the allowance. So [whatever the index needs beyond its allowance](../crates/node/src/worker/cache/allowance.rs) is taken from the room for side information,
+by the same steps that [give room back to a full file system](sharing-a-full-disk.md). It costs what the pieces cost and no more: 100 bytes too many are 0.01% of a 1 MB sample.
+
+The file must be shorter *before* the index is longer. So each plan leaves the index 16 bytes a sample to grow by, which is more than an epoch's cuts. Should fewer than 4 be left
+in mid-epoch, no further block is placed until the file has given way again. An index within 112 bytes a sample changes nothing.
+
+`cargo test -p reshuffle-node disk_that_discards` runs a real cache under the real planner, with keys of 60 bytes and a spare of 1, and measures the files after every task.
+It was over in its fifth epoch before.
+
+## What is left
+
+A slice always wins over bookkeeping, so a budget with no room beyond the slice has nothing to pay with. With uneven sizes and `--spare 0`, or a `--disk` as tight, the total can
+still be over: by 270 bytes a sample in the table's last row. That is a known limit, and not mended. The only cure that I see is to empty the disk every few epochs,
+which gives up both the coding and the overlap to save a few hundredths of a percent of a disk of 1 MB samples.
