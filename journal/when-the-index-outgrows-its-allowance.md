@@ -23,7 +23,7 @@ keys of 40 bytes, 100 epochs. Each cell is the pieces a sample, and the bookkeep
 
 ## Options
 
-Only the last was built.
+Only the last was built for the bound.
 
 | option | why not |
 |---|---|
@@ -43,6 +43,14 @@ in mid-epoch, no further block is placed until the file has given way again. An 
 
 `cargo test -p reshuffle-node disk_that_discards` runs a real cache under the real planner, with keys of 60 bytes and a spare of 1, and measures the files after every task.
 It was over in its fifth epoch before.
+
+## Paying is not enough for a month
+
+I had taken it that the pieces level off. They did at a spare of 2. But at a spare of 1 the layout wants the file to its last byte, and the same test, left running, had an index of 4 MB
+after 87 epochs and 13 MB after 322, of a budget of 44. The total held, but the spare was going, and every read took some hundred calls.
+
+So once the mean sample lies in more than 8 pieces, a 1,024th of the file is left free for each further piece. Far less headroom was needed than I had guessed: it settles at 9 or 10 pieces,
+with 0.2% free or less. A job that is not cut up so much gives up nothing. The test's 100 epochs end with 20 pieces without this.
 
 ## What is left
 

@@ -39,6 +39,7 @@ pub(crate) struct Holdings {
     /// The extents of the samples that do not lie in one piece.
     split: FxHashMap<SampleId, Box<[(u64, u64)]>>,
     key_bytes: u64,
+    extents: u64,
 }
 
 /// A [`Held`] with only its first extent's offset.
@@ -60,6 +61,10 @@ impl Holdings {
 
     pub fn mean_key_bytes(&self) -> u64 {
         self.key_bytes.checked_div(self.len() as u64).unwrap_or(0)
+    }
+
+    pub fn mean_extents(&self) -> u64 {
+        self.extents.checked_div(self.len() as u64).unwrap_or(0)
     }
 
     /// In ascending order.
@@ -103,6 +108,7 @@ impl Holdings {
             .insert(sample, Packed { copy, slot, offset, size, key_bytes, is_recovered, verified_in });
         assert!(replaced.is_none(), "sample {sample} is held twice");
         self.key_bytes += u64::from(key_bytes);
+        self.extents += extents.len() as u64;
         if extents.len() > 1 {
             self.split.insert(sample, extents[..].into());
         }
@@ -113,6 +119,7 @@ impl Holdings {
         let held = self.unpack(sample, &packed);
         self.split.remove(&sample);
         self.key_bytes -= u64::from(held.key_bytes);
+        self.extents -= held.extents.len() as u64;
         Some(held)
     }
 

@@ -149,6 +149,11 @@ impl Store {
         self.held.mean_key_bytes()
     }
 
+    /// How many pieces a held sample lies in.
+    pub fn mean_extents(&self) -> u64 {
+        self.held.mean_extents()
+    }
+
     pub fn is_writing(&self) -> bool {
         self.is_writing
     }

@@ -1,8 +1,11 @@
 //! What bookkeeping may add to a worker's budget, and what the budget must pay if the index needs more.
 //!
 //! A disk that stays full cuts new samples into pieces, and each piece lengthens a record. No placement bounds
-//! their number, so the data file gives way by as much as the index is too long.
+//! their number, so the data file gives way by as much as the index is too long. And where pieces grow many, some of
+//! the file is left free, so that cuts heal.
 //! See journal/when-the-index-outgrows-its-allowance.md.
+
+use reshuffle_store::Store;
 
 use super::contents::Contents;
 
@@ -11,6 +14,9 @@ const BYTES_A_SAMPLE: u64 = 128;
 const KEY_BYTES: u64 = 60;
 /// Of the allowance's 256 KiB. The rest is for the header, twice, and for the second records of a move.
 const BYTES_AN_INDEX: u64 = 64 << 10;
+/// For each further piece that the mean sample lies in, another [`HEADROOM_DIVISOR`]th of the file is left free.
+const HARMLESS_EXTENTS: u64 = 8;
+const HEADROOM_DIVISOR: u64 = 1024;
 
 /// How much more the index is expected to take, in bytes a sample.
 #[derive(Clone, Copy)]
@@ -29,4 +35,11 @@ pub fn index_excess_bytes(contents: &Contents, growth: Growth) -> u64 {
     let samples = ((plan.budget_bytes() as f64 / mean_bytes) as u64).min(sizes.samples().into());
     let bytes_a_sample = BYTES_A_SAMPLE + store.mean_key_bytes().saturating_sub(KEY_BYTES) - growth as u64;
     store.index_bytes().saturating_sub(BYTES_AN_INDEX + samples * bytes_a_sample)
+}
+
+/// How much of the data file side information must leave free. A cut heals only when both its sides are free at
+/// once, so in a file that is full to the last byte the pieces would multiply for as long as the job runs.
+pub fn headroom_bytes(store: &Store) -> u64 {
+    let parts = store.mean_extents().saturating_sub(HARMLESS_EXTENTS).min(HEADROOM_DIVISOR);
+    store.capacity_bytes() / HEADROOM_DIVISOR * parts
 }

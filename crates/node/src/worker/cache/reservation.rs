@@ -10,7 +10,8 @@
 //! The coming slice is given back only while the master says that some worker's trainers wait for room. They
 //! must finish their epoch before the next can begin, so keeping it could stall the job for good.
 //!
-//! Side information also gives way to an index that outgrows its [allowance](super::allowance).
+//! Side information also gives way to an index that outgrows its [allowance](super::allowance), and leaves headroom
+//! in a file whose samples are much cut up.
 
 use std::{io, time::Duration};
 
@@ -20,7 +21,7 @@ use reshuffle_store::{
 };
 
 use super::{
-    allowance::{Growth, index_excess_bytes},
+    allowance::{Growth, headroom_bytes, index_excess_bytes},
     contents::Contents,
 };
 use crate::{Time, machine::ms};
@@ -37,6 +38,8 @@ pub struct Reservation {
     ceiling_bytes: Option<u64>,
     /// The part of the budget that is left to the index.
     for_index_bytes: u64,
+    /// The part of the file that side information leaves free. It is set once a plan.
+    headroom_bytes: u64,
     /// What the last room check asked for, as (needed, wanted). Asking for no more before the next would be futile.
     asked_for: (u64, u64),
     /// A write or a sync has found the disk full since the last room check. A quota shows in no other way.
@@ -67,6 +70,7 @@ impl Reservation {
             phase: Phase::Unplanned,
             ceiling_bytes: None,
             for_index_bytes: 0,
+            headroom_bytes: 0,
             asked_for: (0, 0),
             was_refused: false,
             index_growth: IndexGrowth::Allowed,
@@ -78,6 +82,7 @@ impl Reservation {
 
     pub fn begin_plan(&mut self, contents: &mut Contents) {
         (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, None, (0, 0));
+        self.headroom_bytes = headroom_bytes(&contents.store);
         self.tell_plan(contents);
     }
 
@@ -223,10 +228,10 @@ impl Reservation {
     }
 
     fn tell_plan(&self, contents: &mut Contents) {
-        let capacity = contents
-            .store
-            .capacity_bytes()
-            .min(self.side_information_limit(contents).max(self.needed_bytes(contents)));
+        let file_bytes = contents.store.capacity_bytes();
+        let usable_bytes =
+            file_bytes.min(self.side_information_limit(contents)).saturating_sub(self.headroom_bytes);
+        let capacity = file_bytes.min(usable_bytes.max(self.needed_bytes(contents)));
         // The segment limit goes by the most that samples may weigh, which can add up to more than the whole corpus.
         let capacity = if capacity < contents.sizes.all_bytes() { capacity } else { u64::MAX };
         let limit = contents.plan.limit();

@@ -6,7 +6,7 @@ use super::*;
 
 const WORKERS: u32 = 8;
 const SLICE_SAMPLES: u32 = 10_000;
-const EPOCHS: u64 = 12;
+const EPOCHS: u64 = 100;
 const KEY: [u8; 60] = [b'k'; 60];
 
 /// Sizes from 100 bytes to 20 kB, most of them small.
@@ -64,6 +64,8 @@ fn a_disk_that_discards_keep_full_stays_within_its_budget_and_allowance() {
         RandomKey::new(epoch, "reading").shuffle(&mut slice);
         unread = slice;
     }
-    let given_way_bytes = budget_bytes - rig.disk.file_len(File::Data);
-    assert!(given_way_bytes < budget_bytes / 50, "the index took {given_way_bytes} bytes of the budget");
+    let (given_up_bytes, extents) =
+        (budget_bytes - rig.cache.plan().limit(), rig.cache.store().mean_extents());
+    assert!(extents <= 12, "the mean sample lies in {extents} pieces");
+    assert!(given_up_bytes < budget_bytes / 25, "that cost {given_up_bytes} bytes of the budget");
 }
