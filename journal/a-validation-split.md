@@ -34,3 +34,5 @@ So every rank spreads its samples over the same number of batches, which each wo
   for what has ever reached the disk, and a job with no fault must send exactly the corpus and the split in its first epoch.
 - Under `peers`, a master's crash sent parts twice. A new master lists the senders one by one, and a worker gave up its fetches from one that was off the list for 2 ms. That was
   so for any fetch, but no job without a worker's fault had made one before. A worker now gives a new master half a second to complete its list.
+- Trainers that validate first ask for their epoch at different times. If the first did not ask for an early start and a later one did, the master began the stream again in reading order, for nothing:
+  3 of 16,000 jobs sent up to 1.7 times the corpus, which is tiny there. Now the order stays while members differ.

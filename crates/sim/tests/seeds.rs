@@ -35,6 +35,14 @@ fn the_promises_hold_with_a_validation_split() {
     assert!(faults_of_passing(first..first + 40).contains(&Fault::Launch));
 }
 
+/// In these jobs trainers ask at different times, and one worker's ask for no early start.
+#[test]
+fn a_stream_is_not_begun_again_for_an_early_start_that_cannot_be() {
+    for seed in [250_009_173, 2_250_004_605, 2_250_010_332] {
+        assert_eq!(run(seed).err(), None);
+    }
+}
+
 fn assert_all_pass(seeds: std::ops::Range<u64>) {
     assert_eq!(faults_of_passing(seeds), Fault::ALL);
 }

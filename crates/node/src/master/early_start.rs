@@ -26,17 +26,20 @@ const IN_HAND_BYTES: u64 = 64 << 20;
 const LATE_FOR: Duration = ms(1000);
 
 impl Master {
-    /// How the coming goal stands to an early start. The stream goes in reading order as soon as one member
-    /// asks for that, so that it need not begin again when the last one does.
+    /// How the coming goal stands to an early start. The stream goes in reading order as soon as the first member
+    /// asks for that, so that it need not begin again when the last one does. While members differ it stays as
+    /// it is, since there will be no early start, and to begin again would send twice what is on its way.
     pub(super) fn early_start(&self) -> Option<EarlyStart> {
         if self.record.state.is_filling {
             return Some(EarlyStart::Released);
         }
         let coming @ Portion { epoch, .. } = &self.record.state.coming()?;
-        let mut askers = self.members().filter(|(_, slot)| self.asks_for_the_goal(slot)).peekable();
-        let is_asked = match askers.peek() {
-            Some(_) => askers.any(|(_, slot)| slot.asks_early()),
-            None => self.goal().is_some_and(|goal| goal.epoch == *epoch && goal.early_start.is_some()),
+        let askers = self.members().filter(|(_, slot)| self.asks_for_the_goal(slot));
+        let wishes: Vec<_> = askers.map(|(_, slot)| slot.asks_early()).collect();
+        let is_asked = match (wishes.contains(&true), wishes.contains(&false)) {
+            (true, false) => true,
+            (false, true) => false,
+            _ => self.goal().is_some_and(|goal| goal.epoch == *epoch && goal.early_start.is_some()),
         };
         let is_plain = match self.stream_to(coming) {
             Stream::Fill | Stream::Owners | Stream::Rest => true,
