@@ -23,7 +23,7 @@ use reshuffle_plan::{
 };
 use reshuffle_wire::{
     block::Block,
-    control::{FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, ToMaster},
+    control::{EarlyStart, FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, ToMaster},
     frame::{BlockId, frames},
     message::{self, LENGTH_BYTES, Message},
     relay::{FetchList, FromRelay, ToRelay},
@@ -308,6 +308,23 @@ fn busy_sender(hello_takes: Duration, window_bytes: u64) -> (Rig, Vec<Bytes>) {
     let wanted = FetchList { samples: (0..SAMPLES).cycle().take(50).collect(), span: None };
     let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     (rig, bursts)
+}
+
+#[test]
+fn earlier_fetches_end_at_once_when_an_early_start_is_asked_for() {
+    let mut rig = Rig::new(Duration::from_millis(1));
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
+    for (ticket, samples) in [(1, 0..1), (2, 1..SAMPLES), (3, 0..SAMPLES)] {
+        let wanted = FetchList { samples: samples.collect(), span: None };
+        rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
+    }
+    assert_eq!(rig.order(pursue(1, 5)), []);
+
+    let mut early = pursue(2, 5);
+    let Order::StartGoal { goal, .. } = &mut early else { unreachable!() };
+    goal.early_start = Some(EarlyStart::Asked);
+    assert_eq!(rig.order(early), [1, 2, 3].map(|ticket| ToRelay::Fetched { ticket }));
+    assert_eq!(rig.replies(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX }), []);
 }
 
 #[test]

@@ -69,6 +69,23 @@ impl FetchServer {
         self.backlog.push_back(fetch);
     }
 
+    /// Ends all fetches at once, but for those that the pool has. Workers ask again for what they still want.
+    pub fn end_all(&mut self, transport: &mut dyn Transport, out: &mut Outbox) {
+        let encoded =
+            self.queue.ready().filter(|(_, answer)| matches!(answer, Answer::End)).map(|&(id, _)| id);
+        let waiting = self.queue.waiting().filter_map(|batch| match batch.kind {
+            BatchKind::Fetch(id) => Some(id),
+            _ => None,
+        });
+        for id in encoded.chain(waiting).chain(self.backlog.drain(..).map(|fetch| fetch.id)) {
+            if transport.room_for_fetch(id) != Room::Closed {
+                transport.end_fetch(id, out);
+            }
+        }
+        self.backlog_bytes = 0;
+        self.queue.clear();
+    }
+
     /// Gives the pool as many fetches as there is room for, without the `unreadable` sample. A large sample shows
     /// that it has changed only at its end, when most of it has crossed the link.
     pub fn submit(&mut self, pool: &mut dyn TaskPool, sizes: &SizeProfile, unreadable: Option<SampleId>) {

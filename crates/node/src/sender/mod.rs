@@ -31,7 +31,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use reshuffle_plan::{JobSpec, SizeProfile};
 use reshuffle_wire::{
-    control::{LinkSettings, Order, RoleInfo, SenderReport, ToMaster},
+    control::{EarlyStart, LinkSettings, Order, RoleInfo, SenderReport, ToMaster},
     frame::Incarnation,
     multicast::MulticastSettings,
 };
@@ -160,6 +160,10 @@ impl Sender {
                     spec.sender_memory_bytes(members.count(), goal.stream).saturating_add(order_bytes);
                 if let Err(line) = self.memory.admit(needed_bytes) {
                     return out.fail(format!("this sender {line}"));
+                }
+                // They are for what trainers are leaving, and the first reads would wait behind them.
+                if goal.early_start == Some(EarlyStart::Asked) {
+                    self.fetches.end_all(&mut *self.transport, out);
                 }
                 self.stream.begin_goal(goal, serial, spec, members, &mut *self.transport, out);
             }

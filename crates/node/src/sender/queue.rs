@@ -96,6 +96,14 @@ impl<T> SendQueue<T> {
         Some(item)
     }
 
+    pub fn waiting(&self) -> impl Iterator<Item = &Batch> {
+        self.waiting.iter()
+    }
+
+    pub fn ready(&self) -> impl Iterator<Item = &T> {
+        self.ready.iter().map(|(item, _)| item)
+    }
+
     /// Drops all that is waiting or ready. What the pool has is still counted, since it will come back.
     pub fn clear(&mut self) {
         *self = Self { encoding: self.encoding, encoding_bytes: self.encoding_bytes, ..Self::new() };
