@@ -94,6 +94,35 @@ def test_what_a_fault_has_cost_does_not_wait_for_the_end_of_the_stream(up, corpu
     assert_reads(cluster, corpus, parts, [20])
 
 
+@pytest.mark.parametrize("spare", [0.1, 2])
+def test_between_peers_a_jump_starts_early_and_still_needs_no_sender(up, corpus, spare):
+    cluster = up(4, "--transport", "peers", "--spare", spare, "--peer-rate", "1500kbit")
+    cluster.epoch(0)
+    parts = cluster.epoch(7, early_start=True)
+    assert 7 not in [it["epoch"] for it in cluster.status()["epochs"]]
+    for worker, part in parts.items():
+        assert part[200] == corpus[keys_of(cluster, 7, worker)[200]]
+    assert 7 not in [it["epoch"] for it in cluster.status()["epochs"]], (
+        "the reads waited for the whole exchange"
+    )
+    # Trainers that move on do not cut it short, since senders would have to make up for that.
+    assert_whole(cluster.epoch(8, early_start=True), corpus)
+    jump, following = cluster.status()["epochs"][1:]
+    assert (jump["payload_bytes"], following["payload_bytes"]) == (0, 0)
+    assert 0 < following["peer_bytes"] < jump["uncoded_bytes"] * 1.1
+    assert jump["uncoded_bytes"] / 2 < jump["peer_bytes"] < jump["uncoded_bytes"] * 1.1
+
+
+def test_between_peers_the_rest_of_an_epoch_starts_early(up, corpus):
+    cluster = up(4, "--transport", "peers", "--peer-rate", "100kbit")
+    whole = cluster.epoch(0)
+    saved = reshuffle.checkpoint(cluster.workers, {"w0": 0, "w1": 0, "w2": 0, "w3": 301})
+    parts = cluster.epoch(0, checkpoint=saved, early_start=True)
+    assert parts["w0"].keys[0] == whole["w0"].keys[0]
+    assert parts["w3"][0] == corpus[whole["w0"].keys[len(parts["w0"])]]
+    assert len(cluster.status()["epochs"]) == 1, "the reads waited for the whole exchange"
+
+
 def test_it_takes_every_trainers_wish(up, corpus):
     cluster = up(2, *ENDLESS)
 

@@ -190,7 +190,7 @@ impl Master {
         let state = &self.record.state;
         let workers = state.roster.members.count();
         let has_peers = self.record.link.peers.is_some();
-        if has_peers && state.release.is_some() && !self.slices_are_far_from_whole() {
+        if has_peers && self.begins_from_whole_slices() {
             Stream::Exchange
         } else if checkpoint.is_some() {
             Stream::Rest
@@ -216,9 +216,10 @@ impl Master {
     /// The epoch whose layout the workers hold, if that is known. The rest of an epoch lays none of its own,
     /// and an early start lays it only as its stream goes on.
     fn last_whole_epoch(&self) -> Option<Epoch> {
-        let release = self.record.state.release.as_ref()?;
+        let state = &self.record.state;
+        let release = state.release.as_ref()?;
         if release.checkpoint.is_none() {
-            return (!self.slices_are_far_from_whole()).then_some(release.epoch);
+            return (!state.is_filling && self.begins_from_whole_slices()).then_some(release.epoch);
         }
         let figures = self.record.epochs.iter().rfind(|figures| !figures.is_rest);
         figures.filter(|figures| figures.missing_share <= NEARLY_WHOLE).map(|figures| figures.epoch)

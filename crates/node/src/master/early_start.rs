@@ -33,26 +33,29 @@ impl Master {
         if self.record.state.is_filling {
             return Some(EarlyStart::Released);
         }
-        let coming @ Portion { epoch, .. } = &self.record.state.coming()?;
+        let coming = self.record.state.coming()?;
         let askers = self.members().filter(|(_, slot)| self.asks_for_the_goal(slot));
         let wishes: Vec<_> = askers.map(|(_, slot)| slot.asks_early()).collect();
         let is_asked = match (wishes.contains(&true), wishes.contains(&false)) {
             (true, false) => true,
             (false, true) => false,
-            _ => self.goal().is_some_and(|goal| goal.epoch == *epoch && goal.early_start.is_some()),
+            _ => self.goal().is_some_and(|goal| goal.epoch == coming.epoch && goal.early_start.is_some()),
         };
-        let is_plain = match self.stream_to(coming) {
+        let is_jump = match self.stream_to(&coming) {
             Stream::Fill | Stream::Owners | Stream::Rest => true,
-            Stream::Everything => !self.follows_the_layout(*epoch),
-            Stream::Step | Stream::Exchange => false,
+            Stream::Everything | Stream::Exchange => {
+                coming.checkpoint.is_some() || !self.follows_the_layout(coming.epoch)
+            }
+            Stream::Step => false,
         };
-        (is_asked && is_plain).then_some(EarlyStart::Asked)
+        (is_asked && is_jump).then_some(EarlyStart::Asked)
     }
 
-    /// Whether the last release was early, and its stream still runs or was cut well short.
-    pub(super) fn slices_are_far_from_whole(&self) -> bool {
-        let figures = self.record.epochs.last().filter(|last| last.serial == self.record.state.serial());
-        self.record.state.is_filling || figures.is_some_and(|last| last.missing_share > NEARLY_WHOLE)
+    /// Whether the goal has a release before it whose slices came whole, or nearly.
+    pub(super) fn begins_from_whole_slices(&self) -> bool {
+        let serial = self.record.state.open_serial() - 1;
+        let figures = self.record.epochs.iter().rev().take(2).find(|figures| figures.serial == serial);
+        serial > 0 && figures.is_none_or(|figures| figures.missing_share <= NEARLY_WHOLE)
     }
 
     /// Whether the goal may be released before its slices are whole. It takes every trainer's wish, since the
@@ -95,11 +98,14 @@ impl Master {
         let asks = || self.members().map(|(_, slot)| self.requested(slot));
         let serves_the_next = missing_share <= NEARLY_WHOLE
             && asks().any(|ask| ask == release.epoch.checked_add(1).map(Portion::from));
+        // Only senders could make up for an exchange that was cut short.
+        let is_worth_finishing =
+            serves_the_next || self.goal().is_some_and(|goal| goal.stream == Stream::Exchange);
         let cause = if release.members != state.roster.members {
             Some("the members have changed")
         } else if all_have_reported && progress.iter().all(|it| it.ready.is_some()) {
             None
-        } else if all_have_reported && asks().all(|ask| ask.is_some()) && !serves_the_next {
+        } else if all_have_reported && asks().all(|ask| ask.is_some()) && !is_worth_finishing {
             Some("trainers have moved on")
         } else {
             return;

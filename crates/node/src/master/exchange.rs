@@ -58,7 +58,7 @@ impl Master {
     /// spare too small for the samples, or receipts that were lost in a fault.
     pub(super) fn watch_exchange(&mut self, now: Time, goal: Goal, out: &mut Outbox) {
         let is_stuck = |slot: &WorkerSlot| {
-            self.asks_for_the_goal(slot)
+            (self.record.state.is_filling || self.asks_for_the_goal(slot))
                 && slot.progress(goal.id).is_some_and(|progress| progress.awaits_room)
         };
         let is_stalled = self.members().all(|(_, slot)| slot.is_ready(goal.id) || is_stuck(slot));

@@ -26,6 +26,8 @@ pub struct EpochState {
     disk: DiskLimit,
     memory: Memory,
     pub job: JobState,
+    /// The release before the last, if this process has seen it.
+    earlier_release: Option<Release>,
     /// Absent while a new master has yet to set one.
     pub goal: Option<Goal>,
     /// What the cache is, or is about to be, planned for. Absent until a master has spoken, since what the disk
@@ -73,6 +75,7 @@ impl EpochState {
             disk,
             memory,
             job,
+            earlier_release: None,
             goal: None,
             target: None,
             phase: Phase::InEffect,
@@ -167,7 +170,11 @@ impl EpochState {
             }
             self.job.roster = roster;
         }
+        let known = self.job.release.clone();
         self.job.apply_release(release);
+        if self.job.release != known {
+            self.earlier_release = known.filter(|known| known.serial + 1 == self.job.serial());
+        }
         self.goal = goal.filter(Goal::is_reachable);
         let goal = coming.zip(self.goal.map(|goal| goal.stream));
         let is_filling = self.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
@@ -177,7 +184,8 @@ impl EpochState {
         }
 
         let (release, members) = (self.job.release.clone(), self.job.roster.members.clone());
-        let target = Target { release, members, goal, is_filling };
+        let origin = if is_filling { self.earlier_release.clone() } else { release.clone() };
+        let target = Target { release, members, goal, is_filling, origin };
         let is_new_release = self.target.as_ref().is_none_or(|old| old.release != target.release);
         let carries_on = self.target.as_ref() == Some(&target) && !must_plan_anew;
         // Trainers may read the validation split before they ask for any epoch.

@@ -22,7 +22,7 @@ use super::{
     receive::{Probe, Reading, Receiver},
     serve::PeerServer,
     storage::Storage,
-    tasks::{DiskPool, Done, Split, Task, Watchdog},
+    tasks::{DiskPool, Done, ExchangePlan, Split, Task, Watchdog},
     trainers::{TrainerSessions, ValidationSessions},
 };
 use crate::{Follower, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
@@ -141,13 +141,14 @@ impl Worker {
         if directive.roster.is_some() || directive.release.is_some() || turns {
             self.record.note_change();
         }
-        if directive.release.as_ref().is_some_and(|release| release.0 != state.job.serial()) {
-            self.receiver.peers.received_bytes = 0;
-        }
+        let open_serial = state.job.open_serial();
         // Trainers that went back to their old slice may have evicted what the stream had brought. If so, plan
         // anew even for the same goal, so that those samples are wanted again.
         state
             .take_directive(directive, self.storage.cache().is_some_and(|cache| cache.plan().was_set_back()));
+        if state.job.open_serial() != open_serial {
+            self.receiver.peers.received_bytes = 0;
+        }
         self.receiver.expect_stream();
         self.needs.restart(now, state.goal.filter(|_| state.is_member()).map(|goal| goal.id));
         self.waiting_for.clear();
@@ -254,6 +255,9 @@ impl Worker {
         self.validation.serve(now, state, cache, pool, out);
         if state.is_in_effect() {
             let is_early = state.goal.is_some_and(|goal| goal.early_start.is_some());
+            if let Some(position) = self.trainers.awaited_position(state, cache) {
+                self.receiver.peers.go_on_from(ExchangePlan::round_of(position as usize, released.len()));
+            }
             due.extend(self.receiver.poll(now, Reading { slice: released, is_early }, cache, out));
             let pace = state.goal.map(|goal| goal.pace).unwrap_or_default();
             if let Some(needs) = self.needs.poll(now, self.receiver.has_caught_up(), pace, cache) {

@@ -132,6 +132,7 @@ impl SampleCache {
         let contents = &mut self.contents;
         contents.lose(&contents.store.drafts().collect::<Vec<_>>());
         let missing_bytes = match new.readable {
+            _ if new.is_filling => 0,
             Readable::NewSlice(slice) => {
                 let missing = slice.iter().filter(|&&sample| contents.store.size_of(sample).is_none());
                 missing.map(|&sample| contents.sizes.estimate(sample)).sum()

@@ -16,6 +16,9 @@ pub struct Target {
     pub goal: Option<(Portion, Stream)>,
     /// The goal is the release, which was made early.
     pub is_filling: bool,
+    /// The release that an exchange copies from: the last, or while that is filling, the one before. A worker that
+    /// has restarted since does not know that one, and fetches.
+    pub origin: Option<Release>,
 }
 
 /// What makes the next plan quick.
@@ -47,7 +50,8 @@ pub struct EpochPlan {
     pub released: Option<SlicePlan>,
     /// Its part in the stream towards the goal; or why it cannot take part, and the remedy.
     pub share: Result<Share, String>,
-    /// The samples of the coming slice that are not in the released one. All of it, if it is the released one.
+    /// The samples of the coming slice that are not in the released one. If it is the released one, all of
+    /// them, in training order.
     pub newcomers: Vec<SampleId>,
     /// Present if workers pass samples on to reach the goal.
     pub exchange: Option<ExchangePlan>,
@@ -69,9 +73,19 @@ pub struct ExchangePlan {
     pub sources: Vec<Source>,
 }
 
-/// Another worker, and the samples of its released slice that are in our coming one.
+impl ExchangePlan {
+    /// After an early release all owners are visited so many times, each time for the next part of the slice.
+    pub const ROUNDS: usize = 16;
+
+    pub fn round_of(position: usize, slice_samples: usize) -> usize {
+        position * Self::ROUNDS / slice_samples.max(position + 1)
+    }
+}
+
+/// Another worker, and the samples of its last slice that are in our coming one, or in one round of that.
 pub struct Source {
     pub name: String,
+    pub round: usize,
     /// If not, it may be gone for good.
     pub is_member: bool,
     pub samples: Vec<SampleId>,
@@ -89,11 +103,13 @@ impl PlanTask {
     pub fn run(mut self) -> PlanOutcome {
         let released = self.released.take().or_else(|| self.released_slice());
         let mut share = self.share();
-        let before = released.as_ref().filter(|_| !self.target.is_filling);
-        let mut ours = before.map(|released| released.samples.to_vec()).unwrap_or_default();
-        ours.sort_unstable();
-        let coming = share.iter().flat_map(Share::slice);
-        let newcomers: Vec<_> = coming.filter(|sample| ours.binary_search(sample).is_err()).collect();
+        let mut ours = released.as_ref().map(|released| released.samples.to_vec()).unwrap_or_default();
+        let newcomers = if self.target.is_filling {
+            ours
+        } else {
+            ours.sort_unstable();
+            share.iter().flat_map(Share::slice).filter(|sample| ours.binary_search(sample).is_err()).collect()
+        };
         let exchange = share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers));
         let plan = EpochPlan { released, share, newcomers, exchange, validation: self.validation() };
         PlanOutcome { planner: self.planner, plan }
@@ -114,29 +130,34 @@ impl PlanTask {
     ///
     /// After the rest of an epoch, the owners are those of the whole epoch. They have kept what they had room for.
     fn exchange(&mut self, share: &mut Share, newcomers: &[SampleId]) -> Option<ExchangePlan> {
-        let Target { release: Some(release), members, goal: Some((portion, Stream::Exchange)), .. } =
-            &self.target
+        let Target {
+            origin: Some(release),
+            members,
+            goal: Some((portion, Stream::Exchange)),
+            is_filling,
+            ..
+        } = &self.target
         else {
             return None;
         };
         let scheme = self.planner.scheme_for(&self.spec, &release.members);
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
-        for &sample in newcomers {
-            by_owner.entry(scheme.owner(release.epoch, sample)).or_default().push(sample);
+        for (position, &sample) in newcomers.iter().enumerate() {
+            let round = if *is_filling { ExchangePlan::round_of(position, newcomers.len()) } else { 0 };
+            by_owner.entry((round, scheme.owner(release.epoch, sample))).or_default().push(sample);
         }
         if let Some(us) = release.members.index_of(&self.worker) {
-            by_owner.remove(&us);
+            by_owner.retain(|&(_, owner), _| owner != us);
             share.owed = scheme.slice(release.epoch, us);
         }
-        let source = |(owner, samples): (u32, _)| {
+        let source = |((round, owner), samples): ((_, u32), _)| {
             let name = release.members.names()[owner as usize].clone();
-            Source { is_member: members.contains(&name), name, samples }
+            Source { is_member: members.contains(&name), name, round, samples }
         };
         let mut sources: Vec<_> = by_owner.into_iter().map(source).collect();
         // Trainers are waiting for the rest of an epoch, and a machine that it goes on without is most likely gone.
         sources.retain(|source| source.is_member || portion.checkpoint.is_none());
-        let before_us = sources.partition_point(|source| source.name < self.worker);
-        sources.rotate_left(before_us);
+        sources.sort_by_key(|source| (source.round, source.name < self.worker));
         let named = postcard::to_stdvec(&(release, members, portion)).expect("writing to a Vec cannot fail");
         Some(ExchangePlan { id: XxHash3_64::oneshot(&named), sources })
     }

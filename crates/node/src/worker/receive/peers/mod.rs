@@ -72,6 +72,8 @@ struct Exchange {
     wanted: WantedList,
     /// The owners that are not being visited, in their order.
     waiting: VecDeque<Owner>,
+    /// The round that goes first.
+    first_round: usize,
     visits: BTreeMap<LinkId, Visit>,
     unwritten: VecDeque<Answer>,
     /// As of the last poll.
@@ -107,6 +109,13 @@ impl PeerTransport {
         }
         if let (None, Some(plan)) = (&self.exchange, plan) {
             self.exchange = Some(Exchange::new(now, job(), plan.clone(), cache));
+        }
+    }
+
+    /// Trainers wait for a sample of this round.
+    pub fn go_on_from(&mut self, round: usize) {
+        if let Some(exchange) = &mut self.exchange {
+            exchange.first_round = round;
         }
     }
 
@@ -203,7 +212,17 @@ impl Exchange {
         let mut wanted = WantedList::default();
         let waiting = plan.sources.iter().map(|source| Owner::new(source, &mut wanted, cache)).collect();
         let (visits, unwritten) = Default::default();
-        Self { job, plan, wanted, waiting, visits, unwritten, lacks_room: false, polled_at: now }
+        Self {
+            job,
+            plan,
+            wanted,
+            waiting,
+            first_round: 0,
+            visits,
+            unwritten,
+            lacks_room: false,
+            polled_at: now,
+        }
     }
 
     fn reserved_bytes(&self) -> u64 {
@@ -275,7 +294,7 @@ impl Exchange {
         let has_turn = |visit: &&Visit| !visit.owner.parts.is_empty() && visit.owner.lag < PASSED_OVER_AFTER;
         while self.visits.len() < MOST_VISITS
             && self.visits.values().filter(has_turn).count() < OWNERS_AT_ONCE
-            && let Some(next) = self.waiting.iter().position(|owner| now >= owner.visit_at)
+            && let Some(next) = self.next_in_line(now)
         {
             if let Some(obstacle) = obstacle(&self.waiting[next], &self.wanted, cache, reserved_bytes) {
                 self.lacks_room |= obstacle == Obstacle::Room;
@@ -291,6 +310,11 @@ impl Exchange {
         {
             self.visit(now, next, addresses, cache, out);
         }
+    }
+
+    fn next_in_line(&self, now: Time) -> Option<usize> {
+        let due = self.waiting.iter().enumerate().filter(|(_, owner)| now >= owner.visit_at);
+        Some(due.min_by_key(|(_, owner)| (owner.round < self.first_round, owner.round))?.0)
     }
 
     /// Dials the owner at this place in the line, unless it cannot be.

@@ -27,6 +27,7 @@ const LONGEST_PAUSE: Duration = ms(250);
 
 pub struct Owner {
     pub name: String,
+    pub round: usize,
     /// What has yet to be asked for.
     pub parts: VecDeque<Part>,
     /// What it has yet to be told, oldest first.
@@ -64,6 +65,7 @@ impl Owner {
         let receipt = |samples: &[_]| Receipt { mark: cache.mark(), samples: samples.to_vec(), bytes: 0 };
         Self {
             name: source.name.clone(),
+            round: source.round,
             parts: missing.into_iter().map(part).collect(),
             receipts: held.chunks(MAX_REQUEST_SAMPLES).map(receipt).collect(),
             lag: Duration::ZERO,

@@ -43,6 +43,7 @@ fn copy(each: SampleId, size: usize, taker_cap: Option<u64>, owner_cap: Option<u
     let sender = asked.dial(Role::Sender, "s0");
     let source = |nth| Source {
         name: format!("w{nth}"),
+        round: 0,
         is_member: true,
         samples: (nth * each..(nth + 1) * each).collect(),
     };
