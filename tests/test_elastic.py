@@ -6,6 +6,7 @@ from collections import Counter
 from contextlib import nullcontext
 
 import pytest
+import torch.distributed as dist
 from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
 
@@ -197,3 +198,21 @@ def resume_unequal_ranks(rank, socket):
 def test_a_process_group_agrees_on_one_state_whatever_its_ranks_a_machine(up, tmp_path):
     cluster = up(2)
     run_group(tmp_path, resume_unequal_ranks, [cluster.socket(name) for name in ("w0", "w1", "w0")])
+
+
+def resume_twice_from_a_rank_that_has_run_out(rank, socket):
+    """Ranks 0 and 2 share a machine, and have run out after 26 steps. Rank 1 goes on."""
+    state = [{}]
+    for steps in (30, 5, 0):
+        dataset = Dataset(socket, tail="uneven", elastic=True, timeout=PATIENCE_S)
+        dataset.load_state_dict(state[0])
+        dataset.set_epoch(0)
+        state = [dataset.state_dict(consumed=steps)]
+        dist.broadcast_object_list(state, src=0)
+    assert [key for key, _ in dataset] == (dataset.part.keys[35:] if rank == 1 else [])
+
+
+def test_a_rank_that_has_run_out_still_counts_the_steps_of_the_others(up, tmp_path):
+    cluster = up(2)
+    sockets = [cluster.socket(name) for name in ("w0", "w1", "w0")]
+    run_group(tmp_path, resume_twice_from_a_rank_that_has_run_out, sockets)

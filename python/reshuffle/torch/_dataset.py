@@ -34,7 +34,8 @@ class Cursor(NamedTuple):
     lease: int
     """Names the slice; 0 before the first epoch."""
     start: int
-    """How many of this rank's samples were trained on before a resume."""
+    """How many of this rank's samples were trained on before a resume. It is beyond the last if other ranks
+    have gone on for longer, so that this rank's next state still serves for them."""
     generation: int
     """Goes up with each `set_epoch` and resume, either of which allows one more pass."""
 
@@ -138,7 +139,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         )
         ranks.check_membership(epoch, part.members)
 
-        start = self._resume_index(state, part) if state else 0
+        start = _state.start_in(state, self._division(part)) if state else 0
         self._loaded_state = None
         self._report_tail(part)
         self._slice = part
@@ -193,7 +194,7 @@ class Dataset(torch.utils.data.Dataset[T]):
             members = self._ranks.by_worker or job.members
             return samples_per_rank(self._tail, job.corpus_samples, len(members), self._ranks.per_worker)
         part, start = self._current()
-        return len(self._positions(part)) - start
+        return max(0, len(self._positions(part)) - start)
 
     def __getitem__(self, index: int) -> T:
         return self._read([index])[0]
@@ -243,7 +244,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         if may_ask and Division.saved_in(state) != self._division(part):
             self.set_epoch(part.epoch, members=part.members)
         else:
-            self._start_at(part, self._resume_index(state, part))
+            self._start_at(part, _state.start_in(state, self._division(part)))
 
     def __getstate__(self) -> dict[str, Any]:
         """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
@@ -315,10 +316,6 @@ class Dataset(torch.utils.data.Dataset[T]):
             if here != Division.saved_in(state):
                 return _state.checkpoint_for(state, here), None
         return (state["checkpoint"], state) if members in (None, state["members"]) else (None, None)
-
-    def _resume_index(self, state: _state.State, part: Slice) -> int:
-        """The index at which a saved state resumes. Raises if it was saved for another slice."""
-        return min(_state.start_in(state, self._division(part)), len(self._positions(part)))
 
     def _report_tail(self, part: Slice) -> None:
         """Logs what this rank drops or repeats, and warns if that is more than one sample."""
