@@ -196,6 +196,7 @@ def test_idle_slices_let_go_of_a_wiped_disks_room(up, corpus, child_reads):
     assert part[0] == corpus[part.keys[0]]
     loader.start()
     try:
+        assert not holds_a_file("self"), "they could have been closed half-way through the fork, and leaked"
         assert has_read.wait(PATIENCE_S)
         cluster.kill("w0")
         shutil.rmtree(folder)

@@ -14,16 +14,18 @@ T = TypeVar("T")
 _open_slices: weakref.WeakSet[_native.Slice] = weakref.WeakSet()
 
 
-def _close_inherited_files() -> None:
-    """Closes the worker's data file in a forked child, which reopens it if it reads.
+def _close_files() -> None:
+    """Closes the worker's data file around a fork. Whoever reads next reopens it.
 
-    An idle child would otherwise keep a deleted file's disk space, which a wiped worker then needs.
+    An idle child would otherwise keep a deleted file's disk space, which a wiped worker then needs. The
+    parent closes it first: if its closing thread did so during the fork, the child would inherit a descriptor
+    and not know of it. The child closes it again, as another thread may have read meanwhile.
     """
     for native in list(_open_slices):
         native.close_files()
 
 
-os.register_at_fork(after_in_child=_close_inherited_files)
+os.register_at_fork(before=_close_files, after_in_child=_close_files)
 
 
 class _LazySequence(Sequence[T]):
