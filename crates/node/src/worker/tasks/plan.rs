@@ -69,6 +69,8 @@ pub struct ValidationPart {
 
 pub struct ExchangePlan {
     pub id: ExchangeId,
+    /// How many take part.
+    pub workers: usize,
     /// In the order in which to visit them.
     pub sources: Vec<Source>,
 }
@@ -159,7 +161,7 @@ impl PlanTask {
         sources.retain(|source| source.is_member || portion.checkpoint.is_none());
         sources.sort_by_key(|source| (source.round, source.name < self.worker));
         let named = postcard::to_stdvec(&(release, members, portion)).expect("writing to a Vec cannot fail");
-        Some(ExchangePlan { id: XxHash3_64::oneshot(&named), sources })
+        Some(ExchangePlan { id: XxHash3_64::oneshot(&named), workers: members.names().len(), sources })
     }
 
     fn released_slice(&mut self) -> Option<SlicePlan> {

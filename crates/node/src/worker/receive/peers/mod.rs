@@ -142,7 +142,8 @@ impl PeerTransport {
             Ok(Some(answer)) => {
                 self.received_bytes += body.len() as u64;
                 self.pacer.correct(now, answer.asked_bytes, body.len() as u64);
-                visit.owner.lag = visit.owner.lag.saturating_sub(time_for(answer.genuine_bytes, &self.pacer));
+                let due = time_for(answer.genuine_bytes, &exchange.plan, &self.pacer);
+                visit.owner.lag = visit.owner.lag.saturating_sub(due);
                 exchange.unwritten.push_back(answer);
             }
             Err(_) => {
@@ -241,7 +242,8 @@ impl Exchange {
             visit.send_receipts(cache, out);
         }
         let ends = |_: &_, visit: &mut Visit| {
-            visit.is_over() || visit.owner.lags_too_far(visit.allowance(|bytes| time_for(bytes, pacer)))
+            visit.is_over()
+                || visit.owner.lags_too_far(visit.allowance(|bytes| time_for(bytes, &self.plan, pacer)))
         };
         for (link, visit) in self.visits.extract_if(.., ends) {
             out.close(link);
@@ -380,8 +382,8 @@ fn leave_to_senders(owner: Owner, wanted: &WantedList, cache: &mut SampleCache) 
 }
 
 /// How long an answer of so many bytes may take. Under a cap, an owner divides that among all its callers.
-fn time_for(bytes: u64, pacer: &Pacer) -> Duration {
-    let callers = 2 * MAX_CALLERS as u64;
+fn time_for(bytes: u64, plan: &ExchangePlan, pacer: &Pacer) -> Duration {
+    let callers = 2 * (OWNERS_AT_ONCE * plan.workers.saturating_sub(1)).clamp(1, MAX_CALLERS) as u64;
     let bytes_per_second = pacer.bytes_in(Duration::from_secs(1), callers * LEAST_BYTES_PER_SECOND) / callers;
     ANSWER_MAY_TAKE + Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64)
 }

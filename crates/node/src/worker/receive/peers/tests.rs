@@ -47,7 +47,8 @@ fn copy(each: SampleId, size: usize, taker_cap: Option<u64>, owner_cap: Option<u
         is_member: true,
         samples: (nth * each..(nth + 1) * each).collect(),
     };
-    let plan = Arc::new(ExchangePlan { id: EXCHANGE, sources: (0..OWNERS).map(source).collect() });
+    let (workers, sources) = (OWNERS as usize + 1, (0..OWNERS).map(source).collect());
+    let plan = Arc::new(ExchangePlan { id: EXCHANGE, workers, sources });
     taker.peers.configure(PeerSettings { bits_per_second: taker_cap });
     taker.peers.learn_addresses(plan.sources.iter().map(|it| (it.name.clone(), "address".into())).collect());
     taker.peers.follow(Time::ZERO, || spec.id(), Some(&plan), &mut rig.cache, &mut asked);
