@@ -18,6 +18,7 @@ pub struct Launcher {
     pub roster: Membership,
     pub launch: Launch,
     pub releases: u64,
+    pub is_filling: bool,
     /// Whether it now and then jumps, goes back, resumes from a checkpoint, or redoes an epoch after a change of
     /// membership. Trainers that discard then also go back within an epoch.
     pub restless: bool,
@@ -58,6 +59,7 @@ impl Launcher {
             roster,
             launch: Launch::default(),
             releases,
+            is_filling: false,
             restless,
             resting,
             skipped_percent,
@@ -74,6 +76,7 @@ impl Launcher {
     }
 
     pub fn follow(&mut self, state: &JobState) {
+        self.is_filling = state.is_filling;
         if self.release != state.release {
             (self.earlier, self.redoing) = (mem::replace(&mut self.release, state.release.clone()), None);
             self.anew = None;

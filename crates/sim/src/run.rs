@@ -165,6 +165,10 @@ impl World {
         self.note(format_args!("all faults have ended"));
         for _ in 0..EPOCHS_TO_FINISH {
             let before = self.releases();
+            // An early release comes at the start of its epoch's stream, and the next may come at the end of another.
+            let is_whole = |world: &Self| world.releases() > before || !world.launcher.borrow().is_filling;
+            let is_whole = self.run_until(self.now + EPOCH_DEADLINE, is_whole)?;
+            ensure!(is_whole, "stuck: all faults have ended, but the slices of an early start are not whole");
             let is_released = self.run_until(self.now + EPOCH_DEADLINE, |world| world.releases() > before)?;
             ensure!(is_released, "stuck: all faults have ended, but no epoch is released");
         }
