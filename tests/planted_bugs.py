@@ -75,6 +75,13 @@ BUGS = {
             "store.is_durable(sample)",
         ),
     ],
+    "end an early start's period before every slice is whole": [
+        (
+            "node/src/master/early_start.rs",
+            "iter().all(|it| it.ready.is_some())",
+            "iter().any(|it| it.ready.is_some())",
+        ),
+    ],
     "start early though some trainers did not ask to": [
         ("node/src/master/early_start.rs", "slot.asks_early() && slot.progress", "slot.progress"),
     ],
@@ -224,6 +231,7 @@ BUGS = {
 # These need rival masters with no etcd, an exact order of disk tasks, forgeries, bad peers or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
+    "end an early start's period before every slice is whole",
     "start early though some trainers did not ask to",
     "let a trainer read what is not durable yet",
     "fetch for a read what the stream is about to bring",

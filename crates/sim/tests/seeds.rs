@@ -2,14 +2,17 @@ use reshuffle_sim::{
     FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
 };
 
+/// About 750 of these start normally, and the rest early.
+const SEEDS: u64 = 1160;
+
 #[test]
 fn the_promises_hold_under_every_kind_of_fault() {
-    assert_all_pass(0..750);
+    assert_all_pass(0..SEEDS);
 }
 
 #[test]
 fn the_promises_hold_over_multicast() {
-    assert_all_pass(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + 750);
+    assert_all_pass(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + SEEDS);
 }
 
 #[test]

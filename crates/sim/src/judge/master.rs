@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use reshuffle_plan::{Checkpoint, Membership, Needs, Portion, PortionId};
 use reshuffle_wire::{
     control::{
-        Directive, Goal, GoalId, JobState, LaunchId, Order, Release, RoleInfo, ToMaster, WorkerReport,
+        Directive, Goal, GoalId, JobState, LaunchId, Order, Release, RoleInfo, Term, ToMaster, WorkerReport,
     },
     election::Poll,
 };
@@ -22,6 +22,8 @@ pub struct MasterWatch {
     proposed: Vec<Release>,
     /// All that any record has held.
     releases: Vec<Release>,
+    /// The release that each master last saved as filling, in which term.
+    filling: BTreeMap<Host, (Term, Release)>,
     /// Each serial that a record has held, with each portion that was to follow.
     courses: BTreeSet<(u64, Option<PortionId>)>,
 }
@@ -30,6 +32,7 @@ pub struct MasterWatch {
 struct Conversation {
     remembered: Option<Release>,
     remembered_launch: LaunchId,
+    remembers_filling: bool,
     serial: u64,
     members: Option<Membership>,
     goal: Option<Goal>,
@@ -44,12 +47,22 @@ impl Conversation {
     }
 }
 
+impl Conversation {
+    fn has_acknowledged(&self, release: &Release) -> bool {
+        let ready = self.report.progress.filter(|progress| progress.ready.is_some());
+        self.goal.is_some_and(|goal| Some(goal.id) == ready.map(|progress| progress.goal))
+            && self.coming == Some(release.portion())
+            && self.members.as_ref() == Some(&release.members)
+    }
+}
+
 impl MasterWatch {
     pub fn heard(&mut self, at: End, message: ToMaster) {
         let conversation = self.conversations.entry(at).or_default();
         match message {
             ToMaster::Hello { role, .. } => {
                 if let RoleInfo::Worker { remembered: Some(state), .. } = *role {
+                    conversation.remembers_filling = state.is_filling;
                     (conversation.remembered, conversation.remembered_launch) =
                         (state.release, state.roster.launch.id);
                 }
@@ -157,6 +170,34 @@ impl MasterWatch {
         Ok(Some(release))
     }
 
+    pub fn started(&mut self, master: Host) {
+        self.filling.remove(&master);
+    }
+
+    /// After an early release the barrier's other half is met later: the period runs until every member has
+    /// acknowledged its slice, unless the members change or all ask for something else.
+    pub fn saved_filling(&mut self, master: Host, term: Term, state: &JobState) -> Verdict {
+        let was_filling = self.filling.remove(&master);
+        let Some(release) = &state.release else { return Ok(()) };
+        if state.is_filling {
+            self.filling.insert(master, (term, release.clone()));
+        } else if was_filling == Some((term, release.clone())) && release.members == state.roster.members {
+            let all = |test: &dyn Fn(&Conversation) -> bool| {
+                release.members.names().iter().all(|name| self.with(master, name).any(test))
+            };
+            let has_ended_elsewhere = self.conversations.iter().any(|(end, talk)| {
+                end.host == master && talk.remembered == state.release && !talk.remembers_filling
+            });
+            ensure!(
+                has_ended_elsewhere
+                    || all(&|talk| talk.has_acknowledged(release))
+                    || all(&|talk| talk.report.asking.is_some()),
+                "early start: the period of {release:?} has ended before its slices were acknowledged"
+            );
+        }
+        Ok(())
+    }
+
     /// The barrier is met when a release is first proposed. From then on any master may complete it.
     fn proposes(&mut self, master: Host, release: Release, is_early: bool) -> Verdict {
         if self.proposed.contains(&release) {
@@ -171,13 +212,7 @@ impl MasterWatch {
                 (talk.report.asking, talk.report.release_serial) == (Some(release.epoch), serial)
                     && talk.report.resuming == release.checkpoint.as_ref().map(Checkpoint::id)
             };
-            let holds = |talk: &Conversation| {
-                let ready = talk.report.progress.filter(|progress| progress.ready.is_some());
-                let goal = talk.goal.filter(|goal| Some(goal.id) == ready.map(|progress| progress.goal));
-                goal.is_some()
-                    && talk.coming == Some(release.portion())
-                    && talk.members.as_ref() == Some(&release.members)
-            };
+            let holds = |talk: &Conversation| talk.has_acknowledged(&release);
             let mut asking = self.with(master, name).filter(asks).peekable();
             ensure!(asking.peek().is_some(), "barrier: {name} has not asked for {release:?}");
             if is_early {

@@ -85,6 +85,7 @@ impl Judge {
 
     pub fn started(&mut self, host: Host, scenario: &Scenario) {
         self.fence.started(host);
+        self.masters.started(host);
         self.peers.started(host);
         self.waits.started(host);
         let launch = scenario.launches.id_of(host);
@@ -206,6 +207,7 @@ impl Judge {
             self.history.launch_took_effect(state);
         }
         self.quorums.get_mut(&master).expect("it has started").saved(master, term, state, is_launch)?;
+        self.masters.saved_filling(master, term, state)?;
         if let Some(release) = self.masters.saved(master, before, state, may_change_history)? {
             self.quorums[&master].released(master, &release, state)?;
             if !is_stale {

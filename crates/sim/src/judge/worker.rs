@@ -361,6 +361,15 @@ impl WorkerWatch {
         leases.any(|(&lease, _)| self.discarded.contains(&(lease, position as u32)))
     }
 
+    fn may_have_started_early(&self) -> bool {
+        self.setup.early_ranks > 0
+    }
+
+    /// A key is unknown only until its sample has come, or after a fault.
+    fn may_leave_out(&self, request: &Request) -> bool {
+        may_lack_samples(request) && (self.may_have_started_early() || !self.nothing_fails)
+    }
+
     fn check_entries(
         &mut self,
         first: usize,
@@ -372,7 +381,7 @@ impl WorkerWatch {
         for (position, entry) in (first..).zip(entries) {
             let Some(entry) = entry else {
                 ensure!(
-                    may_lack_samples(request) || self.was_discarded(position),
+                    self.may_leave_out(request) || self.was_discarded(position),
                     "promise 2: {} leaves position {position} out",
                     self.name
                 );
@@ -382,7 +391,7 @@ impl WorkerWatch {
             readable.extend(entry.extents.as_ref().map(|_| self.process.readable[position]));
         }
         // A normal start has the acknowledgement of the whole slice behind it, which is checked as it is made.
-        if matches!(request, Request::Await { .. } | Request::Epoch { early_start: Some(_), .. }) {
+        if self.may_have_started_early() || matches!(request, Request::Await { .. }) {
             readable.retain(|&sample| !self.disk.was_damaged_at_the_start(sample));
             self.disk.check_durable(readable.into_iter(), "lets a trainer read")?;
         }
