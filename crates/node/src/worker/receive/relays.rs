@@ -186,11 +186,14 @@ impl RelayTransport {
         self.links.confirmed().next().is_some()
     }
 
-    /// Asks the relays in turn. There must be one: see [`Self::can_fetch`].
+    /// Asks the relays in turn, passing over those that owe us more answers, so that fetches do not pile up at a
+    /// slow one. There must be one: see [`Self::can_fetch`].
     pub fn fetch(&mut self, wanted: FetchList, out: &mut Outbox) -> RequestId {
         self.last_request += 1;
         let (id, relays) = (self.last_request, self.links.confirmed().count());
-        let link = self.links.confirmed().nth(id as usize % relays).expect("there are so many relays");
+        let mut links: Vec<_> = self.links.confirmed().collect();
+        links.rotate_left(id as usize % relays);
+        let link = links.into_iter().min_by_key(|link| link.state.fetches.len()).expect("there is a relay");
         link.state.fetches.push(Request { id, answered_at: None });
         out.send(link.id, &ToRelay::Fetch { number: id, wanted });
         id
