@@ -211,7 +211,7 @@ impl Rig {
 #[test]
 fn an_old_block_is_made_again_from_the_corpus_and_a_new_one_is_not() {
     let mut rig = Rig::on_a_lossy_link();
-    let wanted = FetchList { samples: (0..SAMPLES).collect(), span: None };
+    let wanted = FetchList { samples: (0..SAMPLES).collect(), span: None, is_urgent: false };
     let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     assert_eq!(bursts.len(), 2 * SAMPLES as usize);
     assert_eq!(rig.reads_to_repair(&bursts[1]), 1);
@@ -221,7 +221,7 @@ fn an_old_block_is_made_again_from_the_corpus_and_a_new_one_is_not() {
 #[test]
 fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
     let mut rig = Rig::on_a_lossy_link();
-    let wanted = FetchList { samples: (0..SAMPLES).collect(), span: None };
+    let wanted = FetchList { samples: (0..SAMPLES).collect(), span: None, is_urgent: false };
     rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     let (shed, whole, unknown) = (0, 2 * SAMPLES - 1, 1000);
     for (number, has_frames) in [(shed, true), (whole, true), (whole, false), (unknown, false)] {
@@ -254,7 +254,7 @@ fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch(
     let mut rig = Rig::on_a_lossy_link();
     rig.order(pursue(1, 1001));
     rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    let sent = rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8 });
+    let sent = rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8, is_urgent: false });
     assert!(matches!(sent[..], [ToRelay::CountTowards { serial: 4 }, ToRelay::Burst(_), ..]));
     assert!(rig.order(pursue(2, 1001)).is_empty());
     assert!(matches!(rig.order(pursue(3, 5))[..], [ToRelay::Withdraw]));
@@ -265,7 +265,7 @@ fn bursts_are_withdrawn_when_the_master_takes_their_segments_back() {
     let mut rig = Rig::on_a_lossy_link();
     rig.order(pursue(1, 1001));
     rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8 });
+    rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8, is_urgent: false });
     assert!(matches!(rig.order(pursue(1, 1001))[..], [ToRelay::Withdraw]));
 }
 
@@ -275,18 +275,18 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
     rig.tasks.borrow_mut().held_plans = Some(Vec::new());
     rig.order(pursue(1, 1001));
     rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    assert_eq!(rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8 }), []);
+    assert_eq!(rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8, is_urgent: false }), []);
 
     rig.now += Duration::from_millis(300);
     assert!(matches!(rig.reports_after(Order::Alive)[..], [ToMaster::Sender(_)]));
-    let wanted = FetchList { samples: vec![0], span: None };
+    let wanted = FetchList { samples: vec![0], span: None, is_urgent: false };
     assert_eq!(rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted }).len(), 2);
 
     // The worker wants one sample under the next goal. That is sent, and nothing of the last goal's plan.
     rig.order(pursue(2, 5));
     let needs = Needs { wanted: reshuffle_plan::Wanted::Only(vec![3]), lacks: Vec::new() };
     rig.order(Order::WorkerNeeds { worker: 0, needs });
-    assert_eq!(rig.order(Order::SendSegments { segments: 0..SEGMENTS }), []);
+    assert_eq!(rig.order(Order::SendSegments { segments: 0..SEGMENTS, is_urgent: false }), []);
     let held = rig.tasks.borrow_mut().held_plans.take().unwrap();
     assert_eq!(held.len(), 1);
     rig.tasks.borrow_mut().finished.extend(held);
@@ -305,7 +305,7 @@ fn window_bytes_of(bursts: &[Bytes]) -> impl Iterator<Item = u64> {
 fn busy_sender(hello_takes: Duration, window_bytes: u64) -> (Rig, Vec<Bytes>) {
     let mut rig = Rig::new(hello_takes);
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes });
-    let wanted = FetchList { samples: (0..SAMPLES).cycle().take(50).collect(), span: None };
+    let wanted = FetchList { samples: (0..SAMPLES).cycle().take(50).collect(), span: None, is_urgent: false };
     let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     (rig, bursts)
 }
@@ -315,7 +315,7 @@ fn earlier_fetches_end_at_once_when_an_early_start_is_asked_for() {
     let mut rig = Rig::new(Duration::from_millis(1));
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
     for (ticket, samples) in [(1, 0..1), (2, 1..SAMPLES), (3, 0..SAMPLES)] {
-        let wanted = FetchList { samples: samples.collect(), span: None };
+        let wanted = FetchList { samples: samples.collect(), span: None, is_urgent: false };
         rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
     }
     assert_eq!(rig.order(pursue(1, 5)), []);
@@ -325,6 +325,19 @@ fn earlier_fetches_end_at_once_when_an_early_start_is_asked_for() {
     goal.early_start = Some(EarlyStart::Asked);
     assert_eq!(rig.order(early), [1, 2, 3].map(|ticket| ToRelay::Fetched { ticket }));
     assert_eq!(rig.replies(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX }), []);
+}
+
+#[test]
+fn an_urgent_fetch_overtakes_those_that_wait() {
+    let mut rig = Rig::new(Duration::from_millis(1));
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
+    for (ticket, is_urgent) in [(1, false), (2, false), (3, true)] {
+        let wanted = FetchList { samples: vec![ticket as u32], span: None, is_urgent };
+        rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
+    }
+    let mut replies = rig.replies(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX });
+    replies.retain(|reply| matches!(reply, ToRelay::Fetched { .. }));
+    assert_eq!(replies, [3, 1, 2].map(|ticket| ToRelay::Fetched { ticket }));
 }
 
 #[test]

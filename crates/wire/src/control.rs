@@ -239,7 +239,12 @@ pub enum Order {
     /// To a sender: one worker's needs for the goal.
     WorkerNeeds { worker: WorkerIx, needs: Needs },
     /// To a sender: send these segments of the goal's stream. Answered by `Sent`.
-    SendSegments { segments: Range<u32> },
+    SendSegments {
+        segments: Range<u32>,
+        /// Reads wait for them, so they go ahead of the sender's other segments.
+        #[serde(default)]
+        is_urgent: bool,
+    },
 
     /// To a relay.
     RelayAssignment(RelayAssignment),

@@ -133,6 +133,9 @@ pub struct FetchList {
     pub samples: Vec<SampleId>,
     /// Only the stripes that overlap these bytes, for a huge sample of which the rest has come.
     pub span: Option<std::ops::Range<u64>>,
+    /// A read waits for it, so it goes ahead of other fetches.
+    #[serde(default)]
+    pub is_urgent: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

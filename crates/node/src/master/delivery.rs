@@ -41,7 +41,9 @@ impl Master {
             return;
         }
 
-        self.follow_the_reads(now, goal.id);
+        let awaited: Vec<_> =
+            self.members().filter_map(|(_, slot)| slot.progress(goal.id)?.awaited_segment).collect();
+        self.follow_the_reads(now, &awaited);
         let mut able = Vec::new();
         for (&link, node) in self.nodes.iter().filter(|(_, node)| node.told.has_goal(goal.id)) {
             match &node.kind {
@@ -55,7 +57,8 @@ impl Master {
         self.take_work_back(|link| !able.is_empty() && !able.contains(link));
         let Some(delivery) = &mut self.delivery else { return };
         for (link, segments) in delivery.segments.hand_out(&able, segment_limit) {
-            self.order(link, Order::SendSegments { segments }, out);
+            let is_urgent = awaited.iter().any(|segment| segments.contains(segment));
+            self.order(link, Order::SendSegments { segments, is_urgent }, out);
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use reshuffle_plan::{Portion, Stream};
 use reshuffle_wire::{
-    control::{EarlyStart, Goal, GoalId, Order, Release},
+    control::{EarlyStart, Goal, Order, Release},
     status::EventKind,
 };
 
@@ -138,12 +138,10 @@ impl Master {
 
     /// Turns the stream to the segments that trainers wait for, or will read first, and takes those away from a
     /// sender that is late with them.
-    pub(super) fn follow_the_reads(&mut self, now: Time, goal: GoalId) {
-        let awaited: Vec<_> =
-            self.members().filter_map(|(_, slot)| slot.progress(goal)?.awaited_segment).collect();
+    pub(super) fn follow_the_reads(&mut self, now: Time, awaited: &[u32]) {
         let Some(delivery) = &mut self.delivery else { return };
-        let late = delivery.segments.late_with(&awaited);
-        delivery.segments.go_on_from(awaited);
+        let late = delivery.segments.late_with(awaited);
+        delivery.segments.go_on_from(awaited.iter().copied());
         delivery.late_since = (!late.is_empty()).then(|| delivery.late_since.unwrap_or(now));
         if delivery.late_since.is_some_and(|since| now >= since + LATE_FOR) {
             self.take_work_back(|link| late.contains(link));

@@ -20,6 +20,7 @@ struct Chunk {
     planned_up_to: u32,
     /// Its batches that have yet to be encoded, and its bursts that have yet to cross the link.
     pieces: usize,
+    is_urgent: bool,
 }
 
 impl Chunk {
@@ -34,9 +35,9 @@ impl Assignment {
     }
 
     /// Adds a chunk, unless no stream could have it.
-    pub fn add(&mut self, id: ChunkId, segments: Range<u32>) {
+    pub fn add(&mut self, id: ChunkId, segments: Range<u32>, is_urgent: bool) {
         if !segments.is_empty() && segments.end <= SEGMENTS && self.chunks.len() < SEGMENTS as usize {
-            self.chunks.insert(id, Chunk { planned_up_to: segments.start, segments, pieces: 0 });
+            self.chunks.insert(id, Chunk { planned_up_to: segments.start, segments, pieces: 0, is_urgent });
         }
     }
 
@@ -46,6 +47,10 @@ impl Assignment {
 
     pub fn contains(&self, id: ChunkId) -> bool {
         self.chunks.contains_key(&id)
+    }
+
+    pub fn is_urgent(&self, id: ChunkId) -> bool {
+        self.chunks.get(&id).is_some_and(|chunk| chunk.is_urgent)
     }
 
     /// Whether the bursts that are on their way become useless if the master now names `goal`.

@@ -37,7 +37,10 @@ const BUFFER_POOL_BYTES: usize = 64 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum BatchKind {
     Stream(ChunkId),
-    Fetch(FetchId),
+    Fetch {
+        id: FetchId,
+        is_urgent: bool,
+    },
     /// A repair needs the frames of this block, which were not kept.
     Reencode {
         number: u32,

@@ -1,4 +1,4 @@
-//! Answers single workers' fetches, with plain samples, in the order of asking.
+//! Answers single workers' fetches, with plain samples, in the order of asking. Those that reads wait for go first.
 
 use std::collections::VecDeque;
 
@@ -43,14 +43,15 @@ impl Fetch {
     }
 
     fn into_batch(self, can_send: impl Fn(SampleId) -> bool) -> Batch {
-        let Self { id, from, wanted: FetchList { samples, span } } = self;
+        let Self { id, from, wanted: FetchList { samples, span, is_urgent } } = self;
         let plain = |sample| Item {
             samples: smallvec![sample],
             packets: smallvec![1],
             to: Receivers::These(smallvec![from]),
             span: span.clone(),
         };
-        Batch::new(BatchKind::Fetch(id), samples.into_iter().filter(|&it| can_send(it)).map(plain).collect())
+        let items = samples.into_iter().filter(|&it| can_send(it)).map(plain).collect();
+        Batch::new(BatchKind::Fetch { id, is_urgent }, items)
     }
 }
 
@@ -66,7 +67,8 @@ impl FetchServer {
             return transport.end_fetch(fetch.id, out);
         }
         self.backlog_bytes += fetch.memory_bytes();
-        self.backlog.push_back(fetch);
+        let urgent = self.backlog.partition_point(|earlier| earlier.wanted.is_urgent);
+        self.backlog.insert(if fetch.wanted.is_urgent { urgent } else { self.backlog.len() }, fetch);
     }
 
     /// Ends all fetches at once, but for those that the pool has. Workers ask again for what they still want.
@@ -74,7 +76,7 @@ impl FetchServer {
         let encoded =
             self.queue.ready().filter(|(_, answer)| matches!(answer, Answer::End)).map(|&(id, _)| id);
         let waiting = self.queue.waiting().filter_map(|batch| match batch.kind {
-            BatchKind::Fetch(id) => Some(id),
+            BatchKind::Fetch { id, .. } => Some(id),
             _ => None,
         });
         for id in encoded.chain(waiting).chain(self.backlog.drain(..).map(|fetch| fetch.id)) {
@@ -104,6 +106,7 @@ impl FetchServer {
     pub fn encoded(
         &mut self,
         id: FetchId,
+        is_urgent: bool,
         mut batch: Batch,
         repairs: &mut RepairCache,
         transport: &dyn Transport,
@@ -115,11 +118,11 @@ impl FetchServer {
         for block in batch.encoded.drain(..) {
             let burst = block.burst();
             let bytes = burst.frames.len();
-            self.queue.push_ready((id, Answer::Samples(burst)), bytes);
+            self.queue.push_ready((id, Answer::Samples(burst)), bytes, is_urgent);
             repairs.keep(block);
         }
         if batch.is_done() {
-            self.queue.push_ready((id, Answer::End), 0);
+            self.queue.push_ready((id, Answer::End), 0, is_urgent);
         } else {
             self.queue.resume(batch);
         }

@@ -168,7 +168,7 @@ impl Sender {
                 self.stream.begin_goal(goal, serial, spec, members, &mut *self.transport, out);
             }
             Order::WorkerNeeds { worker, needs } => self.stream.set_needs(worker, needs),
-            Order::SendSegments { segments } => self.stream.assign(segments),
+            Order::SendSegments { segments, is_urgent } => self.stream.assign(segments, is_urgent),
             other => self.transport.obey(other, out),
         }
     }
@@ -201,14 +201,16 @@ impl Sender {
     }
 
     fn collect_batch(&mut self, now: Time, mut batch: Box<Batch>, out: &mut Outbox) {
-        if let BatchKind::Stream(_) | BatchKind::Fetch(_) = batch.kind
+        if let BatchKind::Stream(_) | BatchKind::Fetch { .. } = batch.kind
             && let Err(error) = self.read_errors.record(now, &mut batch)
         {
             return out.fail(error);
         }
         match batch.kind {
             BatchKind::Stream(chunk) => self.stream.encoded(chunk, *batch, &mut self.repairs),
-            BatchKind::Fetch(id) => self.fetches.encoded(id, *batch, &mut self.repairs, &*self.transport),
+            BatchKind::Fetch { id, is_urgent } => {
+                self.fetches.encoded(id, is_urgent, *batch, &mut self.repairs, &*self.transport)
+            }
             BatchKind::Reencode { number, .. } => {
                 self.repairs.reencoded(number, *batch, &mut *self.transport, out)
             }

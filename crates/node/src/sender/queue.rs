@@ -24,6 +24,8 @@ pub struct SendQueue<T> {
     /// Each with the memory that it takes.
     ready: VecDeque<(T, u64)>,
     ready_bytes: u64,
+    /// How many of the first are urgent.
+    urgent: usize,
 }
 
 impl<T> SendQueue<T> {
@@ -34,6 +36,7 @@ impl<T> SendQueue<T> {
             encoding_bytes: 0,
             ready: VecDeque::new(),
             ready_bytes: 0,
+            urgent: 0,
         }
     }
 
@@ -80,10 +83,12 @@ impl<T> SendQueue<T> {
     }
 
     /// Adds something to send. It counts for more than its frames, so that empty answers cannot pile up.
-    pub fn push_ready(&mut self, item: T, frame_bytes: usize) {
+    /// What is urgent goes ahead of all that is not.
+    pub fn push_ready(&mut self, item: T, frame_bytes: usize, is_urgent: bool) {
         let bytes = (size_of::<(T, u64)>() + frame_bytes) as u64;
         self.ready_bytes += bytes;
-        self.ready.push_back((item, bytes));
+        self.ready.insert(if is_urgent { self.urgent } else { self.ready.len() }, (item, bytes));
+        self.urgent += usize::from(is_urgent);
     }
 
     pub fn first_ready(&self) -> Option<&T> {
@@ -93,6 +98,7 @@ impl<T> SendQueue<T> {
     pub fn pop_ready(&mut self) -> Option<T> {
         let (item, bytes) = self.ready.pop_front()?;
         self.ready_bytes -= bytes;
+        self.urgent = self.urgent.saturating_sub(1);
         Some(item)
     }
 

@@ -56,7 +56,7 @@ impl ReadErrors {
                     self.unreadable = Some(UnreadableSample::new(now, &error, &batch.items[0]));
                 }
                 // Skip the sample, so that other fetches do not wait behind it. The worker will ask again.
-                if let BatchKind::Fetch(_) = batch.kind {
+                if let BatchKind::Fetch { .. } = batch.kind {
                     batch.items.pop_front();
                 }
             }

@@ -63,10 +63,10 @@ impl StreamSender {
         self.planner.set_needs(worker, needs);
     }
 
-    pub fn assign(&mut self, segments: Range<u32>) {
+    pub fn assign(&mut self, segments: Range<u32>, is_urgent: bool) {
         if let Some(assignment) = &mut self.assignment {
             self.chunks_assigned += 1;
-            assignment.add(ChunkId(self.chunks_assigned), segments);
+            assignment.add(ChunkId(self.chunks_assigned), segments, is_urgent);
         }
     }
 
@@ -156,7 +156,8 @@ impl StreamSender {
 
     fn push_ready(&mut self, chunk: ChunkId, burst: Burst) {
         let bytes = burst.frames.len();
-        self.queue.push_ready((chunk, burst), bytes);
+        let is_urgent = self.assignment.as_ref().is_some_and(|assignment| assignment.is_urgent(chunk));
+        self.queue.push_ready((chunk, burst), bytes, is_urgent);
     }
 
     /// The assignment, unless the chunk has been abandoned.

@@ -258,7 +258,8 @@ impl Worker {
             if let Some(position) = self.trainers.awaited_position(state, cache) {
                 self.receiver.peers.go_on_from(ExchangePlan::round_of(position as usize, released.len()));
             }
-            due.extend(self.receiver.poll(now, Reading { slice: released, is_early }, cache, out));
+            let urgent = self.trainers.urgent_sample(state, cache);
+            due.extend(self.receiver.poll(now, Reading { slice: released, is_early, urgent }, cache, out));
             let pace = state.goal.map(|goal| goal.pace).unwrap_or_default();
             if let Some(needs) = self.needs.poll(now, self.receiver.has_caught_up(), pace, cache) {
                 self.master.send(&needs, out);

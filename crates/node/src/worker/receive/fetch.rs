@@ -51,6 +51,8 @@ pub struct Reading<'a> {
     pub slice: &'a [SampleId],
     /// They start early, and so will soon wait for whatever the coming slice lacks.
     pub is_early: bool,
+    /// In an early start, the first sample that a read waits for and no stream or peer will bring.
+    pub urgent: Option<SampleId>,
 }
 
 impl Reading<'_> {
@@ -68,6 +70,7 @@ impl Reading<'_> {
 
 struct Fetch {
     samples: Vec<SampleId>,
+    is_urgent: bool,
     most_bytes: u64,
     asked_at: Time,
     /// Once the transport has brought all that it will: what the disk must get through before we know the result.
@@ -123,15 +126,19 @@ impl Fetcher {
 
         let at_once = if self.backoff.is_long() { 1 } else { FETCHES_AT_ONCE };
         while now >= self.fetch_at
-            && self.fetches.len() < at_once
             && transport.can_fetch()
-            && let Some(wanted) =
+            && let Some(wanted) = self.next_urgent(reading, cache).or_else(|| {
+                if self.fetches.len() >= at_once {
+                    return None;
+                }
                 self.next_gap(cache).or_else(|| self.next_batch(copying_bytes, reading, cache))
+            })
         {
             tracing::debug!(samples = wanted.samples.len(), span = ?wanted.span, "fetching plain");
             self.fetching.extend(&wanted.samples);
             let most_bytes = most_bytes(&wanted.samples, cache);
-            let fetch = Fetch { samples: wanted.samples.clone(), most_bytes, asked_at: now, ended_at: None };
+            let (samples, is_urgent) = (wanted.samples.clone(), wanted.is_urgent);
+            let fetch = Fetch { samples, is_urgent, most_bytes, asked_at: now, ended_at: None };
             self.fetches.insert(transport.fetch(wanted, out), fetch);
         }
         let list_at = self.to_fetch_throttle.due_at(cache.shortages());
@@ -164,10 +171,21 @@ impl Fetcher {
         }
     }
 
+    /// One at a time, beside the others, which may have a long queue ahead of them.
+    fn next_urgent(&self, reading: Reading, cache: &SampleCache) -> Option<FetchList> {
+        let sample = reading.urgent.filter(|&it| cache.plan().wants(it) && !self.fetching.contains(&it))?;
+        let is_first = !self.fetches.values().any(|fetch| fetch.is_urgent);
+        is_first.then(|| FetchList { samples: vec![sample], span: None, is_urgent: true })
+    }
+
     fn next_gap(&self, cache: &SampleCache) -> Option<FetchList> {
         let sample = *self.to_complete.keys().find(|sample| !self.fetching.contains(sample))?;
         let gap = cache.store().first_gap(sample)?;
-        Some(FetchList { samples: vec![sample], span: Some(gap.start..gap.end.min(gap.start + GAP_BYTES)) })
+        Some(FetchList {
+            samples: vec![sample],
+            span: Some(gap.start..gap.end.min(gap.start + GAP_BYTES)),
+            is_urgent: false,
+        })
     }
 
     fn next_batch(&mut self, copying_bytes: u64, reading: Reading, cache: &SampleCache) -> Option<FetchList> {
@@ -193,7 +211,7 @@ impl Fetcher {
             }
             self.to_fetch.pop_front();
         }
-        (!samples.is_empty()).then_some(FetchList { samples, span: None })
+        (!samples.is_empty()).then_some(FetchList { samples, span: None, is_urgent: false })
     }
 }
 

@@ -65,7 +65,7 @@ fn a_stripe_that_comes_after_the_streams_end_is_completed() {
     let mut receiver = Receiver::connected(rig);
     receiver.end_is_announced();
     rig.deliver(0, 1);
-    let gap = FetchList { samples: vec![0], span: Some(0..5 << 19) };
+    let gap = FetchList { samples: vec![0], span: Some(0..5 << 19), is_urgent: false };
     assert!(matches!(&receiver.fetches(Time::ZERO, rig)[..], [(_, wanted)] if *wanted == gap));
     assert!(!rig.cache.is_ready());
 }

@@ -22,7 +22,7 @@ mod validation;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use reshuffle_plan::Portion;
+use reshuffle_plan::{Portion, SampleId};
 use reshuffle_store::tasks::Listed;
 use reshuffle_wire::{
     control::{EarlyStart, Release},
@@ -158,14 +158,23 @@ impl TrainerSessions {
         if state.goal?.early_start? == EarlyStart::Asked {
             return self.early_start();
         }
+        self.first_waiting_read(state, |sample| cache.plan().is_on_its_way(sample))
+    }
+
+    /// In an early start, the first sample that a read waits for and that has to be fetched.
+    pub fn urgent_sample(&self, state: &EpochState, cache: &SampleCache) -> Option<SampleId> {
+        let slice = state.released_samples().filter(|_| state.job.is_filling)?;
+        let is_left = |sample| !cache.plan().holds(sample) && !cache.plan().awaits(sample);
+        Some(slice[self.first_waiting_read(state, is_left)? as usize])
+    }
+
+    fn first_waiting_read(&self, state: &EpochState, counts: impl Fn(SampleId) -> bool) -> Option<u32> {
         let slice = state.released_samples()?;
         let positions = self.waiters.values().filter_map(|waiter| match waiter.request {
             Request::Await { position, .. } | Request::Locate { position, .. } => Some(position),
             _ => None,
         });
-        positions
-            .filter(|&it| slice.get(it as usize).is_some_and(|&sample| cache.plan().is_on_its_way(sample)))
-            .min()
+        positions.filter(|&it| slice.get(it as usize).is_some_and(|&sample| counts(sample))).min()
     }
 
     pub fn asked_ago(&self, now: Time) -> Duration {
