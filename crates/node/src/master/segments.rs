@@ -30,6 +30,8 @@ pub struct SegmentScheduler {
     /// In reading order: the senders whose last chunk went at under half of the others' speed. Each would keep
     /// all trainers waiting, so they are given the segments that will be read last.
     slow: Option<BTreeSet<LinkId>>,
+    /// The first segments of the chunks that were late when they were taken back.
+    retried: BTreeSet<u32>,
 }
 
 struct Chunk {
@@ -58,8 +60,8 @@ impl SegmentScheduler {
 
     fn with(chunk_segments: u32, chunks_a_sender: u64) -> Self {
         let (chunks_a_sender, fresh) = (chunks_a_sender as usize, (0..SEGMENTS).collect());
-        let (next, returned, out, sent, finished, slow) = Default::default();
-        Self { chunk_segments, chunks_a_sender, fresh, next, returned, out, sent, finished, slow }
+        let (next, returned, out, sent, finished, slow, retried) = Default::default();
+        Self { chunk_segments, chunks_a_sender, fresh, next, returned, out, sent, finished, slow, retried }
     }
 
     /// Moves on, or back, to the first of these segments that no sender has been given.
@@ -133,19 +135,27 @@ impl SegmentScheduler {
         chunk.overtaken > 2 * self.chunks_a_sender * self.out.len().saturating_sub(1).max(1)
     }
 
-    /// The senders that are late with one of these segments.
+    /// The senders that are late with one of these segments. A chunk gets only one more try, and is then left
+    /// to finish: one that is merely heavy would be late everywhere, and begin again each time.
     pub fn late_with(&self, awaited: &[u32]) -> Vec<LinkId> {
-        let holds_up =
-            |chunk: &Chunk| self.is_late(chunk) && awaited.iter().any(|it| chunk.segments.contains(it));
-        self.out.iter().filter(|(_, chunks)| chunks.iter().any(holds_up)).map(|(&sender, _)| sender).collect()
+        let holds_up = |chunks: &[Chunk]| {
+            let mut awaited =
+                chunks.iter().filter(|chunk| awaited.iter().any(|it| chunk.segments.contains(it)));
+            awaited.clone().any(|chunk| self.is_late(chunk))
+                && !awaited.any(|chunk| self.retried.contains(&chunk.segments.start))
+        };
+        self.out.iter().filter(|(_, chunks)| holds_up(chunks)).map(|(&sender, _)| sender).collect()
     }
 
     pub fn take_back(&mut self, sender: LinkId) {
-        let chunks = self.out.remove(&sender).unwrap_or_default();
-        let is_slow = chunks.iter().any(|chunk| self.is_late(chunk));
-        if let Some(slow) = self.slow.as_mut().filter(|_| is_slow) {
+        let chunks = self.out.get(&sender).into_iter().flatten();
+        let late =
+            Vec::from_iter(chunks.filter(|chunk| self.is_late(chunk)).map(|chunk| chunk.segments.start));
+        if let Some(slow) = self.slow.as_mut().filter(|_| !late.is_empty()) {
             slow.insert(sender);
+            self.retried.extend(late);
         }
+        let chunks = self.out.remove(&sender).unwrap_or_default();
         self.returned.extend(chunks.into_iter().rev().map(|chunk| chunk.segments));
     }
 
@@ -250,5 +260,25 @@ mod tests {
             scheduler.sent(b, chunk);
         }
         assert!(scheduler.is_over());
+    }
+
+    #[test]
+    fn a_heavy_chunk_is_taken_back_only_once() {
+        let senders = [LinkId(0), LinkId(1), LinkId(2)];
+        let (mut scheduler, mut times) = (SegmentScheduler::in_reading_order(1 << 30, 1000, 1 << 20), 0);
+        for _ in 0..100 {
+            scheduler.hand_out(&senders, SEGMENTS);
+            for sender in senders {
+                let first = scheduler.out[&sender][0].segments.clone();
+                if !first.contains(&0) {
+                    scheduler.sent(sender, first);
+                }
+            }
+            for sender in scheduler.late_with(&[0]) {
+                scheduler.take_back(sender);
+                times += 1;
+            }
+        }
+        assert_eq!(times, 1);
     }
 }
