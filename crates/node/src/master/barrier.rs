@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use reshuffle_plan::{Budget, Epoch, Portion, Stream};
 use reshuffle_wire::{
-    control::{Goal, Release},
+    control::{EarlyStart, Goal, Release},
     election::ProposedRelease,
     status::EpochFigures,
 };
@@ -148,6 +148,10 @@ impl Master {
             let (yields_room, early_start) = (self.has_starved_member(), self.early_start());
             Goal { id: self.goals_set, epoch, stream, pace, yields_room, early_start }
         });
+        // A sender that was idle at the end of the last stream would take 20 s to win its share back.
+        if goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Asked)) {
+            self.relay_rates.level();
+        }
         self.delivery = goal.map(|goal| Delivery {
             goal,
             roster_version: state.roster.version,

@@ -33,6 +33,13 @@ impl RelayRates {
         self.relays.remove(&relay);
     }
 
+    /// Makes all shares equal again.
+    pub fn level(&mut self) {
+        for claim in self.relays.values_mut() {
+            claim.weight = 1.0;
+        }
+    }
+
     pub fn hindered(&mut self, relay: LinkId) {
         if let Some(claim) = self.relays.get_mut(&relay) {
             claim.was_hindered = true;
@@ -91,6 +98,15 @@ mod tests {
         for abilities in [[300, 1500, 1500, 1500], [1600, 800, 900, 1100], [1000, 2000, 500, 1000]] {
             assert!(carried(&mut shares, abilities) >= CAP * 98 / 100, "{abilities:?}");
         }
+    }
+
+    #[test]
+    fn levelling_forgets_who_was_hindered() {
+        let mut shares = RelayRates::default();
+        (0..4).for_each(|relay| shares.join(LinkId(relay)));
+        carried(&mut shares, [0, 2000, 2000, 2000]);
+        shares.level();
+        assert_eq!(shares.of(LinkId(0), CAP), 1000);
     }
 
     #[test]
