@@ -10,7 +10,7 @@ use reshuffle_wire::{
 
 use super::{
     Master,
-    peers::{Applicant, Node, NodeKind, Peer, Told, Votes, clipped},
+    callers::{Applicant, Caller, Node, NodeKind, Told, Votes, clipped},
     record::difference,
     roster::PendingChange,
 };
@@ -125,7 +125,7 @@ impl Master {
         for old in old_links.map(|(&old, _)| old).collect::<Vec<_>>() {
             self.hang_up(now, old, out);
         }
-        self.peers.insert(link, Peer::Node);
+        self.callers.insert(link, Caller::Node);
         self.nodes.insert(link, Node { name, incarnation, kind, heard_at: now, told: Told::nothing(now) });
     }
 }

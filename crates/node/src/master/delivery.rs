@@ -7,7 +7,7 @@ use reshuffle_wire::control::{GoalId, Order, Release};
 
 use super::{
     Master,
-    peers::{NodeKind, WorkerSlot},
+    callers::{NodeKind, WorkerSlot},
 };
 use crate::{LinkId, Outbox, Time, machine::ms};
 

@@ -11,7 +11,7 @@ use reshuffle_wire::{
     status::EventKind,
 };
 
-use super::{Master, peers::WorkerSlot, segments::SegmentScheduler};
+use super::{Master, callers::WorkerSlot, segments::SegmentScheduler};
 use crate::{Outbox, Time, machine::ms};
 
 /// With no more than this share of the slices missing, the layout is worth finishing, and coding against. With

@@ -13,7 +13,7 @@ use reshuffle_wire::{
 
 use super::{
     Master,
-    peers::{SILENT_AFTER, WorkerSlot},
+    callers::{SILENT_AFTER, WorkerSlot},
 };
 use crate::{Outbox, Time, master_link::SETTLED_AFTER};
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use super::{
     Master,
-    peers::{WorkerSlot, clipped},
+    callers::{WorkerSlot, clipped},
 };
 use crate::{Outbox, Time, names::some_of};
 

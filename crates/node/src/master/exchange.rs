@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use reshuffle_plan::Stream;
 use reshuffle_wire::control::{Goal, Order};
 
-use super::{Master, peers::WorkerSlot};
+use super::{Master, callers::WorkerSlot};
 use crate::{Outbox, Time, machine::ms};
 
 /// Time for a receipt to arrive, and for a heartbeat to tell of it.

@@ -7,7 +7,7 @@
 //!
 //! | modules | their part |
 //! |---|---|
-//! | `admission`, `namesakes`, `reports` | what comes in. It is kept in the types of `peers` |
+//! | `admission`, `namesakes`, `reports` | what comes in. It is kept in the types of `callers` |
 //! | `election`, `quorum` | whether this master leads, and the vote on each release |
 //! | `roster`, `eviction`, `launch` | who the members are |
 //! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is released |
@@ -15,12 +15,13 @@
 //! | `delivery`, `segments`, `relay_rates` | who sends which part of the stream, and how fast |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
 //! | `repeat`, `outage` | when a stream is sent again |
-//! | `orders`, `status` | what goes out |
+//! | `orders`, `status`, `waits` | what goes out |
 //! | `record`, `accounts`, `restore` | what is saved, and how it is got back from the workers |
 
 mod accounts;
 mod admission;
 mod barrier;
+mod callers;
 mod delivery;
 mod early_start;
 mod election;
@@ -31,7 +32,6 @@ mod namesakes;
 mod orders;
 mod outage;
 mod pace;
-mod peers;
 mod quorum;
 mod record;
 mod relay_rates;
@@ -59,11 +59,11 @@ use reshuffle_wire::{
 pub use self::record::{Ledger, Record};
 use self::{
     accounts::Accounts,
+    callers::{Caller, Node, WorkerSlot},
     election::Election,
     exchange::Directory,
     launch::OwnLaunch,
     outage::TotalOutage,
-    peers::{Node, Peer, WorkerSlot},
     quorum::Electorate,
     relay_rates::RelayRates,
     roster::PendingChange,
@@ -104,7 +104,7 @@ pub struct Master {
     had_majority: bool,
     /// Why members that are overdue are still members, and what an operator can do.
     eviction_withheld: Option<String>,
-    peers: BTreeMap<LinkId, Peer>,
+    callers: BTreeMap<LinkId, Caller>,
     workers: BTreeMap<String, WorkerSlot>,
     /// Senders and relays.
     nodes: BTreeMap<LinkId, Node>,
@@ -185,7 +185,7 @@ impl Master {
             evict_after,
             had_majority: false,
             eviction_withheld: None,
-            peers: BTreeMap::new(),
+            callers: BTreeMap::new(),
             workers: BTreeMap::new(),
             nodes: BTreeMap::new(),
             relays: Vec::new(),
@@ -223,7 +223,7 @@ impl Master {
             return;
         }
         let bytes = out.send(link, &FromMaster { term: self.record.term, order });
-        if let Some(Peer::Worker(_)) = self.peers.get(&link) {
+        if let Some(Caller::Worker(_)) = self.callers.get(&link) {
             self.accounts.control_bytes += bytes;
         }
     }
@@ -244,13 +244,13 @@ impl Master {
 
     fn decide(&mut self, now: Time, out: &mut Outbox) {
         // A master that was itself paused must not blame the silence on everybody else.
-        if now > self.decided_at + peers::SILENT_AFTER {
+        if now > self.decided_at + callers::SILENT_AFTER {
             self.discount_own_pause(now);
         } else {
             self.count_silence(now, now.saturating_sub(self.decided_at));
         }
         (self.decided_at, self.has_news) = (now, false);
-        self.watch_peers(now, out);
+        self.watch_for_silence(now, out);
         self.launch_if_all_have_come(now, out);
         let all_have_reported = self.members().all(|(_, slot)| slot.report.is_some());
         self.gathering_until.take_if(|until| now >= *until || all_have_reported);
@@ -300,13 +300,13 @@ impl Machine for Master {
             return;
         }
         self.has_news = true;
-        match (message::decode(&body), self.peers.get(&link)) {
+        match (message::decode(&body), self.callers.get(&link)) {
             (Ok(message), None) => self.on_first_message(now, link, message, out),
-            (Ok(message), Some(Peer::Worker(name))) => {
+            (Ok(message), Some(Caller::Worker(name))) => {
                 self.on_worker_message(now, &name.clone(), message, out)
             }
-            (Ok(message), Some(Peer::Node)) => self.on_node_message(now, link, message, out),
-            (Ok(_), Some(Peer::Challenger(_))) => self.on_challenger_message(now, link),
+            (Ok(message), Some(Caller::Node)) => self.on_node_message(now, link, message, out),
+            (Ok(_), Some(Caller::Challenger(_))) => self.on_challenger_message(now, link),
             (Err(error), _) => self.on_undecodable(now, link, error, out),
         }
     }

@@ -7,7 +7,7 @@ use reshuffle_wire::{control::Order, status::EventKind};
 
 use super::{
     Master,
-    peers::{Applicant, NODE_GONE_AFTER, Peer, Told, WorkerSlot},
+    callers::{Applicant, Caller, NODE_GONE_AFTER, Told, WorkerSlot},
 };
 use crate::{LinkId, Outbox, Time};
 
@@ -24,7 +24,7 @@ impl Master {
         let holder = slot.filter(|slot| slot.incarnation != Some(applicant.incarnation));
         if let Some(holder) = holder.and_then(|holder| holder.link) {
             self.order(holder, Order::Ping { number: link.0 }, out);
-            self.peers.insert(link, Peer::Challenger(Box::new(applicant)));
+            self.callers.insert(link, Caller::Challenger(Box::new(applicant)));
             self.on_challenger_message(now, link);
         } else {
             self.admit(now, link, applicant, out);
@@ -33,7 +33,7 @@ impl Master {
 
     /// A process that waits to take the place of a silent one shows that the machine is there.
     pub(super) fn on_challenger_message(&mut self, now: Time, link: LinkId) {
-        let Some(Peer::Challenger(applicant)) = self.peers.get_mut(&link) else { return };
+        let Some(Caller::Challenger(applicant)) = self.callers.get_mut(&link) else { return };
         applicant.heard_at = now;
         if let Some(slot) = self.workers.get_mut(&applicant.name) {
             slot.silence = Duration::ZERO;
@@ -52,19 +52,21 @@ impl Master {
         (slot.link, slot.disk, slot.heard_at) = (Some(link), disk, heard_at);
         (slot.told, slot.votes) = (Told::nothing(now), votes);
         (slot.rights, slot.silence) = (self.electorate.rights(&name), Duration::ZERO);
-        let rivals =
-            self.peers.iter().filter(|(_, peer)| matches!(peer, Peer::Challenger(it) if it.name == name));
+        let rivals = self
+            .callers
+            .iter()
+            .filter(|(_, caller)| matches!(caller, Caller::Challenger(it) if it.name == name));
         for number in rivals.map(|(rival, _)| rival.0).collect::<Vec<_>>() {
             self.order(link, Order::Ping { number }, out);
         }
-        self.peers.insert(link, Peer::Worker(name));
+        self.callers.insert(link, Caller::Worker(name));
     }
 
     /// Refuses the second of two processes with one name.
     /// The first has answered since the second came. Heartbeats would not prove that it lives, as a dead
     /// process's can arrive late.
     pub(super) fn refuse_challenger(&mut self, now: Time, link: LinkId, name: &str, out: &mut Outbox) {
-        if matches!(self.peers.get(&link), Some(Peer::Challenger(applicant)) if applicant.name == name) {
+        if matches!(self.callers.get(&link), Some(Caller::Challenger(applicant)) if applicant.name == name) {
             let line = format!("a worker named {name} is already running; give this one another --name");
             self.answer_and_close(now, link, Order::Refused(line), out);
         }
@@ -72,12 +74,12 @@ impl Master {
 
     /// Admits challengers whose namesake is gone or has fallen silent.
     pub(super) fn admit_challengers(&mut self, now: Time, out: &mut Outbox) {
-        let challengers = self.peers.iter().filter(|(_, peer)| matches!(peer, Peer::Challenger(_)));
+        let challengers = self.callers.iter().filter(|(_, caller)| matches!(caller, Caller::Challenger(_)));
         for link in challengers.map(|(&link, _)| link).collect::<Vec<_>>() {
-            let Some(Peer::Challenger(applicant)) = self.peers.get(&link) else { continue };
+            let Some(Caller::Challenger(applicant)) = self.callers.get(&link) else { continue };
             let holder = self.workers.get(&applicant.name).filter(|slot| slot.link.is_some());
             if holder.is_none_or(|holder| now >= holder.heard_at + NODE_GONE_AFTER)
-                && let Some(Peer::Challenger(applicant)) = self.peers.remove(&link)
+                && let Some(Caller::Challenger(applicant)) = self.callers.remove(&link)
             {
                 self.admit(now, link, *applicant, out);
             }

@@ -4,7 +4,7 @@ use reshuffle_wire::control::{Directive, Order, RelayAddress, RelayAssignment, R
 
 use super::{
     Master,
-    peers::{NodeKind, Told},
+    callers::{NodeKind, Told},
 };
 use crate::{LinkId, Outbox, Time};
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use reshuffle_wire::control::JobState;
 
-use super::peers::{VotingRights, WorkerSlot};
+use super::callers::{VotingRights, WorkerSlot};
 
 #[derive(Default)]
 pub struct Electorate {

@@ -11,7 +11,7 @@ use reshuffle_wire::{
     status::EventKind,
 };
 
-use super::{Master, peers::WorkerSlot};
+use super::{Master, callers::WorkerSlot};
 use crate::{Outbox, Time, machine::ms};
 
 /// How long those who missed much wait to see whether enough others did.

@@ -10,7 +10,7 @@ use reshuffle_wire::{
 
 use super::{
     Master,
-    peers::{NODE_GONE_AFTER, NodeKind, Peer, Votes, WorkerSlot, clipped},
+    callers::{Caller, NODE_GONE_AFTER, NodeKind, Votes, WorkerSlot, clipped},
 };
 use crate::{LinkId, Outbox, Time};
 
@@ -123,7 +123,7 @@ impl Master {
     }
 
     /// Drops senders and relays that have fallen silent, and notes workers that have.
-    pub(super) fn watch_peers(&mut self, now: Time, out: &mut Outbox) {
+    pub(super) fn watch_for_silence(&mut self, now: Time, out: &mut Outbox) {
         let gone = self.nodes.iter().filter(|(_, node)| now >= node.heard_at + NODE_GONE_AFTER);
         for link in gone.map(|(&link, _)| link).collect::<Vec<_>>() {
             self.hang_up(now, link, out);
@@ -156,7 +156,7 @@ impl Master {
     pub(super) fn forget(&mut self, now: Time, link: LinkId) {
         self.deferred.retain(|(asker, _)| *asker != link);
         self.unconfirmed.remove(&link);
-        if let Some(Peer::Worker(name)) = self.peers.remove(&link) {
+        if let Some(Caller::Worker(name)) = self.callers.remove(&link) {
             match self.workers.get_mut(&name) {
                 Some(slot) if slot.index.is_some() => {
                     (slot.link, slot.report, slot.needs, slot.told, slot.noted_silent) = Default::default();

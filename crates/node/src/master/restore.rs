@@ -10,7 +10,7 @@ use reshuffle_wire::{
     status::EventKind,
 };
 
-use super::{GATHER_FOR, Master, election::MAX_COUNT, peers::WorkerSlot};
+use super::{GATHER_FOR, Master, callers::WorkerSlot, election::MAX_COUNT};
 use crate::{Outbox, Time, machine::ms, names::some_of};
 
 /// A worker that is turned away calls again sooner than this, even if other addresses are silent.

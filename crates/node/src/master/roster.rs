@@ -8,7 +8,7 @@ use reshuffle_wire::{
     status::EventKind,
 };
 
-use super::{Master, peers::WorkerSlot, quorum::Electorate};
+use super::{Master, callers::WorkerSlot, quorum::Electorate};
 use crate::{Outbox, Time, names::some_of};
 
 const REMEMBERED_REMOVALS: usize = 1024;

@@ -36,7 +36,7 @@ pub struct SegmentScheduler {
 
 struct Chunk {
     segments: Range<u32>,
-    /// How many chunks its sender's peers have finished since it was handed out.
+    /// How many chunks the other senders have finished since it was handed out.
     overtaken: usize,
 }
 

@@ -10,7 +10,7 @@ use reshuffle_wire::{
 
 use super::{
     Master,
-    peers::{NodeKind, Peer, SILENT_AFTER, WorkerSlot, clipped},
+    callers::{Caller, NodeKind, SILENT_AFTER, WorkerSlot, clipped},
 };
 use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
 
@@ -184,7 +184,7 @@ impl Master {
                 told.waiting_for.clear();
             }
         }
-        let others = self.peers.iter().filter(|(_, peer)| !matches!(peer, Peer::Worker(_)));
+        let others = self.callers.iter().filter(|(_, caller)| !matches!(caller, Caller::Worker(_)));
         orders.extend(others.map(|(&link, _)| (link, Order::Alive)));
         self.send_orders(orders, out);
     }

@@ -2,7 +2,7 @@
 
 use reshuffle_wire::status::EpochFigures;
 
-use super::{Master, peers::WorkerSlot};
+use super::{Master, callers::WorkerSlot};
 use crate::Time;
 
 impl Master {

@@ -18,7 +18,7 @@ pub const SILENT_AFTER: Duration = ms(1000);
 pub const NODE_GONE_AFTER: Duration = ms(3000);
 
 /// Who is at the other end of a link.
-pub enum Peer {
+pub enum Caller {
     Worker(String),
     /// A sender or a relay.
     Node,
@@ -192,7 +192,7 @@ impl Told {
     }
 }
 
-/// A peer's words end up in the record, so their length is ours to choose.
+/// A caller's words end up in the record, so their length is ours to choose.
 pub fn clipped(text: String) -> String {
     // Enough for two long paths and a remedy.
     if text.len() <= 1000 {
