@@ -98,8 +98,7 @@ pub struct Told {
     pub relays: Vec<RelayAddress>,
     /// The number of the first change of a worker's address that it has not carried.
     pub addresses: u64,
-    /// Roster version, release serial and goal.
-    pub directive: Option<(u64, u64, Option<GoalId>)>,
+    pub directive: Option<DirectiveKey>,
     pub stream_over: Option<GoalId>,
     pub fetch_the_rest: Option<GoalId>,
     /// The last segments that the worker was told have crossed the link.
@@ -108,6 +107,14 @@ pub struct Told {
     pub waiting_for: String,
     /// Alternates, so that a quiet link carries a word every other time that the master speaks.
     pub is_heartbeat_due: bool,
+}
+
+/// A node is sent a new directive whenever one of these changes.
+#[derive(Clone, Copy, PartialEq)]
+pub struct DirectiveKey {
+    pub roster_version: u64,
+    pub release_serial: u64,
+    pub goal: Option<GoalId>,
 }
 
 pub struct Node {
@@ -188,7 +195,7 @@ impl Told {
     }
 
     pub fn has_goal(&self, goal: GoalId) -> bool {
-        self.directive.is_some_and(|(.., told)| told == Some(goal))
+        self.directive.is_some_and(|told| told.goal == Some(goal))
     }
 }
 

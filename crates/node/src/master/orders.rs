@@ -4,7 +4,7 @@ use reshuffle_wire::control::{Directive, Order, RelayAddress, RelayAssignment, R
 
 use super::{
     Master,
-    callers::{NodeKind, Told},
+    callers::{DirectiveKey, NodeKind, Told},
 };
 use crate::{LinkId, Outbox, Time};
 
@@ -75,7 +75,8 @@ impl Master {
             Some(RelayAddress { address, incarnation: node.incarnation })
         });
         self.relays = listed.collect();
-        let (goal, state, mut orders) = (self.goal(), &self.record.state, Vec::new());
+        let (goal, key) = (self.goal(), self.directive_key());
+        let (state, mut orders) = (&self.record.state, Vec::new());
         let (serial, epoch) = (state.open_serial(), goal.map(|goal| goal.epoch));
         let (workers, relays) = (state.roster.members.count(), self.relays.len() as u32);
         for (&link, node) in self.nodes.iter_mut().filter(|(_, node)| node.told.welcome) {
@@ -89,7 +90,7 @@ impl Master {
                 orders.push((link, Order::RelayAssignment(assignment)));
             }
             if let Some(goal) = goal.filter(|goal| is_sender && !told.has_goal(goal.id)) {
-                told.directive = Some((state.roster.version, state.serial(), Some(goal.id)));
+                told.directive = Some(key);
                 orders.push((link, Order::StartGoal { goal, members: state.roster.members.clone(), serial }));
                 let map = self.workers.values().filter_map(|slot| slot.index.zip(slot.needs.clone()));
                 orders.extend(map.map(|(worker, needs)| (link, Order::WorkerNeeds { worker, needs })));
@@ -100,22 +101,27 @@ impl Master {
         self.send_orders(orders, out);
     }
 
+    fn directive_key(&self) -> DirectiveKey {
+        let (state, goal) = (&self.record.state, self.goal().map(|goal| goal.id));
+        DirectiveKey { roster_version: state.roster.version, release_serial: state.serial(), goal }
+    }
+
     /// Sends workers the relays, the roster, the release, the goal, and the end of the stream.
     pub(super) fn update_workers(&mut self, out: &mut Outbox) {
-        let goal = self.goal();
+        let (goal, key) = (self.goal(), self.directive_key());
         let over = goal.filter(|_| self.delivery.as_ref().is_some_and(|delivery| delivery.over_at.is_some()));
         let (state, mut orders) = (&self.record.state, Vec::new());
-        let directive = (state.roster.version, state.serial(), goal.map(|goal| goal.id));
         for slot in self.workers.values_mut() {
             let Some(link) = slot.link.filter(|_| slot.told.welcome) else { continue };
             orders.extend(news_of_relays(&mut slot.told, &self.relays).map(|order| (link, order)));
-            let told = slot.told.directive.replace(directive);
-            if told != Some(directive) {
+            let told = slot.told.directive.replace(key);
+            if told != Some(key) {
                 // A directive makes a worker expect the stream anew, and an early release keeps the goal's id.
                 (slot.told.stream_over, slot.told.fetch_the_rest, slot.told.crossed) = Default::default();
-                let roster = told.is_none_or(|told| told.0 != directive.0).then(|| state.roster.clone());
-                let release =
-                    state.release.as_ref().filter(|_| told.is_none_or(|told| told.1 != directive.1));
+                let lacks_roster = told.is_none_or(|told| told.roster_version != key.roster_version);
+                let lacks_release = told.is_none_or(|told| told.release_serial != key.release_serial);
+                let roster = lacks_roster.then(|| state.roster.clone());
+                let release = state.release.as_ref().filter(|_| lacks_release);
                 let release = release.map(|release @ Release { serial, members, .. }| {
                     (*serial, release.portion(), (*members != state.roster.members).then(|| members.clone()))
                 });
