@@ -9,7 +9,9 @@ use reshuffle_wire::{
     status::EpochFigures,
 };
 
-use super::{Delivery, Master, early_start::NEARLY_WHOLE, pace::recent_pace, segments::SegmentScheduler};
+use super::{
+    Master, delivery::Delivery, early_start::NEARLY_WHOLE, pace::recent_pace, segments::SegmentScheduler,
+};
 use crate::{Outbox, Time};
 
 impl Master {
@@ -152,21 +154,13 @@ impl Master {
         if goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Asked)) {
             self.relay_rates.level();
         }
-        self.delivery = goal.map(|goal| Delivery {
-            goal,
-            roster_version: state.roster.version,
-            serial: state.open_serial(),
-            segments: match goal {
+        self.delivery = goal.map(|goal| {
+            let segments = match goal {
                 Goal { early_start: Some(_), .. } => self.scheduler_in_reading_order(),
                 Goal { stream: Stream::Step, .. } => SegmentScheduler::new(state.spec.sizes.bytes() / 4),
                 _ => SegmentScheduler::new(state.spec.sizes.bytes()),
-            },
-            over_at: None,
-            lagging_since: None,
-            missed_since: None,
-            late_since: None,
-            stalled_since: None,
-            repeats,
+            };
+            Delivery::new(goal, state, segments, repeats)
         });
         self.update_senders_and_relays(out);
     }

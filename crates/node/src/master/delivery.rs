@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use reshuffle_plan::{Needs, SEGMENTS, Stream};
-use reshuffle_wire::control::{GoalId, Order, Release};
+use reshuffle_wire::control::{Goal, GoalId, JobState, Order, Release};
 
 use super::{
     Master,
     callers::{NodeKind, WorkerSlot},
+    segments::SegmentScheduler,
 };
 use crate::{LinkId, Outbox, Time, machine::ms};
 
@@ -17,6 +18,61 @@ const WAIT_FOR_A_FEW: Duration = ms(1000);
 const WAIT_FOR_MANY: Duration = ms(10_000);
 /// Machines start at their own pace, and the first epoch fills the whole layout.
 const WAIT_AT_THE_START: Duration = ms(30_000);
+
+/// The work towards one goal.
+pub struct Delivery {
+    pub goal: Goal,
+    pub roster_version: u64,
+    /// Of the release that it is for.
+    pub serial: u64,
+    pub segments: SegmentScheduler,
+    /// How many times the stream has been sent before.
+    pub repeats: u32,
+    pub over_at: Option<Time>,
+    /// Runs while the stream is held up by only a few workers.
+    pub lagging: Stopwatch,
+    /// Runs while a worker that missed much of the stream waits to hear what to do.
+    pub undecided: Stopwatch,
+    /// Runs while trainers wait for a sender that is late.
+    pub late: Stopwatch,
+    /// Since when an exchange has stood still for want of room, and how many samples workers held then.
+    pub stalled_since: Option<(Time, u64)>,
+}
+
+impl Delivery {
+    pub fn new(goal: Goal, state: &JobState, segments: SegmentScheduler, repeats: u32) -> Self {
+        let (over_at, lagging, undecided, late, stalled_since) = Default::default();
+        let (roster_version, serial) = (state.roster.version, state.open_serial());
+        Self {
+            goal,
+            roster_version,
+            serial,
+            segments,
+            repeats,
+            over_at,
+            lagging,
+            undecided,
+            late,
+            stalled_since,
+        }
+    }
+}
+
+/// Measures for how long a condition has held without a break.
+#[derive(Default)]
+pub struct Stopwatch {
+    started_at: Option<Time>,
+}
+
+impl Stopwatch {
+    pub fn run_while(&mut self, now: Time, condition: bool) {
+        self.started_at = condition.then(|| self.started_at.unwrap_or(now));
+    }
+
+    pub fn has_run_for(&self, now: Time, duration: Duration) -> bool {
+        self.started_at.is_some_and(|at| now >= at + duration)
+    }
+}
 
 impl Master {
     /// Hands senders the segments that workers have room for, and notes when the stream is over.
@@ -117,8 +173,8 @@ impl Master {
         // a whole period. With few workers a single slice costs more than that, so all are waited for.
         let few_lag = (1..=(workers + 16) / 32).contains(&live.len());
         let Some(delivery) = &mut self.delivery else { return 0 };
-        delivery.lagging_since = few_lag.then(|| delivery.lagging_since.unwrap_or(now));
-        let waited_enough = delivery.lagging_since.is_some_and(|since| now >= since + wait_for_a_few);
+        delivery.lagging.run_while(now, few_lag);
+        let waited_enough = delivery.lagging.has_run_for(now, wait_for_a_few);
         quiet_segment_limit
             .into_iter()
             .chain(live_segment_limit.filter(|_| !waited_enough))

@@ -142,8 +142,8 @@ impl Master {
         let Some(delivery) = &mut self.delivery else { return };
         let late = delivery.segments.late_with(awaited);
         delivery.segments.go_on_from(awaited.iter().copied());
-        delivery.late_since = (!late.is_empty()).then(|| delivery.late_since.unwrap_or(now));
-        if delivery.late_since.is_some_and(|since| now >= since + LATE_FOR) {
+        delivery.late.run_while(now, !late.is_empty());
+        if delivery.late.has_run_for(now, LATE_FOR) {
             self.take_work_back(|link| late.contains(link));
         }
     }

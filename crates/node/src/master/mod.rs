@@ -48,9 +48,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use reshuffle_plan::{JobId, JobSpec, Membership};
 use reshuffle_wire::{
-    control::{
-        FromMaster, Goal, JobState, LaunchId, LinkSettings, Order, RelayAddress, Roster, RunId, ToMaster,
-    },
+    control::{FromMaster, JobState, LaunchId, LinkSettings, Order, RelayAddress, Roster, RunId, ToMaster},
     frame::Incarnation,
     message,
     status::CorpusPaths,
@@ -60,6 +58,7 @@ pub use self::record::{Ledger, Record};
 use self::{
     accounts::Accounts,
     callers::{Caller, Node, WorkerSlot},
+    delivery::Delivery,
     election::Election,
     exchange::Directory,
     launch::OwnLaunch,
@@ -67,7 +66,6 @@ use self::{
     quorum::Electorate,
     relay_rates::RelayRates,
     roster::PendingChange,
-    segments::SegmentScheduler,
 };
 use crate::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals, machine::ms};
 
@@ -129,26 +127,6 @@ pub struct Master {
     has_news: bool,
     decided_at: Time,
     heartbeat_at: Time,
-}
-
-/// The work towards one goal.
-struct Delivery {
-    goal: Goal,
-    roster_version: u64,
-    /// Of the release that it is for.
-    serial: u64,
-    segments: SegmentScheduler,
-    over_at: Option<Time>,
-    /// Since when the stream has been held up by only a few.
-    lagging_since: Option<Time>,
-    /// Since when a worker that missed much of the stream has been waiting to hear what to do.
-    missed_since: Option<Time>,
-    /// Since when an exchange has stood still for want of room, and how many samples workers held then.
-    stalled_since: Option<(Time, u64)>,
-    /// Since when trainers have waited for a sender that is late.
-    late_since: Option<Time>,
-    /// How many times the stream has been sent before.
-    repeats: u32,
 }
 
 impl Master {

@@ -55,14 +55,16 @@ impl Master {
         let many = self.many();
 
         let Some(delivery) = &mut self.delivery else { return };
-        delivery.missed_since = (waiting > 0).then(|| delivery.missed_since.unwrap_or(now));
-        let Some(since) = delivery.missed_since else { return };
+        delivery.undecided.run_while(now, waiting > 0);
+        if waiting == 0 {
+            return;
+        }
         let (repeats, may_repeat) = (delivery.repeats, delivery.repeats < MAX_REPEATS && open >= many);
         if may_repeat && waiting >= many {
             self.record
                 .note(now, format!("{waiting} or more workers missed much of the stream; sending it again"));
             self.start_delivery(Some((goal.epoch, goal.stream)), repeats + 1, out);
-        } else if !may_repeat || now >= since + GATHER_FOR {
+        } else if !may_repeat || delivery.undecided.has_run_for(now, GATHER_FOR) {
             let mut links = Vec::new();
             for slot in self.workers.values_mut().filter(|slot| slot.awaits_repeat_decision(goal.id)) {
                 slot.told.fetch_the_rest = Some(goal.id);

@@ -82,10 +82,14 @@ impl Master {
 
     fn is_straggling(&self, now: Time, slot: &WorkerSlot) -> bool {
         let is_behind = self.delivery.as_ref().is_some_and(|delivery| {
-            let since = delivery
-                .over_at
-                .or(delivery.lagging_since.filter(|_| slot.segment_limit(delivery.goal.id) < SEGMENTS));
-            since.is_some_and(|since| now >= since + STRAGGLING_AFTER) && !slot.is_ready(delivery.goal.id)
+            let has_been_late = match delivery.over_at {
+                Some(over_at) => now >= over_at + STRAGGLING_AFTER,
+                None => {
+                    delivery.lagging.has_run_for(now, STRAGGLING_AFTER)
+                        && slot.segment_limit(delivery.goal.id) < SEGMENTS
+                }
+            };
+            has_been_late && !slot.is_ready(delivery.goal.id)
         });
         is_behind || !slot.is_live(now) || slot.report.as_ref().is_some_and(|report| report.problem.is_some())
     }
