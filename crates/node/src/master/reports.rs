@@ -40,36 +40,7 @@ impl Master {
             self.record.note_as(EventKind::Recovery, now, format!("worker {name} is heard again"));
         }
         match message {
-            ToMaster::Worker(mut report) => {
-                report.problem = report.problem.map(clipped);
-                // An early release keeps its goal, so the goal's id does not show that a report is older than it.
-                report.progress.take_if(|_| report.release_serial != self.record.state.serial());
-                let last = slot.report.take().unwrap_or_default();
-                let ask = |report: &WorkerReport| (report.asking, report.resuming, report.release_serial);
-                if ask(&last) != ask(&report) {
-                    slot.asked_at = now.saturating_sub(report.asked_ago);
-                }
-                if let Some(problem) = report.problem.as_ref().filter(|_| last.problem.is_none()) {
-                    self.record.note(now, format!("worker {name}: {problem}"));
-                }
-                report.unicast_cause = report.unicast_cause.map(clipped);
-                if let Some(cause) = report.unicast_cause.as_ref().filter(|_| last.unicast_cause.is_none()) {
-                    self.record.note(now, format!("worker {name} is served by unicast: {cause}"));
-                }
-                let identity = report.store_identity;
-                if identity != 0 && slot.store_identity.replace(identity).is_some_and(|old| old != identity) {
-                    self.record.note(now, format!("worker {name} came back with another disk"));
-                }
-                if let Some(address) = report.address.take() {
-                    self.directory.set(name, &clipped(address));
-                }
-                if let Some(process) =
-                    slot.incarnation.filter(|_| report.release_serial == self.record.state.serial())
-                {
-                    self.accounts.peer_bytes.insert(process, report.peer_bytes);
-                }
-                slot.report = Some(report);
-            }
+            ToMaster::Worker(report) => self.take_worker_report(now, name, report),
             ToMaster::Checkpoint(checkpoint) => slot.checkpoint = Some(checkpoint),
             ToMaster::Vote { round } => slot.votes.answer(round),
             ToMaster::Leaving { term } => self.observe_term(now, term),
@@ -87,6 +58,39 @@ impl Master {
             }
             _ => {}
         }
+    }
+
+    /// Keeps the report, and notes in the record what has changed since the last.
+    fn take_worker_report(&mut self, now: Time, name: &str, mut report: WorkerReport) {
+        let Some(slot) = self.workers.get_mut(name) else { return };
+        report.problem = report.problem.map(clipped);
+        // An early release keeps its goal, so the goal's id does not show that a report is older than it.
+        report.progress.take_if(|_| report.release_serial != self.record.state.serial());
+        let last = slot.report.take().unwrap_or_default();
+        let ask = |report: &WorkerReport| (report.asking, report.resuming, report.release_serial);
+        if ask(&last) != ask(&report) {
+            slot.asked_at = now.saturating_sub(report.asked_ago);
+        }
+        if let Some(problem) = report.problem.as_ref().filter(|_| last.problem.is_none()) {
+            self.record.note(now, format!("worker {name}: {problem}"));
+        }
+        report.unicast_cause = report.unicast_cause.map(clipped);
+        if let Some(cause) = report.unicast_cause.as_ref().filter(|_| last.unicast_cause.is_none()) {
+            self.record.note(now, format!("worker {name} is served by unicast: {cause}"));
+        }
+        let identity = report.store_identity;
+        if identity != 0 && slot.store_identity.replace(identity).is_some_and(|old| old != identity) {
+            self.record.note(now, format!("worker {name} came back with another disk"));
+        }
+        if let Some(address) = report.address.take() {
+            self.directory.set(name, &clipped(address));
+        }
+        if let Some(process) =
+            slot.incarnation.filter(|_| report.release_serial == self.record.state.serial())
+        {
+            self.accounts.peer_bytes.insert(process, report.peer_bytes);
+        }
+        slot.report = Some(report);
     }
 
     pub(super) fn on_node_message(&mut self, now: Time, link: LinkId, message: ToMaster, out: &mut Outbox) {

@@ -25,26 +25,14 @@ impl Master {
     pub(super) fn status(&self, now: Time) -> Status {
         let mut status = self.record.status();
         status.leads = self.election.is_won() && self.hears_quorum(now);
-        let (goal, delivery) = (self.goal(), self.delivery.as_ref());
+        let goal = self.goal();
+        let last_release_s = status.epochs.last().map(|last| last.released_unix_s);
+        let link_bytes = self.accounts.total(self.record.state.open_serial()).link_bytes;
         status.next = Some(NextEpoch {
             epoch: goal.map(|goal| goal.epoch),
-            sent: match goal.filter(|goal| goal.stream == Stream::Exchange) {
-                Some(goal) => {
-                    let (held, all) = self.exchange_progress(goal);
-                    held as f64 / all.max(1) as f64
-                }
-                None => delivery
-                    .map_or(0.0, |delivery| delivery.over_at.map_or(delivery.segments.share_sent(), |_| 1.0)),
-            },
-            link_bytes: self
-                .accounts
-                .total(self.record.state.open_serial())
-                .link_bytes
-                .saturating_add(self.accounts.control_bytes),
-            elapsed_s: status
-                .epochs
-                .last()
-                .map_or(0.0, |last| (now.as_secs_f64() - last.released_unix_s).max(0.0)),
+            sent: self.fraction_delivered(),
+            link_bytes: link_bytes.saturating_add(self.accounts.control_bytes),
+            elapsed_s: last_release_s.map_or(0.0, |since| (now.as_secs_f64() - since).max(0.0)),
             waiting_for: self.waiting_for(now),
             blocked: self.blocked(now),
         });
@@ -78,6 +66,19 @@ impl Master {
             problem: if let NodeKind::Sender(report) = &node.kind { report.problem.clone() } else { None },
         }));
         status
+    }
+
+    /// How much of the stream has been sent or, in an exchange, how much of their slices the workers hold.
+    fn fraction_delivered(&self) -> f64 {
+        if let Some(goal) = self.goal().filter(|goal| goal.stream == Stream::Exchange) {
+            let (held, all) = self.exchange_progress(goal);
+            return held as f64 / all.max(1) as f64;
+        }
+        match &self.delivery {
+            None => 0.0,
+            Some(delivery) if delivery.over_at.is_some() => 1.0,
+            Some(delivery) => delivery.segments.share_sent(),
+        }
     }
 
     fn is_straggling(&self, now: Time, slot: &WorkerSlot) -> bool {
