@@ -22,7 +22,7 @@ use crate::{
 };
 pub use crate::{
     job_state::{JobState, Launch, LaunchId, Release, Roster, RunId, Term},
-    shared_link::{LinkSettings, Loss, Tally},
+    shared_link::{LinkSettings, Loss, Tally, TransportKind},
 };
 
 /// Numbers a master's goals, so that a report on an old goal is never taken for the present one.

@@ -17,10 +17,26 @@ pub struct LinkSettings {
     pub peers: Option<PeerSettings>,
 }
 
+/// How the stream travels. Nodes make their links anew when this changes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum TransportKind {
+    Relays,
+    Multicast(MulticastSettings),
+    Peers,
+}
+
 impl LinkSettings {
+    pub fn transport(&self) -> TransportKind {
+        match (self.multicast, self.peers) {
+            (Some(settings), _) => TransportKind::Multicast(settings),
+            (None, Some(_)) => TransportKind::Peers,
+            (None, None) => TransportKind::Relays,
+        }
+    }
+
     /// If not, workers dial the senders, which do a relay's work themselves.
     pub fn uses_relays(&self) -> bool {
-        self.multicast.is_none() && self.peers.is_none()
+        self.transport() == TransportKind::Relays
     }
 }
 

@@ -31,9 +31,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use reshuffle_plan::{JobSpec, SizeProfile};
 use reshuffle_wire::{
-    control::{EarlyStart, LinkSettings, Order, RoleInfo, SenderReport, ToMaster},
+    control::{EarlyStart, LinkSettings, Order, RoleInfo, SenderReport, ToMaster, TransportKind},
     frame::Incarnation,
-    multicast::MulticastSettings,
 };
 
 use self::{
@@ -79,8 +78,7 @@ pub struct Sender {
     /// Absent until a master has welcomed this sender.
     spec: Option<JobSpec>,
     transport: Box<dyn Transport>,
-    /// What the transport was made for: multicast with these settings, and whether relays.
-    made_for: (Option<MulticastSettings>, bool),
+    transport_kind: TransportKind,
     pool: Box<dyn TaskPool>,
     stream: StreamSender,
     fetches: FetchServer,
@@ -96,7 +94,7 @@ impl Sender {
     pub fn new(config: SenderConfig, pool: Box<dyn TaskPool>) -> Self {
         Self {
             incarnation: config.identity.incarnation,
-            made_for: (None, true),
+            transport_kind: TransportKind::Relays,
             corpus: config.corpus,
             sizes: config.sizes,
             memory: config.memory,
@@ -121,18 +119,20 @@ impl Sender {
         link: &LinkSettings,
         out: &mut Outbox,
     ) -> Result<(), String> {
-        if self.made_for == (link.multicast, link.uses_relays()) {
+        if self.transport_kind == link.transport() {
             return Ok(());
         }
         self.transport.shut_down(out);
-        self.transport = match link.multicast {
-            Some(settings) => {
+        self.transport = match link.transport() {
+            TransportKind::Multicast(settings) => {
                 Box::new(MulticastTransport::new(spec.id(), self.incarnation, settings, self.memory, out)?)
             }
-            None if link.uses_relays() => Box::new(RelayTransport::new(self.incarnation)),
-            None => Box::new(UnicastTransport::new(spec.id(), self.incarnation, self.memory, out)),
+            TransportKind::Relays => Box::new(RelayTransport::new(self.incarnation)),
+            TransportKind::Peers => {
+                Box::new(UnicastTransport::new(spec.id(), self.incarnation, self.memory, out))
+            }
         };
-        self.made_for = (link.multicast, link.uses_relays());
+        self.transport_kind = link.transport();
         Ok(())
     }
 

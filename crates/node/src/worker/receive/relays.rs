@@ -15,7 +15,7 @@ use bytes::Bytes;
 use reshuffle_plan::{Fingerprint, SampleId};
 use reshuffle_wire::{
     access::Role,
-    control::{LinkSettings, RelayAddress},
+    control::{LinkSettings, RelayAddress, TransportKind},
     frame::{BlockId, frames},
     message::{self, DecodeError, Malformed},
     relay::{ACK_BYTES, FetchList, FromRelay, ToRelay},
@@ -45,7 +45,7 @@ pub struct RelayTransport {
     last_request: RequestId,
     /// Present under multicast.
     member: Option<GroupMember>,
-    uses_relays: bool,
+    kind: TransportKind,
     say_busy_at: Time,
     /// Until then a relay that is off the list may only have yet to find a new master.
     list_is_whole_at: Time,
@@ -87,7 +87,7 @@ impl RelayTransport {
             links: RelayLinks::new(),
             last_request: 0,
             member: None,
-            uses_relays: true,
+            kind: TransportKind::Relays,
             say_busy_at: Time::ZERO,
             list_is_whole_at: Time::ZERO,
         }
@@ -95,15 +95,13 @@ impl RelayTransport {
 
     /// Takes a master's word on how the stream travels.
     pub fn configure(&mut self, link: &LinkSettings, worker: &str, out: &mut Outbox) {
-        if self.member.as_ref().map(|member| member.settings) != link.multicast
-            || self.uses_relays != link.uses_relays()
-        {
+        if self.kind != link.transport() {
             if let Some(socket) = self.member.as_ref().and_then(GroupMember::link) {
                 out.close(socket);
             }
             self.member = link.multicast.map(|settings| GroupMember::new(settings, worker));
-            self.uses_relays = link.uses_relays();
-            self.links.start_over(if self.uses_relays { Role::Relay } else { Role::Sender }, out);
+            self.kind = link.transport();
+            self.links.start_over(if link.uses_relays() { Role::Relay } else { Role::Sender }, out);
         }
         if let Some(member) = &mut self.member {
             member.set_loss(&link.loss);
