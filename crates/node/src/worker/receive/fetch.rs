@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     backoff::FetchBackoff,
-    relays::{RelayTransport, RequestId},
+    upstream::{RequestId, Upstream},
 };
 use crate::{
     Outbox, Time,
@@ -111,7 +111,7 @@ impl Fetcher {
         copying_bytes: u64,
         reading: Reading,
         cache: &SampleCache,
-        transport: &mut RelayTransport,
+        transport: &mut Upstream,
         out: &mut Outbox,
     ) -> Option<Time> {
         let is_over = |_: &_, fetch: &mut Fetch| fetch.ended_at.is_some_and(|mark| cache.has_written(mark));

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::relays::{Probe, RelayTransport};
+use super::upstream::{Probe, Upstream};
 use crate::{
     Outbox, Time,
     worker::cache::{Mark, SampleCache},
@@ -36,7 +36,7 @@ impl GapFinder {
     pub fn poll(
         &mut self,
         now: Time,
-        transport: &mut RelayTransport,
+        transport: &mut Upstream,
         cache: &SampleCache,
         out: &mut Outbox,
     ) -> Vec<Range<u32>> {

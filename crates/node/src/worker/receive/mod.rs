@@ -3,7 +3,7 @@
 //! | module | knows |
 //! |---|---|
 //! | `multicast` | the groups, and the blocks that come as datagrams |
-//! | `relays` | the connections that blocks travel by or are announced on. It is the transport |
+//! | `upstream` | the connections to relays or senders, which blocks travel by or are announced on |
 //! | `fetch` | which samples to ask for plain, and how many at once |
 //! | `peers` | copying samples from their last owners, where that takes the place of a stream |
 //! | `gaps` | what a stream in reading order has passed without bringing |
@@ -14,22 +14,22 @@ mod fetch;
 mod gaps;
 mod multicast;
 mod peers;
-mod relays;
 #[cfg(test)]
 mod tests;
+mod upstream;
 
 use std::ops::Range;
 
 use reshuffle_plan::{ReadingOrder, SampleId};
 use reshuffle_wire::relay::ToRelay;
 
-use self::{fetch::Fetcher, gaps::GapFinder, peers::PeerTransport, relays::RelayTransport};
-pub use self::{fetch::Reading, relays::Probe};
+use self::{fetch::Fetcher, gaps::GapFinder, peers::PeerTransport, upstream::Upstream};
+pub use self::{fetch::Reading, upstream::Probe};
 use super::cache::{Mark, SampleCache};
 use crate::{Outbox, Time};
 
 pub struct Receiver {
-    pub transport: RelayTransport,
+    pub transport: Upstream,
     pub peers: PeerTransport,
     fetcher: Fetcher,
     stream: StreamPhase,
@@ -56,7 +56,7 @@ enum StreamPhase {
 impl Receiver {
     pub fn new() -> Self {
         Self {
-            transport: RelayTransport::new(),
+            transport: Upstream::new(),
             peers: PeerTransport::default(),
             fetcher: Fetcher::default(),
             stream: StreamPhase::Flowing,

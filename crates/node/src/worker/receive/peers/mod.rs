@@ -33,7 +33,7 @@ use self::{
     visit::{Answer, Obstacle, Visit},
     wanted::WantedList,
 };
-use super::relays::RelayTransport;
+use super::upstream::Upstream;
 use crate::{
     LinkId, Outbox, Time,
     machine::ms,
@@ -186,7 +186,7 @@ impl PeerTransport {
         now: Time,
         fetching_bytes: u64,
         cache: &mut SampleCache,
-        senders: &mut RelayTransport,
+        senders: &mut Upstream,
         out: &mut Outbox,
     ) -> Option<Time> {
         let exchange = self.exchange.as_mut()?;

@@ -8,7 +8,7 @@ use reshuffle_wire::relay::MAX_FINGERPRINTS;
 use crate::{
     Outbox, Time,
     machine::ms,
-    worker::receive::relays::{RelayTransport, RequestId},
+    worker::receive::upstream::{RequestId, Upstream},
 };
 
 /// The first request is short, because nothing can be copied until it is answered.
@@ -43,7 +43,7 @@ impl WantedList {
     }
 
     /// Asks for the fingerprints, one part after another, and again for a part that does not come.
-    pub fn poll(&mut self, now: Time, senders: &mut RelayTransport, out: &mut Outbox) {
+    pub fn poll(&mut self, now: Time, senders: &mut Upstream, out: &mut Outbox) {
         if let Some(asked) = self.asked {
             let Some(answer) = senders.take_fingerprints(asked) else { return };
             self.asked = None;

@@ -1,4 +1,4 @@
-//! The relay transport: links to the relays, blocks put together from frames, and requests for lost frames.
+//! A worker's side of the shared link: connections to the relays, blocks put together from frames, and requests for lost frames.
 //!
 //! This is all that a worker knows of how blocks travel. A transport gives whole blocks to the cache, carries
 //! fetches, and says when a fetch or a probe has *ended*: all that it will ever bring has been given to the cache.
@@ -40,7 +40,7 @@ pub enum Probe {
     Queued,
 }
 
-pub struct RelayTransport {
+pub struct Upstream {
     links: RelayLinks<Connection>,
     last_request: RequestId,
     /// Present under multicast.
@@ -81,7 +81,7 @@ impl Request {
     }
 }
 
-impl RelayTransport {
+impl Upstream {
     pub fn new() -> Self {
         Self {
             links: RelayLinks::new(),
