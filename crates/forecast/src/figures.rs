@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::network::Bottleneck;
+use crate::load::Bottleneck;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Forecast {

@@ -8,6 +8,7 @@ mod figures;
 mod idle;
 mod job;
 mod limit;
+mod load;
 mod multicast;
 mod network;
 mod planners;
@@ -22,8 +23,8 @@ pub use self::{
     idle::{Idle, Training, idle_times},
     job::{Job, KeyBytes},
     limit::least_passes,
-    multicast::Multicast,
-    network::{Bottleneck, Rates, Transport},
+    load::Bottleneck,
+    network::{Multicast, Rates, Transport},
     run::{forecast, usual_epochs},
     target::{MAX_SPARE_SEARCHED, least_spare},
     warning::{Warning, warnings},

@@ -3,7 +3,7 @@
 use reshuffle_multicast::{
     datagram::{MAX_RECEIVERS, overhead_bytes},
     framing::shard_limit,
-    groups::{GroupTable, Groups},
+    groups::GroupTable,
 };
 use reshuffle_plan::WorkerIx;
 use reshuffle_wire::{
@@ -12,18 +12,12 @@ use reshuffle_wire::{
     relay::{ACK_BYTES, Receivers},
 };
 
-use crate::job::Job;
+use crate::{job::Job, network::Multicast};
 
 /// Each is about so long.
 const ANNOUNCEMENT_BYTES: usize = 23;
 const MESSAGE_HEAD_BYTES: usize = 6;
 const END_OF_REPAIR_BYTES: usize = 13;
-
-#[derive(Clone, Copy, Debug)]
-pub struct Multicast {
-    pub groups: Groups,
-    pub mtu: u16,
-}
 
 pub(crate) struct MulticastMeter {
     mtu: u16,

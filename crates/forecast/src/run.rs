@@ -8,7 +8,8 @@ use reshuffle_plan::{
 use crate::disk::{Disk, DiskEpoch};
 use crate::figures::{DiskTooSmall, Figures, Forecast};
 use crate::job::Job;
-use crate::network::{Load, Transport};
+use crate::load::Load;
+use crate::network::Transport;
 use crate::planners::Planners;
 use crate::traffic::{Traffic, TrafficMeter, fingerprints, orders};
 

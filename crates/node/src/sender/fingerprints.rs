@@ -2,32 +2,16 @@
 
 use std::collections::VecDeque;
 
-use reshuffle_corpus::Corpus;
-use reshuffle_plan::{Fingerprint, SampleId};
+use reshuffle_plan::SampleId;
 
 use super::{
-    pool::{Task, TaskPool},
+    pool::{FingerprintTask, Task, TaskPool},
     transport::{FetchId, Transport},
 };
 use crate::Outbox;
 
 /// One from each of 2,000 workers, which is 32 MiB at most.
 const MAX_WAITING: usize = 2048;
-
-pub struct FingerprintTask {
-    id: FetchId,
-    samples: Vec<SampleId>,
-    fingerprints: Vec<Fingerprint>,
-}
-
-impl FingerprintTask {
-    /// A label that cannot be read gets a fingerprint that nothing has. Its worker then fetches the sample, which
-    /// brings the error to light.
-    pub(super) fn run(&mut self, corpus: &dyn Corpus) {
-        let fingerprint = |&sample| corpus.label(sample).map(|label| label.fingerprint()).unwrap_or_default();
-        self.fingerprints = self.samples.iter().map(fingerprint).collect();
-    }
-}
 
 #[derive(Default)]
 pub struct FingerprintServer {

@@ -1,9 +1,12 @@
 //! The work that a sender does beside its event loop.
 
+use reshuffle_corpus::Corpus;
+use reshuffle_plan::{Fingerprint, SampleId};
+
 use super::{
     encode::{Batch, Encoder},
-    fingerprints::FingerprintTask,
     planner::PlanTask,
+    transport::FetchId,
 };
 
 pub enum Task {
@@ -20,6 +23,22 @@ impl Task {
             Self::Encode(batch) => encoder.advance(batch),
             Self::Fingerprint(task) => task.run(encoder.corpus()),
         }
+    }
+}
+
+/// Looks up the fingerprints that a worker has asked for.
+pub struct FingerprintTask {
+    pub(super) id: FetchId,
+    pub(super) samples: Vec<SampleId>,
+    pub(super) fingerprints: Vec<Fingerprint>,
+}
+
+impl FingerprintTask {
+    /// A label that cannot be read gets a fingerprint that nothing has. Its worker then fetches the sample, which
+    /// brings the error to light.
+    fn run(&mut self, corpus: &dyn Corpus) {
+        let fingerprint = |&sample| corpus.label(sample).map(|label| label.fingerprint()).unwrap_or_default();
+        self.fingerprints = self.samples.iter().map(fingerprint).collect();
     }
 }
 

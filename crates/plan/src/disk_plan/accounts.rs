@@ -5,10 +5,9 @@ use std::collections::{BinaryHeap, VecDeque};
 use super::{
     budget::Budget,
     cohorts::{Cohort, Cohorts, Departure},
-    entry::{Entry, Place},
+    entry::{Entry, Place, ValidationTotals},
     sample_map::SampleMap,
     share::Share,
-    validation::ValidationTotals,
     victim::{Claim, Victim},
 };
 use crate::{Arrival, Holding, SampleId, SizeProfile, Stream};
