@@ -11,34 +11,11 @@ use reshuffle_wire::{
 };
 
 use crate::{
+    faults::Misconduct,
     network::{End, Host},
     random::Random,
     world::World,
 };
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Misconduct {
-    WrongBytes,
-    /// With a hash that fits them.
-    WrongBytesAndHash,
-    WrongKey,
-    SendsTwice,
-    Garbles,
-    AlwaysBusy,
-    NeverAnswers,
-    /// Each answer takes seconds.
-    Trickles,
-    /// It says that it needs no receipts, and then stalls for want of them.
-    RefusesReceipts,
-}
-
-impl Misconduct {
-    #[rustfmt::skip]
-    pub const ALL: [Self; 9] = [
-        Self::WrongBytes, Self::WrongBytesAndHash, Self::WrongKey, Self::SendsTwice, Self::Garbles,
-        Self::AlwaysBusy, Self::NeverAnswers, Self::Trickles, Self::RefusesReceipts,
-    ];
-}
 
 impl World {
     /// What goes in the place of a message, if anything.

@@ -107,3 +107,28 @@ pub struct Split {
     /// The workers' disks as the split began.
     pub old_disks: Vec<Snapshot>,
 }
+
+/// How a bad peer serves the others, for the whole of a job.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Misconduct {
+    WrongBytes,
+    /// With a hash that fits them.
+    WrongBytesAndHash,
+    WrongKey,
+    SendsTwice,
+    Garbles,
+    AlwaysBusy,
+    NeverAnswers,
+    /// Each answer takes seconds.
+    Trickles,
+    /// It says that it needs no receipts, and then stalls for want of them.
+    RefusesReceipts,
+}
+
+impl Misconduct {
+    #[rustfmt::skip]
+    pub const ALL: [Self; 9] = [
+        Self::WrongBytes, Self::WrongBytesAndHash, Self::WrongKey, Self::SendsTwice, Self::Garbles,
+        Self::AlwaysBusy, Self::NeverAnswers, Self::Trickles, Self::RefusesReceipts,
+    ];
+}

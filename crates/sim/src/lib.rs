@@ -29,6 +29,7 @@ mod pool;
 mod processes;
 mod random;
 mod recording;
+mod relaunch;
 mod run;
 mod scenario;
 mod split;

@@ -12,8 +12,12 @@ use reshuffle_wire::{
 };
 
 use crate::{
-    bad_peer::Misconduct, corpus::MemoryCorpus, fabric::FabricFaults, faults::Fault, launches::Launches,
-    network::Host, random::Random,
+    corpus::MemoryCorpus,
+    fabric::FabricFaults,
+    faults::{Fault, Misconduct},
+    launches::Launches,
+    network::Host,
+    random::Random,
 };
 
 /// Jobs from this seed on use multicast, and from the next on peers.

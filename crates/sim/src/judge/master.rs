@@ -45,9 +45,7 @@ impl Conversation {
     fn vouches(&self, goal: GoalId, needs: &Needs) -> bool {
         self.needs.as_ref().is_some_and(|(id, said)| *id == goal && said == needs)
     }
-}
 
-impl Conversation {
     fn has_acknowledged(&self, release: &Release) -> bool {
         let ready = self.report.progress.filter(|progress| progress.ready.is_some());
         self.goal.is_some_and(|goal| Some(goal.id) == ready.map(|progress| progress.goal))

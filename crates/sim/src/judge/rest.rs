@@ -1,11 +1,20 @@
 //! The rest of an epoch, dealt sample by sample as `docs/promises.md` describes it, with none of the planner's code
 //! for that.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, rc::Rc};
 
-use reshuffle_plan::{Checkpoint, Membership, SampleId};
+use reshuffle_plan::{Checkpoint, Membership, SampleId, WorkerIx};
 
-use super::slices::{Dealt, Slice};
+pub type Slice = Rc<[SampleId]>;
+
+/// The slices of one portion under one membership.
+pub struct Dealt {
+    pub slices: Vec<Slice>,
+    /// Not counting padding.
+    pub samples: u32,
+    /// The workers whose slice is padding.
+    pub padded: Vec<WorkerIx>,
+}
 
 /// What each worker has left to train on.
 type Untrained = BTreeMap<String, Vec<SampleId>>;

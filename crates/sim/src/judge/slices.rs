@@ -1,25 +1,15 @@
 //! What each worker's slice must be, from a planner that has seen no other epoch and no fault.
 
-use std::{collections::BTreeMap, rc::Rc, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
-use reshuffle_plan::{
-    Arrival, Epoch, JobSpec, Membership, Portion, PortionId, SampleId, Scheme, Stream, WorkerIx,
-};
+use reshuffle_plan::{Arrival, Epoch, JobSpec, Membership, Portion, PortionId, Scheme, Stream, WorkerIx};
 use reshuffle_wire::control::Goal;
 
-use super::{ensure, rest};
+use super::{
+    ensure,
+    rest::{self, Dealt, Slice},
+};
 use crate::{corpus::MemoryCorpus, scenario::Scenario};
-
-pub type Slice = Rc<[SampleId]>;
-
-/// The slices of one portion under one membership.
-pub struct Dealt {
-    pub slices: Vec<Slice>,
-    /// Not counting padding.
-    pub samples: u32,
-    /// The workers whose slice is padding.
-    pub padded: Vec<WorkerIx>,
-}
 
 pub struct Slices {
     pub spec: JobSpec,
