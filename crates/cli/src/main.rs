@@ -14,7 +14,7 @@ mod network_check;
 mod overview;
 mod palette;
 mod report;
-mod run;
+mod run_argument;
 mod security;
 mod settings;
 mod units;

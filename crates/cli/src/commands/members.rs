@@ -1,12 +1,12 @@
 use anyhow::Result;
 use reshuffle_wire::control::ToMaster;
 
-use crate::{flags, run::Run};
+use crate::{flags, run_argument::RunArgument};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    run: Run,
+    run: RunArgument,
     /// Whether they join or leave
     change: Change,
     /// The workers' names

@@ -6,12 +6,12 @@ use std::{
 
 use anyhow::{Result, anyhow};
 
-use crate::{report, run::Run};
+use crate::{report, run_argument::RunArgument};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    run: Run,
+    run: RunArgument,
     /// Where to write the page; - is standard output
     #[arg(long, short, value_name = "FILE", default_value = "reshuffle-report.html")]
     output: PathBuf,
@@ -25,7 +25,7 @@ pub fn run(Args { run, output }: Args) -> Result<()> {
     Ok(writeln!(stdout(), "{}", output.display())?)
 }
 
-pub fn write(run: &Run, output: &Path) -> Result<()> {
+pub fn write(run: &RunArgument, output: &Path) -> Result<()> {
     fs::write(output, report::render(&run.status()?)?)
         .map_err(|error| anyhow!("cannot write {}: {error}; give another --output", output.display()))
 }

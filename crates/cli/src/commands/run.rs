@@ -12,7 +12,7 @@ use crate::{
     corpus::SelectionFlags,
     flags::{self, EtcdFlag, JobFlags, MetricsFlag},
     launch::{Launch, PlaceFlags},
-    run::Run,
+    run_argument::RunArgument,
     security::SecurityFlags,
     units,
 };
@@ -82,7 +82,7 @@ impl Args {
     }
 
     pub fn write_report(&self, master_dir: &Path, output: &Path) -> Result<()> {
-        report::write(&Run::in_folder(master_dir, &self.security)?, output)
+        report::write(&RunArgument::in_folder(master_dir, &self.security)?, output)
     }
 }
 

@@ -7,12 +7,12 @@ use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_plan::{Checkpoint, Epoch, Membership, Rest};
 
-use crate::{flags, run::Run};
+use crate::{flags, run_argument::RunArgument};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    run: Run,
+    run: RunArgument,
     /// The epoch, counting from 0
     #[arg(
         long,

@@ -7,14 +7,14 @@ use anyhow::Result;
 
 use crate::{
     overview::{self, View},
-    run::Run,
+    run_argument::RunArgument,
     units,
 };
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    run: Run,
+    run: RunArgument,
     /// Print JSON, for programs
     #[arg(long)]
     json: bool,

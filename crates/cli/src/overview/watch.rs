@@ -13,7 +13,7 @@ use console::{Term, truncate_str};
 use reshuffle_wire::status::{EpochFigures, Status};
 
 use super::View;
-use crate::run::Run;
+use crate::run_argument::RunArgument;
 
 /// The shortest interval. An answer costs the master time in proportion to its workers.
 const AT_MOST_EVERY: Duration = Duration::from_millis(100);
@@ -24,7 +24,7 @@ const HOME: &str = "\x1b[H";
 const CLEAR_RIGHT: &str = "\x1b[K";
 const CLEAR_BELOW: &str = "\x1b[J";
 
-pub fn watch(run: &Run, every: Duration, as_json: bool, shows_all: bool) -> Result<()> {
+pub fn watch(run: &RunArgument, every: Duration, as_json: bool, shows_all: bool) -> Result<()> {
     let (mut status, mut meter) = (run.status()?, LinkMeter::default());
     let terminal = Term::stdout();
     if terminal.is_term() && !as_json {

@@ -24,14 +24,14 @@ use crate::{cluster::RunFolder, flags, host::path_text, launch::MachineFolder, s
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
-pub struct Run {
+pub struct RunArgument {
     /// The job's folder, or a master's address
     run: String,
     #[command(flatten)]
     security: SecurityFlags,
 }
 
-impl Run {
+impl RunArgument {
     pub fn in_folder(dir: &Path, security: &SecurityFlags) -> Result<Self> {
         Ok(Self { run: path_text(dir)?, security: security.clone() })
     }
