@@ -11,7 +11,7 @@ use ipnet::Ipv4Net;
 use reshuffle_corpus::{Location, Manifest, Synthetic};
 use reshuffle_forecast::Multicast;
 use reshuffle_multicast::groups::Groups;
-use reshuffle_plan::{JobSpec, Membership, SchemeKind};
+use reshuffle_plan::{DiskLimit, JobSpec, Membership, SchemeKind};
 use reshuffle_shell::ledger::etcd;
 use reshuffle_wire::{
     control::{LinkSettings, Loss},
@@ -258,6 +258,29 @@ pub struct NodeFlags {
     pub metrics: MetricsFlag,
     #[command(flatten)]
     pub security: SecurityFlags,
+}
+
+#[derive(clap::Args)]
+pub struct DiskFlags {
+    /// The most sample bytes that the worker may hold [default: its slice plus the job's spare]
+    #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
+    disk: Option<u64>,
+    /// Instead of --disk: hold its slice, whatever its size in each epoch, plus so many slices
+    #[arg(long, value_name = "SLICES", value_parser = spare, allow_negative_numbers = true)]
+    #[arg(conflicts_with = "disk")]
+    own_spare: Option<f64>,
+}
+
+impl DiskFlags {
+    pub fn limit(&self) -> DiskLimit {
+        self.own_spare.map_or(self.disk.into(), DiskLimit::OwnSpare)
+    }
+
+    /// The same flags again, for a worker's command line.
+    pub fn to_args(&self) -> Vec<String> {
+        let (disk, own_spare) = (self.disk.map(|it| it.to_string()), self.own_spare.map(|it| it.to_string()));
+        to_args([("--disk", disk), ("--own-spare", own_spare)])
+    }
 }
 
 #[derive(clap::Args, Clone, Debug)]

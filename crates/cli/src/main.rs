@@ -47,7 +47,7 @@ enum Command {
     /// Start every node of a job on this machine, and stay in the foreground
     Up(up::Args),
     /// On each machine of a job: start its nodes, run a command, and stop them when that has ended
-    Run(Box<commands::run::Args>),
+    Run(Box<launch::LaunchFlags>),
     /// Show the job now, and each past epoch
     Status(status::Args),
     /// Write one HTML page with plots of bytes, waits, repair and faults by epoch

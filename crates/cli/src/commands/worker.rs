@@ -9,7 +9,6 @@ use std::{
 
 use anyhow::{Context, Result};
 use reshuffle_node::worker::{TrainerFiles, Worker, WorkerConfig};
-use reshuffle_plan::DiskLimit;
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
 use reshuffle_store::{FolderDisk, OpenError};
 use reshuffle_wire::{
@@ -21,9 +20,8 @@ use rustix::{fs::Mode, process::umask};
 
 use super::{node, worker_folder::Watched};
 use crate::{
-    flags,
+    flags::{self, DiskFlags},
     host::{self, retry_while_disk_is_full},
-    units,
 };
 
 #[derive(clap::Args)]
@@ -50,25 +48,6 @@ pub struct Args {
     launch: Option<LaunchId>,
     #[command(flatten)]
     node: node::FollowerFlags,
-}
-
-#[derive(clap::Args)]
-pub struct DiskFlags {
-    /// The most sample bytes that the worker may hold [default: its slice plus the job's spare]
-    #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
-    disk: Option<u64>,
-    /// Instead of --disk: hold its slice, whatever its size in each epoch, plus so many slices
-    #[arg(long, value_name = "SLICES", value_parser = flags::spare, allow_negative_numbers = true)]
-    #[arg(conflicts_with = "disk")]
-    own_spare: Option<f64>,
-}
-
-impl DiskFlags {
-    /// The same flags again, for a worker's command line.
-    pub fn to_args(&self) -> Vec<String> {
-        let (disk, own_spare) = (self.disk.map(|it| it.to_string()), self.own_spare.map(|it| it.to_string()));
-        flags::to_args([("--disk", disk), ("--own-spare", own_spare)])
-    }
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -104,7 +83,7 @@ pub fn run(args: Args) -> Result<()> {
         identity,
         masters,
         launch: args.launch,
-        disk: args.disk.own_spare.map_or(args.disk.disk.into(), DiskLimit::OwnSpare),
+        disk: args.disk.limit(),
         memory: host::memory(),
         fresh_store_identity: host::random().max(1),
         trainer_files: TrainerFiles {

@@ -2,6 +2,7 @@
 //!
 //! | module | its part |
 //! |---|---|
+//! | `flags` | what the user has asked for |
 //! | `place` | how many machines the launcher names, and where they meet |
 //! | `folder` | where this machine keeps its worker's name and samples |
 //! | `rendezvous`, `prepare` | meeting the others, and agreeing on the job, the names and who runs what |
@@ -12,6 +13,7 @@
 //!
 //! What a launch means to the job is in the master's own module of that name.
 
+mod flags;
 mod folder;
 pub mod keeper;
 mod nodes;
@@ -24,29 +26,33 @@ mod session;
 use std::{
     env,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    path::Path,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
 
-pub use self::{folder::MachineFolder, place::PlaceFlags};
+pub use self::{flags::LaunchFlags, folder::MachineFolder};
 use self::{
     place::Place,
     rendezvous::protocol::{LastLaunch, Stage, Start},
     session::Session,
 };
-use crate::{commands::run::Args, corpus::CorpusSpec, host};
+use crate::{corpus::CorpusSpec, host};
 
 const HEAD_ENDS_WITHIN: Duration = Duration::from_secs(3);
 
+/// Writes the page for `--report`, given the master's folder and the page's path.
+type WriteReport<'a> = &'a dyn Fn(&Path, &Path) -> Result<()>;
+
 pub struct Launch {
-    args: Args,
+    args: LaunchFlags,
     place: Place,
     folder: MachineFolder,
 }
 
 impl Launch {
-    pub fn new(args: Args) -> Result<Self> {
+    pub fn new(args: LaunchFlags) -> Result<Self> {
         host::allow_many_files();
         // A mistake in these is better found before the wait for the others.
         args.master_args()?;
@@ -56,11 +62,11 @@ impl Launch {
     }
 
     /// Returns the command's exit code.
-    pub fn run(&self) -> Result<u8> {
+    pub fn run(&self, write_report: WriteReport) -> Result<u8> {
         let (mut attendee, head) = self.attend()?;
         let outcome = self.await_start(&mut attendee).and_then(|start| {
             self.folder.begin(&self.record_of(&start))?;
-            Session::start(self, &start, &mut attendee)?.run()
+            Session::start(self, &start, &mut attendee)?.run(write_report)
         });
         attendee.leave(
             outcome.as_ref().map_or_else(|error| Stage::Broken(format!("{error:#}")), |_| Stage::Left),

@@ -10,13 +10,13 @@ use reshuffle_wire::access::Role;
 use rustix::process::Signal;
 
 use super::{
-    Launch,
+    Launch, WriteReport,
     keeper::{Keeper, Signals},
     nodes::Nodes,
     operator::Operator,
     rendezvous::{
         Attendee,
-        protocol::{FromHead, LastLaunch, Roles, Stage, Start},
+        protocol::{FromHead, LastLaunch, Stage, Start},
     },
 };
 use crate::{host::path_text, logging};
@@ -64,7 +64,7 @@ impl<'a> Session<'a> {
     }
 
     /// Returns the command's exit code.
-    pub fn run(mut self) -> Result<u8> {
+    pub fn run(mut self, write_report: WriteReport) -> Result<u8> {
         while !self.nodes.socket.exists() {
             self.tend()?;
             if let Some(signal) = self.signals.pending().find(|signal| signal.is_to_stop()) {
@@ -85,7 +85,7 @@ impl<'a> Session<'a> {
             }
         };
         if let (Some(path), true) = (&self.launch.args.report, self.start.roles.is_operator()) {
-            let written = self.launch.args.write_report(&self.launch.folder.node_dir(Role::Master), path);
+            let written = write_report(&self.launch.folder.node_dir(Role::Master), path);
             written.unwrap_or_else(|error| logging::warning(&format!("no report: {error:#}")));
         }
         outcome
@@ -155,7 +155,7 @@ impl<'a> Session<'a> {
             // So that it can be evicted, if the launcher goes on without this machine.
             self.nodes.stop_worker();
         }
-        let is_needed = code == 0 && self.start.roles != Roles::default();
+        let is_needed = code == 0 && !self.start.roles.is_empty();
         let patience =
             if is_needed { self.launch.args.job.evict_after.max(LEAVE_WITHIN) } else { LEAVE_WITHIN };
         while !self.attendee.is_dismissed() && self.attendee.silence() < patience {

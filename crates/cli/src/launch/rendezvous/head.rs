@@ -17,6 +17,7 @@ use reshuffle_wire::{
 use super::{
     HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
     awake::AwakeClock,
+    caller::{Answers, Caller},
     protocol::{Arrival, FromHead, Job, NodeKind, Roles, Settings, Stage, Start, ToHead},
     running::{Participant, Running},
 };
@@ -46,28 +47,6 @@ enum Phase {
     /// The last word has been said, at this time, to all who were there.
     Closed(Time),
 }
-
-/// A machine that is connected.
-pub struct Caller {
-    pub arrival: Arrival,
-    /// The launch that it was in when it called.
-    pub launch: Option<LaunchId>,
-    pub stage: Stage,
-    pub heard_at: Time,
-    /// The last thing that its link carried, heartbeats aside.
-    pub told: Option<FromHead>,
-}
-
-impl Caller {
-    /// Whether it has been told to start, on this link or an earlier one.
-    pub fn has_started(&self) -> bool {
-        self.launch.is_some()
-            || !matches!(self.told, None | Some(FromHead::Wait(_) | FromHead::Prepare { .. }))
-    }
-}
-
-/// What to tell which callers.
-pub type Answers = Vec<(LinkId, FromHead)>;
 
 impl Head {
     pub fn new(own: &Arrival, last_call: Duration, patience: Duration) -> Self {

@@ -2,10 +2,20 @@
 //!
 //! Every machine is an [`Attendee`], and the head also runs the [`Head`]. Both ends show the worker's credentials,
 //! which every machine has, so any machine can be the head.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `protocol` | the messages |
+//! | `attendee` | a machine's link to the head |
+//! | `head`, `caller` | gathering the machines until the launch can start |
+//! | `assignment` | which machine gets which worker's name, and which other nodes |
+//! | `running` | machines that come or go after the start, and when the launch is over |
+//! | `awake` | how much time has passed while this process was not suspended |
 
 mod assignment;
 mod attendee;
 mod awake;
+mod caller;
 mod head;
 pub mod protocol;
 mod running;

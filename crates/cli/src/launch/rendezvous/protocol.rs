@@ -93,6 +93,11 @@ impl NodeKind {
 pub struct Roles(pub Vec<(NodeKind, usize)>);
 
 impl Roles {
+    /// Whether the machine runs only its worker.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn has(&self, kind: NodeKind) -> bool {
         self.0.iter().any(|(own, _)| *own == kind)
     }

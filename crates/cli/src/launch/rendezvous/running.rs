@@ -7,7 +7,7 @@ use reshuffle_wire::control::LaunchId;
 
 use super::{
     SILENT_AFTER, assignment,
-    head::{Answers, Caller},
+    caller::{Answers, Caller},
     protocol::{Arrival, FromHead, NodeKind, Roles, Roll, Stage, Start},
 };
 use crate::launch::place::MachineCount;
@@ -132,7 +132,7 @@ impl Running {
     }
 
     fn answer(&self, machine: &Participant, caller: &Caller) -> Option<FromHead> {
-        let serves_others = machine.incarnation == self.own || machine.start.roles != Roles::default();
+        let serves_others = machine.incarnation == self.own || !machine.start.roles.is_empty();
         match machine.stage {
             _ if !caller.has_started() => Some(FromHead::Start(Box::new(machine.start.clone()))),
             Stage::Left | Stage::Broken(_) => Some(FromHead::Over),
@@ -173,7 +173,7 @@ impl Running {
             return Some(FromHead::Over);
         }
         for machine in machines() {
-            let is_vital = self.count.is_fixed() || machine.start.roles != Roles::default();
+            let is_vital = self.count.is_fixed() || !machine.start.roles.is_empty();
             if let (Stage::Broken(line), true) = (&machine.stage, is_vital) {
                 return Some(FromHead::Abort(format!("on {}: {line}", machine.host)));
             }
@@ -208,7 +208,7 @@ impl Running {
             Some((incarnation, Start { worker, roles, .. })) => {
                 self.machines.remove(&incarnation);
                 // Its other nodes are not started again, so the launch may end here.
-                if roles != Roles::default() && self.last_word(now).is_some() {
+                if !roles.is_empty() && self.last_word(now).is_some() {
                     return Err(NEXT_LAUNCH);
                 }
                 worker

@@ -1,0 +1,79 @@
+//! The flags of `reshuffle run`.
+
+use std::{ffi::OsString, path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use reshuffle_corpus::Location;
+
+use super::place::PlaceFlags;
+use crate::{
+    corpus::SelectionFlags,
+    flags::{self, DiskFlags, EtcdFlag, JobFlags, MetricsFlag},
+    security::SecurityFlags,
+    units,
+};
+
+#[derive(clap::Args)]
+#[command(mut_arg("transport", |flag| flag.default_value("peers")))]
+pub struct LaunchFlags {
+    /// What to run once this machine's worker is up, such as `torchrun --nproc-per-node 8 train.py`
+    #[arg(last = true, required = true, value_name = "COMMAND")]
+    pub command: Vec<OsString>,
+    /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
+    #[arg(long, value_parser = flags::location())]
+    pub corpus: Location,
+    #[command(flatten)]
+    pub selection: SelectionFlags,
+    /// A manifest made by `reshuffle index`, to take without a look at the corpus [default: index it]
+    #[arg(long, value_name = "PATH")]
+    pub manifest: Option<PathBuf>,
+    /// A folder on a local disk, where the samples stay for the next launch [default: $TMPDIR/reshuffle-$UID]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// At the end, write the page of `reshuffle report` here, on the master's machine
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    /// How long to wait for the other machines, and for a head that is lost
+    #[arg(long, value_name = "TIME", default_value = "15m", value_parser = units::duration)]
+    pub launch_timeout: Duration,
+    #[command(flatten)]
+    pub place: PlaceFlags,
+    #[command(flatten, next_help_heading = "Nodes")]
+    pub disk: DiskFlags,
+    /// How many of the machines run a sender. With 0, start senders elsewhere
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub senders: u8,
+    /// How many run a relay, if the transport needs any. With 0, start relays elsewhere
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub relays: u8,
+    /// How many run a master. One leads and the others stand by
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub masters: u8,
+    /// The interface for multicast and peers [default: the one over which the master is reached]
+    #[arg(long, value_name = "NAME")]
+    pub interface: Option<String>,
+    #[command(flatten)]
+    etcd: EtcdFlag,
+    /// The job's name in etcd. Jobs with the same corpus and settings that share an etcd each need their own
+    #[arg(long, value_name = "NAME", requires = "etcd", value_parser = flags::node_name)]
+    etcd_job: Option<String>,
+    #[command(flatten)]
+    metrics: MetricsFlag,
+    #[command(flatten)]
+    pub job: JobFlags,
+    #[command(flatten)]
+    pub security: SecurityFlags,
+}
+
+impl LaunchFlags {
+    /// The flags that only pass through to a master.
+    pub fn master_args(&self) -> Result<Vec<String>> {
+        let etcd = Some(self.etcd.urls()?.join(",")).filter(|urls| !urls.is_empty());
+        let flags = [
+            ("--etcd", etcd),
+            ("--etcd-job", self.etcd_job.clone()),
+            ("--metrics", self.metrics.metrics.clone()),
+        ];
+        Ok(flags::to_args(flags))
+    }
+}

@@ -1,0 +1,28 @@
+//! What the head knows of each machine that has called it.
+
+use reshuffle_node::{LinkId, Time};
+use reshuffle_wire::control::LaunchId;
+
+use super::protocol::{Arrival, FromHead, Stage};
+
+/// A machine that is connected.
+pub struct Caller {
+    pub arrival: Arrival,
+    /// The launch that it was in when it called.
+    pub launch: Option<LaunchId>,
+    pub stage: Stage,
+    pub heard_at: Time,
+    /// The last thing that its link carried, heartbeats aside.
+    pub told: Option<FromHead>,
+}
+
+impl Caller {
+    /// Whether it has been told to start, on this link or an earlier one.
+    pub fn has_started(&self) -> bool {
+        self.launch.is_some()
+            || !matches!(self.told, None | Some(FromHead::Wait(_) | FromHead::Prepare { .. }))
+    }
+}
+
+/// What to tell which callers.
+pub type Answers = Vec<(LinkId, FromHead)>;
