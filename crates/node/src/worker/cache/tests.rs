@@ -6,6 +6,7 @@ use reshuffle_wire::block::{Header, encode};
 
 use super::*;
 use crate::worker::tasks::Done;
+use crate::worker::tasks::{DiskPool, Priority, Task};
 
 const JOB: JobId = JobId([0; 16]);
 const MIB: usize = 1 << 20;
