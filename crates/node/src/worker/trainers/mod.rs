@@ -4,6 +4,7 @@
 //!
 //! | module | knows |
 //! |---|---|
+//! | `answers` | what each request is answered with |
 //! | `barrier` | which epoch each local rank has asked for |
 //! | `discards` | which samples they have let go, and what to fetch if they come back to those |
 //! | `lease` | the file that says whether the released slice may still be read |
@@ -12,6 +13,7 @@
 //! | `read_wait` | how long they have waited for those |
 //! | `validation` | the requests for the validation split, which touch none of the above |
 
+mod answers;
 mod barrier;
 mod discards;
 mod lease;
@@ -26,7 +28,7 @@ use reshuffle_plan::{Portion, SampleId};
 use reshuffle_store::tasks::Listed;
 use reshuffle_wire::{
     control::{EarlyStart, Release},
-    local::{self, Entry, Lease, NO_LEASE, Refusal, Request, Response, SliceHeader},
+    local::{self, Lease, NO_LEASE, Refusal, Request, Response},
 };
 
 use self::{
@@ -34,7 +36,7 @@ use self::{
     discards::Discards,
     lease::LeaseFile,
     listing::{Listing, Scope},
-    lookup::{Completeness, Lookup, LookupPhase},
+    lookup::LookupPhase,
     read_wait::ReadWait,
 };
 pub use self::{discards::SavedDiscards, validation::ValidationSessions};
@@ -42,7 +44,6 @@ use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::
 use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
 
 const REASSURE_EVERY: Duration = ms(250);
-const ENTRIES_A_MESSAGE: usize = 2048;
 /// After listing so many, the loop attends to others before it answers the next loader.
 const ENTRIES_A_TURN: usize = 50_000;
 
@@ -101,7 +102,7 @@ impl TrainerSessions {
         }
     }
 
-    /// For the requests that may have to wait.
+    /// Takes a request that may have to wait. [`Self::serve`] answers it.
     pub fn take(&mut self, now: Time, link: LinkId, request: Request, out: &mut Outbox) {
         if let (Request::Epoch { rank, made_at, .. }, Some(ask)) = (&request, Ask::of(&request)) {
             if rank.index >= rank.of {
@@ -186,7 +187,7 @@ impl TrainerSessions {
         self.read_wait.total(now)
     }
 
-    /// Call it at every poll, once those who can be answered have been.
+    /// Counts the time for which a read has waited. Call it at every poll, after [`Self::serve`].
     pub fn count_read_wait(&mut self, now: Time, state: &EpochState) {
         let launch = state.job.roster.launch;
         let is_released =
@@ -318,84 +319,5 @@ impl TrainerSessions {
             tracing::debug!(?asked, "trainers have given up their slice");
             cache.unpin_all();
         }
-    }
-
-    /// Absent if the trainer has to wait on.
-    fn answer(
-        &mut self,
-        waiter: &mut Waiter,
-        state: &EpochState,
-        cache: &mut SampleCache,
-    ) -> Option<Vec<Response>> {
-        let refuse = |refusal| Some(vec![Response::Refused(refusal)]);
-        let open = self.open_lease(state);
-        let (release, lease) = match &waiter.request {
-            Request::Epoch { .. } => {
-                let ask = Ask::of(&waiter.request)?;
-                let launch = state.job.roster.launch;
-                let Some(open) = open.filter(|(release, _)| ask.is_met_by(release, launch)) else {
-                    waiter.phase = LookupPhase::New;
-                    return refuse(Refusal::Removed(self.name.clone())).filter(|_| self.is_removed(state));
-                };
-                open
-            }
-            Request::Reopen { lease } | Request::Locate { lease, .. } | Request::Await { lease, .. } => {
-                let Some(open) = open.filter(|(_, open)| open == lease) else {
-                    return refuse(Refusal::Expired);
-                };
-                open
-            }
-            Request::Discard { .. } | Request::Identify | Request::Validation(_) => return Some(Vec::new()),
-        };
-        let slice = state.released_samples().filter(|_| self.lease_file.says(lease))?;
-        let mut lookup = Lookup { slice, listing: &mut self.listing, discards: &mut self.discards, cache };
-        let entries = match waiter.request {
-            Request::Locate { position, .. } | Request::Await { position, .. }
-                if position as usize >= slice.len() =>
-            {
-                return refuse(Refusal::Invalid(format!("the slice has no position {position}")));
-            }
-            Request::Locate { position, .. } => {
-                return Some(vec![Response::Located(
-                    lookup.one_sample(position as usize, &mut waiter.phase)?,
-                )]);
-            }
-            Request::Await { position, .. } => {
-                let page = lookup.page_from(position as usize, ENTRIES_A_MESSAGE, &mut waiter.phase)?;
-                return Some(vec![Response::Entries(page)]);
-            }
-            Request::Reopen { .. } | Request::Epoch { early_start: Some(_), .. } if lookup.lacks_names() => {
-                lookup.slice_so_far()
-            }
-            Request::Reopen { .. } => lookup.whole_slice(Completeness::AllNames, &mut waiter.phase)?,
-            _ => lookup.whole_slice(Completeness::AllSamples, &mut waiter.phase)?,
-        };
-        Some(self.hand_over(release, lease, entries, state))
-    }
-
-    fn hand_over(
-        &self,
-        release: &Release,
-        lease: Lease,
-        entries: Vec<Option<Entry>>,
-        state: &EpochState,
-    ) -> Vec<Response> {
-        let header = SliceHeader {
-            lease,
-            job: state.job.spec.id(),
-            epoch: release.epoch,
-            members: release.members.clone(),
-            worker: self.name.clone(),
-            count: entries.len() as u32,
-            corpus_samples: state.job.spec.sizes.samples(),
-            rest: state.released_rest().cloned(),
-            data_file: self.files.data.clone(),
-            lease_file: self.files.lease.clone(),
-        };
-        let (mut responses, mut entries) = (vec![Response::Slice(header)], entries.into_iter());
-        while entries.len() > 0 {
-            responses.push(Response::Entries(entries.by_ref().take(ENTRIES_A_MESSAGE).collect()));
-        }
-        responses
     }
 }

@@ -10,7 +10,8 @@ use reshuffle_store::tasks::Listed;
 use reshuffle_wire::local::{NO_LEASE, Progress, Refusal, Response, SliceHeader, ValidationRequest};
 
 use super::{
-    ENTRIES_A_MESSAGE, REASSURE_EVERY,
+    REASSURE_EVERY,
+    answers::in_pages,
     discards::{Discards, SavedDiscards},
     listing::Listing,
     lookup::{Completeness, Lookup, LookupPhase},
@@ -101,7 +102,7 @@ impl ValidationSessions {
         }
     }
 
-    /// Absent if the trainer has to wait on.
+    /// The messages that answer the waiter's request. Absent if it has to wait on.
     fn answer(
         &mut self,
         now: Time,
@@ -145,7 +146,6 @@ impl ValidationSessions {
             data_file: self.data_file.clone(),
             lease_file: self.lease_file.clone(),
         };
-        let pages = entries.chunks(ENTRIES_A_MESSAGE).map(|page| Response::Entries(page.into()));
-        Some([Response::Slice(header)].into_iter().chain(pages).collect())
+        Some(in_pages(header, entries))
     }
 }
