@@ -26,10 +26,18 @@ pub struct Visit {
     pub owner: Owner,
     pub asked_at: Time,
     link: LinkId,
-    /// Absent until the owner has welcomed us.
-    needs_receipts: Option<bool>,
+    phase: Phase,
     /// Unanswered, oldest first.
     requests: VecDeque<Request>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// The owner has yet to answer our hello.
+    Greeting,
+    Welcomed {
+        needs_receipts: bool,
+    },
 }
 
 #[derive(Default)]
@@ -74,7 +82,7 @@ impl Part {
 
 impl Visit {
     pub fn new(owner: Owner, link: LinkId) -> Self {
-        Self { owner, asked_at: Time::ZERO, link, needs_receipts: None, requests: VecDeque::new() }
+        Self { owner, asked_at: Time::ZERO, link, phase: Phase::Greeting, requests: VecDeque::new() }
     }
 
     /// The owner, with all that it left unanswered to be asked for again.
@@ -89,7 +97,7 @@ impl Visit {
 
     /// Whether it is the owner's turn to speak.
     pub fn awaits_owner(&self) -> bool {
-        self.needs_receipts.is_none() || !self.requests.is_empty()
+        self.phase == Phase::Greeting || !self.requests.is_empty()
     }
 
     pub fn requests(&self) -> impl Iterator<Item = &Request> {
@@ -97,7 +105,7 @@ impl Visit {
     }
 
     pub fn can_ask(&self) -> bool {
-        self.needs_receipts.is_some()
+        self.phase != Phase::Greeting
             && self.requests.len() < MAX_OPEN_REQUESTS
             && !self.owner.parts.is_empty()
     }
@@ -140,8 +148,8 @@ impl Visit {
         cache: &mut SampleCache,
     ) -> Result<Option<Answer>, Malformed> {
         match message::decode_head(body).map_err(|_| Malformed("message from a peer"))? {
-            (FromPeer::Welcome { needs_receipts }, []) if self.needs_receipts.is_none() => {
-                self.needs_receipts = Some(needs_receipts);
+            (FromPeer::Welcome { needs_receipts }, []) if self.phase == Phase::Greeting => {
+                self.phase = Phase::Welcomed { needs_receipts };
                 Ok(None)
             }
             (FromPeer::Blocks(lengths), tail)
@@ -208,10 +216,10 @@ impl Visit {
 
     /// Sends the receipts for all that is durable.
     pub fn send_receipts(&mut self, cache: &SampleCache, out: &mut Outbox) {
-        match self.needs_receipts {
-            None => {}
-            Some(false) => self.owner.receipts.clear(),
-            Some(true) => {
+        match self.phase {
+            Phase::Greeting => {}
+            Phase::Welcomed { needs_receipts: false } => self.owner.receipts.clear(),
+            Phase::Welcomed { needs_receipts: true } => {
                 while let Some(receipt) = self.owner.receipts.pop_front_if(|it| cache.has_synced(it.mark)) {
                     out.send(self.link, &ToPeer::Receipt(receipt.samples));
                 }
