@@ -130,10 +130,6 @@ impl Outbox {
         self.dial(Role::Master, address)
     }
 
-    pub fn dial_relay(&mut self, address: &str) -> LinkId {
-        self.dial(Role::Relay, address)
-    }
-
     pub(crate) fn listen(&mut self) -> LinkId {
         let link = self.new_link();
         self.actions.push(Action::Listen(link));

@@ -50,6 +50,10 @@ unsafe impl GlobalAlloc for Capped {
     }
 }
 
+fn first_goal(stream: Stream) -> Goal {
+    Goal { id: 1, epoch: 1, stream, pace: Default::default(), yields_room: false, early_start: None }
+}
+
 /// Samples of one byte. The profile is made as a peer would make it, since listing billions takes long.
 fn job(scheme: SchemeKind, spare: f64, samples: u32) -> JobSpec {
     let runs =
@@ -118,14 +122,7 @@ impl Victim {
         let members = |count| Membership::numbered(count).unwrap();
         let roster = Some(Roster::first(members(workers)));
         let release = released_to.map(|count| (1, 0.into(), Some(members(count))));
-        let goal = Some(Goal {
-            id: 1,
-            epoch: 1,
-            stream,
-            pace: Default::default(),
-            yields_room: false,
-            early_start: None,
-        });
+        let goal = Some(first_goal(stream));
         self.order(Order::Direct(Box::new(Directive { roster, release, goal, checkpoint: None })));
         // The plan comes back from the worker's pool at its next turn.
         self.order(Order::Alive);
@@ -213,14 +210,7 @@ fn a_sender_believes_its_own_manifest_and_refuses_tables_that_it_could_not_hold(
     assert!(inflated.last_line.is_some_and(|line| line.contains("another job")));
 
     let mut sender = Victim::sender(spec.sizes.clone(), spec);
-    let goal = Goal {
-        id: 1,
-        epoch: 1,
-        stream: Stream::Step,
-        pace: Default::default(),
-        yields_room: false,
-        early_start: None,
-    };
+    let goal = first_goal(Stream::Step);
     sender.order(Order::StartGoal { goal, members: Membership::numbered(60_000).unwrap(), serial: 1 });
     assert!(sender.last_line.is_some_and(|line| line.contains("MB of memory")));
 }
@@ -245,14 +235,7 @@ fn fetches_from_a_relay_that_takes_nothing_do_not_pile_up() {
 fn a_sender_keeps_only_so_many_exceptions() {
     let spec = job(SchemeKind::Ring, 2.0, 10_000);
     let mut sender = Victim::sender(spec.sizes.clone(), spec);
-    let goal = Goal {
-        id: 1,
-        epoch: 1,
-        stream: Stream::Step,
-        pace: Default::default(),
-        yields_room: false,
-        early_start: None,
-    };
+    let goal = first_goal(Stream::Step);
     sender.order(Order::StartGoal { goal, members: Membership::numbered(100).unwrap(), serial: 1 });
     for worker in 0..100 {
         sender.order(Order::WorkerNeeds {

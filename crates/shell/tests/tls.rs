@@ -61,7 +61,7 @@ impl Machine for Caller {
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         assert!(now < self.deadline, "stuck with {} messages to go", self.messages.len());
         if let Some(address) = self.address.take() {
-            let link = out.dial_relay(&address);
+            let link = out.dial(Role::Relay, &address);
             send(link, self.messages[0].clone(), out);
         }
         self.deadline
