@@ -1,10 +1,11 @@
 //! A machine's place in a launch, as its launcher gives it: how many machines there are, which one this is, and
 //! where they meet.
 //!
-//! Each of those comes from the first source that has it: our own flags, torchrun's command line, torchrun's
-//! variables, the variables that scripts commonly set for it, Slurm, and PyTorch's own variables for one process
-//! a machine. With none, the launch is this machine.
+//! Each of those comes from the first source that has it: our own flags, the command line of `accelerate launch`
+//! or of torchrun, torchrun's variables, the variables that scripts commonly set for it, Slurm, and PyTorch's own
+//! variables for one process a machine. With none, the launch is this machine.
 
+mod accelerate;
 mod slurm;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,7 @@ const DEFAULT_PORT: u16 = 7400;
 
 #[derive(clap::Args, Clone, Default)]
 #[command(
-    next_help_heading = "Place [default: from torchrun's settings or Slurm's; else this machine alone]"
+    next_help_heading = "Place [default: from the settings of torchrun, accelerate or Slurm; else this machine alone]"
 )]
 pub struct PlaceFlags {
     /// How many machines run this line, as torchrun's --nnodes
@@ -108,6 +109,7 @@ impl Place {
     pub fn find(flags: &PlaceFlags, command: &[OsString], environment: Environment) -> Result<Self> {
         let PlaceFlags { machines, machine_rank, head, port } = flags.clone();
         let torchrun = torchrun::Options::of(command, environment);
+        let accelerate = accelerate::Options::of(command);
         let usual = Hints {
             machines: variable(environment, "NNODES")?,
             rank: variable(environment, "NODE_RANK")?,
@@ -120,13 +122,19 @@ impl Place {
             ..Hints::default()
         };
         let own = Hints { machines, rank: machine_rank, head, torch_port: None };
-        let hints = own.or(torchrun.hints()?).or(usual).or(slurm::hints(environment)?).or(one_process_each);
+        let hints = own
+            .or(accelerate.hints()?)
+            .or(torchrun.hints()?)
+            .or(usual)
+            .or(slurm::hints(environment)?)
+            .or(one_process_each);
 
         let machines = hints.machines.unwrap_or(MachineCount::ONE);
         let (rank, head) = if machines == MachineCount::ONE {
             (Some(0), flags.head.clone())
         } else {
-            (if torchrun.assigns_ranks() { machine_rank } else { hints.rank }, hints.head)
+            let is_ranked_later = torchrun.assigns_ranks() || accelerate.assigns_ranks();
+            (if is_ranked_later { machine_rank } else { hints.rank }, hints.head)
         };
         ensure!(
             rank.is_none_or(|rank| (rank as usize) < machines.max),

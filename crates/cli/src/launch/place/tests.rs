@@ -31,6 +31,18 @@ fn each_launcher_gives_a_place() {
             "2 1 fd00::1:7400",
         ),
         ("NODE_RANK=0", "torchrun --nnodes 2:4 --rdzv-backend c10d --rdzv-endpoint a t.py", "2:4 ? a:7400"),
+        (
+            "",
+            "/env/bin/accelerate launch --multi_gpu --num_machines 4 --machine-rank=2 --main_process_ip a \
+             --main_process_port 29501 t.py",
+            "4 2 a:15003",
+        ),
+        (
+            "",
+            "python -m accelerate.commands.launch --num_machines=2 --machine_rank 0 --main_process_ip a \
+             --rdzv_backend c10d t.py",
+            "2 ? a:7400",
+        ),
         ("PET_NNODES=3 PET_NODE_RANK=1 PET_MASTER_ADDR=a", "./train.sh", "3 1 a:7400"),
         ("NNODES=3 NODE_RANK=1 MASTER_ADDR=a MASTER_PORT=29502", "torchrun t.py", "3 1 a:15005"),
         ("WORLD_SIZE=3 RANK=2 MASTER_ADDR=a", "python t.py", "3 2 a:7400"),
@@ -45,6 +57,7 @@ fn each_launcher_gives_a_place() {
 fn what_is_not_meant_for_the_launch_is_ignored() {
     assert_eq!(place("", "torchrun -m train --nnodes 4").unwrap(), ALONE);
     assert_eq!(place("", "python train.py --nnodes 4").unwrap(), ALONE);
+    assert_eq!(place("", "accelerate launch --multi_gpu t.py --num_machines 4").unwrap(), ALONE);
     assert_eq!(place(SLURM, "torchrun --standalone t.py").unwrap(), ALONE);
     assert_eq!(place("SLURM_JOB_NODELIST=n[1-3] SLURM_NNODES=3 SLURM_PROCID=0", "t").unwrap(), ALONE);
 }
