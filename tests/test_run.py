@@ -165,6 +165,19 @@ def test_a_machine_with_other_settings_does_not_count(site, corpus):
     assert "1 of 2 have" in head.log.read_text()
 
 
+def test_ranks_are_told_if_each_machine_took_itself_for_the_only_one(site, corpus, tmp_path):
+    script = """
+import sys, torch.distributed, reshuffle.torch
+torch.distributed.init_process_group("gloo", sys.argv[1], rank=int(sys.argv[2]), world_size=2)
+reshuffle.torch.Dataset(tail="pad")
+"""
+    command = [sys.executable, "-c", script, (tmp_path / "store").as_uri()]
+    machines = [site.start(host, command=[*command, rank]) for rank, host in enumerate("ab")]
+    for machine in machines:
+        assert machine.exit_code() == 1
+        assert re.search("MembershipMismatch: .* separate jobs.* --machines", machine.log.read_text())
+
+
 def test_the_next_experiment_replaces_the_data_unless_a_live_node_holds_it(site, corpus, tmp_path):
     def run(*flags, corpus=corpus):
         machines = site.launch("ab", *flags)

@@ -5,6 +5,7 @@ import zlib
 from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass
+from typing import Any
 
 import torch.distributed as dist
 
@@ -13,6 +14,8 @@ from reshuffle import MembershipMismatch, Progress, StateMismatch, Timeout, Work
 # How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
 POLL_S = 1.0
+# Each `reshuffle run` gives its command a value of its own.
+RUN_VARIABLE = "RESHUFFLE_RUN_ID"
 
 
 @dataclass(frozen=True)
@@ -31,8 +34,10 @@ class Ranks:
         Ranks are local to each other if they reach the same worker, which holds under any launcher, whatever
         variables it sets.
         """
-        names = [""] * dist.get_world_size(group)
-        dist.all_gather_object(names, worker_name, group)
+        places: list[Any] = [None] * dist.get_world_size(group)
+        dist.all_gather_object(places, (worker_name, os.environ.get(RUN_VARIABLE)), group)
+        _check_one_job(places)
+        names = [name for name, _ in places]
         return cls(names[: dist.get_rank(group)].count(worker_name), names.count(worker_name), Counter(names))
 
     @classmethod
@@ -71,6 +76,23 @@ class Ranks:
             raise MembershipMismatch(
                 f"epoch {epoch}'s membership does not match the process group: {'; '.join(problems)}; "
                 "to redo an epoch after such a change, call set_epoch(epoch, members=dataset.group_workers)"
+            )
+
+
+def _check_one_job(places: list[tuple[str, str | None]]) -> None:
+    """Raises if two `reshuffle run`s have a worker of one name, given each rank's worker and run.
+
+    Their ranks would take themselves for one machine's, and each worker would wait for the other's ranks.
+    """
+    first_on: dict[str, tuple[int, str]] = {}
+    for rank, (name, run) in enumerate(places):
+        if run is None:
+            continue
+        first_rank, first_run = first_on.setdefault(name, (rank, run))
+        if run != first_run:
+            raise MembershipMismatch(
+                f"ranks {first_rank} and {rank} read from separate jobs, since `reshuffle run` could not see "
+                "that your launcher has several machines; give it --machines N --machine-rank R --head HOST"
             )
 
 

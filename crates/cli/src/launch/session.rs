@@ -19,7 +19,10 @@ use super::{
         protocol::{FromHead, LastLaunch, Stage, Start},
     },
 };
-use crate::{host::path_text, logging};
+use crate::{
+    host::{self, path_text},
+    logging,
+};
 
 /// How long a command that we stop has before it is killed. torchrun gives its ranks 30 s.
 const STOP_WITHIN: Duration = Duration::from_secs(40);
@@ -95,6 +98,8 @@ impl<'a> Session<'a> {
         let mut variables = self.launch.place.variables_for_torchrun();
         variables.retain(|(name, _)| env::var_os(name).is_none());
         variables.push(("RESHUFFLE_SOCKET", path_text(&self.nodes.socket)?));
+        // Lets ranks tell one worker from another of the same name, which belongs to another launch.
+        variables.push(("RESHUFFLE_RUN_ID", host::random().to_string()));
         variables.push(("RESHUFFLE_MASTER", self.start.master_list()));
         Ok(variables)
     }
