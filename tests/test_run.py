@@ -13,6 +13,7 @@ import pytest
 
 from cluster import free_port, is_running, wait_until, write_corpus
 from launches import await_end, family, finish, train
+from test_bad_input import assert_refused
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
 # Like torchrun, it starts a process in a session of its own. That one ignores SIGTERM.
@@ -66,6 +67,14 @@ def test_a_missing_corpus_ends_every_machine_with_the_cause(site):
     for machine in site.launch("ab", "--corpus", "nowhere", command=["sleep", "600"]):
         assert machine.exit_code() == 2
         assert "nowhere" in machine.log.read_text()
+
+
+def test_a_folder_inside_the_corpus_is_refused_before_anything_is_written(corpus, tmp_path):
+    inside = tmp_path / "corpus/disk"
+    assert_refused(
+        ["run", "--corpus", tmp_path / "corpus", "--dir", inside, "--", "true"], "inside the corpus"
+    )
+    assert not inside.exists()
 
 
 def test_a_node_that_refuses_its_input_ends_the_commands_of_all(site, corpus):

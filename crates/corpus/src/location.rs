@@ -54,7 +54,7 @@ impl Location {
     }
 
     /// Refuses to write `what` at a path inside the corpus, where it would become a sample.
-    pub(crate) fn refuse_path_inside(&self, what: &str, path: &Path) -> Result<(), CorpusError> {
+    pub fn refuse_path_inside(&self, what: &str, path: &Path) -> Result<(), CorpusError> {
         let Self::Folder(corpus) = self.absolute() else { return Ok(()) };
         let absolute = std::path::absolute(path).map_err(CorpusError::writing(path))?;
         match absolute.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()) {

@@ -57,6 +57,9 @@ impl Launch {
         // A mistake in these is better found before the wait for the others.
         args.master_args()?;
         let place = Place::find(&args.place, &args.command, &|name| env::var_os(name))?;
+        if let Some(dir) = &args.dir {
+            args.corpus.refuse_path_inside("--dir", dir)?;
+        }
         let folder = MachineFolder::claim(args.dir.as_deref(), place.rank)?;
         Ok(Self { args, place, folder })
     }
