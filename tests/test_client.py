@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import pickle
 import pty
+import re
 import shutil
 import signal
 import subprocess
@@ -317,3 +318,10 @@ def test_mistakes_get_clear_errors(up, tmp_path):
             worker.epoch(0, timeout=-1)
     with pytest.raises(ValueError, match="closed"):
         worker.epoch(0)
+
+
+def test_a_script_with_no_worker_is_told_of_run(tmp_path, monkeypatch):
+    monkeypatch.delenv("RESHUFFLE_SOCKET", raising=False)
+    for data in [None, tmp_path, __file__, "s3://bucket/train"]:
+        with pytest.raises(ValueError, match=re.escape(f"`reshuffle run --corpus {data or 'DATA'} --")):
+            reshuffle.connect(data, timeout=0)

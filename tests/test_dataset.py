@@ -133,7 +133,7 @@ def test_a_state_from_another_job_is_refused(up):
     first, second = dataset_on(up(1)), dataset_on(up(1, "--seed", 1))
     first.set_epoch(0)
     second.load_state_dict(first.state_dict(consumed=5))
-    with pytest.raises(reshuffle.StateMismatch, match="saved with job"):
+    with pytest.raises(reshuffle.StateMismatch, match=r"saved with job.* --seed"):
         second.set_epoch(0)
 
 

@@ -20,6 +20,6 @@ def fields(sample: bytes) -> dict[str, bytes]:
                     found[name.partition(".")[2].lower()] = file.read()
     except tarfile.TarError as error:
         raise ValueError(
-            f"this sample is not from a tar shard ({error}); use its bytes as they are"
+            f"this sample is not from a tar shard ({error}); use its bytes as they are, or `row` for a row"
         ) from None
     return found

@@ -83,7 +83,11 @@ def checkpoint_for(state: State, division: Division) -> str:
 def _check(state: State, division: Division, names: tuple[str, ...]) -> None:
     for name in names:
         if state[name] != (value := getattr(division, name)):
-            other_way = "" if name == "job" else ", or make the dataset with elastic=True to divide its rest"
+            other_way = (
+                ", or start the job with the corpus, --seed, --scheme and --spare that it had"
+                if name == "job"
+                else ", or make the dataset with elastic=True to divide its rest"
+            )
             raise StateMismatch(
                 f"the state was saved with {name} {state[name]}, not {value}, so its position means nothing "
                 f"here; skip load_state_dict() to redo epoch {division.epoch} from its start{other_way}"
