@@ -54,14 +54,15 @@ def train(config):
 def main():
     parser = make_parser(__doc__)
     parser.add_argument("--ranks", type=int, default=2)
-    parser.add_argument("--credentials", type=Path, required=True, help="what `reshuffle credentials` made")
+    parser.add_argument("--credentials", type=Path, help="from `reshuffle credentials`, for several machines")
     options = parser.parse_args()
     ray.init(runtime_env={"working_dir": str(Path(__file__).parent)})
     trainer = ray.train.torch.TorchTrainer(
         train,
         train_loop_config={"epochs": options.epochs},
         torch_config=reshuffle.ray.TorchConfig(  # reshuffle
-            corpus=options.digits / "train", flags=["--credentials", options.credentials]
+            corpus=options.digits / "train",
+            flags=["--credentials", options.credentials] if options.credentials else [],
         ),
         scaling_config=ray.train.ScalingConfig(num_workers=options.ranks, placement_strategy="SPREAD"),
         run_config=ray.train.RunConfig(

@@ -7,12 +7,14 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
 import reshuffle
-from cluster import free_port, wait_until
+import reshuffle.ray
+from cluster import PATIENCE_S, free_port, wait_until
 from reshuffle._launch import MachineLaunch
 from run_on_ray import CHECKPOINT_AFTER, EPOCHS, LOST_STEPS
 from training_record import assert_each_once, take_record
@@ -62,3 +64,24 @@ def test_ray_restarts_our_nodes_and_every_sample_is_trained_on_once(digits, tmp_
 def test_a_launch_that_is_refused_raises_with_the_reason(tmp_path):
     with pytest.raises(reshuffle.Error, match="no-such-corpus"):
         MachineLaunch(["--corpus", tmp_path / "no-such-corpus", "--dir", tmp_path], on_failure=pytest.fail)
+
+
+def test_one_machine_needs_no_credentials_whatever_its_address(corpus, tmp_path, monkeypatch):
+    """Ray's workers are stood in for, since the test's own cluster has only the loopback address."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setenv("RESHUFFLE_SOCKET", "")
+    monkeypatch.setattr(reshuffle.ray, "_place", lambda: ("machine", "192.0.2.1"))
+    monkeypatch.setattr(reshuffle.ray._Backend.__base__, "on_start", lambda *_: None)
+    monkeypatch.setattr(reshuffle.ray.ray, "get", list)
+    workers = SimpleNamespace(
+        execute=lambda call, *arguments: [call(*arguments)],
+        execute_single_async=lambda _, call, *arguments: call(*arguments),
+    )
+    flags = ["--dir", tmp_path / "disk", "--port", str(free_port())]
+    reshuffle.ray._Backend().on_start(
+        workers, reshuffle.ray.TorchConfig(corpus=tmp_path / "corpus", flags=flags)
+    )
+    try:
+        assert sorted(reshuffle.connect().epoch(0, PATIENCE_S).keys) == sorted(corpus)
+    finally:
+        reshuffle.ray._stop()

@@ -49,7 +49,10 @@ class _Backend(ray.train.torch.TorchConfig().backend_cls):  # type: ignore[misc]
         for rank, (machine, _) in enumerate(places):
             ranks_by_machine.setdefault(machine, []).append(rank)
         flags = ["--corpus", config.corpus, *config.flags]
-        flags += ["--machines", str(len(ranks_by_machine)), "--head", places[0][1]]
+        flags += ["--machines", str(len(ranks_by_machine))]
+        # A machine that is alone stays on loopback, and so needs no credentials.
+        if len(ranks_by_machine) > 1:
+            flags += ["--head", places[0][1]]
         launches = [
             worker_group.execute_single_async(ranks[0], _start, [*flags, "--machine-rank", str(number)])
             for number, ranks in enumerate(ranks_by_machine.values())
