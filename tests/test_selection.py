@@ -111,3 +111,22 @@ def test_a_file_of_many_samples_is_taken_whole_only_on_request(up, tmp_path, cor
     start = ["up", "--corpus", tmp_path / "corpus", "--dir", tmp_path / "refused", "--workers", 2]
     assert_refused(start, "labels.jsonl", "JSONL", "--format files", "--exclude")
     assert_whole(up(2, "--format", "files").epoch(0), corpus)
+
+
+@pytest.mark.parametrize(
+    ("paths", "flags", "warning"),
+    [
+        ("cat/1.jpg cat/.DS_Store .git/HEAD", (), ".git/HEAD (and 1 more) is hidden"),
+        ("cat/1.jpg cat/.DS_Store .git/HEAD", ("--exclude", ".*"), None),
+        ("data/train-0.jsonl data/test-0.jsonl", (), "test-0.jsonl is named like held-out data"),
+        ("train/a/1 val/a/2 test/a/3", ("--validation", "val"), "test/a/3 is named like held-out data"),
+        ("train/test/1 train/a/2 val/a/3", ("--validation", "val"), None),
+        ("test/1.jpg trainer/2.jpg", (), None),
+    ],
+)
+def test_indexing_warns_of_files_that_are_hardly_meant_for_training(folder, paths, flags, warning):
+    for path in paths.split():
+        (folder / path).parent.mkdir(parents=True, exist_ok=True)
+        (folder / path).write_text('{"id": 1}\n')
+    done = subprocess.run(["reshuffle", "index", folder, *flags], capture_output=True, text=True, check=True)
+    assert warning in done.stderr if warning else "WARN" not in done.stderr

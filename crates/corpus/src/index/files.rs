@@ -8,7 +8,7 @@ use super::{
     indexed_file::{ByPath, IndexedFile},
     listing::Listing,
     options::IndexOptions,
-    ranking, validation,
+    ranking, strays, validation,
 };
 use crate::{
     Change, CorpusError, IndexStage, Manifest, Selection,
@@ -36,6 +36,7 @@ pub fn index(
     let selection = &options.selection;
     let Listing { files, skips_metadata, fingerprint } = Listing::of(source, selection, meter)?;
     let validation = validation::filter(source.location(), selection, &files)?;
+    strays::warn(source, &files, &validation);
     let classes = classes::of(&files, selection.format, &validation);
     let (mut known, expected) = match old.as_ref().map(|old| earlier_results(old, options)).transpose() {
         Ok(Some(known)) if !options.refresh => (known.clone(), Some(known)),

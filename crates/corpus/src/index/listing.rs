@@ -5,6 +5,7 @@ use std::sync::Mutex;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
+use super::strays::names;
 use crate::{
     CorpusError, Format, IndexStage, Selection,
     file_kind::{FileKind, extension, file_name, is_metadata},
@@ -118,10 +119,9 @@ fn refuse_mixture(
 }
 
 fn warn_of_skipped_rows(source: &dyn Source, metadata: &[File]) {
-    let mut with_rows = metadata.iter().filter(|file| FileKind::by_name(&file.path).has_rows());
-    if let Some(first) = with_rows.next() {
-        let (name, more) = (source.name(&first.path), and_more(with_rows.count()));
-        tracing::warn!("skipping {name}{more}: its name marks it as hidden or temporary");
+    let with_rows = metadata.iter().filter(|file| FileKind::by_name(&file.path).has_rows());
+    if let Some(names) = names(source, with_rows) {
+        tracing::warn!("skipping {names}: its name marks it as hidden or temporary");
     }
 }
 
@@ -178,20 +178,14 @@ fn check_shards(source: &dyn Source, files: &[File], format: Format) -> Result<(
             ));
         }
     }
-    let Some(name) = others.first().map(|file| source.name(&file.path)) else { return Ok(()) };
-    if format == Format::Tar {
+    if let (Format::Tar, Some(other)) = (format, others.first()) {
         let problem = "is not a tar shard, as --format tar requires";
-        return Err(CorpusError::unusable(name, problem, "leave it out with --exclude"));
+        return Err(CorpusError::unusable(source.name(&other.path), problem, "leave it out with --exclude"));
     }
-    if !shards.is_empty() {
-        let more = and_more(others.len() - 1);
-        tracing::warn!(
-            "{name}{more} lies beside tar shards, and is a sample too; --exclude GLOB leaves it out"
-        );
+    if !shards.is_empty()
+        && let Some(names) = names(source, others.into_iter())
+    {
+        tracing::warn!("{names} lies beside tar shards, and is a sample too; --exclude GLOB leaves it out");
     }
     Ok(())
-}
-
-fn and_more(count: usize) -> String {
-    if count > 0 { format!(" (and {count} more)") } else { String::new() }
 }

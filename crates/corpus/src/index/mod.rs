@@ -7,6 +7,7 @@ mod indexed_file;
 mod listing;
 mod options;
 mod ranking;
+mod strays;
 mod synthetic;
 mod validation;
 
