@@ -130,3 +130,14 @@ def test_indexing_warns_of_files_that_are_hardly_meant_for_training(folder, path
         (folder / path).write_text('{"id": 1}\n')
     done = subprocess.run(["reshuffle", "index", folder, *flags], capture_output=True, text=True, check=True)
     assert warning in done.stderr if warning else "WARN" not in done.stderr
+
+
+@pytest.mark.parametrize("name", ["train.bin", "train.npy", "train.json"])
+def test_a_lone_file_that_was_meant_to_be_divided_is_not_taken_for_one_sample(folder, name):
+    (folder / name).write_bytes(bytes(100))
+    assert_refused(["index", folder / name], name, "only sample", "--format tokens")
+    assert output_of("index", folder / name, "--format", "files").startswith("1 samples")
+
+
+def test_a_glob_for_a_corpus_is_pointed_to_exclude(folder):
+    assert_refused(["index", folder / "train-*.parquet"], "glob", "--exclude")

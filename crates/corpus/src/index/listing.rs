@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 use super::strays::names;
 use crate::{
     CorpusError, Format, IndexStage, Selection,
-    file_kind::{FileKind, extension, file_name, is_metadata},
+    file_kind::{FileKind, extension, file_name, is_metadata, may_hold_many_samples},
     filter::Filter,
     formats::{Input, listed_shards},
     manifest::Files,
@@ -69,6 +69,7 @@ impl Listing {
             let problem = "holds no rows of Parquet, Arrow, JSONL or MDS";
             return Err(CorpusError::unusable(source.location().to_string(), problem, "drop --columns"));
         }
+        refuse_lone_sample(source, &files, selection.format)?;
         match example.filter(|_| skips_metadata) {
             Some(example) => {
                 refuse_mixture(source, &files, &example, selection.format)?;
@@ -115,6 +116,19 @@ fn refuse_mixture(
         source.name(&example.path),
         format!("is {kind}, but {} is a file of another kind", source.name(&other.path)),
         "leave one kind out with --exclude, or give --format files to make each file one sample",
+    ))
+}
+
+/// A `.bin`, `.npy` or `.json` file that is the whole corpus is meant to be divided, but its name does not say how.
+fn refuse_lone_sample(source: &dyn Source, files: &[File], format: Format) -> Result<(), CorpusError> {
+    let ([file], Format::Auto) = (files, format) else { return Ok(()) };
+    if FileKind::by_name(&file.path) != FileKind::Whole || !may_hold_many_samples(&file.path) {
+        return Ok(());
+    }
+    Err(CorpusError::unusable(
+        source.name(&file.path),
+        "would be the corpus's only sample",
+        "give --format tokens --window N --token-bytes B for tokens, --format jsonl for JSONL, or --format files if it is one",
     ))
 }
 

@@ -33,6 +33,11 @@ impl Folder {
     pub fn new(path: &Path) -> Result<Self, CorpusError> {
         let location = Location::Folder(path.into());
         let metadata = fs::metadata(path).map_err(|cause| match cause.kind() {
+            ErrorKind::NotFound if path.as_os_str().as_bytes().contains(&b'*') => CorpusError::unusable(
+                format!("corpus {}", shown(path)),
+                "does not exist, and cannot be a glob",
+                "name the folder, and leave other files out with --exclude GLOB",
+            ),
             ErrorKind::NotFound => CorpusError::NoCorpus { corpus: shown(path) },
             _ => CorpusError::reading(path, cause),
         })?;
