@@ -77,6 +77,22 @@ def test_a_folder_inside_the_corpus_is_refused_before_anything_is_written(corpus
     assert not inside.exists()
 
 
+def test_a_command_with_no_dashes_before_it_is_shown_where_they_go():
+    assert_refused(["run", "--corpus", "data", "python", "train.py"], "'python'", "FLAGS -- COMMAND")
+
+
+def test_the_first_lines_count_the_samples_and_name_ways_to_the_status_that_work(site, corpus, tmp_path):
+    subprocess.run(["reshuffle", "credentials", tmp_path / "credentials"], check=True)
+    machine = site.start("a", "--credentials", "credentials")
+    train([machine], 0, corpus)
+    said = machine.log.read_text()
+    assert f"the corpus has {len(corpus)} samples" in said
+    command, folder = re.search("the only worker; `(.*)` shows .* are in (.*)", said).groups()
+    assert "seed 0" in subprocess.check_output(command.split(), cwd=tmp_path, text=True)
+    finish([machine])
+    assert "seed 0" in subprocess.check_output(["reshuffle", "status", folder], text=True)
+
+
 def test_a_node_that_refuses_its_input_ends_the_commands_of_all(site, corpus):
     machines = site.launch("ab", "--disk", "100")
     for machine in machines:

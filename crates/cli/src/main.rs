@@ -19,9 +19,12 @@ mod security;
 mod settings;
 mod units;
 
-use std::process::ExitCode;
+use std::{ffi::OsString, process::ExitCode};
 
-use clap::{CommandFactory, Parser, Subcommand, error::ErrorKind};
+use clap::{
+    CommandFactory, Parser, Subcommand,
+    error::{ContextKind, ErrorKind},
+};
 use commands::{credentials, demo, index, master, members, plan, relay, sender, slice, status, up, worker};
 
 /// The exit code for bad input, which restarting would not cure.
@@ -103,8 +106,18 @@ fn parse() -> anyhow::Result<Cli> {
     let line = settings::CommandLine::complete(Cli::command(), argv, &|name| std::env::var_os(name))?;
     Cli::try_parse_from(&line.argv).map_err(|error| match line.origin_of(&error) {
         Some(origin) => flag_error(&error).context(origin.to_owned()),
+        None if is_stray_word_of_run(&line.argv, &error) => anyhow::anyhow!(
+            "{}; write `reshuffle run FLAGS -- COMMAND`, and put quotes around any glob",
+            error.to_string().lines().next().unwrap_or_default().trim_start_matches("error: ")
+        ),
         None => flag_error(&error),
     })
+}
+
+/// Whether `run` met a word that is no flag: its command with no `--` before it, or what a shell made of a glob.
+fn is_stray_word_of_run(argv: &[OsString], error: &clap::Error) -> bool {
+    let is_plain = error.get(ContextKind::InvalidArg).is_some_and(|word| !word.to_string().starts_with('-'));
+    argv.get(1).is_some_and(|verb| verb == "run") && error.kind() == ErrorKind::UnknownArgument && is_plain
 }
 
 fn dispatch(command: Command) -> anyhow::Result<ExitCode> {

@@ -47,9 +47,10 @@ impl RunArgument {
         match operator::ask(&self.addresses()?, request, &security, ANSWER_WITHIN) {
             Ok(status) => Ok(Ok(status.with_run(&self.as_typed()))),
             Err(OperatorError::Refused(line)) => Err(anyhow!(with_run(&line, &self.as_typed()))),
-            Err(OperatorError::Unreachable(cause)) => {
-                Ok(Err(anyhow!("no master of {} answers ({cause}); start one", self.run)))
-            }
+            Err(OperatorError::Unreachable(cause)) => Ok(Err(anyhow!(
+                "no master of {} answers ({cause}); start one, or give the folder of a job that has ended",
+                self.run
+            ))),
         }
     }
 
@@ -100,7 +101,10 @@ impl RunArgument {
         }
         let addresses: Result<_, _> = self.run.split(',').map(flags::address).collect();
         addresses.ok().with_context(|| {
-            format!("{} is no job's folder and no HOST:PORT; give the --dir of `reshuffle up`", self.run)
+            format!(
+                "{} is no job's folder and no HOST:PORT; give the --dir of `reshuffle run` or `up`",
+                self.run
+            )
         })
     }
 }

@@ -35,6 +35,15 @@ impl SecurityFlags {
         if has_no_part { Ok(false) } else { self.load(&[role]).map(|_| true) }
     }
 
+    /// The flags as the user gave them, after a space, for a command that we suggest.
+    pub fn as_typed(&self) -> String {
+        match &self.credentials {
+            Some(dir) => format!(" --credentials {}", dir.display()),
+            None if self.insecure => " --insecure".into(),
+            None => String::new(),
+        }
+    }
+
     /// The flags for the command line of a node, which is given only its own role's part.
     pub fn to_args(&self, role: Role) -> Result<Vec<String>> {
         Ok(match self.load(&[role])? {

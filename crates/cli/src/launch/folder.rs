@@ -156,10 +156,12 @@ impl MachineFolder {
         self.path.join(LOGS).join(format!("{node}.log"))
     }
 
-    /// The masters' folders under a `--dir`.
+    /// The masters' folders under a `--dir`, or under one of its `run-N`.
     pub fn master_dirs(root: &Path) -> impl Iterator<Item = PathBuf> {
         let runs = fs::read_dir(root).into_iter().flatten().flatten().map(|entry| entry.path());
-        runs.filter(|run| run.join(LOCK).exists()).map(|run| run.join(Role::Master.name()))
+        runs.chain([root.to_owned()])
+            .filter(|run| run.join(LOCK).exists())
+            .map(|run| run.join(Role::Master.name()))
     }
 }
 

@@ -21,8 +21,10 @@ use super::{
 };
 use crate::{
     cluster::claim_port,
+    corpus::describe_validation,
     flags::{JobFlags, Transport},
     host, indexing, logging,
+    units::show_bytes,
 };
 
 const FIRST_NOTICE_AFTER: Duration = Duration::from_secs(3);
@@ -207,7 +209,17 @@ impl Launch {
             )?;
         }
         self.folder.keep_manifest(&path)?;
-        Ok(Manifest::open(&self.folder.manifest())?)
+        let manifest = Manifest::open(&self.folder.manifest())?;
+        if roles.has(NodeKind::Master) {
+            let sizes = manifest.sizes();
+            let split = describe_validation(sizes).map_or_else(String::new, |split| format!("; {split}"));
+            logging::notice(&format!(
+                "the corpus has {} samples ({}){split}",
+                sizes.samples(),
+                show_bytes(sizes.bytes())
+            ));
+        }
+        Ok(manifest)
     }
 }
 

@@ -42,11 +42,14 @@ pub struct Session<'a> {
 
 impl<'a> Session<'a> {
     pub fn start(launch: &'a Launch, start: &'a Start, attendee: &'a mut Attendee) -> Result<Self> {
+        let place = match start.members.count() {
+            1 => format!("{}, the only worker", start.worker),
+            workers => format!("{} of {workers} workers", start.worker),
+        };
         logging::notice(&format!(
-            "this machine is {} of {} workers; `reshuffle status {}` shows the job; data and logs are in {}",
-            start.worker,
-            start.members.count(),
+            "this machine is {place}; `reshuffle status {}{}` shows the job; data and logs are in {}",
             start.master_list(),
+            launch.args.security.as_typed(),
             launch.folder.path.display()
         ));
         attendee.report(Stage::Running);
