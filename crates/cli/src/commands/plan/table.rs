@@ -57,9 +57,13 @@ pub fn write_schemes(out: &mut impl Write, job: &Job, rows: impl Iterator<Item =
     )?;
     writeln!(
         out,
-        "\n* is this job's. Times are what the bytes need on their way. The limit is for any scheme that"
+        "\n* is what --scheme and --transport name, or their default here; that of `reshuffle run` is peers."
     )?;
-    Ok(writeln!(out, "stores whole samples on many workers; with a few workers a scheme can pass it.")?)
+    writeln!(
+        out,
+        "Times are what the bytes need on their way. The limit is for any scheme that stores whole"
+    )?;
+    Ok(writeln!(out, "samples on many workers; with a few workers a scheme can pass it.")?)
 }
 
 pub fn write_transports(out: &mut impl Write, job: &Job, args: &Args, choice: &Choice) -> Result<()> {
