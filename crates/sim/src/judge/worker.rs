@@ -30,8 +30,7 @@ pub struct WorkerWatch {
     worker: usize,
     name: String,
     setup: WorkerSetup,
-    nothing_fails: bool,
-    only_master_fails: bool,
+    fault_mix: FaultMix,
     pub disk: DiskWatch,
     /// The release that each lease has stood for.
     leases: BTreeMap<Lease, Release>,
@@ -80,8 +79,7 @@ impl WorkerWatch {
             worker,
             name,
             setup: scenario.workers[worker],
-            nothing_fails: scenario.fault_mix == FaultMix::None,
-            only_master_fails: scenario.fault_mix == FaultMix::MasterCrashes,
+            fault_mix: scenario.fault_mix,
             disk,
             leases,
             discarded,
@@ -215,7 +213,7 @@ impl WorkerWatch {
     /// Under faults a receipt may also stand for a sample that has been left to the senders.
     pub fn told_peer(&mut self, message: &ToPeer) -> Verdict {
         match message {
-            ToPeer::Receipt(samples) if self.nothing_fails => {
+            ToPeer::Receipt(samples) if self.fault_mix == FaultMix::None => {
                 self.disk.check_durable(samples.iter().copied(), "gave a receipt for")
             }
             _ => Ok(()),
@@ -224,7 +222,7 @@ impl WorkerWatch {
 
     pub fn told_relay(&mut self, message: &ToRelay, slices: &Slices) -> Verdict {
         match message {
-            ToRelay::Fetch { wanted, .. } if self.nothing_fails || self.only_master_fails => {
+            ToRelay::Fetch { wanted, .. } if !self.may_lose_samples() => {
                 self.process.validation.fetches_once(&self.name, &wanted.samples, &self.disk, slices)
             }
             _ => Ok(()),
@@ -246,7 +244,7 @@ impl WorkerWatch {
         let index = roster.index_of(name).ok_or("a worker that is no member has needs")?;
         let arrivals = slices.arrivals(goal, roster, index);
         // Under faults a sample can be lost or pushed out, and be wanted again for good reason.
-        if self.only_master_fails {
+        if self.fault_mix == FaultMix::MasterCrashes {
             let held = self.disk.durable();
             let offered = arrivals.iter().flat_map(|arrival| arrival.wants.iter());
             let samples = self.process.coming.iter().chain(offered).copied();
@@ -299,7 +297,7 @@ impl WorkerWatch {
             (Response::Located(entry), Request::Locate { position, .. }) => {
                 self.check_entry(*position as usize, entry, &request, slices)?;
                 ensure!(
-                    !self.nothing_fails || self.was_discarded(*position as usize),
+                    self.may_lose_samples() || self.was_discarded(*position as usize),
                     "barrier: {} let go of position {position}, which no trainer had discarded",
                     self.name
                 );
@@ -365,9 +363,17 @@ impl WorkerWatch {
         self.setup.early_ranks > 0
     }
 
-    /// A key is unknown only until its sample has come, or after a fault.
-    fn may_leave_out(&self, request: &Request) -> bool {
-        may_lack_samples(request) && (self.may_have_started_early() || !self.nothing_fails)
+    /// Otherwise no worker restarts, no disk fails and no trainer goes back.
+    fn may_lose_samples(&self) -> bool {
+        self.fault_mix == FaultMix::Random
+    }
+
+    /// A key is unknown only until its sample has come, or after a fault. A discard alone does not take it.
+    fn may_leave_out(&self, position: usize, request: &Request) -> bool {
+        match self.may_lose_samples() {
+            true => may_lack_samples(request) || self.was_discarded(position),
+            false => may_lack_samples(request) && self.may_have_started_early(),
+        }
     }
 
     fn check_entries(
@@ -381,7 +387,7 @@ impl WorkerWatch {
         for (position, entry) in (first..).zip(entries) {
             let Some(entry) = entry else {
                 ensure!(
-                    self.may_leave_out(request) || self.was_discarded(position),
+                    self.may_leave_out(position, request),
                     "promise 2: {} leaves position {position} out",
                     self.name
                 );
