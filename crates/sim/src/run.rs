@@ -164,12 +164,14 @@ impl World {
     fn finish(&mut self) -> Verdict {
         self.note(format_args!("all faults have ended"));
         for _ in 0..EPOCHS_TO_FINISH {
-            let before = self.releases();
-            // An early release comes at the start of its epoch's stream, and the next may come at the end of another.
+            let (before, began) = (self.releases(), self.now);
             let is_whole = |world: &Self| world.releases() > before || !world.launcher.borrow().is_filling;
-            let is_whole = self.run_until(self.now + EPOCH_DEADLINE, is_whole)?;
+            let is_whole = self.run_until(began + EPOCH_DEADLINE, is_whole)?;
             ensure!(is_whole, "stuck: all faults have ended, but the slices of an early start are not whole");
-            let is_released = self.run_until(self.now + EPOCH_DEADLINE, |world| world.releases() > before)?;
+            // Two streams lie between an early release and a normal one. Where a pass is long, the first is allowed one.
+            let filling = (self.now - began).min(self.scenario.long_pass.unwrap_or_default());
+            let is_released =
+                self.run_until(began + filling + EPOCH_DEADLINE, |world| world.releases() > before)?;
             ensure!(is_released, "stuck: all faults have ended, but no epoch is released");
         }
         let before = self.releases();
