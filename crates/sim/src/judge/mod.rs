@@ -139,7 +139,7 @@ impl Judge {
                 self.workers[worker].answered(from, &response, &mut self.slices)
             }
             (Host::Worker(worker), Host::Relay(_) | Host::Sender(_)) => {
-                self.workers[worker].told_relay(&read(body), &self.slices)
+                self.workers[worker].told_relay(from, &read(body), &self.slices)
             }
             (Host::Worker(worker), Host::Worker(_)) => {
                 if !from.is_from_peer() {
@@ -173,6 +173,9 @@ impl Judge {
                 let request = read(body);
                 self.waits.asked(at, &request);
                 self.workers[worker].asked(at, request);
+            }
+            (Host::Worker(worker), Host::Relay(_) | Host::Sender(_)) => {
+                self.workers[worker].heard_relay(at, body)
             }
             _ => {}
         }

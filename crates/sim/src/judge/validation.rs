@@ -17,6 +17,8 @@ pub struct ValidationWatch {
     /// What is still to be listed on each connection.
     listing: BTreeMap<End, Vec<SampleId>>,
     arrived: BTreeSet<SampleId>,
+    /// The fetch that each sample was last asked for in, until that is answered.
+    fetching: BTreeMap<SampleId, (End, u64)>,
 }
 
 impl ValidationWatch {
@@ -52,21 +54,28 @@ impl ValidationWatch {
         }
     }
 
-    /// For jobs in which no worker fails. A fetch may bring nothing, as before a sender is up, and be made again.
+    /// For jobs in which no worker fails. A fetch may bring nothing, as before a sender is up, and be made again
+    /// once it has been answered.
     pub fn fetches_once(
         &mut self,
-        name: &str,
+        fetch: (End, u64),
         samples: &[SampleId],
         disk: &DiskWatch,
         slices: &Slices,
     ) -> Verdict {
         self.note_arrivals(disk);
-        let own = self.samples();
+        let (name, own) = (fetch.0.host, self.samples());
         for sample in samples.iter().filter(|it| slices.spec.sizes.validation_ids().contains(it)) {
             let is_due = own.contains(sample) && !self.arrived.contains(sample);
             ensure!(is_due, "validation: {name} has sample {sample} cross the link again");
+            let is_first = self.fetching.insert(*sample, fetch).is_none();
+            ensure!(is_first, "validation: {name} asks for sample {sample} while it is on its way");
         }
         Ok(())
+    }
+
+    pub fn fetch_has_ended(&mut self, fetch: (End, u64)) {
+        self.fetching.retain(|_, asked_in| *asked_in != fetch);
     }
 
     pub fn answered(

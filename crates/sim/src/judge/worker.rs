@@ -11,8 +11,9 @@ use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Wante
 use reshuffle_wire::{
     control::{Directive, FromMaster, Goal, Launch, Order, Release, Term, ToMaster, WorkerReport},
     local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
+    message,
     peer::ToPeer,
-    relay::ToRelay,
+    relay::{FromRelay, ToRelay},
 };
 
 use super::{Verdict, disk::DiskWatch, ensure, slices::Slices, validation::ValidationWatch};
@@ -220,12 +221,18 @@ impl WorkerWatch {
         }
     }
 
-    pub fn told_relay(&mut self, message: &ToRelay, slices: &Slices) -> Verdict {
+    pub fn told_relay(&mut self, from: End, message: &ToRelay, slices: &Slices) -> Verdict {
         match message {
-            ToRelay::Fetch { wanted, .. } if !self.may_lose_samples() => {
-                self.process.validation.fetches_once(&self.name, &wanted.samples, &self.disk, slices)
+            ToRelay::Fetch { number, wanted } if !self.may_lose_samples() => {
+                self.process.validation.fetches_once((from, *number), &wanted.samples, &self.disk, slices)
             }
             _ => Ok(()),
+        }
+    }
+
+    pub fn heard_relay(&mut self, at: End, body: &[u8]) {
+        if let Ok((FromRelay::Fetched { number }, _)) = message::decode_head(body) {
+            self.process.validation.fetch_has_ended((at, number));
         }
     }
 
