@@ -3,20 +3,20 @@
 import logging
 import os
 import sys
-import time
 import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Any, NamedTuple, TypeVar, cast, get_args
+from typing import Any, NamedTuple, TypeVar, get_args
 
 import torch.distributed as dist
 import torch.utils.data
 
-from reshuffle import Error, Job, Slice, Timeout, Worker, connect
+from reshuffle import Error, Slice
 from reshuffle.torch import _state
+from reshuffle.torch._base import WorkerDataset
 from reshuffle.torch._checks import ReadChecks
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
-from reshuffle.torch._ranks import MembershipWatch, Ranks, check_ranks_agree
+from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._shared import Shared
 from reshuffle.torch._state import Division
@@ -24,8 +24,6 @@ from reshuffle.torch._state import Division
 T = TypeVar("T")
 
 log = logging.getLogger("reshuffle")
-
-STARTUP_TIMEOUT_S = 60.0
 
 
 class Cursor(NamedTuple):
@@ -44,7 +42,7 @@ class Cursor(NamedTuple):
         return self.lease != 0
 
 
-class Dataset(torch.utils.data.Dataset[T]):
+class Dataset(WorkerDataset[T]):
     """This rank's samples for the epoch last given to `set_epoch`, already shuffled and already divided.
 
     Give it to a DataLoader with no sampler. If a process group exists, making a dataset is a collective
@@ -85,15 +83,11 @@ class Dataset(torch.utils.data.Dataset[T]):
     ) -> None:
         if tail not in get_args(Tail):
             raise ValueError(f'tail is "drop", "pad" or "uneven", not {tail!r}')
-        self.transform = transform
+        super().__init__(socket, transform, timeout, local)
         self._tail = tail
         self._discards = Discards() if discard else None
         self._elastic = elastic
         self._early_start = early_start
-        self._timeout = timeout
-        self._socket = connect(socket, timeout=STARTUP_TIMEOUT_S).socket
-        self._ranks = Ranks(*local) if local else Ranks.from_environment()
-        self._needs_group = local is None
         self._cursor = Shared(Cursor(0, 0, 0))
         self._checks = ReadChecks() if check_reads else None
         self._slice: Slice | None = None
@@ -151,11 +145,7 @@ class Dataset(torch.utils.data.Dataset[T]):
         Returns the ranks that share this one's `dp_rank`, if any do. They all get the same samples.
         """
         self._learn_ranks(None)
-        if dp_rank is None or not (dist.is_available() and dist.is_initialized()):
-            return None
-        if replica := Replica.gather(self._worker().name(STARTUP_TIMEOUT_S), dp_rank):
-            self._ranks = replica.ranks
-        return replica
+        return self._join_replica(dp_rank)
 
     @property
     def tail(self) -> Tail:
@@ -250,18 +240,6 @@ class Dataset(torch.utils.data.Dataset[T]):
         """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
         return self.__dict__ | {"_slice": None, "_group": None}
 
-    def _worker(self) -> Worker:
-        return Worker(self._socket, self._ranks.local_rank, self._ranks.local_ranks)
-
-    def _learn_ranks(self, group: "dist.ProcessGroup | None") -> None:
-        """Learns the ranks from the process group, the first time that one exists. A collective call."""
-        if self._needs_group and dist.is_available() and dist.is_initialized():
-            self._ranks = Ranks.from_group(self._worker().name(STARTUP_TIMEOUT_S), group)
-            self._needs_group = False
-
-    def _await_job(self) -> Job:
-        return await_job(self._worker())
-
     def _start_at(self, part: Slice, start: int) -> None:
         self._cursor.set(Cursor(part.lease, start, self._cursor.get().generation + 1))
         if self._discards:
@@ -299,9 +277,6 @@ class Dataset(torch.utils.data.Dataset[T]):
             self._discards.add(part, filter(own.is_read_once, positions))
         return [self._item(key, sample) for key, sample in samples]
 
-    def _item(self, key: str, sample: bytes) -> T:
-        return cast(T, (key, sample)) if self.transform is None else self.transform(key, sample)
-
     def _division(self, part: Slice) -> Division:
         return Division.of(part, self._ranks.per_worker, self._tail)
 
@@ -332,13 +307,3 @@ class Dataset(torch.utils.data.Dataset[T]):
                 f"rank {self._tail} {max(dropped, repeated)} samples an epoch; give each the same number",
                 stacklevel=3,
             )
-
-
-def await_job(worker: Worker) -> Job:
-    """The job, once the worker has heard of it."""
-    deadline = time.monotonic() + STARTUP_TIMEOUT_S
-    while (job := worker.job(STARTUP_TIMEOUT_S)) is None:
-        if time.monotonic() > deadline:
-            raise Timeout(f"the worker at {worker.socket} has not heard from a master; check that one runs")
-        time.sleep(0.05)
-    return job

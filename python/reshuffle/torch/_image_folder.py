@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from reshuffle import Error, Job
-from reshuffle.torch._dataset import Dataset, await_job
+from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._positions import Tail
 from reshuffle.torch._validation import ValidationDataset
 
@@ -87,4 +87,4 @@ class ValidationImageFolder(_LabelledImages, ValidationDataset[tuple[Any, Any]])
     ) -> None:
         super().__init__(socket, **options)
         self.transform, self.target_transform, self.loader = transform, target_transform, loader
-        self._learn_classes(await_job(self._worker()), is_validation=True)
+        self._learn_classes(self._await_job(), is_validation=True)

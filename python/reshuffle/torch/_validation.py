@@ -7,13 +7,11 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any, TypeVar, cast
 
 import torch.distributed as dist
-import torch.utils.data
 from torch.utils.data import DataLoader, SequentialSampler
 
-from reshuffle import DividedTwice, Error, ValidationPart, Worker, connect
-from reshuffle.torch._dataset import STARTUP_TIMEOUT_S
+from reshuffle import DividedTwice, Error, ValidationPart
+from reshuffle.torch._base import WorkerDataset
 from reshuffle.torch._loader import current_divider, current_loader
-from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import Replica
 
 T = TypeVar("T")
@@ -34,7 +32,7 @@ LOADER_OPTIONS = (
 )
 
 
-class ValidationDataset(torch.utils.data.Dataset[T]):
+class ValidationDataset(WorkerDataset[T]):
     """This rank's samples of the validation split. Over all ranks each comes exactly once, in a fixed order.
 
     Give it to a DataLoader with no sampler, and read it at any time. Ranks may differ in their number of
@@ -58,11 +56,7 @@ class ValidationDataset(torch.utils.data.Dataset[T]):
         group: "dist.ProcessGroup | None" = None,
         local: tuple[int, int] | None = None,
     ) -> None:
-        self.transform = transform
-        self._timeout = timeout
-        self._socket = connect(socket, timeout=STARTUP_TIMEOUT_S).socket
-        self._ranks = Ranks(*local) if local else Ranks.from_environment()
-        self._needs_group = local is None
+        super().__init__(socket, transform, timeout, local)
         self._members: list[str] | None = None
         self._part: ValidationPart | None = None
         self._listed_at = 0.0
@@ -94,24 +88,13 @@ class ValidationDataset(torch.utils.data.Dataset[T]):
         _refuse_dividing_loader()
         return self.__dict__ | {"_part": None}
 
-    def _item(self, key: str, sample: bytes) -> T:
-        return cast(T, (key, sample)) if self.transform is None else self.transform(key, sample)
-
-    def _worker(self) -> Worker:
-        return Worker(self._socket, 0, 1)
-
     def _positions(self, part: ValidationPart) -> range:
         return range(self._ranks.local_rank, len(part), self._ranks.local_ranks)
 
     def _join_group(self, group: "dist.ProcessGroup | None", dp_rank: int | None = None) -> Replica | None:
         """Learns the ranks from the process group, if there is one by now. A collective call."""
-        if not (dist.is_available() and dist.is_initialized()):
-            return None
-        name = self._worker().name(STARTUP_TIMEOUT_S)
-        if self._needs_group:
-            self._ranks, self._needs_group = Ranks.from_group(name, group), False
-        if replica := None if dp_rank is None else Replica.gather(name, dp_rank):
-            self._ranks = replica.ranks
+        self._learn_ranks(group)
+        replica = self._join_replica(dp_rank)
         if self._ranks.by_worker:
             self._members, self._part = sorted(self._ranks.by_worker), None
         return replica
