@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -102,9 +103,11 @@ def test_a_job_on_many_machines_is_judged_by_the_records_of_a_restarted_and_a_de
     with contextlib.ExitStack() as stack:
         observer, first, second, *_ = map(start, ["127.0.0.1", *hosts])
         epoch = await_read("w0", 5, 0)
+        switched_off_at = time.monotonic()
         switch_off(first)
         start(hosts[0])
         epoch = await_read("w0", 5, epoch + 3)
+        was_restart_slow = time.monotonic() - switched_off_at > 8
         switch_off(second)
         shutil.rmtree(tmp_path / "trial" / hosts[1])
         await_read("w0", 4, epoch)
@@ -113,7 +116,9 @@ def test_a_job_on_many_machines_is_judged_by_the_records_of_a_restarted_and_a_de
     assert observer.returncode == 0, verdict
 
     lines = read_lines(records.glob("*.jsonl"))
-    assert "w1" in {line["worker"] for line in lines if line["kind"] == "evicted"}
+    evicted = [line["worker"] for line in lines if line["kind"] == "evicted"]
+    assert evicted == ["w1"] or (evicted == ["w0", "w1"] and was_restart_slow)
+    assert "under 2 memberships" in verdict or "w0" in evicted
     assert sum(len(line["samples"]) for line in lines if line["kind"] == "listing") == 100
     assert {line["worker"] for line in lines if line["kind"] == "read"} == {f"w{it}" for it in range(5)}
 
