@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Location;
 use reshuffle_forecast::{
-    Forecast, Idle, Job, KeyBytes, Training, caveat, forecast, idle_times, least_passes, least_spare,
+    Forecast, Idle, Job, KeyBytes, Rates, Training, caveat, forecast, idle_times, least_passes, least_spare,
     usual_epochs, warnings,
 };
 use reshuffle_plan::{Budget, Classes, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
@@ -119,35 +119,11 @@ struct Row {
 
 pub fn run(args: Args) -> Result<()> {
     let flags = &args.job;
-    ensure!(
-        flags.loss_burst <= 1 && flags.loss_for.is_empty() && flags.repair == RepairMode::Parity,
-        "plan forecasts even, independent loss under parity repair; use bench for --loss-burst, --loss-for and --repair"
-    );
-    ensure!(
-        flags.transport != Transport::Peers || (args.target_period.is_none() && args.svg.is_none()),
-        "between peers the period does not depend on the spare; leave out --target-period and --svg"
-    );
+    args.check()?;
     let corpus = Samples::open(&args.corpus.spec(flags.seed)?)?;
     let rates = args.network.rates(flags);
     let validation = ValidationCost::of(&corpus.profile, args.workers.count(), rates.link);
-    let job = Job {
-        // No scheme looks at the digest.
-        spec: JobSpec {
-            seed: flags.seed,
-            scheme: flags.scheme(),
-            spare: flags.spare,
-            sizes: corpus.profile.without_validation(),
-            corpus: [0; 32],
-            classes: corpus.classes,
-        },
-        members: args.workers.clone(),
-        sizes: &*corpus.sizes,
-        key_bytes: corpus.key_bytes,
-        disk: args.disk.map(|disk| disk.saturating_sub(validation.map_or(0, |it| it.disk_bytes_a_worker))),
-        rates,
-        loss: flags.loss,
-        transport: flags.transport_to_forecast()?,
-    };
+    let job = args.job(&corpus, rates, validation)?;
     let caveat = caveat(&job.spec, job.key_bytes, job.members.count(), job.disk, job.transport);
     for warning in warnings(&job.spec, job.key_bytes, &job.members, job.disk, job.transport) {
         eprintln!("warning: {warning}");
@@ -212,6 +188,50 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
+    /// Fails on flags that have no forecast.
+    fn check(&self) -> Result<()> {
+        let flags = &self.job;
+        ensure!(
+            flags.loss_burst <= 1 && flags.loss_for.is_empty() && flags.repair == RepairMode::Parity,
+            "plan forecasts even, independent loss under parity repair; use bench for --loss-burst, --loss-for and --repair"
+        );
+        ensure!(
+            flags.transport != Transport::Peers || (self.target_period.is_none() && self.svg.is_none()),
+            "between peers the period does not depend on the spare; leave out --target-period and --svg"
+        );
+        Ok(())
+    }
+
+    /// The job without its validation split, which only takes its part of a `--disk`.
+    fn job<'a>(
+        &self,
+        corpus: &'a Samples,
+        rates: Rates,
+        validation: Option<ValidationCost>,
+    ) -> Result<Job<'a>> {
+        let flags = &self.job;
+        Ok(Job {
+            // No scheme looks at the digest.
+            spec: JobSpec {
+                seed: flags.seed,
+                scheme: flags.scheme(),
+                spare: flags.spare,
+                sizes: corpus.profile.clone().without_validation(),
+                corpus: [0; 32],
+                classes: corpus.classes.clone(),
+            },
+            members: self.workers.clone(),
+            sizes: &*corpus.sizes,
+            key_bytes: corpus.key_bytes,
+            disk: self
+                .disk
+                .map(|disk| disk.saturating_sub(validation.map_or(0, |it| it.disk_bytes_a_worker))),
+            rates,
+            loss: flags.loss,
+            transport: flags.transport_to_forecast()?,
+        })
+    }
+
     fn forecast(&self, job: &Job) -> Result<Forecast> {
         let spinner = indicatif::ProgressBar::new_spinner();
         spinner.set_message(format!("planning {} with spare {}", job.spec.scheme, job.spec.spare));
