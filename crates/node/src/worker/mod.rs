@@ -7,7 +7,7 @@
 //! ```text
 //! master ──orders──> epoch ──plan──┐                 ┌──> needs ──> master
 //!                                  v                 │
-//! relays ──frames──> receive ──> cache: decode, write, sync, check ──> trainers
+//! blocks ──────────> receive ──> cache: decode, write, sync, check ──> trainers
 //! ```
 //!
 //! Imports run only upwards in this table.
