@@ -45,6 +45,7 @@ failed in nearly every seed at first, for these reasons:
 | Fetches got one byte in 17, came in order of id, and in batches of 1 MiB. | Half of the link, in reading order, at least 1/256 of a slice each. |
 | Senders had 24 chunks in hand, and a dead one's came after those. | Half a second of the link, and 64 MiB at most. |
 | One slow sender kept every trainer waiting for each of its chunks. | It is given what is read last, and loses a chunk that it is late with. Taking that back at once resent bytes after a change of master, when empty chunks make others seem fast. |
+| A chunk that was only heavy counted as late, since lateness went by chunks. It was taken back when nearly sent, and began again (seed 2000005550). | Senders report their bytes, and a chunk is late only at a sender of half the others' speed. Allowing one more try alone had left 1 seed in 8,000. Sending a second copy instead was not built: at a slow sender it doubles all that is in hand. |
 | Under multicast, on a slow link, one datagram decided whether a sender used its share, and shares drifted to 1:8. | The datagram that waits counts as sent. Measuring for longer made it worse: a smaller share was then judged later. |
 | A report from before the release passed for one after it, and the job hung. | Progress counts only with the present release. |
 

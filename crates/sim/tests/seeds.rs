@@ -49,7 +49,7 @@ fn a_stream_is_not_begun_again_for_an_early_start_that_cannot_be() {
 /// Longer sweeps found these: old fetches that held up an early start, and a peer that trickled for minutes.
 #[test]
 fn seeds_that_have_failed_pass() {
-    for seed in [2_000_013_708, 2_000_303_290] {
+    for seed in [2_000_005_550, 2_000_013_708, 2_000_303_290] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
 }

@@ -186,6 +186,9 @@ pub struct SenderReport {
     /// Under multicast, it has lately sent as fast as its part of the cap allows.
     #[serde(default)]
     pub uses_its_rate: bool,
+    /// The bytes of all streams that it has sent since it started.
+    #[serde(default)]
+    pub stream_bytes: u64,
     pub problem: Option<String>,
     /// The problem will not pass until somebody acts.
     pub is_blocked: bool,

@@ -105,6 +105,11 @@ impl Master {
                     let line = format!("sender {} can read the corpus again", node.name);
                     self.record.note_as(EventKind::Recovery, now, line);
                 }
+                if let Some(delivery) = &mut self.delivery {
+                    delivery
+                        .segments
+                        .count_bytes(link, report.stream_bytes.saturating_sub(last.stream_bytes));
+                }
                 *last = SenderReport { problem, address: report.address.map(clipped), ..report };
             }
             (ToMaster::Sent { goal, segments }, NodeKind::Sender(_)) => {

@@ -34,10 +34,14 @@ pub struct SegmentScheduler {
     retried: BTreeSet<u32>,
 }
 
+#[derive(Default)]
 struct Chunk {
     segments: Range<u32>,
     /// How many chunks the other senders have finished since it was handed out.
     overtaken: usize,
+    /// What its own sender has sent since then, and the others together.
+    own_bytes: u64,
+    others_bytes: u64,
 }
 
 impl SegmentScheduler {
@@ -80,7 +84,7 @@ impl SegmentScheduler {
             let chunk = is_slow.then(|| self.last_fresh_chunk(segment_limit)).flatten();
             let chunk = chunk.or_else(|| self.returned.pop()).or_else(|| self.fresh_chunk(segment_limit));
             let Some(chunk) = chunk else { break };
-            self.out.entry(sender).or_default().push(Chunk { segments: chunk.clone(), overtaken: 0 });
+            self.out.entry(sender).or_default().push(Chunk { segments: chunk.clone(), ..Chunk::default() });
             handed.push((sender, chunk));
         }
         handed
@@ -130,13 +134,26 @@ impl SegmentScheduler {
         }
     }
 
-    /// At equal speeds, all that the other senders had in hand would overtake a chunk. Twice that is late.
+    /// A sender has sent so many more bytes.
+    pub fn count_bytes(&mut self, sender: LinkId, bytes: u64) {
+        for (&holder, chunks) in &mut self.out {
+            for chunk in chunks {
+                let count = if holder == sender { &mut chunk.own_bytes } else { &mut chunk.others_bytes };
+                *count = count.saturating_add(bytes);
+            }
+        }
+    }
+
+    /// At equal speeds, all that the other senders had in hand would overtake a chunk. Twice that is late, if its
+    /// sender was also at most half as fast as they. Otherwise the chunk is only heavy, and no faster elsewhere.
     fn is_late(&self, chunk: &Chunk) -> bool {
-        chunk.overtaken > 2 * self.chunks_a_sender * self.out.len().saturating_sub(1).max(1)
+        let others = self.out.len().saturating_sub(1).max(1);
+        chunk.overtaken > 2 * self.chunks_a_sender * others
+            && chunk.own_bytes <= chunk.others_bytes / (2 * others as u64)
     }
 
     /// The senders that are late with one of these segments. A chunk gets only one more try, and is then left
-    /// to finish: one that is merely heavy would be late everywhere, and begin again each time.
+    /// to finish: one that is slow to read would be late everywhere, and begin again each time.
     pub fn late_with(&self, awaited: &[u32]) -> Vec<LinkId> {
         let holds_up = |chunks: &[Chunk]| {
             let mut awaited =
@@ -262,14 +279,16 @@ mod tests {
         assert!(scheduler.is_over());
     }
 
-    #[test]
-    fn a_heavy_chunk_is_taken_back_only_once() {
+    /// How often the first chunk is taken back if it never ends, while its sender sends so much for each 100
+    /// bytes of another's.
+    fn times_taken_back(holders_bytes: u64) -> u32 {
         let senders = [LinkId(0), LinkId(1), LinkId(2)];
         let (mut scheduler, mut times) = (SegmentScheduler::in_reading_order(1 << 30, 1000, 1 << 20), 0);
         for _ in 0..100 {
             scheduler.hand_out(&senders, SEGMENTS);
             for sender in senders {
                 let first = scheduler.out[&sender][0].segments.clone();
+                scheduler.count_bytes(sender, if first.contains(&0) { holders_bytes } else { 100 });
                 if !first.contains(&0) {
                     scheduler.sent(sender, first);
                 }
@@ -279,6 +298,16 @@ mod tests {
                 times += 1;
             }
         }
-        assert_eq!(times, 1);
+        times
+    }
+
+    #[test]
+    fn a_chunk_that_is_slow_everywhere_is_taken_back_only_once() {
+        assert_eq!([0, 40].map(times_taken_back), [1, 1]);
+    }
+
+    #[test]
+    fn a_heavy_chunk_stays_with_a_sender_that_keeps_up() {
+        assert_eq!(times_taken_back(70), 0);
     }
 }

@@ -87,6 +87,7 @@ pub struct Sender {
     read_errors: ReadErrors,
     /// How much of the stream goes before the next answer to a fetch.
     stream_turn_bytes: usize,
+    stream_bytes: u64,
     last_report: SenderReport,
 }
 
@@ -108,6 +109,7 @@ impl Sender {
             repairs: RepairCache::default(),
             read_errors: ReadErrors::default(),
             stream_turn_bytes: 0,
+            stream_bytes: 0,
             last_report: SenderReport::default(),
         }
     }
@@ -228,6 +230,7 @@ impl Sender {
                 self.stream_turn_bytes = bytes * stream_share;
             } else if let Some(bytes) = self.stream.send_next(now, &mut *self.transport, out) {
                 self.stream_turn_bytes = self.stream_turn_bytes.saturating_sub(bytes);
+                self.stream_bytes += bytes as u64;
             } else {
                 return;
             }
@@ -259,9 +262,12 @@ impl Sender {
             reaches_a_relay: self.transport.is_connected(),
             address: self.transport.address(),
             uses_its_rate: self.transport.uses_its_rate(),
+            stream_bytes: self.stream_bytes,
             problem: self.read_errors.problem(),
             is_blocked: self.read_errors.is_blocked(),
         };
+        // The count changes all the time, so it waits for a heartbeat.
+        self.last_report.stream_bytes = report.stream_bytes;
         if report != self.last_report || self.master.heartbeat_is_due(now) {
             self.master.report(now, &ToMaster::Sender(report.clone()), out);
             self.last_report = report;
