@@ -4,15 +4,18 @@ make bench-rows ARGS='--text FOLDER'
 """
 
 import argparse
+import functools
 import html
 import io
 import json
+import multiprocessing
 import re
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -111,14 +114,32 @@ def measure_bytes(scratch, rows, workers, epochs):
     )
 
 
-def samples_a_second(dataset):
+@functools.cache
+def our_dataset(socket):
+    return Dataset(socket, tail="uneven", transform=lambda _, sample: reshuffle.row(sample))
+
+
+@functools.cache
+def their_dataset(folder):
+    return streaming_library.load("dataset").StreamingDataset(local=str(folder), shuffle=True, batch_size=64)
+
+
+def samples_a_second(make_dataset, place, epoch):
+    dataset = make_dataset(place)
+    if isinstance(dataset, Dataset):
+        dataset.set_epoch(epoch)
     started = time.perf_counter()
     samples = sum(map(len, DataLoader(dataset, batch_size=64, collate_fn=list)))
     return samples / (time.perf_counter() - started)
 
 
+def fresh_process():
+    """This one has freed large blocks, after which malloc keeps memory that a loader would fault in anew."""
+    return ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+
+
 def measure_pace(scratch, rows, rounds):
-    """One loader process, from the page cache, in turns. Neither side decodes the images."""
+    """One loader process each, from the page cache, in turns. Neither side decodes the images."""
     ((column, value),) = rows[0].items()
     write_parquet(scratch / column / "parquet", rows)
     columns = {column: type(value).__name__}
@@ -127,15 +148,18 @@ def measure_pace(scratch, rows, rounds):
     ) as out:
         for row in rows:
             out.write(row)
-    streaming = streaming_library.load("dataset")
-    theirs = streaming.StreamingDataset(local=str(scratch / column / "mds"), shuffle=True, batch_size=64)
-    with Cluster(scratch / column / "parquet", scratch / column / "run", 1) as cluster:
-        ours = Dataset(cluster.socket("w0"), tail="uneven", transform=lambda _, sample: reshuffle.row(sample))
-        paces = {"reshuffle": [], "Streaming": []}
+    paces = {"reshuffle": [], "Streaming": []}
+    with (
+        Cluster(scratch / column / "parquet", scratch / column / "run", 1) as cluster,
+        fresh_process() as ours,
+        fresh_process() as theirs,
+    ):
         for epoch in range(rounds + 1):
-            ours.set_epoch(epoch)
-            paces["reshuffle"].append(samples_a_second(ours))
-            paces["Streaming"].append(samples_a_second(theirs))
+            for name, process, *dataset in [
+                ("reshuffle", ours, our_dataset, cluster.socket("w0")),
+                ("Streaming", theirs, their_dataset, scratch / column / "mds"),
+            ]:
+                paces[name].append(process.submit(samples_a_second, *dataset, epoch).result())
     print(
         f"{column} rows of {statistics.mean(len(row[column]) for row in rows):.0f} bytes, samples a second:"
     )
