@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import tracemalloc
 from collections import Counter
 
 import pytest
@@ -11,7 +12,7 @@ from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, in_parallel
+from cluster import PATIENCE_S, in_parallel, write_corpus
 from reshuffle.torch import Dataset
 
 BATCH = 8
@@ -206,3 +207,18 @@ def test_a_member_that_no_rank_reads_from_is_an_error_not_a_hang(up, tmp_path, r
     if released:
         cluster.epoch(0)
     run_group(tmp_path, expect_mismatch, [cluster.socket("w0"), cluster.socket("w1")])
+
+
+def test_a_batch_holds_only_one_untransformed_sample_at_a_time(up, tmp_path):
+    sample_bytes = 100_000
+    corpus = write_corpus(tmp_path / "larger", 32, sample_bytes)
+    dataset = dataset_on(up(1, corpus=tmp_path / "larger"), transform=key_and_size)
+    dataset.set_epoch(0)
+    tracemalloc.start()
+    try:
+        items = dataset.__getitems__(range(len(corpus)))
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert dict(items) == {key: len(sample) for key, sample in corpus.items()}
+    assert peak_bytes < 4 * sample_bytes

@@ -272,10 +272,12 @@ class Dataset(WorkerDataset[T]):
         positions = [own.position(remaining[index]) for index in indices]
         if self._checks:
             self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._cursor.get().generation)
-        samples = [(keys[position], part[position]) for position in positions]
+        # Transform each sample before reading the next, which then reuses its memory. A whole batch's bytes
+        # would go back to the kernel when freed, and faulting them in again costs more than reading them.
+        items = [self._item(keys[position], part[position]) for position in positions]
         if self._discards:
             self._discards.add(part, filter(own.is_read_once, positions))
-        return [self._item(key, sample) for key, sample in samples]
+        return items
 
     def _division(self, part: Slice) -> Division:
         return Division.of(part, self._ranks.per_worker, self._tail)
