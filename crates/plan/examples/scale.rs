@@ -35,6 +35,11 @@ fn main() {
         let held = planner.as_mut().map_or(0, |planner| planner.holdings(first + 1, 0).len());
         format!("all that it holds then: {held} samples")
     });
+    timed(|| {
+        let planner = planner.as_mut().expect("it has planned");
+        let coming = planner.slice(first + 1, 0);
+        format!("the last owners of its slice, for peers: {} samples", planner.owners(first, &coming).len())
+    });
 
     let (count, half) = (members.count() as usize, spec.sizes.samples() / members.count() / 2);
     let checkpoint = Checkpoint::new(None, &members, &[half], false).expect("one count serves for all");

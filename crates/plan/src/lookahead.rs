@@ -75,8 +75,8 @@ impl Scheme for Lookahead {
         self.shuffle.samples(epoch, worker).collect()
     }
 
-    fn owner(&mut self, epoch: Epoch, sample: SampleId) -> WorkerIx {
-        self.shuffle.owner(epoch, sample)
+    fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
+        samples.iter().map(|&sample| self.shuffle.owner(epoch, sample)).collect()
     }
 
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {

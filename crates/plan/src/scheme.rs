@@ -47,8 +47,13 @@ pub trait Scheme: Send {
     /// The length of each worker's slice, which is the same in every epoch.
     fn slice_lengths(&self) -> Vec<u32>;
 
-    /// Whose slice has `sample` in `epoch`.
-    fn owner(&mut self, epoch: Epoch, sample: SampleId) -> WorkerIx;
+    /// The slices of several workers, one after the other.
+    fn slices(&mut self, epoch: Epoch, workers: &[WorkerIx]) -> Vec<SampleId> {
+        workers.iter().flat_map(|&worker| self.slice(epoch, worker)).collect()
+    }
+
+    /// Whose slice has each of `samples` in `epoch`.
+    fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx>;
 
     /// What `worker` holds when `epoch` is released, each sample once, in no particular order.
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding>;

@@ -52,10 +52,16 @@ impl Job {
             });
         }
         assert!(owners.keys().copied().eq(0..samples));
-        // Only some, since late in an era each takes a replay.
+        let all = Vec::from_iter(0..samples);
+        assert!(self.scheme.owners(epoch, &all).iter().eq(owners.values()), "epoch {epoch}");
+        // Alone, a sample takes another path.
         for (&sample, &owner) in owners.iter().step_by(samples.div_ceil(50) as usize) {
-            assert_eq!(self.scheme.owner(epoch, sample), owner, "epoch {epoch}");
+            assert_eq!(self.scheme.owners(epoch, &[sample]), [owner], "epoch {epoch}");
         }
+        let last_first = Vec::from_iter((0..workers).rev());
+        let slices = self.scheme.slices(epoch, &last_first);
+        assert!(slices.iter().map(|sample| owners[sample]).is_sorted_by(|a, b| a >= b), "epoch {epoch}");
+        assert!(slices.len() == all.len() && Disk::from_iter(slices).len() == all.len());
 
         let mut sliced = 0;
         for (worker, disk) in (0..).zip(&disks) {

@@ -15,11 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use self::checkpoint::{Checkpoint, CheckpointError, CheckpointId, Portion, PortionId};
 use self::division::Division;
-use crate::{Epoch, JobSpec, Membership, SEGMENTS, SampleId, Scheme, WorkerIx, in_training_order, scheme};
+use crate::{Epoch, JobSpec, Membership, SampleId, Scheme, WorkerIx, in_training_order, scheme};
 
-/// For more slices than this, one pass over the whole layout is quicker than working each out.
-const FEW_SLICES: usize = 8;
-/// The most samples that one such pass collects, which bounds its memory.
+/// The most samples that are worked out at once, which bounds the memory.
 const SAMPLES_A_PASS: u32 = 1 << 25;
 
 /// The rest of one epoch under one membership. It depends on nothing but the job and the arguments of [`Self::new`].
@@ -79,24 +77,12 @@ impl Rest {
 
     /// The slices with which these workers began the epoch, in training order.
     fn first_slices(&mut self, workers: &[WorkerIx]) -> BTreeMap<WorkerIx, Vec<SampleId>> {
-        let mut owned = vec![None; self.first_members.count() as usize];
-        let are_few = workers.len() <= FEW_SLICES;
-        for &worker in workers {
-            let samples = if are_few { self.scheme.slice(self.epoch, worker) } else { Vec::new() };
-            owned[worker as usize] = Some(samples);
-        }
-        if !are_few {
-            for segment in 0..SEGMENTS {
-                self.scheme.holders(self.epoch, segment, &mut |sample, holders| {
-                    if let Some(samples) = &mut owned[holders[0] as usize] {
-                        samples.push(sample);
-                    }
-                });
-            }
-        }
-        let named = (0..).zip(self.first_members.names()).zip(owned);
-        let ordered = named.filter_map(|((worker, name), samples)| {
-            Some((worker, in_training_order(samples?, &self.spec, self.epoch, name)))
+        let (slices, lengths) = (self.scheme.slices(self.epoch, workers), self.scheme.slice_lengths());
+        let mut later = &slices[..];
+        let ordered = workers.iter().map(|&worker| {
+            let slice = later.split_off(..lengths[worker as usize] as usize).expect("each has its length");
+            let name = &self.first_members.names()[worker as usize];
+            (worker, in_training_order(slice.to_vec(), &self.spec, self.epoch, name))
         });
         ordered.collect()
     }

@@ -3,11 +3,9 @@
 //! All that a rotation inherits from the past is who sat where in its source epochs. A worker follows
 //! that for its own seats, and a sender for a whole lane.
 
-use super::{
-    lane::{Lane, Rings, Slot, shifted},
-    shape::Move,
-};
-use crate::Epoch;
+use smallvec::SmallVec;
+
+use super::lane::{Lane, Slot};
 
 /// Some part of a lane's seating in the source epochs of one rotation.
 pub(super) trait Sources: Clone {
@@ -57,26 +55,6 @@ impl<S: Sources> Cursor<S> {
     }
 }
 
-/// One sample's seat in `epoch`. It follows that seat back from ring-mate to ring-mate, to the start of the era, so
-/// it needs no memory, and takes time in proportion to the rotations since.
-pub(super) fn seat_of(lane: &Lane, sample: Slot, epoch: Epoch) -> Slot {
-    let mate_of = |sample, rotation, places: u32| {
-        let rings = lane.rings(rotation);
-        let position = rings.position(sample);
-        rings.sample(shifted(&rings.around(position), position, places as i32))
-    };
-    let (rotation, phase) = lane.clock(epoch);
-    let (Move { source, mate }, era) = (lane.route[phase as usize], lane.era_start(rotation));
-    let mut occupant = mate_of(sample, rotation, mate);
-    for earlier in (era..rotation).rev() {
-        occupant = mate_of(occupant, earlier, lane.last_moves()[source as usize].mate);
-    }
-    lane.fresh_seating(era, source).forward(occupant.into()) as Slot
-}
-
-/// Listing a lane's whole order costs about as much as looking up one of its samples in this many.
-const SAMPLES_A_LOOKUP: usize = 16;
-
 /// A worker's view: which samples sat in its seats.
 #[derive(Clone)]
 pub(super) struct Occupants {
@@ -97,25 +75,6 @@ impl Occupants {
     pub fn all(&self) -> &[Slot] {
         &self.samples
     }
-
-    /// Gives each seat to the ring-mate that takes it over.
-    fn pass_on(
-        &mut self,
-        lane: &Lane,
-        rings: &Rings,
-        direction: i32,
-        position_of: impl Fn(Slot) -> u32,
-        sample_at: impl Fn(u32) -> Slot,
-    ) {
-        for (&Move { mate, .. }, samples) in
-            lane.last_moves().iter().zip(self.samples.chunks_mut(self.seats.len()))
-        {
-            for sample in samples {
-                let position = position_of(*sample);
-                *sample = sample_at(shifted(&rings.around(position), position, -direction * mate as i32));
-            }
-        }
-    }
 }
 
 impl Sources for Occupants {
@@ -129,21 +88,8 @@ impl Sources for Occupants {
     }
 
     fn play(&mut self, lane: &Lane, rotation: u64, direction: i32) {
-        let rings = lane.rings(rotation);
-        if self.samples.len() * SAMPLES_A_LOOKUP < lane.len as usize {
-            return self.pass_on(lane, &rings, direction, |it| rings.position(it), |it| rings.sample(it));
-        }
-        let (samples, mut positions) = (rings.all_samples(), vec![0; lane.len as usize]);
-        for (position, &sample) in (0..).zip(&samples) {
-            positions[sample as usize] = position;
-        }
-        self.pass_on(
-            lane,
-            &rings,
-            direction,
-            |it| positions[usize::from(it)],
-            |it| samples[it as usize] as Slot,
-        );
+        let places = lane.last_moves().iter().map(|it| -direction * it.mate as i32);
+        lane.rings(rotation).to_mates(&mut self.samples, &SmallVec::<[_; 4]>::from_iter(places));
     }
 }
 
@@ -176,18 +122,13 @@ impl Sources for Seating {
     }
 
     fn play(&mut self, lane: &Lane, rotation: u64, direction: i32) {
-        let rings = lane.rings(rotation);
-        let samples = rings.all_samples();
-        let sample = |position: u32| samples[position as usize] as usize;
-        for (&Move { mate, .. }, seats) in lane.last_moves().iter().zip(self.seats.chunks_mut(self.lane_len))
-        {
-            let before = seats.to_vec();
-            for ring in rings.starting_in(0..lane.len) {
-                for position in ring.clone() {
-                    seats[sample(position)] =
-                        before[sample(shifted(&ring, position, direction * mate as i32))];
-                }
+        let (rings, places) =
+            (lane.rings(rotation), lane.last_moves().iter().map(|it| direction * it.mate as i32));
+        for (seats, mut mates) in self.seats.chunks_mut(self.lane_len).zip(rings.all_mates(places)) {
+            for mate in &mut mates {
+                *mate = seats[usize::from(*mate)];
             }
+            seats.copy_from_slice(&mates);
         }
     }
 }

@@ -3,7 +3,11 @@
 use std::ops::Range;
 
 use super::shape::{Move, Shape};
-use crate::{Epoch, Permutation, RandomKey, SampleId, seats::Seat};
+use crate::{
+    Epoch, Permutation, RandomKey, SampleId,
+    permutation::{Batch, Divisor},
+    seats::Seat,
+};
 
 /// The number of a sample, or of a seat, within its lane.
 pub(super) type Slot = u16;
@@ -160,9 +164,65 @@ impl Rings {
         self.order.inverse(sample.into())
     }
 
-    /// The sample at every position.
-    pub fn all_samples(&self) -> Vec<u32> {
-        self.order.all()
+    /// Replaces each sample by the ring-mate that is so many places further on, or back if negative. The samples come
+    /// in equal runs, one for each number of `places`.
+    pub fn to_mates(&self, samples: &mut [Slot], places: &[i32]) {
+        let run_len = samples.len() / places.len();
+        // Listing the lane takes each of its samples through the order once, and a lookup takes one twice.
+        if 2 * samples.len() > self.lane_len as usize {
+            for (run, mates) in samples.chunks_mut(run_len).zip(self.all_mates(places.iter().copied())) {
+                for sample in run {
+                    *sample = mates[usize::from(*sample)];
+                }
+            }
+            return;
+        }
+        let order = Batch::new(&self.order, samples.len());
+        order.inverse(samples);
+        for (positions, &places) in samples.chunks_mut(run_len).zip(places) {
+            self.shift(positions, places);
+        }
+        order.forward(samples);
+    }
+
+    /// For each number of `places`, every sample's ring-mate that is so far on.
+    pub fn all_mates(&self, places: impl Iterator<Item = i32>) -> impl Iterator<Item = Vec<Slot>> {
+        let mut order = Vec::from_iter((0..self.lane_len).map(|position| position as Slot));
+        Batch::new(&self.order, order.len()).forward(&mut order);
+        let (ring_len, usual) = (self.ring_len as usize, self.usual_positions());
+        places.map(move |places| {
+            let mut mates = vec![0; order.len()];
+            for offset in 0..ring_len {
+                let mate = shifted(&(0..self.ring_len), offset as u32, places) as usize;
+                for ring in order[usual.start as usize..usual.end as usize].chunks_exact(ring_len) {
+                    mates[usize::from(ring[offset])] = ring[mate];
+                }
+            }
+            for position in (0..usual.start).chain(usual.end..self.lane_len) {
+                let mate = shifted(&self.around(position), position, places);
+                mates[usize::from(order[position as usize])] = order[mate as usize];
+            }
+            mates
+        })
+    }
+
+    /// [`shifted`] for many positions, with no branch that is hard to predict.
+    fn shift(&self, positions: &mut [Slot], places: i32) {
+        let (ring_len, usual) = (self.ring_len as u16, self.usual_positions());
+        let (divisor, ahead) = (Divisor::new(self.ring_len), places.rem_euclid(ring_len.into()) as u16);
+        for position in positions {
+            *position = if usual.contains(&(*position).into()) {
+                let wraps = divisor.divide(*position - 1).1 + ahead >= ring_len;
+                *position + ahead - ring_len * u16::from(wraps)
+            } else {
+                shifted(&self.around((*position).into()), (*position).into(), places) as Slot
+            };
+        }
+    }
+
+    /// Those of all rings but the first and the last, which have other lengths.
+    fn usual_positions(&self) -> Range<u32> {
+        1..self.ring(self.count() - 1).start.max(1)
     }
 
     /// The ring that has `position`.

@@ -92,6 +92,10 @@ impl Lanes {
         self.lane(&self.lanes[self.index(seat)])
     }
 
+    pub fn all(&self) -> impl Iterator<Item = Lane<'_>> {
+        self.lanes.iter().map(|spec| self.lane(spec))
+    }
+
     /// Every lane that has some of `seats`.
     pub fn within(&self, seats: Range<Seat>) -> impl Iterator<Item = Lane<'_>> {
         let from_first = self.lanes[self.index(seats.start)..].iter();
@@ -132,7 +136,8 @@ impl Lanes {
         })
     }
 
-    fn index(&self, seat: Seat) -> usize {
+    /// The place of the seat's lane among [`Self::all`].
+    pub fn index(&self, seat: Seat) -> usize {
         self.lanes.partition_point(|spec| spec.seats.end <= seat)
     }
 

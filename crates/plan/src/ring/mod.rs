@@ -16,6 +16,7 @@ mod cache;
 mod cursor;
 mod lane;
 mod lanes;
+mod replay;
 mod returns;
 mod sender;
 mod shape;
@@ -52,7 +53,7 @@ pub(crate) struct RingScheme {
 
 impl RingScheme {
     pub fn first_restarts(spec: &JobSpec) -> Vec<Epoch> {
-        Lanes::new(spec).within(0..spec.sizes.samples()).map(|lane| lane.first_restart()).collect()
+        Lanes::new(spec).all().map(|lane| lane.first_restart()).collect()
     }
 
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
@@ -81,10 +82,16 @@ impl Scheme for RingScheme {
         slice
     }
 
-    fn owner(&mut self, epoch: Epoch, sample: SampleId) -> WorkerIx {
-        let number = self.lanes.of(sample).number_of(sample);
-        let lane = self.lanes.of(number);
-        self.seats.worker(lane.seat(cursor::seat_of(&lane, lane.slot(number), epoch)))
+    fn slices(&mut self, epoch: Epoch, workers: &[WorkerIx]) -> Vec<SampleId> {
+        let mut slices = Vec::from_iter(workers.iter().flat_map(|&worker| self.seats.of(worker)));
+        replay::seats_to_samples(&self.lanes, epoch, &mut slices);
+        slices
+    }
+
+    fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
+        let mut seats = samples.to_vec();
+        replay::samples_to_seats(&self.lanes, epoch, &mut seats);
+        seats.into_iter().map(|seat| self.seats.worker(seat)).collect()
     }
 
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {

@@ -14,7 +14,7 @@ const SLIGHT_EXCESS: f64 = 0.01;
 
 pub(crate) fn excess_returns(spec: &JobSpec, members: &Membership) -> f64 {
     let (lanes, samples, workers) = (Lanes::new(spec), spec.sizes.samples(), members.count());
-    let by_chance = lanes.within(0..samples).count() as f64 * f64::from(workers) / f64::from(samples);
+    let by_chance = lanes.all().count() as f64 * f64::from(workers) / f64::from(samples);
     if by_chance < SLIGHT_EXCESS {
         return by_chance;
     }

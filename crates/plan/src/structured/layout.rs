@@ -170,6 +170,10 @@ impl Layout {
         self.row(sample).iter().fold(false, |held, &holder| held | (holder == worker as u16))
     }
 
+    pub fn owner(&self, sample: SampleId) -> WorkerIx {
+        self.holders(sample).next().expect("the owner is the first holder")
+    }
+
     pub fn holdings(&self, worker: WorkerIx) -> Vec<Holding> {
         let places = self.rows.iter().enumerate().filter(|&(_, &holder)| holder == worker as u16);
         let holding = |place: usize| Holding {

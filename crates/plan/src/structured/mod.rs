@@ -67,8 +67,18 @@ impl Scheme for Structured {
         self.rules.shuffle.slice_lengths()
     }
 
-    fn owner(&mut self, epoch: Epoch, sample: SampleId) -> WorkerIx {
-        self.layout(epoch).holders(sample).next().expect("the owner is the first holder")
+    /// One pass over the layout, which a single slice would take too.
+    fn slices(&mut self, epoch: Epoch, workers: &[WorkerIx]) -> Vec<SampleId> {
+        let (layout, mut slices) = (self.layout(epoch), vec![Vec::new(); self.slice_lengths().len()]);
+        for sample in 0..layout.samples() {
+            slices[layout.owner(sample) as usize].push(sample);
+        }
+        workers.iter().flat_map(|&worker| &slices[worker as usize]).copied().collect()
+    }
+
+    fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
+        let layout = self.layout(epoch);
+        samples.iter().map(|&sample| layout.owner(sample)).collect()
     }
 
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {

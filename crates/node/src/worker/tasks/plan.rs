@@ -144,9 +144,10 @@ impl PlanTask {
         };
         let scheme = self.planner.scheme_for(&self.spec, &release.members);
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
-        for (position, &sample) in newcomers.iter().enumerate() {
+        let owners = scheme.owners(release.epoch, newcomers);
+        for (position, (&sample, owner)) in newcomers.iter().zip(owners).enumerate() {
             let round = if *is_filling { ExchangePlan::round_of(position, newcomers.len()) } else { 0 };
-            by_owner.entry((round, scheme.owner(release.epoch, sample))).or_default().push(sample);
+            by_owner.entry((round, owner)).or_default().push(sample);
         }
         if let Some(us) = release.members.index_of(&self.worker) {
             by_owner.retain(|&(_, owner), _| owner != us);

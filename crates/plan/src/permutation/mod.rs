@@ -2,6 +2,10 @@
 //!
 //! Every slice of every job follows from this file, so its output is pinned by test vectors.
 
+mod batch;
+
+pub(crate) use self::batch::{Batch, Divisor};
+
 /// 2^64 divided by the golden ratio: consecutive multiples are spread evenly.
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
