@@ -19,13 +19,14 @@ pub struct Job {
     pub members: Membership,
     pub corpus: Arc<LazyCorpus>,
     pub sample_bytes: u64,
+    pub first_epoch: Epoch,
     /// The worker is killed once this epoch is released. One more follows it.
     pub last_steady_epoch: Epoch,
     epochs: Arc<[EpochPlan]>,
 }
 
 /// The real worker's slice of one epoch, and the groups that it hears on the way there.
-/// Epoch 0 is sent plain, so it has no groups.
+/// The first epoch is sent plain, so it has no groups.
 #[derive(Default)]
 pub struct EpochPlan {
     /// In training order.
@@ -43,7 +44,13 @@ pub struct EpochPlan {
 }
 
 impl Job {
-    pub fn new(workers: u32, slice_samples: u32, sample_bytes: u64, steady_epochs: u64) -> Result<Self> {
+    pub fn new(
+        workers: u32,
+        slice_samples: u32,
+        sample_bytes: u64,
+        first_epoch: Epoch,
+        steady_epochs: u64,
+    ) -> Result<Self> {
         let corpus = Arc::new(LazyCorpus::new(sample_bytes as usize));
         let spec = JobSpec {
             seed: 0,
@@ -55,19 +62,20 @@ impl Job {
         };
         let members = Membership::numbered(workers as usize)?;
         let mut scheme = reshuffle_plan::scheme(&spec, &members);
-        let epochs = (0..=steady_epochs + 1)
-            .map(|epoch| EpochPlan::new(&mut *scheme, &spec, &members, epoch))
+        let last_steady_epoch = first_epoch + steady_epochs;
+        let epochs = (first_epoch..=last_steady_epoch + 1)
+            .map(|epoch| EpochPlan::new(&mut *scheme, &spec, &members, epoch, epoch == first_epoch))
             .collect();
-        Ok(Self { spec, members, corpus, sample_bytes, last_steady_epoch: steady_epochs, epochs })
+        Ok(Self { spec, members, corpus, sample_bytes, first_epoch, last_steady_epoch, epochs })
     }
 
-    /// `None` for an epoch beyond the end of the run.
+    /// `None` for an epoch outside the run.
     pub fn plan(&self, epoch: Epoch) -> Option<&EpochPlan> {
-        self.epochs.get(epoch as usize)
+        self.epochs.get(epoch.checked_sub(self.first_epoch)? as usize)
     }
 
     pub fn steady_plans(&self) -> &[EpochPlan] {
-        &self.epochs[1..=self.last_steady_epoch as usize]
+        &self.epochs[1..self.epochs.len() - 1]
     }
 
     pub fn real_worker_name(&self) -> &str {
@@ -85,13 +93,19 @@ impl Job {
 }
 
 impl EpochPlan {
-    fn new(scheme: &mut dyn Scheme, spec: &JobSpec, members: &Membership, epoch: Epoch) -> Self {
+    fn new(
+        scheme: &mut dyn Scheme,
+        spec: &JobSpec,
+        members: &Membership,
+        epoch: Epoch,
+        is_first: bool,
+    ) -> Self {
         let mut plan = Self {
             slice: reshuffle_plan::slice(scheme, spec, members, epoch, REAL_WORKER),
             wanted_by: vec![Vec::new(); members.count() as usize],
             ..Self::default()
         };
-        if epoch == 0 {
+        if is_first {
             return plan;
         }
         for segment in 0..SEGMENTS {

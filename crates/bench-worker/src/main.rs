@@ -37,6 +37,9 @@ struct Args {
     /// Steady epochs to time, between the first epoch and the restart
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=100))]
     epochs: u64,
+    /// The epoch to begin with. A restart late in a job has more to plan
+    #[arg(long, value_name = "EPOCH", default_value_t = 0)]
+    first_epoch: u32,
     /// A folder on the disk to measure. All that is made in it is deleted afterwards [default: $TMPDIR]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -54,7 +57,8 @@ fn main() -> Result<()> {
         Some(program) => program,
         None => std::env::current_exe()?.with_file_name("reshuffle"),
     };
-    let job = Job::new(args.workers, args.slice_samples, args.sample_size, args.epochs)?;
+    let job =
+        Job::new(args.workers, args.slice_samples, args.sample_size, args.first_epoch.into(), args.epochs)?;
     let report = scenario::run(&job, &program, &args.dir.unwrap_or_else(std::env::temp_dir))?;
     if args.json {
         println!("{}", serde_json::to_string(&report)?);

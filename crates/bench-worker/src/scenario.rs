@@ -101,11 +101,11 @@ impl<'a> Run<'a> {
 
     fn steady_epochs(&mut self) -> Result<Steady> {
         let (job, trainer) = (self.job, Trainer::new(&self.worker_dir, self.job, self.stop));
-        eprintln!("epoch 0");
-        let mut slice = self.supervise(|| trainer.ask(0))?;
+        eprintln!("epoch {}", job.first_epoch);
+        let mut slice = self.supervise(|| trainer.ask(job.first_epoch))?;
         let (before, mut samples_checked) = (self.worker_counters()?, 0);
         self.supervise(|| {
-            for epoch in 1..=job.last_steady_epoch {
+            for epoch in job.first_epoch + 1..=job.last_steady_epoch {
                 eprintln!("epoch {epoch}");
                 samples_checked += trainer.read_all(&slice)?;
                 slice = trainer.ask(epoch)?;
@@ -113,12 +113,13 @@ impl<'a> Run<'a> {
             Ok(())
         })?;
         let (after, status) = (self.worker_counters()?, self.nodes.status()?);
-        let epochs =
-            (1..).zip(job.steady_plans()).map(|(epoch, plan)| steady_epoch(job, plan, &status, epoch));
+        let epochs = (job.first_epoch + 1..)
+            .zip(job.steady_plans())
+            .map(|(epoch, plan)| steady_epoch(job, plan, &status, epoch));
         let epochs = epochs.collect::<Result<Vec<_>>>()?;
         let stored_bytes = epochs.iter().map(|epoch| epoch.stored_bytes).sum::<u64>() as f64;
         Ok(Steady {
-            first_epoch_s: figures_of(&status, 0)?.period_s,
+            first_epoch_s: figures_of(&status, job.first_epoch)?.period_s,
             median_mb_per_s: median(epochs.iter().map(|epoch| epoch.mb_per_s)),
             epochs,
             samples_checked,

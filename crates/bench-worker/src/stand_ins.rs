@@ -97,8 +97,9 @@ impl MasterWithStandIns {
 
     fn say_report(&mut self, now: Time, out: &mut Outbox) {
         let Some(mut report) = self.last_report.clone() else { return };
-        // Epochs are released in order from 0, so the number of releases is the epoch under way.
-        let is_held = report.release_serial > self.job.last_steady_epoch && !self.observer.lock().has_resumed;
+        // Epochs are released in order, so the number of releases tells the epoch under way.
+        let epoch = self.job.first_epoch + report.release_serial;
+        let is_held = epoch > self.job.last_steady_epoch && !self.observer.lock().has_resumed;
         if let Some(progress) = &mut report.progress {
             progress.missed_much = false;
             if is_held {
