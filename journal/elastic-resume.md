@@ -24,7 +24,7 @@ Survivors keep the front of what they had left, and the remainder is dealt to th
 and DDP needs them equal.
 
 What costs time is naming the samples, since a position means something only once its whole slice is known. A survivor needs one more slice. A newcomer takes a little from everybody,
-and needs all of them. So beyond eight it takes the senders' view of the layout. Seconds on one thread of a busy 32-core VM, one run each:
+and needs all of them. At first it took the senders' view of the layout for that. Seconds on one thread of a busy 32-core VM, one run each:
 
     cargo run --release -p reshuffle-plan --example scale -- 240 18000000 0 EPOCH
 
@@ -32,6 +32,8 @@ and needs all of them. So beyond eight it takes the senders' view of the layout.
 |---|---|---|---|---|
 | 10 | 0.22 | 0.37 | 24 | 53 |
 | 1,000 | 5.6 | 10 | 89 | 1,340 |
+
+Accelerators idled for all of that. It now [replays in batches, on all cores](random-access-to-rings.md#replaying-in-batches), and takes 1 to 5 s.
 
 **Padding.** With one step left and more machines than samples, a rank had nothing to repeat, and DDP would have hung. I first meant the dataset to set its checkpoint back a little.
 That fails when the stage itself is tiny, and `repeated_keys` could not have named those samples. So a checkpoint may ask for padding, which counts for nothing in later stages.

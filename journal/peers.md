@@ -15,7 +15,7 @@ Set aside on paper:
 - **Fixed rounds, with a barrier between them.** They bound the disk neatly, but every round waits for its slowest pair.
 - **The first epoch by fetches too.** One state fewer, but its bytes would count as repair, and it could not be put in reading order with the other plain streams.
 
-`ring` could not tell one sample's owner without a table of its whole lane. `Scheme::owner` follows the one seat back to the start of the era
+`ring` could not tell one sample's owner without a table of its whole lane. `Scheme::owners` follows each seat back to the start of the era
 instead. That takes no memory, and time in proportion to the rotations since: 256 at most for a large corpus.
 
 ## Who vouches for a sample

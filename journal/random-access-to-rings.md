@@ -86,3 +86,41 @@ keep to rings of their own for a while, in both views and in the keepsakes. It w
 
 The simulation had never met a restart, since its jobs stay below epoch 1,024. Now one `ring` storm in 40, and one calm job in 24, starts just before one.
 A cursor that plays on through a restart fails 6 of the first 600 seeds.
+
+## Replaying in batches
+
+**The problem.** Late in the reference job a restarted worker planned for over 4 s before a trainer could read, and a machine that joined for
+[the rest of an epoch](elastic-resume.md) for over a minute. Under `peers` with `ring`, every epoch also followed each of 75,000 samples back through its era, one at a time.
+All of it is the permutation: eight rounds, each of which hashes and waits for the last.
+
+| option | verdict |
+|---|---|
+| Save the cursors, or the released slice, on the worker's disk | One more stored format that can be stale or damaged. It helps no newcomer, no jump and no change of membership. |
+| Shorter eras | They change slices. |
+| Have the survivors tell a newcomer its samples | It would have to trust them, and they may all be new. |
+| **Take many values through each round together** | Chosen. A lane's grid is at most 256 by 256, so a round's turns are a table of 256 bytes, and the additions are vectorised. Under one value for eight columns the table does not pay, and values go singly. |
+| **Follow one source** | Chosen for other workers' slices and for owners. One epoch draws on one of a lane's two or three. |
+| **Ask only for owners** | Chosen. The newcomer took the senders' view, which names every holder of every sample. That was most of its time in early epochs. |
+| **One thread a core, lane by lane** | Chosen for long replays. The machine's accelerators are idle meanwhile, so its cores are too. A worker's own cursors stay on one thread. |
+
+For a whole lane, lookups in batches took 41 s of CPU at epoch 1,000. Listing the lane's order once and scattering the mates took 24 s, so that stays as a second path, which senders share.
+
+Seconds from nothing, before and after, with 240 workers and 18,000,000 samples. Medians of three, the worst in brackets, on a 32-core VM with a load of 90 to 140:
+
+    cargo run --release -p reshuffle-plan --example scale -- 240 18000000 0 EPOCH
+
+| epoch | one slice | its last owners | a survivor's rest | a newcomer's rest |
+|---|---|---|---|---|
+| 1 | 0.19 to 0.05 (0.11) | 0.02 | 0.20 to 0.04 (0.05) | 12.7 to 1.2 (1.5) |
+| 1,000 | 4.8 to 0.85 (1.1) | 0.58 | 9.6 to 0.42 (0.53) | 65 to 4.6 (5.9) |
+| 10,000 | 3.0 to 0.41 (0.43) | 0.29 | 5.8 to 0.40 (0.46) | 39 to 1.8 (2.9) |
+
+The cost does not grow with the epoch. It is highest near the end of the first era, around epoch 1,000, when no lane has restarted yet. These are one run each:
+
+- On two cores the newcomer takes 14 s at epoch 1,000. Under `lookahead`, which replays nothing, it takes 1.6 s.
+- A lone sender's step from nothing went from 13 s to 8 s. Four workers with 57,600 samples at epoch 9,300 went from 1.8 s to 0.7 s.
+
+A real worker of that job, killed and restarted with nothing in the page cache, served its first read after 5.7 s at epoch 1,001 (one run). It now does after 1.5 s (three runs; 1.7 s at worst).
+At epochs 2 and 10,001 it is 0.9 and 1.4 s. Its samples were small, so that it fits any disk; their number is the reference job's.
+
+    make bench-worker ARGS='--slice-samples 75000 --sample-size 1024 --epochs 1 --first-epoch 1000'
