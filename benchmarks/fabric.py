@@ -50,6 +50,7 @@ def build(options):
         (options.port_mtu, fabric.set_port_mtu),
         (options.host_mtu, fabric.set_host_mtu),
         (options.port_rate, fabric.cap_port),
+        (options.host_rate, fabric.cap_host),
         (options.port_loss, fabric.lose_datagrams),
         (options.block, fabric.block),
     ]
@@ -79,6 +80,7 @@ def argument_parser(description):
         "--port-mtu": "1500",
         "--host-mtu": "1500",
         "--port-rate": "100Mbit",
+        "--host-rate": "20Mbit",
         "--port-loss": "0.01",
         "--block": "224.0.0.0/4",
     }
@@ -172,6 +174,10 @@ class Fabric:
 
     def cap_port(self, worker, rate):
         run(f"tc qdisc add dev {worker} root tbf rate {rate} burst 128k limit 1m")
+
+    def cap_host(self, worker, rate):
+        """Caps what the worker sends. Its port's cap is on what it receives."""
+        run(f"tc -n {worker} qdisc add dev eth0 root tbf rate {rate} burst 128k limit 1m")
 
     def set_port_mtu(self, worker, mtu):
         run(f"ip link set {worker} mtu {mtu}")

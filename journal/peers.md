@@ -49,7 +49,44 @@ An owner with room for both slices says that it needs no receipts, which saves t
 
 Counting timeouts does not stop a peer that trickles, and a deadline for each message does not stop one that hangs up just before it. So an owner has one
 number, its lag: the time that we have waited for it, less what its answers would take at 4 Mbit/s. Dead, paused, busy, slow and lying owners all reach 8 s.
-The rate is fixed, and not relative to the others. A worker that is merely the slowest holds up the release by its own slice anyway.
+That rate is fixed, so it can only be low.
+
+## An owner that is far slower than the others
+
+I had argued that a slow machine holds up the release by its own slice anyway. But a disk or a port can be slow in one direction, and among eight workers with slices of 75 GB,
+an owner just above the least rate takes five hours.
+
+| option | verdict |
+|---|---|
+| a higher fixed rate | A job on a slow network would fetch everything from the senders. |
+| give up an owner that is slow beside the others | The senders' link may be narrower still, and one misjudgement costs all that the owner had left. |
+| measure the senders first | That puts bytes on the link in every healthy epoch. |
+| fetch whatever is left once all other owners are done | With a small spare they are never done, since they wait for the slow one's room. |
+| **senders help an owner that is slow beside the median** | Chosen. They take its samples from the back, a fetch at a time, while it goes on from the front. So nobody need know which is faster. |
+
+An owner is slow while we have waited for it for over 8 s in this exchange, and eight times as long as the median owner takes for the same bytes. Healthy owners differ severalfold by how many callers
+they have. The median's time includes waits for our own cap and disk, and the suspect's does not. Otherwise, under a cap, an idle owner would seem hundreds of times as fast as a busy one.
+With two workers there is no median to go by, nor when most of the owners that a worker has tried are slow. Those are waited for, as in a job that is slow throughout.
+
+The simulation's seeds from 3,000,000,000 on have one such owner, or only such. Without the help, none of those with one finishes an epoch in two minutes. They also found two mistakes:
+
+- I first added the 8 s to the eightfold time. An owner that was eleven times slower then got help only after 36 s.
+- At a spare of 0.1 the senders sent 1.3 slices. The slow owner got no receipts for what they had sent in its place, so it had no room, and the master ended the stall by having everybody give up what they owed. It now gets them.
+
+Six workers in namespaces on a busy 32-core machine, three steady epochs of one run each:
+
+    make fabric-peers ARGS='--workers 6 --samples 1800 --sample-size 1000000 --link 4Gbit --epochs 4 --host-rate w3=30Mbit'
+
+| who is slow | median period, and the worst | slices on the link, an epoch |
+|---|---|---|
+| nobody | 0.25 s, 0.31 | 0.000 |
+| one sends 30 Mbit/s, before | 47 s, 57 | 0.15, as some callers fell below the least rate |
+| the same, now | 10.3 s, 10.4 | 0.62 |
+| the same with `--spare 0.1` | 12.5 s, 13.5 | 0.64 |
+| all send 80 Mbit/s | 22 s, 26 | 0.000 |
+| `--peer-rate 80Mbit` | 22 s, 25 | 0.000 |
+
+The 60 workers of [the benchmarks](../docs/benchmarks.md#peers) still put 0.02% of the corpus on the link.
 
 ## What went wrong
 

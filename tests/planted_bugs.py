@@ -27,13 +27,17 @@ FIRST_SEEDS = {
     "launches": 500_000_000,
     "multicast": 1_000_000_000,
     "peers": 2_000_000_000,
+    "slow owners": 3_000_000_000,
 }
+# These jobs are far larger than the others, and much alike.
+MOST_SEEDS = {"slow owners": 40}
 
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
 CACHE = "node/src/worker/cache/mod.rs"
 DISCARDS = "node/src/worker/trainers/discards.rs"
 ELECTION = "node/src/master/election.rs"
 VISIT = "node/src/worker/receive/peers/visit.rs"
+SPEEDS = "node/src/worker/receive/peers/speeds.rs"
 LAUNCH = "node/src/master/launch.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *hash {", "if true {")
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
@@ -206,6 +210,8 @@ BUGS = {
     "wait for a peer for ever": [
         ("node/src/worker/receive/peers/owner.rs", "self.lag > self.most_lag + allowance", "false"),
     ],
+    "leave a slow owner without help": [(SPEEDS, "awaited > JUDGED_AFTER &&", "false &&")],
+    "help owners that are evenly slow": [(SPEEDS, ".is_some_and(is_behind)", ".is_some()")],
     "never give up what is owed": [("node/src/worker/event_loop.rs", "cache.stop_owing();", "")],
     "serve peers with no cap": [("node/src/worker/serve.rs", "self.pacer.charge(now, bytes);", "")],
     "multicast at twice the rate": [
@@ -243,6 +249,8 @@ FOR_THE_SIMULATION_ONLY = {
     "believe a multicast header that was not announced",
     "multicast at twice the rate",
     "believe a peer's label",
+    "leave a slow owner without help",
+    "help owners that are evenly slow",
     "give a receipt before the sync",
     "free what a peer has yet to take",
     "wait for a peer for ever",
@@ -286,10 +294,15 @@ def build(tree, *packages):
         sys.exit(built.stderr)
 
 
-def simulate(tree, seeds):
+def seed_counts(seeds_each):
+    return {kind: min(seeds_each, MOST_SEEDS.get(kind, seeds_each)) for kind in FIRST_SEEDS}
+
+
+def simulate(tree, seeds_each):
     """The breach of each seed that fails."""
     breaches = []
-    for first in FIRST_SEEDS.values():
+    for kind, seeds in seed_counts(seeds_each).items():
+        first = FIRST_SEEDS[kind]
         argv = [tree / "target/sim/reshuffle-sim", "sweep", "--from", str(first), "--seeds", str(seeds)]
         swept = subprocess.run(argv, capture_output=True, text=True)
         if f" of {seeds} seeds failed" not in swept.stdout:
@@ -376,7 +389,7 @@ def main():
             outcomes[name] = simulate(tree, args.seeds), runs
         for name, (failed_seeds, pending) in outcomes.items():
             runs = [run.result() for run in pending]
-            show(name, args.seeds * len(FIRST_SEEDS), failed_seeds, runs)
+            show(name, sum(seed_counts(args.seeds).values()), failed_seeds, runs)
             verdicts = {"the simulation": bool(failed_seeds)} | ({"the fault run": any(runs)} if runs else {})
             for judge, has_failed in verdicts.items():
                 if has_failed == (name == NO_BUG):

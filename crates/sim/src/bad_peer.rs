@@ -14,10 +14,22 @@ use crate::{
     faults::Misconduct,
     network::{End, Host},
     random::Random,
+    scenario::Scenario,
     world::World,
 };
 
 impl World {
+    /// A slow owner's message takes nearly as long as its caller allows: 200 ms, and its bytes at the cap divided
+    /// among eight callers for each other worker.
+    pub fn delay_a_slow_owner(&mut self, from: End, bytes: usize) {
+        let Scenario { slow_owners, members, link, .. } = &self.scenario;
+        if from.is_from_peer() && matches!(from.host, Host::Worker(worker) if worker < *slow_owners) {
+            let cap = link.peers.and_then(|peers| peers.bits_per_second).expect("those jobs have a cap");
+            let takes_s = 0.15 + (8 * bytes * 8 * (members - 1)) as f64 / cap as f64;
+            self.network.slow_down(self.now, from.other(), Duration::from_secs_f64(takes_s));
+        }
+    }
+
     /// What goes in the place of a message, if anything.
     pub fn as_a_bad_peer_sends(&mut self, from: End, body: Bytes) -> Option<Bytes> {
         let is_serving = |&(worker, _): &_| from.is_from_peer() && from.host == Host::Worker(worker);

@@ -10,6 +10,7 @@
 //!
 //! Seeds from 1000000000 on run over multicast, from 2000000000 on between peers, and the others through relays.
 //! The second half of each of those ranges, such as from 500000000 on, has launches as by `reshuffle run`.
+//! Seeds from 3000000000 on are larger jobs between peers, one or all of which are slow.
 
 mod bad_peer;
 mod clients;
@@ -40,5 +41,8 @@ mod world;
 pub use self::{
     faults::Fault,
     run::{Outcome, Sweep, replay, run, sweep},
-    scenario::{FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_VALIDATION_SEED},
+    scenario::{
+        FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_SLOW_OWNER_SEED,
+        FIRST_VALIDATION_SEED,
+    },
 };

@@ -127,6 +127,12 @@ impl Network {
         lane.closing = false;
     }
 
+    /// The next packet takes so much longer, after those before it.
+    pub fn slow_down(&mut self, now: Time, to: End, by: Duration) {
+        let lane = self.lane(to);
+        lane.clear_at = lane.clear_at.max(now) + by;
+    }
+
     pub fn stall(&mut self, to: End, until: Time) {
         self.lane(to).stalled_until = until;
     }

@@ -26,6 +26,9 @@ const EPOCH_DEADLINE: Duration = Duration::from_secs(120);
 /// What a master's crash may cause to be sent twice, however many senders and relays there are.
 const RESENT_BYTES_A_CRASH: u64 = 96 << 10;
 
+/// Under half of what it would take if the slow owner were waited for.
+const PERIOD_WITH_A_SLOW_OWNER_S: f64 = 50.0;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
     /// Of every message and the time that it arrived.
@@ -88,6 +91,7 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
     match world.scenario.fault_mix {
         FaultMix::None => check_the_accounts(&world)?,
         FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,
+        FaultMix::SlowOwner => check_what_a_slow_owner_cost(&world)?,
         FaultMix::Random => {}
     }
     let (fingerprint, releases) = (world.trace.fingerprint, world.releases());
@@ -113,6 +117,21 @@ fn check_the_accounts(world: &World) -> Verdict {
         recorded == *sent,
         "accounts: workers sent each other {sent:?} bytes, and the record has {recorded:?}"
     );
+    Ok(())
+}
+
+/// Some time, and no more from the senders than it had to give.
+fn check_what_a_slow_owner_cost(world: &World) -> Verdict {
+    let record = world.ledger_stores[0].borrow().record.clone().ok_or("there is no record")?;
+    let slice_bytes = world.scenario.spec.sizes.bytes() / world.scenario.members as u64;
+    let totals = world.judge.link.payload_by_release.windows(2);
+    for (figures, totals) in record.epochs.iter().skip(1).zip(totals) {
+        let (epoch, period_s, sent) = (figures.epoch, figures.period_s, totals[1] - totals[0]);
+        ensure!(
+            period_s <= PERIOD_WITH_A_SLOW_OWNER_S && sent <= slice_bytes,
+            "a slow owner: epoch {epoch} took {period_s:.0} s, and {sent} bytes from senders for slices of {slice_bytes}"
+        );
+    }
     Ok(())
 }
 

@@ -24,6 +24,9 @@ use crate::{
 pub const FIRST_MULTICAST_SEED: u64 = 1_000_000_000;
 pub const FIRST_PEERS_SEED: u64 = 2_000_000_000;
 
+/// Jobs from this seed on use peers too, and one or all of those are slow.
+pub const FIRST_SLOW_OWNER_SEED: u64 = 3_000_000_000;
+
 /// In each transport's range of seeds, jobs from this one on are launched again and again.
 pub const FIRST_LAUNCH_SEED: u64 = 500_000_000;
 
@@ -36,6 +39,8 @@ pub enum FaultMix {
     None,
     /// Only the master dies, so the bytes can be held against those of the same job with no faults.
     MasterCrashes,
+    /// Only one peer is slow, so the time and the bytes that it costs can be judged.
+    SlowOwner,
     Random,
 }
 
@@ -47,6 +52,8 @@ pub struct Scenario {
     pub link: LinkSettings,
     pub fabric: FabricFaults,
     pub bad_peer: Option<(usize, Misconduct)>,
+    /// So many workers, from the first, serve the others just above the rate at which they would be given up.
+    pub slow_owners: usize,
     pub masters: usize,
     /// As with etcd. Otherwise each master has a record of its own.
     pub shares_a_ledger: bool,
@@ -87,6 +94,9 @@ pub struct WorkerSetup {
 impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
+        if seed >= FIRST_SLOW_OWNER_SEED {
+            return Self::slow_owners(random);
+        }
         let has_launches = seed % FIRST_MULTICAST_SEED >= FIRST_LAUNCH_SEED;
         let scenario = match random.below(40) {
             _ if has_launches => Self::launches(random),
@@ -123,7 +133,7 @@ impl Scenario {
             FaultMix::Random if random.one_in(3) => {
                 self.bad_peer = Some((random.below(self.workers.len()), random.pick(&Misconduct::ALL)));
             }
-            FaultMix::Random | FaultMix::MasterCrashes => {}
+            FaultMix::Random | FaultMix::MasterCrashes | FaultMix::SlowOwner => {}
         }
         self
     }
@@ -169,6 +179,7 @@ impl Scenario {
             link: LinkSettings::default(),
             fabric: FabricFaults::default(),
             bad_peer: None,
+            slow_owners: 0,
             masters: 1,
             shares_a_ledger: true,
             senders: random.pick(&[1, 1, 2, 3]),
@@ -331,6 +342,20 @@ impl Scenario {
         }
     }
 
+    /// Under the cap a request is one sample. So one slow owner would take two minutes or more for an epoch, and the
+    /// others a quarter of a minute. If all are slow, that is no fault, and slices are shorter.
+    fn slow_owners(random: &mut Random) -> Self {
+        let (members, are_all_slow) = (4 + random.below(3), random.one_in(3));
+        let samples = members * members * if are_all_slow { 30 } else { 800 / members };
+        let mut scenario = Self::plain(MemoryCorpus::new(vec![2000; samples], u32::MAX), members, random);
+        (scenario.relays, scenario.link.peers) = (0, Some(PeerSettings { bits_per_second: Some(800_000) }));
+        (scenario.spec.scheme, scenario.spec.spare) =
+            (random.pick(&SchemeKind::ALL), random.pick(&[0.1, 1.1, 2.0]));
+        let (fault_mix, slow_owners) =
+            if are_all_slow { (FaultMix::None, members) } else { (FaultMix::SlowOwner, 1) };
+        Self { fault_mix, slow_owners, faults_last: (Duration::from_secs(60), 1), ..scenario }
+    }
+
     /// A stream that takes a minute, and faults that make workers miss parts of it.
     fn long_early_start(random: &mut Random) -> Self {
         // A relay's shortest queue must be a small part of the corpus, since every fetch waits behind it.
@@ -429,6 +454,6 @@ impl fmt::Display for Scenario {
             "{masters} masters with {ledgers}, {senders} senders, {relays} relays, evicting after {evict_after:?}"
         )?;
         writeln!(f, "{members} members of {:?}\n{:?}", self.workers, self.link)?;
-        write!(f, "{:?}\nbad peer: {:?}", self.fabric, self.bad_peer)
+        write!(f, "{:?}\nbad peer: {:?}, slow owners: {}", self.fabric, self.bad_peer, self.slow_owners)
     }
 }

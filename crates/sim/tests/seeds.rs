@@ -1,5 +1,6 @@
 use reshuffle_sim::{
-    FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
+    FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_VALIDATION_SEED,
+    Fault, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -18,6 +19,11 @@ fn the_promises_hold_over_multicast() {
 #[test]
 fn the_promises_hold_between_peers() {
     assert_all_pass(FIRST_PEERS_SEED..FIRST_PEERS_SEED + 750);
+}
+
+#[test]
+fn senders_help_with_one_slow_owner_and_not_where_all_are_slow() {
+    faults_of_passing(FIRST_SLOW_OWNER_SEED..FIRST_SLOW_OWNER_SEED + 8);
 }
 
 #[test]

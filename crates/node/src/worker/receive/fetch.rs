@@ -91,6 +91,18 @@ impl Fetcher {
         self.fetches.is_empty()
     }
 
+    /// If nothing waits to be fetched, lists what `more` gives. That is told the bytes of one fetch.
+    pub fn top_up(&mut self, more: impl FnOnce(u64) -> Vec<SampleId>) {
+        if self.to_fetch.is_empty() {
+            self.to_fetch = more(self.batch_bytes(LEAST_FETCH_BYTES)).into();
+        }
+    }
+
+    fn batch_bytes(&self, least_bytes: u64) -> u64 {
+        (self.window.window_bytes() / FETCHES_AT_ONCE as u64)
+            .clamp(least_bytes.clamp(1, LEAST_FETCH_BYTES), MOST_FETCH_BYTES)
+    }
+
     pub fn lacks_room(&self, cache: &SampleCache) -> bool {
         self.to_fetch.front().is_some_and(|&sample| !cache.plan().may_fetch(sample, 0))
     }
@@ -194,8 +206,7 @@ impl Fetcher {
         let mean_bytes = cache.sizes().bytes() / u64::from(cache.sizes().samples());
         let slice_bytes = mean_bytes.saturating_mul(cache.plan().slice_progress().1.into());
         let least_bytes = if reading.is_early { slice_bytes / FETCHES_A_SLICE } else { u64::MAX };
-        let batch_bytes = (self.window.window_bytes() / FETCHES_AT_ONCE as u64)
-            .clamp(least_bytes.clamp(1, LEAST_FETCH_BYTES), MOST_FETCH_BYTES);
+        let batch_bytes = self.batch_bytes(least_bytes);
         let in_flight = copying_bytes.saturating_add(self.reserved_bytes());
         let (mut samples, mut bytes) = (Vec::new(), 0);
         while bytes < batch_bytes

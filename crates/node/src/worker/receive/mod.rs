@@ -139,6 +139,7 @@ impl Receiver {
             self.stream = next;
         }
         let ask_at = self.peers.poll(now, self.fetcher.reserved_bytes(), cache, &mut self.transport, out);
+        self.fetcher.top_up(|bytes| self.peers.take_from_a_slow_owner(bytes, cache));
         // At every poll: a worker that awaited nothing did not probe, so a late stripe may still begin a draft.
         if self.stream == StreamPhase::Ended || self.peers.is_exchanging() {
             self.fetcher.complete_drafts(cache);

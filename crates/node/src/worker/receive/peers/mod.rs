@@ -5,10 +5,12 @@
 //! |---|---|
 //! | `wanted` | the samples, and the fingerprints that judge them |
 //! | `owner` | what each last owner has yet to give, and how long to wait for it |
+//! | `speeds` | which owners are so much slower than most that senders should help |
 //! | `visit` | one connection |
 //! | this one | whom to visit next, and how much to ask for at once |
 
 mod owner;
+mod speeds;
 #[cfg(test)]
 mod tests;
 mod visit;
@@ -22,7 +24,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use reshuffle_plan::{JobId, Membership};
+use reshuffle_plan::{JobId, Membership, SampleId};
 use reshuffle_wire::{
     access::Role,
     peer::{MAX_CALLERS, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, PeerSettings, ToPeer},
@@ -30,6 +32,7 @@ use reshuffle_wire::{
 
 use self::{
     owner::Owner,
+    speeds::Speeds,
     visit::{Answer, Obstacle, Visit},
     wanted::WantedList,
 };
@@ -75,6 +78,7 @@ struct Exchange {
     /// The round that goes first.
     first_round: usize,
     visits: BTreeMap<LinkId, Visit>,
+    speeds: Speeds,
     unwritten: VecDeque<Answer>,
     /// As of the last poll.
     lacks_room: bool,
@@ -144,6 +148,7 @@ impl PeerTransport {
                 self.pacer.correct(now, answer.asked_bytes, body.len() as u64);
                 let due = time_for(answer.genuine_bytes, &exchange.plan, &self.pacer);
                 visit.owner.lag = visit.owner.lag.saturating_sub(due);
+                exchange.speeds.of(&visit.owner.name).bytes += answer.genuine_bytes;
                 exchange.unwritten.push_back(answer);
             }
             Err(_) => {
@@ -160,6 +165,16 @@ impl PeerTransport {
             owner.put_off(now);
             exchange.waiting.push_back(owner);
         }
+    }
+
+    /// Leaves to the senders the last samples of a slow owner, about so many `bytes`. The owner goes on from the first,
+    /// so each side gives what it can, and senders that are slower still get little to do.
+    pub fn take_from_a_slow_owner(&mut self, bytes: u64, cache: &mut SampleCache) -> Vec<SampleId> {
+        let Some(Exchange { visits, speeds, wanted, .. }) = &mut self.exchange else { return Vec::new() };
+        let mut owners =
+            visits.values_mut().map(|visit| &mut visit.owner).filter(|it| it.has_unbegun_samples());
+        let slow = owners.find(|owner| speeds.is_slow(&owner.name));
+        slow.map_or_else(Vec::new, |owner| owner.give_up_last(bytes, wanted, cache))
     }
 
     /// The room that is promised to what has been asked for and is not yet written.
@@ -212,7 +227,7 @@ impl Exchange {
     fn new(now: Time, job: JobId, plan: Arc<ExchangePlan>, cache: &mut SampleCache) -> Self {
         let mut wanted = WantedList::default();
         let waiting = plan.sources.iter().map(|source| Owner::new(source, &mut wanted, cache)).collect();
-        let (visits, unwritten) = Default::default();
+        let (visits, speeds, unwritten) = Default::default();
         Self {
             job,
             plan,
@@ -220,6 +235,7 @@ impl Exchange {
             waiting,
             first_round: 0,
             visits,
+            speeds,
             unwritten,
             lacks_room: false,
             polled_at: now,
@@ -235,9 +251,14 @@ impl Exchange {
     fn end_visits(&mut self, now: Time, pacer: &Pacer, cache: &mut SampleCache, out: &mut Outbox) {
         let waited = now.saturating_sub(mem::replace(&mut self.polled_at, now)).min(LONGEST_TURN);
         for visit in self.visits.values_mut() {
+            let speed = self.speeds.of(&visit.owner.name);
             // While the cache is full, it is we who do not read.
             if visit.awaits_owner() && !cache.backlog_is_full() {
                 visit.owner.lag += waited;
+                speed.awaited += waited;
+            }
+            if visit.awaits_owner() || (visit.can_ask() && !self.lacks_room) {
+                speed.visited += waited;
             }
             visit.send_receipts(cache, out);
         }

@@ -2,6 +2,7 @@
 //!
 //! One rule covers an owner that is dead, paused, busy or slow. It *lags* by the time that we wait for it, less
 //! what its answers would have taken at a low rate. Once it lags too far, its samples come from a sender.
+//! An owner that keeps to that rate is never given up, but [senders may help](super::speeds).
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -89,6 +90,32 @@ impl Owner {
         self.pause = (2 * self.pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
         self.lag += self.pause;
         self.visit_at = now + self.pause;
+    }
+
+    pub fn has_unbegun_samples(&self) -> bool {
+        self.parts.back().is_some_and(|part| part.stripe == 0)
+    }
+
+    /// Stops awaiting its last samples, about so many `bytes`, and returns them. It gets a receipt all the same, or
+    /// it would keep them, and have no room for its own slice.
+    pub fn give_up_last(
+        &mut self,
+        bytes: u64,
+        wanted: &WantedList,
+        cache: &mut SampleCache,
+    ) -> Vec<SampleId> {
+        let (mut samples, mut given_up_bytes) = (Vec::new(), 0);
+        while given_up_bytes < bytes
+            && samples.len() < MAX_REQUEST_SAMPLES
+            && let Some(part) = self.parts.pop_back_if(|part| part.stripe == 0)
+        {
+            let sample = wanted.sample(part.index);
+            cache.stop_awaiting(sample);
+            given_up_bytes += cache.sizes().bounds(sample).1;
+            samples.push(sample);
+        }
+        self.receipts.push_back(Receipt { mark: cache.mark(), samples: samples.clone(), bytes: 0 });
+        samples
     }
 
     /// Puts parts first in line, in this order.
