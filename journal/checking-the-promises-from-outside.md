@@ -190,7 +190,7 @@ them intact, were found and mended within two releases, under relays and under p
 | After `--dir` was deleted under a launch, the next one refused it as a stranger's | The nodes made their folders again, but nobody the launch's marks | `run` writes them again |
 | The simulation's judge saw an eviction in seed 2000003690 | It used up an operator's removal on a roster that the master had only restored | The master was right, and the judge is mended |
 
-Left as they are:
+Left as they were at first, and mended since ([the slow owner](peers.md#an-owner-that-is-far-slower-than-the-others), [signals](one-line-on-every-machine.md#each-signal-once)):
 
 - **An owner just above the least rate is waited for.** One of four that could send only 20 Mbit/s made an epoch of 50 MB slices take 14 s, with the sender idle. A rate relative to the
   other owners would mend that. But a bad port is slow both ways, so that worker's own slice would hold the release up as long, and a liar can simply not be ready.

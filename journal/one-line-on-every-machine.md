@@ -39,8 +39,19 @@ Indexing before the command starts also means that a typo in the corpus's path i
 | A PID namespace or a control group | Both need rights that a batch job lacks, and the first changes what the command sees. |
 | **A second process that adopts the orphans** | Chosen. Each of the two ends what is left if the other is killed. |
 
-Slurm signals every process of a step, and a terminal every process of its group. A handler that saves a checkpoint should not run three times, so the keeper passes on only
-what `run` sends, and `run` does not pass on what came from the terminal.
+## Each signal once
+
+Slurm signals every process of a step, and a terminal every process of its group. A handler that saves a checkpoint should not run three times. At first the keeper passed on only
+what `run` sent, and `run` not what came from the terminal. The command still got two of whatever a process sent to all: `scancel`, or `kill` to a terminal's group.
+
+| option | why not |
+|---|---|
+| Pass nothing on under Slurm | `scancel --batch` and a plain `kill` reach only `run`. |
+| Give the command a process group of its own | Slurm goes by the control group, and on a terminal the command could not read. |
+| Drop a signal that the keeper got too | `pkill reshuffle` reaches both and not the command, which would then never stop. |
+| **Drop a signal that also ended an idle process beside the command** | Chosen. A signal for `run` alone is passed on half a second late. In doubt it is passed on. |
+
+SIGUSR1 and SIGUSR2 are warnings for the trainers. They ended a `run` that had no command yet, and, when sent to every process, each node. Both now outlive them.
 
 ## When to go
 

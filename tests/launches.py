@@ -33,7 +33,7 @@ def family(pid):
 class Machine:
     """One `reshuffle run`. Its `host` stands for a disk, which outlasts it."""
 
-    def __init__(self, folder, host, arguments, variables):
+    def __init__(self, folder, host, arguments, variables, prefix, stdin):
         self.dir = folder / host
         self.log = folder / f"{host}-{len(list(folder.glob(f'{host}-*.log')))}.log"
         variables = {
@@ -43,9 +43,9 @@ class Machine:
         } | variables
         with self.log.open("w") as log:
             self.process = subprocess.Popen(
-                ["reshuffle", "run", "--dir", self.dir, *map(str, arguments)],
+                [*prefix, "reshuffle", "run", "--dir", self.dir, *map(str, arguments)],
                 env=os.environ | {name: str(value) for name, value in variables.items()},
-                stdin=subprocess.PIPE,
+                stdin=stdin,
                 stdout=subprocess.PIPE if str(arguments[-1]) == __file__ else log,
                 stderr=log,
                 cwd=folder,
@@ -109,9 +109,9 @@ class Site:
         """As another head would have. The machines meet one below `--port`."""
         self.port = free_port() + 1
 
-    def start(self, host, *flags, command=TRAINER, **variables):
+    def start(self, host, *flags, command=TRAINER, prefix=(), stdin=subprocess.PIPE, **variables):
         variables = {"RESHUFFLE_CORPUS": self.folder / "corpus", "RESHUFFLE_PORT": self.port} | variables
-        self.machines.append(Machine(self.folder, host, [*flags, "--", *command], variables))
+        self.machines.append(Machine(self.folder, host, [*flags, "--", *command], variables, prefix, stdin))
         return self.machines[-1]
 
     def launch(self, hosts, *flags, **options):

@@ -27,6 +27,15 @@ print("ready", flush=True)
 while True:
     signal.pause()
 """
+# It prints each signal as it comes. Python's handlers would merge two that come close together.
+COUNTS_SIGNALS = """
+import signal
+caught = {signal.SIGINT, signal.SIGUSR1, signal.SIGUSR2}
+signal.pthread_sigmask(signal.SIG_BLOCK, caught)
+print("ready", flush=True)
+while True:
+    print("got", signal.sigwait(caught).name, flush=True)
+"""
 
 
 def test_torchrun_trains_through_a_dead_master_and_leaves_a_report(site, digits, tmp_path):
@@ -128,6 +137,51 @@ def test_signals_are_passed_on_and_nothing_is_left_running(site, ending):
     if ending == "run is killed":
         await_end(processes)
     assert not any(map(is_running, processes))
+
+
+@pytest.mark.usefixtures("corpus")
+@pytest.mark.parametrize("on_terminal", [False, True], ids=["in a batch job", "on a terminal"])
+def test_the_command_gets_a_signal_once_whoever_else_is_sent_it(site, on_terminal):
+    keyboard, terminal = os.openpty()
+    session = {"prefix": ["setsid", "--ctty"], "stdin": terminal} if on_terminal else {"prefix": ["setsid"]}
+    machine = site.start("a", command=[sys.executable, "-c", COUNTS_SIGNALS], **session)
+    machine.await_line("ready")
+    run, nodes = machine.process.pid, machine.nodes()
+    senders = [
+        ("SIGUSR1", lambda: machine.signal_all(signal.SIGUSR1)),  # as Slurm does
+        ("SIGINT", lambda: os.killpg(run, signal.SIGINT)),
+        (
+            "SIGUSR1",
+            lambda: [os.kill(pid, signal.SIGUSR1) for pid in (run, *nodes.values())],
+        ),  # as pkill does
+    ]
+    if on_terminal:
+        senders.append(("SIGINT", lambda: os.write(keyboard, b"\x03")))
+
+    def got():
+        return re.findall(r"got (\w+)", machine.log.read_text())
+
+    for count, (name, send) in enumerate(senders):
+        send()
+        wait_until(lambda count=count: len(got()) > 2 * count, "the signal has come")
+        # This one comes after any second copy.
+        os.kill(run, signal.SIGUSR2)
+        wait_until(lambda count=count: got().count("SIGUSR2") > count, "the next signal has come")
+        assert got()[2 * count :] == [name, "SIGUSR2"]
+    assert machine.nodes() == nodes
+    machine.cut_power()
+    os.close(keyboard)
+    os.close(terminal)
+
+
+def test_a_warning_does_not_end_the_wait_for_the_other_machines(site, corpus):
+    head = site.start("a", NNODES=2, NODE_RANK=0)
+    head.await_line("waiting for")
+    head.process.send_signal(signal.SIGUSR1)
+    head.process.send_signal(signal.SIGUSR2)
+    machines = [head, site.start("b", NNODES=2, NODE_RANK=1)]
+    train(machines, 0, corpus)
+    finish(machines)
 
 
 def test_the_masters_machine_serves_the_others_after_its_own_command_has_ended(site, corpus):

@@ -11,6 +11,8 @@ use rustix::{
     },
 };
 
+/// Schedulers warn of a time limit with these.
+pub const WARNING_SIGNALS: [i32; 2] = [libc::SIGUSR1, libc::SIGUSR2];
 const RETRY_FULL_DISK_EVERY: Duration = Duration::from_secs(1);
 
 /// Calls `create` until it no longer fails for want of space. A disk can be too full even for a folder or an
@@ -61,6 +63,15 @@ pub fn die_with_this_thread(command: &mut Command) -> &mut Command {
     };
     // SAFETY: the closure makes two system calls and allocates nothing, as is required after a fork.
     unsafe { command.pre_exec(die_with_parent) }
+}
+
+/// A warning is meant for the trainers, and by default would end this process. It is caught and not ignored, since
+/// children would inherit that.
+pub fn outlive_warnings() -> io::Result<()> {
+    for signal in WARNING_SIGNALS.into_iter().filter(|&signal| !ignores_signal(signal)) {
+        signal_hook::flag::register(signal, Default::default())?;
+    }
+    Ok(())
 }
 
 pub fn ignores_signal(signal: libc::c_int) -> bool {

@@ -69,6 +69,7 @@ pub fn begin(role: Role, name: String, security: &SecurityFlags) -> Result<(Iden
     host::keep_freed_memory();
     // By default a write beyond `ulimit -f` kills. With a handler it fails, as on any full disk.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default())?;
+    host::outlive_warnings()?;
     let network = Network::new(security.load(&[role])?)?.within(host::memory());
     Ok((Identity { name, incarnation: host::random() as u32 }, network))
 }

@@ -20,16 +20,15 @@ use rustix::process::{
     Pid, Signal, WaitOptions, getpgid, getpid, getppid, kill_process, set_child_subreaper, wait, waitpid,
 };
 use signal_hook::{
-    consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2},
+    consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM},
     iterator::{SignalsInfo, exfiltrator::WithRawSiginfo},
 };
 
+use super::witness::Witness;
 use crate::{host, logging, settings};
 
 pub const SUBCOMMAND: &str = "keep-command";
 const STOPPING_SIGNALS: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
-/// Schedulers warn of a time limit with these.
-const WARNING_SIGNALS: [i32; 2] = [SIGUSR1, SIGUSR2];
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long what the command leaves behind has between SIGTERM and SIGKILL.
 const ORPHANS_GRACE: Duration = Duration::from_secs(5);
@@ -38,8 +37,8 @@ const ORPHANS_GRACE: Duration = Duration::from_secs(5);
 pub struct Signals(SignalsInfo<WithRawSiginfo>);
 
 pub struct Received {
-    signal: Signal,
-    /// Absent if it came from the terminal, which sends it to the command as well.
+    pub signal: Signal,
+    /// Absent for the terminal, and for a process outside our container.
     sender: Option<Pid>,
 }
 
@@ -56,7 +55,7 @@ impl Received {
 
 impl Signals {
     pub fn catch() -> Result<Self> {
-        let signals = STOPPING_SIGNALS.into_iter().chain(WARNING_SIGNALS);
+        let signals = STOPPING_SIGNALS.into_iter().chain(host::WARNING_SIGNALS);
         Ok(Self(SignalsInfo::new(signals.filter(|&signal| !host::ignores_signal(signal)))?))
     }
 
@@ -64,8 +63,6 @@ impl Signals {
         self.0.pending().filter_map(|info| {
             // SAFETY: the field is there for every signal that is caught here. The kernel leaves it zero.
             let sender = Pid::from_raw(unsafe { info.si_pid() });
-            // A process outside our container has no id either.
-            let sender = sender.or((info.si_code != libc::SI_KERNEL).then_some(Pid::INIT));
             Some(Received { signal: Signal::from_named_raw(info.si_signo)?, sender })
         })
     }
@@ -84,12 +81,7 @@ impl Keeper {
         Ok(Self(keeper.spawn().context("cannot start the command")?))
     }
 
-    pub fn pass_on(&self, received: &Received) {
-        if received.sender.is_some() || !shares_the_terminal() || received.signal == Signal::HUP {
-            self.signal(received.signal);
-        }
-    }
-
+    /// The keeper passes it on, unless the command has had it already.
     pub fn signal(&self, signal: Signal) {
         _ = kill_process(Pid::from_child(&self.0), signal);
     }
@@ -102,8 +94,7 @@ impl Keeper {
     }
 }
 
-/// On a terminal the command joins the process group of `run`, or it could not read from it. Elsewhere it stays
-/// out, so that a signal to that group reaches it once and not twice.
+/// On a terminal the command joins the process group of `run`, or it could not read from it.
 fn shares_the_terminal() -> bool {
     stdin().is_terminal()
 }
@@ -122,9 +113,11 @@ pub fn run(Args { parent, command: argv }: Args) -> Result<u8> {
     set_child_subreaper(Some(getpid()))?;
     let mut command = Command::new(&argv[0]);
     host::die_with_this_thread(command.args(&argv[1..]));
-    if shares_the_terminal() {
-        command.process_group(getpgid(parent)?.as_raw_pid());
+    let shared_group = shares_the_terminal().then(|| getpgid(parent)).transpose()?;
+    if let Some(group) = shared_group {
+        command.process_group(group.as_raw_pid());
     }
+    let mut witness = Witness::start(shared_group);
     let child = match command.spawn() {
         Ok(child) => Pid::from_child(&child),
         Err(error) => {
@@ -136,15 +129,22 @@ pub fn run(Args { parent, command: argv }: Args) -> Result<u8> {
     while getppid() == parent {
         // Slurm signals every process of a step, so only what `run` passes on is passed on.
         for received in signals.pending().filter(|received| received.sender == parent) {
-            _ = kill_process(child, received.signal);
+            witness.hold(received.signal);
         }
         match wait(WaitOptions::NOHANG) {
             Ok(Some((pid, status))) if pid == child => {
                 end_children(ORPHANS_GRACE, &[]);
                 return Ok(exit_code(ExitStatus::from_raw(status.as_raw())));
             }
-            Ok(Some(_)) => {}
-            _ => thread::sleep(LOOK_EVERY),
+            Ok(Some((pid, status))) => {
+                witness.child_has_ended(pid, ExitStatus::from_raw(status.as_raw()), child)
+            }
+            _ => {
+                for signal in witness.take_due() {
+                    _ = kill_process(child, signal);
+                }
+                thread::sleep(LOOK_EVERY);
+            }
         }
     }
     end_children(Duration::ZERO, &[]);

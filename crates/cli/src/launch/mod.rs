@@ -9,6 +9,7 @@
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | starting the nodes, and restarting them |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
+//! | `witness` | whether the command has had a signal already |
 //! | `operator` | adding machines that join later, and noticing that the job can never finish |
 //!
 //! What a launch means to the job is in the master's own module of that name.
@@ -22,6 +23,7 @@ mod place;
 mod prepare;
 mod rendezvous;
 mod session;
+mod witness;
 
 use std::{
     env,
@@ -53,6 +55,7 @@ pub struct Launch {
 
 impl Launch {
     pub fn new(args: LaunchFlags) -> Result<Self> {
+        host::outlive_warnings()?;
         host::allow_many_files();
         // A mistake in these is better found before the wait for the others.
         args.master_args()?;

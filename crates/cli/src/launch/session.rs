@@ -129,9 +129,9 @@ impl<'a> Session<'a> {
         let mut was_signalled = false;
         loop {
             let tended = self.tend();
-            for signal in self.signals.pending() {
-                keeper.pass_on(&signal);
-                was_signalled |= signal.is_to_stop();
+            for received in self.signals.pending() {
+                keeper.signal(received.signal);
+                was_signalled |= received.is_to_stop();
             }
             if let Some(code) = keeper.exit_code(self.nodes.pids())? {
                 return Ok(Ending { code, was_signalled });
