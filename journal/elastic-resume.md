@@ -79,3 +79,17 @@ the rest took 0.61 slices, and all had their first batch 3.0 s after they were s
 
 The simulation passed at once, so three bugs were planted. Two failed 271 and 11 seeds of 800. The third, a master that counts a request for any checkpoint, failed none, since simulated trainers always agreed.
 Now one machine's have another checkpoint half of the time, and it fails 144.
+
+## The state of a StatefulDataLoader
+
+It could not resume on other machines. The loader keeps the count to itself, and hands the dataset its part of the state only at the next `iter()`, perhaps in a loader process. By then `set_epoch`
+has asked for the whole epoch, and the loader skips its old count in whatever the dataset then is.
+
+| option | verdict |
+|---|---|
+| the dataset counts its reads | It cannot keep the loader from skipping too. |
+| `set_epoch` looks for a loader with a pending state among the process's objects | No change for the user, but it would alter an object that it was never given. |
+| a subclass that saves the count | Checkpoints that are already on disk could not use it, nor loaders that a framework makes. |
+| **`load_loader_state(loader, state)`** | Chosen. It reads the count from the stock state, gives the dataset an ordinary counted one, and leaves the loader nothing to skip. |
+
+The dataset then also knows where it resumes, so an early start begins there, and what lies before is discarded. The price is one module that knows torchdata's private keys; the tests cover each layout.

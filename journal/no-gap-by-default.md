@@ -98,4 +98,4 @@ The idle times above are from before these three changes.
 
 - A loop that restarts its epoch from the beginning used to pay nothing, and now fetches about 0.6 of what it had read. The run is still far ahead: 16 s against 79.
 - A loop that reads every epoch twice pays that in every epoch, and should pass `discard=False`.
-- A `StatefulDataLoader` that resumes in an epoch which had to be fetched anew never reads its first part, so nobody discards that, and the next epoch waits once.
+- A `StatefulDataLoader` that resumes in an epoch which had to be fetched anew never reads its first part, so nobody discards that, and the next epoch waits once. [`load_loader_state`](elastic-resume.md#the-state-of-a-statefuldataloader) avoids that.

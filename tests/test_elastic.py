@@ -1,5 +1,6 @@
 """Resuming the rest of an epoch on other machines or ranks, against real workers."""
 
+import copy
 import itertools
 import json
 from collections import Counter
@@ -12,7 +13,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, assert_whole, in_parallel, wait_until, write_corpus
-from reshuffle.torch import Dataset
+from reshuffle.torch import Dataset, load_loader_state
 from test_dataset import keys_of, run_group
 
 
@@ -82,6 +83,63 @@ def test_each_sample_is_trained_on_once_however_the_machines_change(up, corpus, 
     datasets = resume(cluster, state, 2, w, 1, tail)
     assert_whole({dataset.part.worker: dataset.part for dataset in datasets}, corpus)
     assert datasets[0].part.keys == printed("--epoch", 2)
+
+
+@pytest.mark.parametrize(
+    ("tail", "options"),
+    [
+        ("drop", {}),
+        ("pad", {"num_workers": 1, "snapshot_every_n_steps": 2}),
+        ("uneven", {"num_workers": 2, "persistent_workers": True}),
+    ],
+    ids=str,
+)
+def test_a_stateful_loaders_state_resumes_however_the_machines_change(up, corpus, tail, options):
+    cluster = up(3)
+    w, state, trained = cluster.workers, {}, []
+
+    def loaders_in(epoch, members, ranks, batch):
+        set_members(cluster, members)
+        datasets = [
+            Dataset(cluster.socket(name), local=(rank, ranks), tail=tail, elastic=True, timeout=PATIENCE_S)
+            for name in members
+            for rank in range(ranks)
+        ]
+        loaders = [StatefulDataLoader(dataset, batch, **options) for dataset in datasets]
+        for loader in loaders:
+            load_loader_state(loader, state)
+        in_parallel(lambda dataset: dataset.set_epoch(epoch, members=members), datasets)
+        return loaders
+
+    # Fewer machines, the same again, and then more.
+    for members, ranks, batch, steps in [(w, 1, 2, 3), (w[1:], 2, 1, 5), (w[1:], 2, 3, 3), (w, 1, 4, None)]:
+        loaders = loaders_in(0, members, ranks, batch)
+        trained += [key for loader in loaders for key in keys_of(itertools.islice(loader, steps))]
+        state = copy.deepcopy(loaders[0].state_dict())
+    assert_once_but_for_the_tail(trained, [loader.dataset for loader in loaders], corpus)
+
+    # Saved once the next epoch is set, the count is still the last one's.
+    in_parallel(lambda loader: loader.dataset.set_epoch(1), loaders)
+    state = copy.deepcopy(loaders[0].state_dict())
+    (loader,) = loaders_in(1, w[:1], 1, 8)
+    assert sorted(keys_of(loader)) == sorted(corpus)
+
+
+def test_a_stateful_loader_that_shuffles_resumes_only_on_the_same_ranks(up):
+    cluster = up(1)
+    (saver,) = resume(cluster, {}, 0, ["w0"], 1, "drop")
+    loader = StatefulDataLoader(saver, 8, shuffle=True)
+    keys = keys_of(itertools.islice(loader, 3))
+    state = copy.deepcopy(loader.state_dict())
+
+    def rest_on(ranks):
+        loader = StatefulDataLoader(resume(cluster, {}, 0, ["w0"], ranks, "drop")[0], 8, shuffle=True)
+        load_loader_state(loader, state)
+        return keys_of(loader)
+
+    assert sorted(keys + rest_on(1)) == sorted(saver.part.keys)
+    with pytest.raises(reshuffle.StateMismatch, match="does not say how far"):
+        rest_on(2)
 
 
 def test_padding_keeps_the_steps_equal_with_fewer_samples_left_than_machines(up, corpus):

@@ -4,6 +4,7 @@ from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._epoch_loader import EpochLoader
 from reshuffle.torch._image_folder import ImageFolder, ValidationImageFolder
 from reshuffle.torch._positions import Tail
+from reshuffle.torch._stateful import load_loader_state
 from reshuffle.torch._validation import ValidationDataset, ValidationLoader
 
 __all__ = [
@@ -14,4 +15,5 @@ __all__ = [
     "ValidationDataset",
     "ValidationImageFolder",
     "ValidationLoader",
+    "load_loader_state",
 ]

@@ -8,6 +8,10 @@ from reshuffle._checkpoint import MAX_COUNT
 from reshuffle.torch._positions import Tail
 
 VERSION = 2
+TO_DIVIDE_THE_REST = (
+    "make the dataset with elastic=True to divide its rest, and give a StatefulDataLoader's state to "
+    "reshuffle.torch.load_loader_state()"
+)
 
 State = Mapping[str, Any]
 
@@ -72,7 +76,8 @@ def checkpoint_for(state: State, division: Division) -> str:
     if state["trained"] is None:
         raise StateMismatch(
             "the state does not say how far training had come, so the rest of its epoch cannot be divided "
-            "among other ranks; save state_dict(consumed=N), or skip load_state_dict() to redo the epoch"
+            "among other ranks; save state_dict(consumed=N), give a StatefulDataLoader's state to "
+            "reshuffle.torch.load_loader_state(), or skip load_state_dict() to redo the epoch"
         )
     # A machine's ranks take turns through its slice, so together they have trained on the start of it.
     counts = [state["trained"] * ranks for ranks in state["local_ranks"]]
@@ -86,7 +91,7 @@ def _check(state: State, division: Division, names: tuple[str, ...]) -> None:
             other_way = (
                 ", or start the job with the corpus, --seed, --scheme and --spare that it had"
                 if name == "job"
-                else ", or make the dataset with elastic=True to divide its rest"
+                else f", or {TO_DIVIDE_THE_REST}"
             )
             raise StateMismatch(
                 f"the state was saved with {name} {state[name]}, not {value}, so its position means nothing "

@@ -1,0 +1,49 @@
+"""Resuming from the state of torchdata's StatefulDataLoader.
+
+That loader tells its dataset of a state only at the next `iter()`, and never how far it had come. The dataset
+needs both before it asks for an epoch. This module is the only one that knows torchdata's private keys.
+"""
+
+from collections.abc import Mapping
+from typing import Any, cast
+
+from torch.utils.data import DataLoader, SequentialSampler
+
+from reshuffle.torch._dataset import Dataset
+
+
+def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None:
+    """Takes the place of a StatefulDataLoader's own `load_state_dict`. Call `set_epoch` afterwards.
+
+    If the dataset is elastic, the state then resumes on other machines or ranks too. That takes a loader
+    that reads in order; any other is left to load the state itself. The batch size may change, unless
+    the state was saved before the first of the loader's `snapshot_every_n_steps`.
+    """
+    dataset, load = loader.dataset, cast(Any, loader).load_state_dict
+    if not (state and isinstance(dataset, Dataset) and _reads_in_order(loader)):
+        load(state)
+        return
+    load({})
+    # After a whole pass the dataset's part may be of the next epoch already.
+    dataset.load_state_dict({} if state["_iterator_finished"] else _counted(state, loader.batch_size or 1))
+
+
+def _reads_in_order(loader: DataLoader[Any]) -> bool:
+    has_own_batches = loader.batch_size is None and loader.batch_sampler is not None
+    is_sequential = type(loader.sampler) is SequentialSampler and not has_own_batches
+    return is_sequential and getattr(loader, "in_order", True)
+
+
+def _counted(state: Mapping[str, Any], batch_size: int) -> Mapping[str, Any]:
+    """The dataset's state within the loader's, moved on by the samples that the loader had handed out."""
+    if snapshot := state.get("_snapshot"):
+        own, main = snapshot["_worker_snapshots"]["worker_0"]["dataset_state"], snapshot["_main_snapshot"]
+    else:
+        own, main = state["dataset_state"], state
+    if not own or own.get("trained") is not None:
+        return own or {}
+    steps = main["_sampler_iter_yielded"]
+    samples = (main["_sampler_iter_state"] or {}).get("samples_yielded", steps)
+    # The batch size may have changed since, so go by the state's own where it shows.
+    samples += state.get("_steps_since_snapshot", 0) * (samples // steps if steps else batch_size)
+    return {**own, "start": own["start"] + samples, "trained": own["start"] + samples}
