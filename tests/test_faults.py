@@ -80,12 +80,22 @@ def test_epochs_resume_on_other_machines_under_faults(tmp_path, seed, scheme, tr
     assert any(line["saved"]["checkpoint"] for line in checker.lines["resumed"]), "no epoch was resumed twice"
 
 
+@pytest.mark.parametrize(
+    "flags", ["--seed 7 --discard --early-start", "--seed 8 --transport peers --spare 0.1"]
+)
+def test_a_validation_split_outlasts_every_fault(tmp_path, flags):
+    checker = run.validation_split(run.parse(flags.split()), tmp_path)
+    assert checker.breaches() == []
+    assert len(checker.validation_parts) > 1
+
+
 @pytest.mark.parametrize("bug", planted_bugs.BUGS)
 def test_a_planted_bug_still_applies(bug):
     assert planted_bugs.edited(planted_bugs.BUGS[bug])
 
 
 CORPUS = {key: [100, f"hash of {key}"] for key in "abcdefg"}
+SPLIT = {f"val/{name}": [100, f"hash of val/{name}"] for name in "vwxyz"}
 TIMEOUT = {"error": "Timeout", "message": "still waiting for w2"}
 
 
@@ -207,6 +217,16 @@ def resume(lines, w0="fb", w1="ga"):
     return lines[-1]
 
 
+def validate(lines, **parts):
+    """Holds SPLIT out, and has each worker read its part after epoch 2. Returns the last line."""
+    lines[0]["validation"] = "val"
+    for worker, names in ({"w0": "vw", "w1": "xy", "w2": "z"} | parts).items():
+        keys = [f"val/{name}" for name in names]
+        read = {"kind": "validated", "t": 23.5, "keys": keys, "hashes": [f"hash of {key}" for key in keys]}
+        lines.append({**line(lines, "read", worker), **read})
+    return lines[-1]
+
+
 # In epoch 2 the honest slices are cfb, dg and ea.
 DOCTORED = {
     "dealt twice": lambda lines: deal(lines, "w1", "dc"),
@@ -258,6 +278,16 @@ DOCTORED = {
     "did not keep its own": lambda lines: resume(lines, "fa", "gb"),
     "another rest": lambda lines: (resume(lines), resume(lines, w1="ag")),
     "misread the rest": lambda lines: resume(lines)["hashes"].reverse(),
+    "no trainer got any validation part": lambda lines: lines[0].update(validation="val"),
+    "in two validation parts": lambda lines: validate(lines, w2="zv"),
+    "in no validation part": lambda lines: validate(lines, w1="x"),
+    "from 1 to 3 samples": lambda lines: validate(lines, w0="vwx", w1="y"),
+    "another validation part": lambda lines: (validate(lines), validate(lines, w1="yx")),
+    "misread its validation part": lambda lines: validate(lines).update(hashes=["hash of val/v"]),
+    "could not validate": lambda lines: again(
+        lines, "validation error", error="MembershipMismatch", message=""
+    ),
+    "734 sample bytes": lambda lines: (validate(lines), lines[2].update(sample_bytes=734)),
     "out of its place": lambda lines: read_early(lines, "w1", 0, 22.1, 22.2, key="g", hash="hash of g"),
     "wrong bytes early": lambda lines: read_early(lines, "w1", 0, 22.1, 22.2, hash="hash of g"),
     "waited half of the stream": wait_for_the_stream,
@@ -271,11 +301,19 @@ DOCTORED = {
 
 
 def judge(lines):
-    return Checker(sorted(lines, key=lambda it: it["t"]), CORPUS, honest_record()).breaches()
+    corpus = CORPUS | SPLIT if any("validation" in it for it in lines) else CORPUS
+    return Checker(sorted(lines, key=lambda it: it["t"]), corpus, honest_record()).breaches()
 
 
 def test_the_checker_passes_an_honest_record():
     assert judge(honest_record()) == []
+
+
+def test_the_checker_passes_an_honest_validation_and_its_room():
+    lines = honest_record()
+    validate(lines)
+    first(lines, "disk")["sample_bytes"] += 200
+    assert judge(lines) == []
 
 
 def test_the_checker_passes_an_honest_resume():

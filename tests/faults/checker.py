@@ -4,12 +4,13 @@
     python checker.py --corpus FOLDER --list > LISTING
 
 A record is JSON lines, each with a `kind` and a Unix time `t`. trainer.py writes `ask`, `got`, `read`,
-`early read`, `read again`, `error`, `stale read` and `told`.
+`early read`, `read again`, `error`, `stale read`, `told`, `validated` and `validation error`.
 Whoever operates the job may add these, and each enables more checks.
 What has a `began` happened from then to `t`.
 
     job          members, scheme, spare, disk         the settings at the start; disk is bytes or null.
-                                                      With `transport`, if that is peers
+                                                      With `transport`, if that is peers, and
+                                                      `validation`, if a folder is held out
     members      began, add, remove, result           a change of membership
     evicted      worker                               the job evicted this worker
     status       began, epoch, term, members,         one answer of a running master, with the workers that
@@ -105,6 +106,14 @@ def _order(epoch):
     return -1 if epoch is None else epoch
 
 
+def _hold_out(corpus, folder):
+    """The listings of the training samples and of the validation split."""
+    if not (corpus and folder):
+        return corpus, {}
+    split = {key: sample for key, sample in corpus.items() if key.startswith(f"{folder}/")}
+    return {key: sample for key, sample in corpus.items() if key not in split}, split
+
+
 def _judge_rest(left, slices, members):
     """Yields how `slices` fail to be a division of what workers had `left` among so many members."""
     untrained, dealt = (Counter(key for keys in it.values() for key in keys) for it in (left, slices))
@@ -125,12 +134,16 @@ class Checker:
     """Each `check_` method yields a line for each breach that it finds."""
 
     def __init__(self, lines, corpus=None, reference=None, skew_s=0.0):
-        self.corpus, self.skew_s = corpus, skew_s
-        self.reference = None if reference is None else Checker(reference, corpus)
+        self.skew_s = skew_s
         self.lines = defaultdict(list)
         for line in lines:
             self.lines[line["kind"]].append(line)
         self.job = next(iter(self.lines["job"]), None)
+        self.corpus, self.split = _hold_out(corpus, self.job and self.job.get("validation"))
+        self.reference = None if reference is None else Checker(reference, self.corpus)
+        self.validation_parts = defaultdict(dict)
+        for line in self.lines["validated"]:
+            self.validation_parts[tuple(line["members"])].setdefault(line["worker"], line["keys"])
         self.releases = {}
         for got in self.lines["got"]:
             identity = got["epoch"], tuple(got["members"])
@@ -225,6 +238,31 @@ class Checker:
             left = {worker: keys[saved["trained"][worker] :] for worker, keys in before.items()}
             breaches = _judge_rest(left, slices[epoch, checkpoint, members], len(members))
             yield from (f"the rest of epoch {epoch} after {checkpoint}: {line}" for line in breaches)
+
+    def check_validation(self):
+        """The membership alone divides the split, evenly. A part is there until the job has moved on."""
+        if self.split and not self.validation_parts:
+            yield "no trainer got any validation part"
+        for line in self.lines["validated"]:
+            worker, keys = line["worker"], line["keys"]
+            if keys != self.validation_parts[tuple(line["members"])][worker]:
+                yield f"{worker} got another validation part in epoch {line['epoch']} than before"
+            if self.split and line["hashes"] != [self.split.get(key, [0, None])[1] for key in keys]:
+                yield f"{worker} misread its validation part in epoch {line['epoch']}"
+        for members, parts in self.validation_parts.items():
+            counts, lengths = (
+                Counter(key for keys in parts.values() for key in keys),
+                {*map(len, parts.values())},
+            )
+            if doubled := [key for key, count in counts.items() if count > 1]:
+                yield f"{doubled[0]!r} is in two validation parts of {len(members)} members"
+            if len(parts) == len(members) and (missed := self.split.keys() - counts.keys()):
+                yield f"{min(missed)!r} is in no validation part of {len(members)} members"
+            if max(lengths) - min(lengths) > 1:
+                yield f"validation parts have from {min(lengths)} to {max(lengths)} samples"
+        for line in self.lines["validation error"]:
+            if line["error"] != "MembershipMismatch" or not self._may_have_expired(line):
+                yield f"{line['worker']} could not validate: {line['error']}: {line['message']}"
 
     def check_going_back(self):
         """Discarded samples are right when read again. They cost their bytes, and as many that make way."""
@@ -393,7 +431,7 @@ class Checker:
         """No worker's files outgrow its disk budget."""
         if not (self.job and self.corpus and self.releases):
             return
-        smallest = max(min(size for size, _ in self.corpus.values()), 1)
+        smallest = max(min(size for size, _ in (self.corpus | self.split).values()), 1)
         sizes = sorted((size for size, _ in self.corpus.values()), reverse=True)
         # Allow for the fewest members, since a worker may fetch for a membership that no trainer ever sees.
         fewest = self._fewest_members()
@@ -401,13 +439,18 @@ class Checker:
         largest_budget = (
             sum(sizes[: math.ceil(len(sizes) / fewest)]) + self.job["spare"] * corpus_bytes / fewest
         )
-        over = set()
+        # While the members change, a worker keeps its validation part under both memberships.
+        held_out = sorted((size for size, _ in self.split.values()), reverse=True)
+        largest_budget += sum(held_out[: 2 * math.ceil(len(held_out) / fewest)])
+        most_samples, over = len(sizes) + len(held_out), set()
         for usage in self.lines["disk"]:
             worker = usage["worker"]
             budget = (
                 self.job["disk"] or self._steady_budget(worker, usage["t"], corpus_bytes) or largest_budget
             )
-            bookkeeping = BOOKKEEPING_BYTES + BOOKKEEPING_BYTES_A_SAMPLE * min(len(sizes), budget / smallest)
+            bookkeeping = BOOKKEEPING_BYTES + BOOKKEEPING_BYTES_A_SAMPLE * min(
+                most_samples, budget / smallest
+            )
             too_much = usage["sample_bytes"] > budget or usage["total_bytes"] > budget + bookkeeping
             if too_much and worker not in over:
                 over.add(worker)
@@ -495,7 +538,9 @@ class Checker:
         if any(line["began"] <= t and line["t"] >= around[0].seen_at for line in disturbances):
             return None
         fullest = max(sum(self.corpus.get(key, [0])[0] for key in r.slices[worker]) for r in around)
-        return fullest + self.job["spare"] * corpus_bytes / len(around[0].members)
+        part = self.validation_parts.get(around[0].members, {}).get(worker, self.split)
+        part_bytes = sum(self.split.get(key, [0])[0] for key in part)
+        return fullest + part_bytes + self.job["spare"] * corpus_bytes / len(around[0].members)
 
     def summary(self):
         whole = sum(len(release.slices) == len(release.members) for release in self.releases.values())

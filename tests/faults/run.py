@@ -4,7 +4,8 @@
 
 First come the drills, each of which aims one fault at one promise. Then come random faults, under load: a
 pass holds every fault once, in rounds of up to four at a time. The seed fixes the schedule, though not what
-the job is doing when each fault strikes. They strike again while epochs are resumed on other machines.
+the job is doing when each fault strikes. They strike again while epochs are resumed on other machines,
+and while trainers validate after every epoch.
 A run that breaks a promise leaves its folder behind.
 """
 
@@ -28,6 +29,7 @@ from faults.resumes import ResumingLauncher
 
 SCHEMES = ["ring", "lookahead", "structured", "uncoded"]
 EVICT_AFTER_S = 5
+SPLIT_FOLDER = "val"
 
 
 def draw_rounds(rng, job, passes, among=FAULTS):
@@ -77,19 +79,22 @@ def inject_rounds(job, rng, passes):
     job.await_epochs(6)
 
 
-def lossy_job(args, folder, *flags):
+def lossy_job(args, folder, *flags, validation=None):
     write_corpus(folder / "corpus", args.samples, args.sample_size)
+    if validation:
+        write_corpus(folder / "corpus" / validation, args.samples // 4, args.sample_size)
     flags += ("--seed", args.seed, "--rate", args.rate)
     flags += ("--loss", args.loss, "--loss-burst", 1 + args.seed % 3)
     flags += ("--senders", 2, "--relays", 2, "--mtu", args.mtu)
     settings = {"scheme": args.scheme, "spare": args.spare, "disk": args.disk, "transport": args.transport}
+    settings["validation"] = validation
     return recorded_job(folder, folder / "corpus", args.workers + 1, flags, args.standby, **settings)
 
 
-def random_faults(args, folder):
+def random_faults(args, folder, validation=None):
     """Runs a job under every fault, and returns its record's checker. The last worker starts as no member."""
     corpus, records = folder / "corpus", folder / "records"
-    with lossy_job(args, folder, "--evict-after", EVICT_AFTER_S) as job:
+    with lossy_job(args, folder, "--evict-after", EVICT_AFTER_S, validation=validation) as job:
         job.change_members("remove", job.cluster.workers[-1])
         job.start_trainers(
             [
@@ -97,11 +102,13 @@ def random_faults(args, folder):
                 args.train_s,
                 *(["--discard"] * args.discard),
                 *(["--early-start"] * args.early_start),
+                *(["--validate"] if validation else []),
             ]
         )
         inject_rounds(job, random.Random(args.seed), args.passes)
     lines = read_lines(records.iterdir())
     constants = ["--scheme", args.scheme, "--seed", args.seed, "--spare", args.spare]
+    constants += ["--exclude", validation] if validation else []
     try:
         record_reference(lines, corpus, folder / "reference.jsonl", constants)
     except (reshuffle.Error, AssertionError) as failure:
@@ -122,7 +129,12 @@ def elastic_resumes(args, folder):
     return Checker(read_lines((folder / "records").iterdir()), list_corpus(folder / "corpus"))
 
 
-PARTS = {**DRILLS, "random_faults": random_faults, "elastic_resumes": elastic_resumes}
+def validation_split(args, folder):
+    """As `random_faults`, with a split that trainers read after every epoch. The reference excludes it."""
+    return random_faults(args, folder, SPLIT_FOLDER)
+
+
+PARTS = DRILLS | {part.__name__: part for part in (random_faults, elastic_resumes, validation_split)}
 
 
 def parse(argv=None):
@@ -138,7 +150,7 @@ def parse(argv=None):
     parser.add_argument(
         "--patience-s", type=float, default=PATIENCE_S, help="for a slice that should be there"
     )
-    group = parser.add_argument_group("random_faults and elastic_resumes")
+    group = parser.add_argument_group("all parts but the drills")
     group.add_argument("--passes", type=int, default=1, help="how often each fault strikes")
     group.add_argument("--workers", type=int, default=6, help="at the start; 5 or more")
     group.add_argument("--samples", type=int, default=499)

@@ -86,6 +86,17 @@ class Trainer:
         self.record_event("read", **release, hashes=hashes)
         return part
 
+    def validate(self):
+        """Reads the worker's part of the validation split, under the membership of the slice read last."""
+        release = {"epoch": self._part.epoch, "members": self._part.members}
+        try:
+            part = self.worker.validation(members=self._part.members)
+            hashes = list(map(digest, part))
+        except reshuffle.Error as error:
+            self.record_event("validation error", **release, error=type(error).__name__, message=str(error))
+        else:
+            self.record_event("validated", **release, keys=list(part.keys), hashes=hashes)
+
     def discard_slice(self):
         """Discards all of the slice that it read last."""
         self._part.discard(range(len(self._part)))
@@ -118,7 +129,7 @@ class Trainer:
         job = self.worker.job()
         self.record_event("told", epoch=job and job.epoch)
 
-    def follow_job(self, first, last, seconds):
+    def follow_job(self, first, last, seconds, validates=False):
         """Takes part in every epoch up to `last` that this worker is a member of."""
         done = None
         while True:
@@ -134,6 +145,8 @@ class Trainer:
                 continue
             if self.try_to_train(epoch, seconds, ASK_TIMEOUT_S):
                 done = epoch
+                if validates:
+                    self.validate()
 
     def _try_stale_handle(self, epoch):
         """Records it if the last epoch's slice can still be read, which it must not be."""
@@ -156,9 +169,10 @@ def main():
     parser.add_argument("--ranks", type=int, default=1)
     parser.add_argument("--discard", action="store_true", help="discard each sample once it is read")
     parser.add_argument("--early-start", action="store_true", help="begin before the slice is whole")
+    parser.add_argument("--validate", action="store_true", help="read the validation part after each epoch")
     args = parser.parse_args()
     trainer = Trainer(args.socket, Record(args.record), args.rank, args.ranks, args.discard, args.early_start)
-    trainer.follow_job(args.first, args.first + args.epochs - 1, args.train_s)
+    trainer.follow_job(args.first, args.first + args.epochs - 1, args.train_s, args.validate)
 
 
 if __name__ == "__main__":
