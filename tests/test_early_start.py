@@ -113,6 +113,19 @@ def test_between_peers_a_jump_starts_early_and_still_needs_no_sender(up, corpus,
     assert jump["uncoded_bytes"] / 2 < jump["peer_bytes"] < jump["uncoded_bytes"] * 1.1
 
 
+def test_between_peers_an_early_jump_to_a_lighter_slice_keeps_what_is_owed(up, tmp_path):
+    """The spare holds any sample, but not the difference between two slices."""
+    folder = tmp_path / "uneven"
+    corpus = write_corpus(folder, 1200, 20)
+    corpus |= {f"big/{key}": it for key, it in write_corpus(folder / "big", 120, 20_000).items()}
+    cluster = up(4, "--transport", "peers", "--spare", 0.1, corpus=folder)
+    cluster.epoch(0)
+    for epoch in (7, 3, 12) * 3:
+        assert_whole(cluster.epoch(epoch, early_start=True), corpus)
+    cluster.epoch(13)
+    assert [it["payload_bytes"] for it in cluster.status()["epochs"][1:]] == [0] * 10
+
+
 def test_between_peers_the_rest_of_an_epoch_starts_early(up, corpus):
     cluster = up(4, "--transport", "peers", "--peer-rate", "100kbit")
     whole = cluster.epoch(0)

@@ -9,6 +9,7 @@ use reshuffle_plan::{Budget, DiskLimit, Portion, SampleId, Share};
 use reshuffle_wire::{
     control::{Directive, EarlyStart, Goal, JobState, Release},
     local::{Lease, NO_LEASE, RestHeader},
+    peer::ExchangeId,
 };
 use twox_hash::XxHash3_64;
 
@@ -40,6 +41,8 @@ pub struct EpochState {
     shortfall: Option<String>,
     /// The samples of the coming slice that were not ours before.
     newcomers: Vec<SampleId>,
+    /// The serial of the last release that was planned for while it was not filling, and the size of our slice of it.
+    outgoing: (u64, u64),
     /// Of the plan that the cache follows.
     exchange: Option<Arc<ExchangePlan>>,
     validation: Vec<ValidationPart>,
@@ -83,6 +86,7 @@ impl EpochState {
             slice: Slice::None,
             shortfall: None,
             newcomers: Vec::new(),
+            outgoing: (0, 0),
             exchange: None,
             validation: Vec::new(),
         }
@@ -138,6 +142,11 @@ impl EpochState {
     /// The exchange that the cache is planned for, unless that plan is out of date.
     pub fn exchange(&self) -> Option<&Arc<ExchangePlan>> {
         self.exchange.as_ref().filter(|_| self.is_in_effect())
+    }
+
+    /// Names that exchange until the cache turns to another plan.
+    pub fn exchange_id(&self) -> Option<ExchangeId> {
+        Some(self.exchange.as_ref()?.id)
     }
 
     /// The parts of the validation split that the cache keeps, unless its plan is out of date.
@@ -269,13 +278,23 @@ impl EpochState {
         if let Some(line) = &self.shortfall {
             tracing::info!("this worker {line}");
         }
+        let exchange_was = self.exchange_id();
         self.exchange = plan.exchange.filter(|_| share.is_ok()).map(Arc::new);
+        // An early release makes a new plan for the same exchange, whose receipts still hold.
+        let handed_over =
+            if self.exchange_id() == exchange_was { cache.plan().handed_over() } else { Vec::new() };
         let is_filling = self.target.as_ref().is_some_and(|target| target.is_filling);
         // Only the plan from before an early release can tell which samples were ours already.
         if !is_filling || self.newcomers.is_empty() {
             self.newcomers = plan.newcomers;
         }
         let mut outgoing_bytes = released.iter().copied().map(least_size).fold(0, u64::saturating_add);
+        if !is_filling {
+            self.outgoing = (self.job.serial(), outgoing_bytes);
+        } else if self.exchange.is_some() && self.outgoing.0 + 1 == self.job.serial() {
+            // The slice before an early release is still owed to its next owners, and keeps its room.
+            outgoing_bytes = outgoing_bytes.max(self.outgoing.1);
+        }
         let members = &self.target.as_ref().expect("a plan is for a target").members;
         let mut budget = Budget::new(self.disk, &self.job.spec, members.count());
         let share = match share {
@@ -301,6 +320,9 @@ impl EpochState {
         };
         let share = Share { validation: validation.into_iter().collect(), ..share };
         cache.switch_plan(now, DiskPlanInput { share, budget, readable, outgoing_bytes, is_filling });
+        for sample in handed_over {
+            cache.hand_over(sample);
+        }
     }
 
     fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {

@@ -243,7 +243,7 @@ impl Worker {
         self.receiver.peers.follow(now, || spec.id(), state.exchange(), cache, out);
         self.receiver.poll_transport(now, || ToRelay::hello_worker(spec.id(), worker.clone()), cache, out);
 
-        let serve_at = self.server.poll(now, state.exchange().map(|exchange| exchange.id), cache, pool, out);
+        let serve_at = self.server.poll(now, state.exchange_id(), cache, pool, out);
 
         // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
         let mode = if state.is_in_effect() { Mode::Run } else { Mode::Drain };

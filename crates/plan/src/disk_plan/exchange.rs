@@ -50,6 +50,10 @@ impl DiskPlan {
         }
     }
 
+    pub fn handed_over(&self) -> Vec<SampleId> {
+        self.sorted(|entry| entry.place == Place::HandedOver)
+    }
+
     /// Lets all that is owed make way as room is wanted. Its next owners may still come for what is left.
     pub fn stop_owing(&mut self) {
         for sample in self.sorted(|entry| entry.place == Place::Owed) {

@@ -2,14 +2,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     rc::Rc,
     time::Duration,
 };
 
 use reshuffle_node::{HEARTBEAT, Time};
-use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Wanted};
+use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Stream, Wanted};
 use reshuffle_wire::{
-    control::{Directive, FromMaster, Goal, Launch, Order, Release, Term, ToMaster, WorkerReport},
+    control::{
+        Directive, EarlyStart, FromMaster, Goal, Launch, Order, Release, Term, ToMaster, WorkerReport,
+    },
     local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
     message,
     peer::ToPeer,
@@ -55,6 +58,8 @@ struct Knowledge {
     release: Option<Release>,
     goal: Option<Goal>,
     readable: Rc<[SampleId]>,
+    /// The size of the slice that was readable before that.
+    earlier_bytes: u64,
     coming: Rc<[SampleId]>,
     coming_bytes: u64,
     validation: ValidationWatch,
@@ -117,10 +122,11 @@ impl WorkerWatch {
         let mut is_new_release = false;
         if let Some((serial, portion, members)) = release {
             let members = members.unwrap_or_else(|| roster.clone());
-            known.readable = slices.of(&portion, &members, &self.name)?;
+            let earlier = mem::replace(&mut known.readable, slices.of(&portion, &members, &self.name)?);
             let release = Release { serial, epoch: portion.epoch, checkpoint: portion.checkpoint, members };
             is_new_release = known.release.replace(release.clone()) != Some(release);
             if is_new_release {
+                known.earlier_bytes = slices.corpus.bytes_of(&*earlier);
                 self.disk.heard_of_a_release();
             }
         }
@@ -143,7 +149,12 @@ impl WorkerWatch {
                 && known.release.as_ref().is_some_and(|it| it.checkpoint.is_some());
             let least_bytes =
                 if resumes_again { slices.spec.sizes.bytes() / u64::from(roster.count()) } else { 0 };
-            self.disk.set_budget(budget(known.coming_bytes.max(readable_bytes).max(least_bytes)));
+            // In an exchange that goes on after its release, the outgoing slice is still the one before.
+            let is_passing_on = goal.is_some_and(|it| {
+                it.stream == Stream::Exchange && it.early_start == Some(EarlyStart::Released)
+            });
+            let outgoing_bytes = if is_passing_on { known.earlier_bytes } else { readable_bytes };
+            self.disk.set_budget(budget(known.coming_bytes.max(outgoing_bytes).max(least_bytes)));
         } else if is_new_release || divides_anew {
             self.disk.suspend_budget(budget(readable_bytes));
         }

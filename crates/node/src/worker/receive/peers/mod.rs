@@ -41,7 +41,10 @@ use crate::{
     LinkId, Outbox, Time,
     machine::ms,
     pacer::Pacer,
-    worker::{cache::SampleCache, tasks::ExchangePlan},
+    worker::{
+        cache::{Mark, SampleCache},
+        tasks::ExchangePlan,
+    },
 };
 
 /// So many owners are copied from at once.
@@ -80,6 +83,8 @@ struct Exchange {
     visits: BTreeMap<LinkId, Visit>,
     speeds: Speeds,
     unwritten: VecDeque<Answer>,
+    /// Blocks before this came under an earlier plan, and take room that nobody has counted.
+    begun_at: Mark,
     /// As of the last poll.
     lacks_room: bool,
     polled_at: Time,
@@ -213,7 +218,9 @@ impl PeerTransport {
         }
         exchange.end_visits(now, &self.pacer, cache, out);
         exchange.lacks_room = false;
-        exchange.ask(now, fetching_bytes, &mut self.pacer, cache, out);
+        if cache.has_written(exchange.begun_at) {
+            exchange.ask(now, fetching_bytes, &mut self.pacer, cache, out);
+        }
         exchange.begin_visits(now, fetching_bytes, &self.addresses, cache, out);
         if exchange.owners_wait_for_a_sync(fetching_bytes, cache) {
             cache.sync_soon();
@@ -237,6 +244,7 @@ impl Exchange {
             visits,
             speeds,
             unwritten,
+            begun_at: cache.mark(),
             lacks_room: false,
             polled_at: now,
         }
