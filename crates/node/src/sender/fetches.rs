@@ -1,6 +1,5 @@
-//! Answers single workers' fetches, with plain samples, in the order of asking. Those that reads wait for go first.
-
-use std::collections::VecDeque;
+//! Answers single workers' fetches, with plain samples, in the order of asking. Those that reads wait for overtake
+//! the rest.
 
 use reshuffle_plan::{SampleId, SizeProfile};
 use reshuffle_wire::relay::{Address, FetchList, Receivers};
@@ -8,6 +7,7 @@ use smallvec::smallvec;
 
 use super::{
     encode::{Batch, BatchKind, Item},
+    fair_queue::FairQueue,
     pool::TaskPool,
     queue::SendQueue,
     repair::RepairCache,
@@ -21,7 +21,7 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 pub struct FetchServer {
     /// Fetches that wait for the pool. They are kept as they were asked, at four bytes a sample, since a batch
     /// takes thirty times that.
-    backlog: VecDeque<Fetch>,
+    backlog: FairQueue<Fetch>,
     backlog_bytes: usize,
     queue: SendQueue<(FetchId, Answer)>,
 }
@@ -57,7 +57,7 @@ impl Fetch {
 
 impl FetchServer {
     pub fn new() -> Self {
-        Self { backlog: VecDeque::new(), backlog_bytes: 0, queue: SendQueue::new() }
+        Self { backlog: FairQueue::new(), backlog_bytes: 0, queue: SendQueue::new() }
     }
 
     /// Adds a fetch to the backlog. If that is full the fetch ends at once, and its worker will ask again.
@@ -67,8 +67,8 @@ impl FetchServer {
             return transport.end_fetch(fetch.id, out);
         }
         self.backlog_bytes += fetch.memory_bytes();
-        let urgent = self.backlog.partition_point(|earlier| earlier.wanted.is_urgent);
-        self.backlog.insert(if fetch.wanted.is_urgent { urgent } else { self.backlog.len() }, fetch);
+        let is_urgent = fetch.wanted.is_urgent;
+        self.backlog.push(fetch, is_urgent);
     }
 
     /// Ends all fetches at once, but for those that the pool has. Workers ask again for what they still want.
@@ -79,12 +79,12 @@ impl FetchServer {
             BatchKind::Fetch { id, .. } => Some(id),
             _ => None,
         });
-        for id in encoded.chain(waiting).chain(self.backlog.drain(..).map(|fetch| fetch.id)) {
+        for id in encoded.chain(waiting).chain(self.backlog.iter().map(|fetch| fetch.id)) {
             if transport.room_for_fetch(id) != Room::Closed {
                 transport.end_fetch(id, out);
             }
         }
-        self.backlog_bytes = 0;
+        (self.backlog, self.backlog_bytes) = (FairQueue::new(), 0);
         self.queue.clear();
     }
 
@@ -93,7 +93,7 @@ impl FetchServer {
     pub fn submit(&mut self, pool: &mut dyn TaskPool, sizes: &SizeProfile, unreadable: Option<SampleId>) {
         self.queue.submit(pool, sizes);
         while self.queue.has_room(pool)
-            && let Some(fetch) = self.backlog.pop_front()
+            && let Some(fetch) = self.backlog.pop()
         {
             self.backlog_bytes -= fetch.memory_bytes();
             self.queue

@@ -12,6 +12,7 @@
 
 mod assignment;
 mod encode;
+mod fair_queue;
 mod fetches;
 mod fingerprints;
 mod multicast;

@@ -10,6 +10,7 @@ use reshuffle_plan::SizeProfile;
 
 use super::{
     encode::Batch,
+    fair_queue::FairQueue,
     pool::{Task, TaskPool},
 };
 
@@ -22,10 +23,8 @@ pub struct SendQueue<T> {
     encoding: usize,
     encoding_bytes: u64,
     /// Each with the memory that it takes.
-    ready: VecDeque<(T, u64)>,
+    ready: FairQueue<(T, u64)>,
     ready_bytes: u64,
-    /// How many of the first are urgent.
-    urgent: usize,
 }
 
 impl<T> SendQueue<T> {
@@ -34,9 +33,8 @@ impl<T> SendQueue<T> {
             waiting: VecDeque::new(),
             encoding: 0,
             encoding_bytes: 0,
-            ready: VecDeque::new(),
+            ready: FairQueue::new(),
             ready_bytes: 0,
-            urgent: 0,
         }
     }
 
@@ -83,22 +81,19 @@ impl<T> SendQueue<T> {
     }
 
     /// Adds something to send. It counts for more than its frames, so that empty answers cannot pile up.
-    /// What is urgent goes ahead of all that is not.
     pub fn push_ready(&mut self, item: T, frame_bytes: usize, is_urgent: bool) {
         let bytes = (size_of::<(T, u64)>() + frame_bytes) as u64;
         self.ready_bytes += bytes;
-        self.ready.insert(if is_urgent { self.urgent } else { self.ready.len() }, (item, bytes));
-        self.urgent += usize::from(is_urgent);
+        self.ready.push((item, bytes), is_urgent);
     }
 
     pub fn first_ready(&self) -> Option<&T> {
-        self.ready.front().map(|(item, _)| item)
+        self.ready.peek().map(|(item, _)| item)
     }
 
     pub fn pop_ready(&mut self) -> Option<T> {
-        let (item, bytes) = self.ready.pop_front()?;
+        let (item, bytes) = self.ready.pop()?;
         self.ready_bytes -= bytes;
-        self.urgent = self.urgent.saturating_sub(1);
         Some(item)
     }
 
