@@ -52,6 +52,14 @@ fn a_stream_is_not_begun_again_for_an_early_start_that_cannot_be() {
     }
 }
 
+/// In an early start the validation part, a sample that a peer kept back, and an ordinary fetch each waited behind others.
+#[test]
+fn what_trainers_wait_for_is_not_held_up_by_other_fetches() {
+    for seed in [2_250_001_443, 2_250_004_013, 2_250_004_945, 1_250_007_973] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
 /// Longer sweeps found these: old fetches that held up an early start, and a peer that trickled for minutes.
 #[test]
 fn seeds_that_have_failed_pass() {

@@ -256,12 +256,17 @@ impl Worker {
         let mut due = Vec::from_iter(self.trainers.serve(state, cache, pool, out).then_some(now));
         self.validation.serve(now, state, cache, pool, out);
         if state.is_in_effect() {
-            let is_early = state.goal.is_some_and(|goal| goal.early_start.is_some());
+            let early_start = state.goal.and_then(|goal| goal.early_start);
             if let Some(position) = self.trainers.awaited_position(state, cache) {
                 self.receiver.peers.go_on_from(ExchangePlan::round_of(position as usize, released.len()));
             }
-            let urgent = self.trainers.urgent_sample(state, cache);
-            due.extend(self.receiver.poll(now, Reading { slice: released, is_early, urgent }, cache, out));
+            let awaited = &self.trainers.awaited_samples(state);
+            due.extend(self.receiver.poll(
+                now,
+                Reading { slice: released, early_start, awaited },
+                cache,
+                out,
+            ));
             let pace = state.goal.map(|goal| goal.pace).unwrap_or_default();
             if let Some(needs) = self.needs.poll(now, self.receiver.has_caught_up(), pace, cache) {
                 self.master.send(&needs, out);

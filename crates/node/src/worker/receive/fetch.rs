@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use reshuffle_plan::{DiskPlan, SampleId};
-use reshuffle_wire::relay::{FetchList, MAX_FETCH_SAMPLES};
+use reshuffle_wire::{
+    control::EarlyStart,
+    relay::{FetchList, MAX_FETCH_SAMPLES},
+};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -49,16 +52,19 @@ pub struct Fetcher {
 pub struct Reading<'a> {
     /// Their slice, in training order.
     pub slice: &'a [SampleId],
-    /// They start early, and so will soon wait for whatever the coming slice lacks.
-    pub is_early: bool,
-    /// In an early start, the first sample that a read waits for and no stream or peer will bring.
-    pub urgent: Option<SampleId>,
+    /// Whether they start early, and so will soon wait for whatever the coming slice lacks.
+    pub early_start: Option<EarlyStart>,
+    /// After an early release, the samples that reads wait for, in training order.
+    pub awaited: &'a [SampleId],
 }
 
 impl Reading<'_> {
     /// What the plan has to fetch. Samples that trainers wait for come first, and in their order.
     fn to_fetch(self, plan: &DiskPlan) -> Vec<SampleId> {
-        let (mut samples, is_wanted) = (plan.to_fetch(), |sample| self.is_early || plan.is_pinned(sample));
+        // Until an early release, `slice` is the one that trainers are leaving. Its samples may have to wait for
+        // room, and must not hold up the validation part, which trainers may want before they ask.
+        let is_wanted = |sample| self.early_start == Some(EarlyStart::Released) || plan.is_pinned(sample);
+        let mut samples = plan.to_fetch();
         if samples.first().is_some_and(|&first| is_wanted(first)) {
             let missing = self.slice.iter().zip(0..).filter(|&(&it, _)| is_wanted(it) && !plan.holds(it));
             let positions: FxHashMap<_, _> = missing.collect();
@@ -185,7 +191,8 @@ impl Fetcher {
 
     /// One at a time, beside the others, which may have a long queue ahead of them.
     fn next_urgent(&self, reading: Reading, cache: &SampleCache) -> Option<FetchList> {
-        let sample = reading.urgent.filter(|&it| cache.plan().wants(it) && !self.fetching.contains(&it))?;
+        let is_left = |it| cache.plan().wants(it) && !cache.plan().awaits(it) && !self.fetching.contains(&it);
+        let sample = reading.awaited.iter().copied().find(|&it| is_left(it))?;
         let is_first = !self.fetches.values().any(|fetch| fetch.is_urgent);
         is_first.then(|| FetchList { samples: vec![sample], span: None, is_urgent: true })
     }
@@ -205,7 +212,8 @@ impl Fetcher {
         let most_samples = if self.backoff.is_long() { 1 } else { MAX_FETCH_SAMPLES };
         let mean_bytes = cache.sizes().bytes() / u64::from(cache.sizes().samples());
         let slice_bytes = mean_bytes.saturating_mul(cache.plan().slice_progress().1.into());
-        let least_bytes = if reading.is_early { slice_bytes / FETCHES_A_SLICE } else { u64::MAX };
+        let least_bytes =
+            if reading.early_start.is_some() { slice_bytes / FETCHES_A_SLICE } else { u64::MAX };
         let batch_bytes = self.batch_bytes(least_bytes);
         let in_flight = copying_bytes.saturating_add(self.reserved_bytes());
         let (mut samples, mut bytes) = (Vec::new(), 0);

@@ -159,23 +159,27 @@ impl TrainerSessions {
         if state.goal?.early_start? == EarlyStart::Asked {
             return self.early_start();
         }
-        self.first_waiting_read(state, |sample| cache.plan().is_on_its_way(sample))
+        let mut reads = self.waiting_reads(state).into_iter();
+        reads.find(|&(_, sample)| cache.plan().is_on_its_way(sample)).map(|(position, _)| position)
     }
 
-    /// In an early start, the first sample that a read waits for and that has to be fetched.
-    pub fn urgent_sample(&self, state: &EpochState, cache: &SampleCache) -> Option<SampleId> {
-        let slice = state.released_samples().filter(|_| state.job.is_filling)?;
-        let is_left = |sample| !cache.plan().holds(sample) && !cache.plan().awaits(sample);
-        Some(slice[self.first_waiting_read(state, is_left)? as usize])
+    /// After an early release, the samples that reads wait for, in training order.
+    pub fn awaited_samples(&self, state: &EpochState) -> Vec<SampleId> {
+        if !state.job.is_filling {
+            return Vec::new();
+        }
+        self.waiting_reads(state).into_values().collect()
     }
 
-    fn first_waiting_read(&self, state: &EpochState, counts: impl Fn(SampleId) -> bool) -> Option<u32> {
-        let slice = state.released_samples()?;
-        let positions = self.waiters.values().filter_map(|waiter| match waiter.request {
-            Request::Await { position, .. } | Request::Locate { position, .. } => Some(position),
+    /// By position in the released slice.
+    fn waiting_reads(&self, state: &EpochState) -> BTreeMap<u32, SampleId> {
+        let reads = self.waiters.values().filter_map(|waiter| match waiter.request {
+            Request::Await { position, .. } | Request::Locate { position, .. } => {
+                Some((position, *state.released_samples()?.get(position as usize)?))
+            }
             _ => None,
         });
-        positions.filter(|&it| slice.get(it as usize).is_some_and(|&sample| counts(sample))).min()
+        reads.collect()
     }
 
     pub fn asked_ago(&self, now: Time) -> Duration {
