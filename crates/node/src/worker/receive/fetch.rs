@@ -189,12 +189,15 @@ impl Fetcher {
         }
     }
 
-    /// One at a time, beside the others, which may have a long queue ahead of them.
+    /// All that reads wait for. One such fetch goes beside the others, which may have a long queue ahead of them.
     fn next_urgent(&self, reading: Reading, cache: &SampleCache) -> Option<FetchList> {
+        if self.fetches.values().any(|fetch| fetch.is_urgent) {
+            return None;
+        }
         let is_left = |it| cache.plan().wants(it) && !cache.plan().awaits(it) && !self.fetching.contains(&it);
-        let sample = reading.awaited.iter().copied().find(|&it| is_left(it))?;
-        let is_first = !self.fetches.values().any(|fetch| fetch.is_urgent);
-        is_first.then(|| FetchList { samples: vec![sample], span: None, is_urgent: true })
+        let samples: Vec<_> =
+            reading.awaited.iter().copied().filter(|&it| is_left(it)).take(MAX_FETCH_SAMPLES).collect();
+        (!samples.is_empty()).then_some(FetchList { samples, span: None, is_urgent: true })
     }
 
     fn next_gap(&self, cache: &SampleCache) -> Option<FetchList> {

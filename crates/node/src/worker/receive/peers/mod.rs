@@ -274,9 +274,9 @@ impl Exchange {
             visit.is_over()
                 || visit.owner.lags_too_far(visit.allowance(|bytes| time_for(bytes, &self.plan, pacer)))
         };
-        for (link, visit) in self.visits.extract_if(.., ends) {
+        for (link, visit) in self.visits.extract_if(.., ends).collect::<Vec<_>>() {
             out.close(link);
-            leave_to_senders(visit.end(), &self.wanted, cache);
+            self.leave_to_senders(visit.end(), cache);
         }
     }
 
@@ -360,7 +360,7 @@ impl Exchange {
         let mut owner = self.waiting.remove(place).expect("the place is in the line");
         match addresses.get(&owner.name) {
             _ if owner.is_settled() || owner.lags_too_far(Duration::ZERO) => {
-                leave_to_senders(owner, &self.wanted, cache);
+                self.leave_to_senders(owner, cache);
             }
             Some(address) => {
                 let link = out.dial(Role::Worker, address);
@@ -371,6 +371,22 @@ impl Exchange {
                 owner.put_off(now);
                 self.waiting.push_back(owner);
             }
+        }
+    }
+
+    /// Whatever the owner has yet to give will be fetched. That includes its later rounds, or reads would wait for
+    /// it anew in each.
+    fn leave_to_senders(&mut self, owner: Owner, cache: &mut SampleCache) {
+        if owner.parts.is_empty() {
+            return;
+        }
+        let name = owner.name;
+        tracing::warn!("worker {name} is gone, slow or out of reach; its samples will come from a sender");
+        let (later, others): (VecDeque<_>, _) =
+            mem::take(&mut self.waiting).into_iter().partition(|it| it.name == name);
+        self.waiting = others;
+        for part in owner.parts.into_iter().chain(later.into_iter().flat_map(|it| it.parts)) {
+            cache.stop_awaiting(self.wanted.sample(part.index));
         }
     }
 
@@ -395,19 +411,6 @@ fn obstacle(
     reserved_bytes: u64,
 ) -> Option<Obstacle> {
     owner.parts.front()?.obstacle(wanted, cache, reserved_bytes)
-}
-
-/// Whatever the owner has yet to give will be fetched.
-fn leave_to_senders(owner: Owner, wanted: &WantedList, cache: &mut SampleCache) {
-    if !owner.parts.is_empty() {
-        tracing::warn!(
-            "worker {} is gone, slow or out of reach; its samples will come from a sender",
-            owner.name
-        );
-    }
-    for part in owner.parts {
-        cache.stop_awaiting(wanted.sample(part.index));
-    }
 }
 
 /// How long an answer of so many bytes may take. Under a cap, an owner divides that among all its callers.
