@@ -96,6 +96,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Metrics from the loop itself](metrics-from-the-loop-itself.md): `/metrics` and `/health`
 - [A report without scripts](a-report-without-scripts.md): one HTML file, and how it groups events
 - [Versions, and fields that can be added](versions-and-new-fields.md): messages and files that can change
+- [A first hour with it](a-first-hour.md): what tripped a new user
 - [One wheel with a native program](one-wheel-with-a-native-program.md): packaging, manylinux, and what later versions must resume
 
 ## Testing
