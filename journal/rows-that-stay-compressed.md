@@ -61,8 +61,8 @@ work, with a load of about 30, so trust only the order. The two rows for text sh
 | text, second row | 41,700 (39,600) | 6,100 (5,400) |
 | JPEGs of 110 KB in Parquet, not decoded, second run | 5,500 (3,600) | 3,900 (3,200) |
 
-Before workers read their samples back, the JPEGs came at 17,000 a second. The likely cause, not confirmed, is that reading back drops from the page cache
-the very samples that the trainer of a lone worker is reading.
+Before workers read their samples back, the JPEGs came at 17,000 a second. We blamed reading back, which then dropped from the page cache
+the very samples that the trainer of a lone worker was reading. That was [one of two causes](#a-loader-that-faulted-its-memory-in), either of which is enough.
 
 Ranking by uncompressed size costs little on text, and more where rows compress very unevenly. These are gains over five later epochs of `reshuffle bench --workers 16`:
 
@@ -77,6 +77,32 @@ In the last, lanes that are equal before compression are not equal after it, so 
 no real corpus at hand needs it.
 
 Arrow and Parquet take the unstripped program from 20 to 31 MB, and the other stores to 34. A worker takes no more memory for rows than for plain samples.
+
+## A loader that faulted its memory in
+
+Once reading back used direct reads, the JPEGs came at 13,000 a second again. A profile showed only the hash and the copies. But the same loop ran at 4,400 when it found its data
+already written. These are five rounds each of one process, with its page faults and reads from the device counted:
+
+| the loader's process | samples a second | page faults a sample | MB from the device, a round |
+|---|---|---|---|
+| had written the data itself, as the benchmark's did | 11,500 to 13,700 | 0 | 0 |
+| fresh | 4,000 to 4,600 | 51 to 54 | 0 |
+| fresh, with `MALLOC_TRIM_THRESHOLD_` and `MALLOC_MMAP_THRESHOLD_` raised | 17,200 to 19,100 | 0 | 0 |
+| the same, with `O_DIRECT` refused to the worker, which then drops ranges from the cache | 3,800 to 5,300 | 0 | 250 to 460 |
+
+The last row bears out the old guess, and is still what a file system without direct reads costs a lone worker. The second was new. The dataset read a whole batch and then transformed it, so it held
+14 MB, which glibc gave back to the kernel after each batch. Freeing one large block raises its thresholds for good, so the benchmark could hide that.
+
+Now each sample is transformed before the next is read, and the benchmark gives each loader a fresh process. Setting malloc's thresholds was not chosen, since the process is the user's.
+These are the medians of three runs of `make bench-rows`, with the worst round of all, under a load of 50 or more:
+
+| | reshuffle before | reshuffle at `42bdc98` | Streaming 0.13, beside the latter |
+|---|---|---|---|
+| text | 54,300 (33,400) | 46,500 (34,300) | 9,400 (7,900) |
+| JPEGs, not decoded | 5,200 (4,400) | 20,000 (15,100) | 3,400 (2,500) |
+
+Text is the same within the noise. The gain is this large only where items keep their bytes. A loader process whose transform returns one number went from 12,900 and 14,000 to 14,800 and 17,200,
+and one that decodes images will hardly notice.
 
 ## What the real writers taught
 
