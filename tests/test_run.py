@@ -248,7 +248,10 @@ def test_ranks_are_told_if_each_machine_took_itself_for_the_only_one(site, corpu
     script = """
 import sys, torch.distributed, reshuffle.torch
 torch.distributed.init_process_group("gloo", sys.argv[1], rank=int(sys.argv[2]), world_size=2)
-reshuffle.torch.Dataset(tail="pad")
+try:
+    reshuffle.torch.Dataset(tail="pad")
+finally:
+    torch.distributed.destroy_process_group()  # or Gloo's threads may abort the interpreter as it exits
 """
     command = [sys.executable, "-c", script, (tmp_path / "store").as_uri()]
     machines = [site.start(host, command=[*command, rank]) for rank, host in enumerate("ab")]
