@@ -46,7 +46,7 @@ failed in nearly every seed at first, for these reasons:
 | Senders had 24 chunks in hand, and a dead one's came after those. | Half a second of the link, and 64 MiB at most. |
 | One slow sender kept every trainer waiting for each of its chunks. | It is given what is read last, and loses a chunk that it is late with. Taking that back at once resent bytes after a change of master, when empty chunks make others seem fast. |
 | A chunk that was only heavy counted as late, since lateness went by chunks. It was taken back when nearly sent, and began again (seed 2000005550). | Senders report their bytes, and a chunk is late only at a sender of half the others' speed. Allowing one more try alone had left 1 seed in 8,000. Sending a second copy instead was not built: at a slow sender it doubles all that is in hand. |
-| Urgent fetches, given strict priority, took the whole link, and a read waited 15 s for an ordinary one (seed 1250007973). | They take every second turn. Asking again urgently for what is already being fetched would send most of a resumed epoch twice. |
+| Urgent fetches, given strict priority, took the whole link, and a read waited 15 s for an ordinary one (seed 1250007973). | They take turns with the others. The same rule for urgent chunks of the stream was a mistake (seed 2000017366). Asking again urgently for what is already being fetched would send most of a resumed epoch twice. |
 | Before the release, fetches were put in the order of the slice that trainers were leaving. The first had no room, the validation part lay behind it, and trainers validated before they asked: a deadlock (seeds 2250001443 and 2250004013). | Only a released slice orders the fetches. |
 | A peer that never answered was waited for anew in each of the 16 rounds, and only one read at a time could fetch urgently (seed 2250004945). | Giving up an owner covers its later rounds, and an urgent fetch takes all that reads wait for. |
 | Under multicast, on a slow link, one datagram decided whether a sender used its share, and shares drifted to 1:8. | The datagram that waits counts as sent. Measuring for longer made it worse: a smaller share was then judged later. |

@@ -331,14 +331,13 @@ fn earlier_fetches_end_at_once_when_an_early_start_is_asked_for() {
 fn an_urgent_fetch_overtakes_those_that_wait() {
     let mut rig = Rig::new(Duration::from_millis(1));
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
-    for (ticket, is_urgent) in [(1, false), (2, false), (3, false), (4, true)] {
+    for (ticket, is_urgent) in [(1, false), (2, false), (3, true)] {
         let wanted = FetchList { samples: vec![ticket as u32], span: None, is_urgent };
         rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
     }
     let mut replies = rig.replies(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX });
     replies.retain(|reply| matches!(reply, ToRelay::Fetched { .. }));
-    // The first had been sent already, all but its end.
-    assert_eq!(replies, [1, 4, 2, 3].map(|ticket| ToRelay::Fetched { ticket }));
+    assert_eq!(replies, [3, 1, 2].map(|ticket| ToRelay::Fetched { ticket }));
 }
 
 #[test]

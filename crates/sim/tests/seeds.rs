@@ -63,7 +63,7 @@ fn what_trainers_wait_for_is_not_held_up_by_other_fetches() {
 /// Longer sweeps found these: old fetches that held up an early start, and a peer that trickled for minutes.
 #[test]
 fn seeds_that_have_failed_pass() {
-    for seed in [2_000_005_550, 2_000_013_708, 2_000_303_290] {
+    for seed in [2_000_005_550, 2_000_017_366, 2_000_013_708, 2_000_303_290] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
 }

@@ -1,19 +1,17 @@
-//! A queue in which urgent items overtake the others, but take only every second turn.
-//!
-//! With strict priority, a worker whose every read waits for an urgent fetch would starve the ordinary fetches,
-//! and other workers' reads soon wait for those.
+//! A queue in which urgent items overtake the others, but only so many in a row.
 
 use std::collections::VecDeque;
 
 pub struct FairQueue<T> {
     urgent: VecDeque<T>,
     ordinary: VecDeque<T>,
-    urgent_went_last: bool,
+    most_in_a_row: usize,
+    urgent_in_a_row: usize,
 }
 
 impl<T> FairQueue<T> {
-    pub fn new() -> Self {
-        Self { urgent: VecDeque::new(), ordinary: VecDeque::new(), urgent_went_last: false }
+    pub fn new(most_in_a_row: usize) -> Self {
+        Self { urgent: VecDeque::new(), ordinary: VecDeque::new(), most_in_a_row, urgent_in_a_row: 0 }
     }
 
     pub fn push(&mut self, item: T, is_urgent: bool) {
@@ -26,8 +24,13 @@ impl<T> FairQueue<T> {
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        self.urgent_went_last = self.urgent_is_next();
-        if self.urgent_went_last { &mut self.urgent } else { &mut self.ordinary }.pop_front()
+        let is_urgent = self.urgent_is_next();
+        self.urgent_in_a_row = if is_urgent { self.urgent_in_a_row + 1 } else { 0 };
+        if is_urgent { &mut self.urgent } else { &mut self.ordinary }.pop_front()
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::new(self.most_in_a_row);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
@@ -35,7 +38,7 @@ impl<T> FairQueue<T> {
     }
 
     fn urgent_is_next(&self) -> bool {
-        !self.urgent.is_empty() && (!self.urgent_went_last || self.ordinary.is_empty())
+        !self.urgent.is_empty() && (self.urgent_in_a_row < self.most_in_a_row || self.ordinary.is_empty())
     }
 }
 
@@ -45,8 +48,8 @@ mod tests {
 
     #[test]
     fn urgent_items_go_first_and_then_take_turns_with_the_others() {
-        let mut queue = FairQueue::new();
-        for letter in "abXYZW".chars() {
+        let mut queue = FairQueue::new(2);
+        for letter in "abcUVWXYZ".chars() {
             queue.push(letter, letter.is_uppercase());
         }
         let order = std::iter::from_fn(|| {
@@ -54,6 +57,6 @@ mod tests {
             assert_eq!(queue.pop(), next);
             next
         });
-        assert_eq!(String::from_iter(order), "XaYbZW");
+        assert_eq!(String::from_iter(order), "UVaWXbYZc");
     }
 }

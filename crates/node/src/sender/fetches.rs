@@ -17,6 +17,9 @@ use crate::{Outbox, Time};
 
 /// Room for four of the longest fetches from each of 2,000 workers.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
+/// A sample and its fetch's end. With strict priority, a worker whose every read waits for an urgent fetch would
+/// starve the ordinary fetches, and other workers' reads soon wait for those.
+const URGENT_IN_A_ROW: usize = 2;
 
 pub struct FetchServer {
     /// Fetches that wait for the pool. They are kept as they were asked, at four bytes a sample, since a batch
@@ -57,7 +60,11 @@ impl Fetch {
 
 impl FetchServer {
     pub fn new() -> Self {
-        Self { backlog: FairQueue::new(), backlog_bytes: 0, queue: SendQueue::new() }
+        Self {
+            backlog: FairQueue::new(URGENT_IN_A_ROW),
+            backlog_bytes: 0,
+            queue: SendQueue::new(URGENT_IN_A_ROW),
+        }
     }
 
     /// Adds a fetch to the backlog. If that is full the fetch ends at once, and its worker will ask again.
@@ -84,7 +91,8 @@ impl FetchServer {
                 transport.end_fetch(id, out);
             }
         }
-        (self.backlog, self.backlog_bytes) = (FairQueue::new(), 0);
+        self.backlog.clear();
+        self.backlog_bytes = 0;
         self.queue.clear();
     }
 

@@ -28,12 +28,13 @@ pub struct SendQueue<T> {
 }
 
 impl<T> SendQueue<T> {
-    pub fn new() -> Self {
+    /// Of what is ready, so many urgent items may go in a row before another has a turn.
+    pub fn new(urgent_in_a_row: usize) -> Self {
         Self {
             waiting: VecDeque::new(),
             encoding: 0,
             encoding_bytes: 0,
-            ready: FairQueue::new(),
+            ready: FairQueue::new(urgent_in_a_row),
             ready_bytes: 0,
         }
     }
@@ -107,6 +108,8 @@ impl<T> SendQueue<T> {
 
     /// Drops all that is waiting or ready. What the pool has is still counted, since it will come back.
     pub fn clear(&mut self) {
-        *self = Self { encoding: self.encoding, encoding_bytes: self.encoding_bytes, ..Self::new() };
+        self.waiting.clear();
+        self.ready.clear();
+        self.ready_bytes = 0;
     }
 }

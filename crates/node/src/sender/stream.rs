@@ -28,7 +28,13 @@ pub struct StreamSender {
 impl StreamSender {
     pub fn new(max_needs_bytes: u64) -> Self {
         let planner = Planner::new(max_needs_bytes);
-        Self { assignment: None, chunks_assigned: 0, planner, queue: SendQueue::new() }
+        Self {
+            assignment: None,
+            chunks_assigned: 0,
+            planner,
+            // Few chunks are urgent, and every trainer waits for them.
+            queue: SendQueue::new(usize::MAX),
+        }
     }
 
     /// Drops the last goal's work, and withdraws its bursts from the transport if they are of no more use.
