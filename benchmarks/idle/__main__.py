@@ -48,11 +48,12 @@ def parse_arguments():
 def main():
     args = parse_arguments()
     with tempfile.TemporaryDirectory(dir=args.dir) as scratch:
-        setup = Setup(args, Path(scratch))
-        figures = [(row, figure) for row in args.rows for figure in ROWS[row](setup)]
-    print(f"\n{setup}; every sample was right")
-    for row, figure in figures:
-        print(f"{row:16}{figure}")
+        setup, figures = Setup(args, Path(scratch)), []
+        for row in args.rows:
+            figures += [(row, figure) for figure in ROWS[row](setup)]
+            # After every row, so that a run which is cut short still has its results.
+            print(f"{setup}; every sample was right")
+            print("".join(f"{row:16}{figure}\n" for row, figure in figures), flush=True)
     sys.exit(any(figure.is_missed for _, figure in figures))
 
 

@@ -16,6 +16,7 @@ KILLED_IN_EPOCH = 2
 def add_arguments(parser):
     parser.add_argument("--kill-at", type=float, default=0.7, help="the share of its epoch, in `restart`")
     parser.add_argument("--back", type=float, default=0.1, help="the share of an epoch that a restart loses")
+    parser.add_argument("--early-start", action="store_true", help="for the trainers that come back")
     parser.add_argument(
         "--discard",
         choices=["default", "never", "checkpoint"],
@@ -69,7 +70,7 @@ def kill_and_resume(setup, kill_at, most_extra_passes):
         assert all(state["epoch"] == epoch for state in states), "a trainer was too far ahead at the kill"
         resumed_at = time.time()
         for trainer, state in zip(trainers, states, strict=True):
-            trainer.start(EPOCHS[epoch:], state=state, **options)
+            trainer.start(EPOCHS[epoch:], state=state, early_start=args.early_start, **options)
         job.await_trainers()
         job.check_samples(EPOCHS)
 
