@@ -223,6 +223,13 @@ BUGS = {
     "discard the sample after the one that was read": [
         (DISCARDS, "cache.discard(slice[position],", "cache.discard(slice[(position + 1) % slice.len()],"),
     ],
+    "forget the key of a sample that was discarded": [
+        (
+            "node/src/worker/trainers/lookup.rs",
+            "entry.extents.is_some() || is_discarded)",
+            "entry.extents.is_some() && !is_discarded)",
+        ),
+    ],
     "resend what was acknowledged": [
         ("node/src/worker/needs.rs", "let needs = cache.needs();", "let needs = resent(cache.needs());"),
         (
@@ -261,6 +268,7 @@ FOR_THE_SIMULATION_ONLY = {
     "release without reading back",
     "take the last epoch's discards for this one's",
     "discard the sample after the one that was read",
+    "forget the key of a sample that was discarded",
     "a woken master takes a higher term with no quorum",
     "two masters, each content with the workers that it hears",
     "count silence while no majority is heard",

@@ -182,20 +182,21 @@ impl World {
 
     fn finish(&mut self) -> Verdict {
         self.note(format_args!("all faults have ended"));
+        let deadline = EPOCH_DEADLINE * self.scenario.slowdown;
         for _ in 0..EPOCHS_TO_FINISH {
             let (before, began) = (self.releases(), self.now);
             let is_whole = |world: &Self| world.releases() > before || !world.launcher.borrow().is_filling;
-            let is_whole = self.run_until(began + EPOCH_DEADLINE, is_whole)?;
+            let is_whole = self.run_until(began + deadline, is_whole)?;
             ensure!(is_whole, "stuck: all faults have ended, but the slices of an early start are not whole");
             // Two streams lie between an early release and a normal one. Where a pass is long, the first is allowed one.
             let filling = (self.now - began).min(self.scenario.long_pass.unwrap_or_default());
             let is_released =
-                self.run_until(began + filling + EPOCH_DEADLINE, |world| world.releases() > before)?;
+                self.run_until(began + filling + deadline, |world| world.releases() > before)?;
             ensure!(is_released, "stuck: all faults have ended, but no epoch is released");
         }
         let before = self.releases();
         let is_over = |world: &Self| world.releases() > before || world.all_have_read();
-        let was_read = self.run_until(self.now + EPOCH_DEADLINE, is_over)?;
+        let was_read = self.run_until(self.now + deadline, is_over)?;
         ensure!(was_read, "stuck: all faults have ended, but a trainer cannot read its slice");
         Ok(())
     }

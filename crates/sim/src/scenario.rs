@@ -71,6 +71,8 @@ pub struct Scenario {
     pub trainers_resume: bool,
     /// The time of a pass, if that is so long that reads can be held to a small part of it.
     pub long_pass: Option<Duration>,
+    /// How many times its usual time a stream may take.
+    pub slowdown: u32,
     /// Whether every sync takes a quarter of a second.
     pub disks_lag: bool,
     /// Each job has only a few kinds of fault, so that those meet each other often.
@@ -98,12 +100,14 @@ impl Scenario {
             return Self::slow_owners(random);
         }
         let has_launches = seed % FIRST_MULTICAST_SEED >= FIRST_LAUNCH_SEED;
+        let is_multicast = (FIRST_MULTICAST_SEED..FIRST_PEERS_SEED).contains(&seed);
         let scenario = match random.below(40) {
             _ if has_launches => Self::launches(random),
             0 => Self::faultless(random),
             1 => Self::master_crashes(random),
             2 => Self::slow_disks(random),
             3 => Self::long_early_start(random),
+            4 if is_multicast => Self::long_early_start_on_a_bad_fabric(random),
             32.. => Self::rival_masters(random),
             _ => Self::random_faults(random),
         };
@@ -148,7 +152,7 @@ impl Scenario {
             ttl: 1,
             mtu: random.pick(if is_faulty { &[576, 1500, 9000] } else { &[1500, 9000] }),
         });
-        // A bad fabric makes a pass several times as long.
+        // A long pass has a scenario of its own for this.
         if is_faulty && self.long_pass.is_none() {
             self.fabric = FabricFaults::draw(self.workers.len(), random);
         }
@@ -192,6 +196,7 @@ impl Scenario {
             longest_training: random.millis(20..2000),
             trainers_resume: false,
             long_pass: None,
+            slowdown: 1,
             disks_lag: false,
             faults: Vec::new(),
             fault_gap: Duration::from_secs(3),
@@ -377,6 +382,13 @@ impl Scenario {
             faults_last: (Duration::from_secs(25), 2),
             ..scenario
         }
+    }
+
+    /// Repairs make its stream several times as long, so reads are held only to a part of its bytes.
+    fn long_early_start_on_a_bad_fabric(random: &mut Random) -> Self {
+        let scenario = Self::long_early_start(random);
+        let fabric = FabricFaults::draw(scenario.workers.len(), random);
+        Self { fabric, slowdown: 5, ..scenario }
     }
 
     /// In some jobs all trainers ask for an early start, and in a few all but one.

@@ -13,7 +13,8 @@ fn the_promises_hold_under_every_kind_of_fault() {
 
 #[test]
 fn the_promises_hold_over_multicast() {
-    assert_all_pass(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + SEEDS);
+    // One seed in 40 goes to a scenario that only multicast has.
+    assert_all_pass(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + SEEDS + SEEDS / 39);
 }
 
 #[test]

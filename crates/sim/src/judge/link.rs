@@ -33,7 +33,7 @@ pub struct LinkWatch {
     link_bytes: u64,
     /// In all, up to each release.
     pub payload_by_release: Vec<u64>,
-    payload_bytes: u64,
+    pub payload_bytes: u64,
     /// Makes blocks of the frames that senders send straight to workers.
     assembler: Assembler,
     /// Absent if faults may let two masters hand it out.

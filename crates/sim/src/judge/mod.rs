@@ -135,7 +135,7 @@ impl Judge {
             }
             (Host::Worker(worker), Host::Trainer(..)) => {
                 let response = read(body);
-                self.waits.answered(now, from, &response)?;
+                self.waits.answered(now, self.link.payload_bytes, from, &response)?;
                 self.workers[worker].answered(from, &response, &mut self.slices)
             }
             (Host::Worker(worker), Host::Relay(_) | Host::Sender(_)) => {

@@ -12,20 +12,21 @@ use crate::{
 };
 
 pub struct WaitWatch {
-    longest_read: Option<Duration>,
+    /// For how long a read may wait, and for how many bytes of packets.
+    limits: Option<(Duration, u64)>,
     /// When the last fault so far will have ended. Waits count from then.
     pub calm_at: Time,
-    /// The reads that have no answer, each with the time that it was first told to wait.
-    reads: BTreeMap<End, (u32, Option<Time>)>,
+    /// The reads that have no answer, each with the time and the link's count when it was first told to wait.
+    reads: BTreeMap<End, (u32, Option<(Time, u64)>)>,
 }
 
 impl WaitWatch {
     pub fn new(scenario: &Scenario) -> Self {
-        Self {
-            longest_read: scenario.long_pass.map(|pass| pass / 4),
-            calm_at: Time::ZERO,
-            reads: BTreeMap::new(),
-        }
+        // If most blocks are spoilt, most samples are fetched, and a read waits behind everybody's earlier fetches.
+        let most_bytes =
+            if scenario.fabric.spoils_most_blocks() { u64::MAX } else { scenario.spec.sizes.bytes() / 4 };
+        let limits = scenario.long_pass.map(|pass| (pass * scenario.slowdown / 4, most_bytes));
+        Self { limits, calm_at: Time::ZERO, reads: BTreeMap::new() }
     }
 
     pub fn started(&mut self, host: Host) {
@@ -46,19 +47,23 @@ impl WaitWatch {
     }
 
     /// A read that is ahead of another on its machine waits its turn, and that time does not count.
-    pub fn answered(&mut self, now: Time, from: End, response: &Response) -> Verdict {
-        let (Some(longest), Some((position, since))) = (self.longest_read, self.reads.remove(&from)) else {
+    pub fn answered(&mut self, now: Time, payload_bytes: u64, from: End, response: &Response) -> Verdict {
+        let (Some((longest, most_bytes)), Some((position, since))) = (self.limits, self.reads.remove(&from))
+        else {
             return Ok(());
         };
         if matches!(response, Response::Waiting(_)) {
             let is_ahead =
                 self.reads.iter().any(|(end, &(other, _))| end.host == from.host && other < position);
-            let since = since.filter(|_| !is_ahead).unwrap_or(now);
-            self.reads.insert(from, (position, Some(since)));
-            let waited = now.saturating_sub(since.max(self.calm_at));
+            let (since, bytes_then) = match since.filter(|_| !is_ahead) {
+                Some((since, _)) if since < self.calm_at => (now.min(self.calm_at), payload_bytes),
+                since => since.unwrap_or((now, payload_bytes)),
+            };
+            self.reads.insert(from, (position, Some((since, bytes_then))));
+            let (waited, passed_bytes) = (now - since, payload_bytes - bytes_then);
             ensure!(
-                waited <= longest,
-                "early start: {} has waited {waited:?} for position {position}",
+                waited <= longest && passed_bytes <= most_bytes,
+                "early start: {} has waited {waited:?} for position {position}, while {passed_bytes} bytes went by",
                 from.peer
             );
         }
