@@ -96,6 +96,22 @@ Without tests and examples, at `6aa61e7` and after. Code is lines less comments 
 placed, written or durable, and verified in some round or never. Gone are the queued orders, the postponed copies, one of two limits, and the flags that eight files set: only the cache
 changes its counters, and others remember the count that they last saw.
 
+Counted in the same way at `6aa61e7` and at `91ab05d`, with multicast, peers, the early start, the elastic resume, validation and `reshuffle run` between them:
+
+| | lines of code | enums | flags | options | assertions | traces of decisions | longest file |
+|---|---|---|---|---|---|---|---|
+| `node/src/worker` | 1,899, 5,511 | 1, 32 | 8, 14 | 34, 46 | 0, 3 | 0, 13 | 318, 389 |
+| `node/src/master` | 1,494, 2,710 | 2, 4 | 7, 12 | 19, 24 | 0, 1 | 0, 6 | 260, 308 |
+| `node/src/sender` | 917, 2,826 | 1, 11 | 1, 7 | 9, 27 | 0, 6 | 0, 9 | 240, 406 |
+| all of `node` | 5,425, 12,734 | 8, 56 | 22, 38 | 73, 113 | 1, 13 | 1, 40 | 362, 406 |
+| `store` | 1,911, 2,411 | 5, 10 | 6, 8 | 8, 12 | 3, 18 | | 345, 395 |
+| the disk plan | 754, 1,049 | 3, 6 | 9, 8 | 4, 2 | | | |
+| `cli`, whose options are mostly its flags | 3,559, 7,803 | 4, 14 | 13, 22 | 35, 101 | | | 251, 370 |
+| `python/reshuffle` | 570, 2,018 | | | | | | 261, 309 |
+
+Assertions here are only `assert!` and its kin. `node` is 2.3 times as long, and has 1.6 times the flags and options. The hardest state to follow is whether the job is filling: the record,
+the goal, a worker's target and its trainers each hold a form of that, and [one fault](checks-that-had-been-loosened.md#an-early-start-on-a-bad-fabric) came of asking the wrong one.
+
 ## What the simulation found
 
 It ends each task after 10 microseconds to 50 ms, and a slow sync after 250 ms, spent before or after it acts. The first 28,000 seeds found no wrong byte and no

@@ -52,7 +52,7 @@ failed in nearly every seed at first, for these reasons:
 | Under multicast, on a slow link, one datagram decided whether a sender used its share, and shares drifted to 1:8. | The datagram that waits counts as sent. Measuring for longer made it worse: a smaller share was then judged later. |
 | A report from before the release passed for one after it, and the job hung. | Progress counts only with the present release. |
 
-The job itself changed too while I wrote it. With 0.7 MB of samples a relay's least queue was 5 s of the link, so it has 2.6 MB. It has no faulty fabric, which makes a pass several times as long.
+The job itself changed too while I wrote it. With 0.7 MB of samples a relay's least queue was 5 s of the link, so it has 2.6 MB. A faulty fabric makes a pass several times as long, and has [a job of its own](checks-that-had-been-loosened.md#an-early-start-on-a-bad-fabric).
 And a read does not count as waiting while an earlier one on its machine does.
 
 ## Only some ask, or all move on

@@ -68,3 +68,38 @@ A worker on another machine whose own disk is full gives back a step or two in v
 | The test of a 300 MB sample allows a sender its blocks for repair. | A fixed bound, which does not grow with the sample. The run without loss has no allowance. |
 | The simulation lets a failing disk keep its old length. | A file that cannot be changed cannot be shrunk. A known limit. |
 | A full index that was never cut; a jump test on a slowed link | Both had been restored already. |
+
+## A second search, from `d5d292c` to `b705fb4`
+
+Somebody who had written none of it read every line that those commits took from a test or a judge, and planted the bug that each check is there for.
+Counts are seeds of the simulation that fail with the bug planted, all of one kind of job unless they are said to be mixed.
+
+| what had changed | planted | as found | now | verdict |
+|---|---|---|---|---|
+| `49e3ccf`: an epoch's time was allowed twice after an early start | the slices take 110 s, and the next release 20 s more | 0 of 200, mixed | 17 | **Too loose.** Only the job with a pass of a minute needed it (1 of 450; none of 1,800 mixed). That job now gets one more pass, and the others nothing. |
+| `797101b`: a discarded position may be left out of a listing | a discard takes its sample's key | 0 of 50 | 20 | **Too loose.** Now only in jobs where a worker or a disk can fail, or a trainer goes back. |
+| only faultless jobs must keep what was not discarded | the wrong sample is discarded, and masters crash | 0 of 30 | 9 | **Too loose.** A master's crash is no excuse. |
+| `8fe8ed0`: a validation sample may be asked for again until it is on the disk | each is fetched twice, and masters crash | 0 of 40 | 40 | **Too loose:** the run that it is compared with has the same bug. Faultless jobs did catch it. Now a second request must wait for the answer to the first. |
+| `54c7633`: the test of many machines readmits evicted workers, and no longer counts memberships | eviction after 0.2 s, not 8 | passes | fails | **Too loose.** Now only the restarted worker may be evicted too, and only if its restart took 8 s. |
+| the long early start lost its faulty fabric | a missed sample is left until the stream ends | never run there | 26 of 40 | **Too loose.** See below. |
+| its corpus grew from 0.7 to 2.6 MB | | | | It hides nothing much. With 0.7 MB one seed in 1,800 fails, by 0.2 s of 15. |
+| a read does not count as waiting while an earlier one on its machine does | as above | 29 of 40 | | Right: the stream serves a machine's first waiting read, by design. Counting all fails 5 of 450. |
+| `66c036c`: a release no longer shows that slices are whole | the period ends with the first whole slice | 49 of 200, mixed | | As strict as before, and as many seeds start normally. |
+| `5591a16`: a removal stays pending over a restored roster | eviction at half the time; silence counted with no majority | 43 and 18 of 100 | | Right. It excuses one removal, until the master answers, and never one that the roster calls an eviction. |
+| `4bef9fd`, `c3180cf`: a removal counts without the additions that overlap it | doctored records, in `test_faults.py` | caught | | The first was too loose, and the second mended it. |
+| `bbe9a47`, `bfb2335`: a change to peers is judged by the next epoch | | | | Likewise. The old assertion is back, on disks for which it is true, and the new one stays. |
+| `0013d0c`: evictions are dated by the operator's clock | | | | Right. The shift is zero unless the master's time lies outside the call that asked for it. |
+| `8eb30af`: the test of elastic torchrun | | | | Stricter: it follows every sample, and gains a machine too. Redoing an epoch without `elastic` has a test in `test_elastic.py`. |
+| the tests of the torchrun recipe, and of the Hugging Face Trainer's resume | | | | Each assertion is in `test_run.py` or `test_epoch_loader.py`, which resumes from every checkpoint. |
+
+### An early start on a bad fabric
+
+With the fabric's faults put back, 31 of 150 jobs failed, since repairs make a stream up to several times as long and the limits were in seconds. So this job has its limit in bytes:
+while a read waits, at most a quarter of the corpus may go by. Its times are five times the usual. It takes one seed in 40 under multicast.
+
+That found a real fault (1 of 800). Between a new master's welcome and its first goal, a worker forgot that it was in an early start, and asked for all that it lacked in one fetch.
+Other workers' reads waited behind that for 17 s. It now goes by the job's record.
+
+**One case is still excused from the limit in bytes:** a worker that forges a third of all datagrams. Most blocks are then spoilt, so every worker has four fetches queued, and a read waits behind all of
+them if its sample is already in one. 16 of 1,000 such mixed fabrics went over, after 16 to 41 s. Asking for that sample again, urgently, would send most samples twice to a trainer that is faster than
+the link, and was not built. Keeping a late chunk from returning to the same sender was built, mended one seed, broke another, and was dropped.
