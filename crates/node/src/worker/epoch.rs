@@ -111,6 +111,14 @@ impl EpochState {
         Some(&self.target.as_ref()?.goal.as_ref()?.0)
     }
 
+    /// How the coming slice stands to an early start. An early release outlasts a master that has set no goal yet.
+    pub fn early_start(&self) -> Option<EarlyStart> {
+        match self.goal {
+            Some(goal) => goal.early_start,
+            None => self.job.is_filling.then_some(EarlyStart::Released),
+        }
+    }
+
     pub fn is_member(&self) -> bool {
         self.job.roster.members.contains(&self.name)
     }

@@ -256,7 +256,7 @@ impl Worker {
         let mut due = Vec::from_iter(self.trainers.serve(state, cache, pool, out).then_some(now));
         self.validation.serve(now, state, cache, pool, out);
         if state.is_in_effect() {
-            let early_start = state.goal.and_then(|goal| goal.early_start);
+            let early_start = state.early_start();
             if let Some(position) = self.trainers.awaited_position(state, cache) {
                 self.receiver.peers.go_on_from(ExchangePlan::round_of(position as usize, released.len()));
             }

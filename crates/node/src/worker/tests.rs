@@ -5,9 +5,14 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 use reshuffle_plan::{JobSpec, Label, Membership, SchemeKind, SizeProfile, Stream};
 use reshuffle_store::{BlockingStore, Header, MemoryDisk, OpenError};
 use reshuffle_wire::{
-    control::{Directive, FromMaster, Goal, Order, RoleInfo, Roster, ToMaster, WorkerReport},
+    access::Role,
+    control::{
+        Directive, EarlyStart, FromMaster, Goal, Order, RelayAddress, RoleInfo, Roster, ToMaster,
+        WorkerReport,
+    },
     local::{LocalRank, Request, Response},
     message::{self, LENGTH_BYTES, Message},
+    relay::{FromRelay, ToRelay},
 };
 
 use super::*;
@@ -97,9 +102,15 @@ impl Stage {
     }
 
     fn master(&self) -> LinkId {
-        let dialled =
-            |action: &Action| if let Action::Dial { link, .. } = action { Some(*link) } else { None };
-        self.out.actions.iter().rev().find_map(dialled).expect("it dials its master")
+        self.last_dialled(Role::Master)
+    }
+
+    fn last_dialled(&self, role: Role) -> LinkId {
+        let dialled = |action: &Action| match action {
+            Action::Dial { link, peer, .. } if *peer == role => Some(*link),
+            _ => None,
+        };
+        self.out.actions.iter().rev().find_map(dialled).expect("it has dialled one")
     }
 
     fn say(&mut self, link: LinkId, message: &impl Message) {
@@ -295,4 +306,29 @@ fn a_record_of_an_unknown_version_is_an_error_and_not_damage() {
     Header { worker_record: vec![99, 1, 2, 3], ..header }.write(&disk).unwrap();
     let Err(error) = Stage::start(&disk, |_| false) else { panic!("it starts") };
     assert!(error.to_string().contains("job record in the worker's folder has format version 99"), "{error}");
+}
+
+#[test]
+fn fetches_stay_small_in_an_early_start_while_a_new_master_has_named_no_goal() {
+    let mut stage = Stage::start(&MemoryDisk::new(), |_| false).unwrap();
+    let early_start = Some(EarlyStart::Released);
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8().map(|goal| Goal {
+        epoch: 7,
+        stream: Stream::Fill,
+        early_start,
+        ..goal
+    }));
+    stage.order(Order::StreamOver { goal: 1 });
+    stage.order(Order::FetchTheRest { goal: 1 });
+
+    stage.welcome();
+    stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
+    let relay = stage.last_dialled(Role::Relay);
+    stage.say(relay, &FromRelay::Probed { number: 0 });
+    let fetches = stage.sent_on(relay).filter_map(|body| match message::decode(body) {
+        Ok(ToRelay::Fetch { wanted, .. }) => Some(wanted.samples.len()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(fetches), [1; SAMPLES as usize]);
 }
