@@ -51,6 +51,8 @@ what `run` sent, and `run` not what came from the terminal. The command still go
 | Drop a signal that the keeper got too | `pkill reshuffle` reaches both and not the command, which would then never stop. |
 | **Drop a signal that also ended an idle process beside the command** | Chosen. A signal for `run` alone is passed on half a second late. In doubt it is passed on. |
 
+On a real Slurm, `scancel --signal=USR1` and a plain `scancel` each reached the command twice before, and now once.
+
 SIGUSR1 and SIGUSR2 are warnings for the trainers. They ended a `run` that had no command yet, and, when sent to every process, each node. Both now outlive them.
 
 ## When to go
