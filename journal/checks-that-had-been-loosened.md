@@ -98,8 +98,8 @@ With the fabric's faults put back, 31 of 150 jobs failed, since repairs make a s
 while a read waits, at most a quarter of the corpus may go by. Its times are five times the usual. It takes one seed in 40 under multicast.
 
 That found a real fault (1 of 800). Between a new master's welcome and its first goal, a worker forgot that it was in an early start, and asked for all that it lacked in one fetch.
-Other workers' reads waited behind that for 17 s. It now goes by the job's record.
+Other workers' reads waited behind that for 17 s. It now goes by the job's record, and 1,200 further seeds pass.
 
 **One case is still excused from the limit in bytes:** a worker that forges a third of all datagrams. Most blocks are then spoilt, so every worker has four fetches queued, and a read waits behind all of
-them if its sample is already in one. 16 of 1,000 such mixed fabrics went over, after 16 to 41 s. Asking for that sample again, urgently, would send most samples twice to a trainer that is faster than
+them if its sample is already in one. That failed 16 of the first 1,000 jobs, after 16 to 41 s. Asking for that sample again, urgently, would send most samples twice to a trainer that is faster than
 the link, and was not built. Keeping a late chunk from returning to the same sender was built, mended one seed, broke another, and was dropped.
