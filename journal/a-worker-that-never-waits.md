@@ -43,7 +43,7 @@ With the disk off the loop, a hung disk no longer shows as silence. So `status` 
 
 ## A restart
 
-Opening reads only the index. Two records for one sample, which a crash during a move leaves, are the one case that is hashed at once. The released slice is served
+Opening reads only the index. Two records for one sample, which a crash during a move leaves, are the one case that is hashed at once. If the later is torn, it is erased and synced before the earlier: erasing both at once could leave only the torn one, to be listed as sound until it was hashed (seed 21772). The released slice is served
 unverified, since trainers hash all that they read. Side information is verified first, in stream order.
 
 | what the master is told meanwhile | verdict |

@@ -61,6 +61,12 @@ fn what_trainers_wait_for_is_not_held_up_by_other_fetches() {
     }
 }
 
+/// A sync failed while the store was being opened, and the next opening kept a copy that the first had found torn.
+#[test]
+fn a_recovery_that_is_cut_short_can_be_repeated() {
+    assert_eq!(run(21_772).err(), None);
+}
+
 /// Longer sweeps found these: old fetches that held up an early start, and a peer that trickled for minutes.
 #[test]
 fn seeds_that_have_failed_pass() {

@@ -83,14 +83,15 @@ impl Store {
             is_writing: false,
             is_syncing: false,
         };
-        store.adopt(disk, claims);
-        store.write_repairs(disk)?;
+        let torn = store.adopt(disk, claims);
+        store.write_repairs(disk, &torn)?;
         Ok(store)
     }
 
-    /// Holds each claim's sample, unless a later record has taken its id or its bytes.
-    fn adopt(&mut self, disk: &dyn Disk, claims: Vec<(u64, Held)>) {
-        let mut oldest = FxHashMap::default();
+    /// Holds each claim's sample, unless a later record has taken its id or its bytes. Returns the records
+    /// of moves whose bytes were never written.
+    fn adopt(&mut self, disk: &dyn Disk, claims: Vec<(u64, Held)>) -> Vec<Slot> {
+        let (mut oldest, mut torn) = (FxHashMap::default(), Vec::new());
         for (number, (_, held)) in claims.iter().enumerate() {
             oldest.entry(held.sample).or_insert(number);
         }
@@ -107,13 +108,22 @@ impl Store {
                 self.held.insert(held.clone());
                 self.recovery.kept += 1;
             } else {
-                self.space.free_all(if is_free { &held.extents } else { &[] });
+                if is_free {
+                    self.space.free_all(&held.extents);
+                    torn.push(held.slot);
+                }
                 self.recovery.dropped += 1;
             }
         }
+        torn
     }
 
-    fn write_repairs(&self, disk: &dyn Disk) -> io::Result<()> {
+    fn write_repairs(&self, disk: &dyn Disk, torn: &[Slot]) -> io::Result<()> {
+        // These go first. Without its older record, a torn one would pass for sound at the next opening.
+        if !torn.is_empty() {
+            index_file::erase(disk, torn.iter().map(|slot| (slot.offset(), slot.len())))?;
+            disk.sync(File::Index)?;
+        }
         if self.recovery.dropped > 0 {
             index_file::erase(disk, self.index.space.holes())?;
             disk.sync(File::Index)?;
