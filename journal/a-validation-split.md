@@ -36,3 +36,5 @@ So every rank spreads its samples over the same number of batches, which each wo
   so for any fetch, but no job without a worker's fault had made one before. A worker now gives a new master half a second to complete its list.
 - Trainers that validate first ask for their epoch at different times. If the first did not ask for an early start and a later one did, the master began the stream again in reading order, for nothing:
   3 of 16,000 jobs sent up to 1.7 times the corpus, which is tiny there. Now the order stays while members differ.
+- After a launch on fewer machines, a small `--disk` could not hold the larger part beside the old slice, which stayed until trainers asked for an epoch. If they validated first, the job stopped for good
+  (2 of 12,000 seeds). That slice now gives way, but only then: dropping it at every launch would lose what survivors can keep.

@@ -67,6 +67,13 @@ fn a_recovery_that_is_cut_short_can_be_repeated() {
     assert_eq!(run(21_772).err(), None);
 }
 
+#[test]
+fn a_launch_on_fewer_machines_can_validate_first_on_a_small_disk() {
+    for seed in [1_750_009_110, 1_750_011_274] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
 /// Longer sweeps found these: old fetches that held up an early start, and a peer that trickled for minutes.
 #[test]
 fn seeds_that_have_failed_pass() {

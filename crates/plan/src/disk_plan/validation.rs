@@ -12,7 +12,7 @@ impl DiskPlan {
     }
 
     /// Whether the part fits beside what trainers still read. If not, to fetch it would be in vain.
-    pub(super) fn validation_fits(&self) -> bool {
+    pub fn validation_fits(&self) -> bool {
         self.pinned_bytes.saturating_add(self.validation.bytes) <= self.limit()
     }
 }

@@ -85,9 +85,21 @@ impl ValidationSessions {
             answer.is_none()
         });
         self.waiters = waiters;
+        self.make_room(state, cache);
         if self.listing.is_busy() {
             let samples: Vec<SampleId> = parts.iter().flat_map(|part| part.samples.iter().copied()).collect();
             self.listing.begin_read_if_due(&samples, cache, pool);
+        }
+    }
+
+    /// A launch on fewer machines makes the part larger, and its trainers may validate before they ask for an epoch.
+    /// They will not read the slice of the earlier launch, so that gives way if the disk cannot hold both.
+    fn make_room(&self, state: &EpochState, cache: &mut SampleCache) {
+        let (job, plan) = (&state.job, cache.plan());
+        let is_short = !self.waiters.is_empty() && !plan.validation_fits() && plan.pinned_bytes() > 0;
+        if is_short && job.release.as_ref().is_some_and(|release| job.roster.launch.overrules(release)) {
+            tracing::debug!("an earlier launch's slice makes way for the validation part");
+            cache.unpin_all();
         }
     }
 
