@@ -141,7 +141,7 @@ BUGS = {
         ),
     ],
     "release before all have asked": [
-        ("node/src/master/barrier.rs", "all(|(_, slot)| self.asks_for_the_goal(slot))", "all(|_| true)"),
+        ("node/src/master/barrier.rs", "self.asks_for_the_goal(slot) && ", ""),
     ],
     "take the rest of an epoch for the whole": [
         (

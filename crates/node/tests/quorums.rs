@@ -8,7 +8,7 @@ use common::{Stage, WORKER};
 use reshuffle_node::LinkId;
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{Order, ToMaster},
+    control::{GoalProgress, Order, ToMaster, WorkerReport},
     election::{Ballot, Proposal, ProposedRelease, Voter},
 };
 
@@ -83,6 +83,32 @@ fn an_eviction_waits_for_votes_since_heartbeats_may_be_old() {
     assert_eq!(members_told_to(&stage, W0), ["w0", "w1", "w2"]);
     answer_polls(&mut stage, &[W0, W1]);
     assert_eq!(members_told_to(&stage, W0), ["w0", "w1"]);
+}
+
+#[test]
+fn a_request_that_was_taken_back_during_a_silence_releases_nothing() {
+    let mut stage = elected(3);
+    let report = |asking| {
+        let progress = Some(GoalProgress { goal: 1, ready: Some(0), ..Default::default() });
+        ToMaster::Worker(WorkerReport { roster_version: 1, asking, progress, ..Default::default() })
+    };
+    let has_proposed = |stage: &Stage| {
+        let is_release =
+            |order| matches!(order, Order::Poll(poll) if matches!(poll.proposal, Some((_, Some(_)))));
+        stage.orders_to(W0).any(is_release)
+    };
+    stage.say(W2, &report(Some(0)));
+    send_heartbeats(&mut stage, &[W0, W1], 3);
+    for worker in [W0, W1].repeat(5) {
+        stage.say(worker, &report(Some(0)));
+    }
+    assert!(!has_proposed(&stage));
+    for (worker, asking) in [(W2, Some(0)), (W2, None), (W0, Some(0)), (W1, Some(0))] {
+        stage.say(worker, &report(asking));
+    }
+    assert!(!has_proposed(&stage));
+    stage.say(W2, &report(Some(0)));
+    assert!(has_proposed(&stage));
 }
 
 #[test]

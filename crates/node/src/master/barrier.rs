@@ -37,7 +37,8 @@ impl Master {
         if goal.yields_room {
             return;
         }
-        if !self.members().all(|(_, slot)| self.asks_for_the_goal(slot)) {
+        // Trainers that restart during a silence may have taken their request back, and be reading their old slice.
+        if !self.members().all(|(_, slot)| self.asks_for_the_goal(slot) && slot.is_up_to_date(now)) {
             return;
         }
         let is_early = !self.members().all(|(_, slot)| slot.is_ready(goal.id));

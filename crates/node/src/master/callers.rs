@@ -14,6 +14,8 @@ use crate::{LinkId, Time, machine::ms};
 
 /// Five missed heartbeats.
 pub const SILENT_AFTER: Duration = ms(1000);
+/// After a silence, the messages that had queued up meanwhile are read within this.
+const BACKLOG_TAKES: Duration = ms(400);
 /// Giving up on a sender or a relay wastes some bytes, so they are given longer.
 pub const NODE_GONE_AFTER: Duration = ms(3000);
 
@@ -45,6 +47,8 @@ pub struct WorkerSlot {
     pub disk: DiskLimit,
     pub store_identity: Option<u64>,
     pub heard_at: Time,
+    /// Until then its last report may be an old one from before a silence, with later ones queued behind it.
+    pub backlog_until: Option<Time>,
     pub noted_silent: bool,
     /// How much of the time since it was heard counts towards its eviction.
     pub silence: Duration,
@@ -156,6 +160,7 @@ impl WorkerSlot {
             disk: DiskLimit::default(),
             store_identity: None,
             heard_at: now,
+            backlog_until: None,
             noted_silent: false,
             silence: Duration::ZERO,
             rights: VotingRights::default(),
@@ -178,6 +183,16 @@ impl WorkerSlot {
 
     pub fn is_live(&self, now: Time) -> bool {
         self.presence(now) == Presence::Live
+    }
+
+    /// The worker or this master has been away. A wait that has begun is not prolonged, so it ends however slow they are.
+    pub fn expect_backlog(&mut self, now: Time) {
+        self.backlog_until.get_or_insert(now + BACKLOG_TAKES);
+    }
+
+    /// Whether its last report is how things stand.
+    pub fn is_up_to_date(&self, now: Time) -> bool {
+        self.is_live(now) && self.backlog_until.is_none()
     }
 
     pub fn progress(&self, goal: GoalId) -> Option<GoalProgress> {

@@ -35,6 +35,9 @@ impl Master {
 
     pub(super) fn on_worker_message(&mut self, now: Time, name: &str, message: ToMaster, out: &mut Outbox) {
         let Some(slot) = self.workers.get_mut(name) else { return };
+        if !slot.is_live(now) {
+            slot.expect_backlog(now);
+        }
         (slot.heard_at, slot.silence) = (now, Duration::ZERO);
         if std::mem::take(&mut slot.noted_silent) {
             self.record.note_as(EventKind::Recovery, now, format!("worker {name} is heard again"));
@@ -138,6 +141,7 @@ impl Master {
             self.hang_up(now, link, out);
         }
         for (name, slot) in &mut self.workers {
+            slot.backlog_until.take_if(|until| now >= *until);
             if slot.link.is_some() && !slot.noted_silent && now >= slot.heard_at + NODE_GONE_AFTER {
                 slot.noted_silent = true;
                 self.record.note(now, format!("worker {name} fell silent"));
@@ -150,6 +154,7 @@ impl Master {
     pub(super) fn discount_own_pause(&mut self, now: Time) {
         for slot in self.workers.values_mut() {
             slot.heard_at = (slot.heard_at + (now - self.decided_at)).min(now);
+            slot.expect_backlog(now);
         }
         for node in self.nodes.values_mut() {
             node.heard_at = now;
