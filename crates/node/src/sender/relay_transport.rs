@@ -1,6 +1,6 @@
 //! The relay transport: a link to every relay, with a window on each.
 //!
-//! Every worker hears every relay, so a burst of the stream goes through whichever has the most room.
+//! Every worker hears every relay, so a burst of the stream goes through whichever has least waiting.
 
 use std::collections::VecDeque;
 
@@ -19,6 +19,7 @@ pub struct RelayTransport {
     incarnation: Incarnation,
     relays: RelayLinks<Window>,
     events: VecDeque<Event>,
+    stream_bursts: u64,
 }
 
 /// What has been given to one relay. A burst's *end* is `sent_bytes` as it stood after that burst.
@@ -36,6 +37,8 @@ struct Window {
     unconfirmed: VecDeque<(u64, ChunkId, Burst)>,
     /// The release that the relay was last told to count bytes towards.
     serial: u64,
+    /// The number of the stream's last burst that went this way.
+    last_burst: u64,
 }
 
 impl Window {
@@ -43,6 +46,12 @@ impl Window {
         let window_bytes =
             self.advertised_bytes.max(self.estimator.window_bytes().min(MAX_UNCONFIRMED_BYTES));
         window_bytes.saturating_sub(self.sent_bytes - self.forwarded_bytes)
+    }
+
+    /// Of the relays with room, the first by this gets the next burst: the shortest queue, and among equals the
+    /// one that has waited longest. Were it the most room, all senders would crowd the same idle relay.
+    fn turn(&self) -> (u64, u64) {
+        (self.sent_bytes - self.forwarded_bytes, self.last_burst)
     }
 
     /// Counts a burst against the window, which it may overshoot.
@@ -65,7 +74,7 @@ impl Window {
 
 impl RelayTransport {
     pub fn new(incarnation: Incarnation) -> Self {
-        Self { incarnation, relays: RelayLinks::new(), events: VecDeque::new() }
+        Self { incarnation, relays: RelayLinks::new(), events: VecDeque::new(), stream_bursts: 0 }
     }
 
     /// Hands back what had yet to cross a relay that is gone, so that it can go through another.
@@ -149,8 +158,10 @@ impl Transport for RelayTransport {
     }
 
     fn send_stream(&mut self, now: Time, chunk: ChunkId, burst: Burst, serial: u64, out: &mut Outbox) {
-        let roomiest = self.relays.confirmed().max_by_key(|link| link.state.room_bytes());
-        let link = roomiest.expect("the sender has checked for room");
+        let open = self.relays.confirmed().filter(|link| link.state.room_bytes() > 0);
+        let link = open.min_by_key(|link| link.state.turn()).expect("the sender has checked for room");
+        self.stream_bursts += 1;
+        link.state.last_burst = self.stream_bursts;
         if link.state.serial != serial {
             link.state.serial = serial;
             out.send(link.id, &ToRelay::CountTowards { serial });
@@ -191,5 +202,52 @@ impl Transport for RelayTransport {
 
     fn end_repair(&mut self, asker: Asker, block: BlockId, out: &mut Outbox) {
         out.send(asker.link, &ToRelay::Repaired { asker: asker.address, block });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use reshuffle_plan::{SchemeKind, SizeProfile};
+    use reshuffle_wire::{control::RelayAddress, message::LENGTH_BYTES, relay::Receivers};
+
+    use super::*;
+    use crate::Action;
+
+    const BURST_BYTES: u64 = 1000;
+
+    fn confirm(transport: &mut RelayTransport, link: LinkId, bytes: u64) {
+        // Unlike windows, as when relays have not all heard from as many senders.
+        let forwarded = FromRelay::Forwarded { bytes, window_bytes: (100 + link.0) * BURST_BYTES };
+        let body = message::encode(&forwarded).slice(LENGTH_BYTES..);
+        transport.receive(Time::ZERO, link, &body, &mut Outbox::default());
+    }
+
+    /// Returns the link that it took.
+    fn send_one(transport: &mut RelayTransport) -> LinkId {
+        let (frames, out) = (Bytes::from(vec![0; BURST_BYTES as usize]), &mut Outbox::default());
+        let burst = Burst { to: Receivers::Everybody, frames, payload_bytes: 0, announcement: None };
+        transport.send_stream(Time::ZERO, ChunkId(0), burst, 0, out);
+        let Some(Action::Send { link, .. }) = out.actions.pop() else { panic!("nothing was sent") };
+        link
+    }
+
+    #[test]
+    fn idle_relays_take_turns_and_one_with_a_queue_is_passed_over() {
+        let (transport, out) = (&mut RelayTransport::new(1), &mut Outbox::default());
+        let relays = (0..3).map(|number| RelayAddress { address: format!("r{number}"), incarnation: number });
+        transport.obey(Order::Relays(relays.collect()), out);
+        transport.poll(Time::ZERO, &JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(1, |_| 1)), out);
+        let (stalled, mut bursts) = (LinkId(1), [1, 2, 3].map(|link| (LinkId(link), 0)));
+        bursts.iter().for_each(|&(link, _)| confirm(transport, link, 0));
+        for _ in 0..21 {
+            let taken = send_one(transport);
+            let (_, count) = bursts.iter_mut().find(|(link, _)| *link == taken).unwrap();
+            *count += 1;
+            if taken != stalled {
+                confirm(transport, taken, *count * BURST_BYTES);
+            }
+        }
+        assert_eq!(bursts.map(|(_, count)| count), [1, 10, 10]);
     }
 }
