@@ -17,6 +17,8 @@ const WINDOW_SECONDS: f64 = 0.1;
 const MIN_WINDOW_BYTES: u64 = 64 << 10;
 /// For one sender at one relay.
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
+/// For all senders at one relay. What waits here takes memory, and can no longer go through a faster relay.
+const MAX_ALL_WINDOWS_BYTES: u64 = 64 << 20;
 const MAX_WAITING_REPAIR_BYTES: u64 = 64 << 20;
 pub const MAX_WAITING_REPAIRS: usize = 1 << 16;
 const MAX_WAITING_OTHERS: usize = 1 << 20;
@@ -97,14 +99,14 @@ impl SharedLink {
     /// How much each sender should have waiting here. All senders and relays share one link's worth of queue,
     /// so the time that it takes to drain does not grow with their number.
     pub fn window_bytes(&self, senders: u64, relays: u64) -> u64 {
-        match self.cap {
-            Cap::Unknown => 0,
-            Cap::Unlimited => MAX_WINDOW_BYTES,
+        let all_bytes = match self.cap {
+            Cap::Unknown => return 0,
+            Cap::Unlimited => MAX_ALL_WINDOWS_BYTES,
             Cap::BitsPerSecond(rate) => {
-                let all_bytes = ((rate as f64 / 8.0 * WINDOW_SECONDS) as u64).max(MIN_WINDOW_BYTES / relays);
-                (all_bytes / senders.max(1)).clamp(1, MAX_WINDOW_BYTES)
+                ((rate as f64 / 8.0 * WINDOW_SECONDS) as u64).max(MIN_WINDOW_BYTES / relays)
             }
-        }
+        };
+        (all_bytes / senders.max(1)).clamp(1, MAX_WINDOW_BYTES)
     }
 
     /// Queues a message, or hands it back if there is no room.
@@ -232,5 +234,7 @@ mod tests {
         assert_eq!(SharedLink::default().window_bytes(1, 1), 0);
         let (link, _) = link_of_8_mbit();
         assert_eq!([1, 2, 5].map(|senders| link.window_bytes(senders, 1)), [100_000, 50_000, 20_000]);
+        let uncapped = SharedLink { cap: Cap::Unlimited, ..SharedLink::default() };
+        assert_eq!([1, 4, 64].map(|senders| uncapped.window_bytes(senders, 1) >> 20), [16, 16, 1]);
     }
 }
