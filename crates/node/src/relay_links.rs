@@ -159,7 +159,7 @@ impl<S: Default> RelayLinks<S> {
                     Phase::Greeting { dialled_at: at } | Phase::Pinged { at }
                         if now >= at + GIVE_UP_AFTER =>
                     {
-                        tracing::warn!(relay = relay.listed.address, "no answer from a relay");
+                        tracing::warn!(address = relay.listed.address, "no answer from a {}", self.peer);
                         self.lost.extend(relay.hang_up(out));
                     }
                     Phase::Heard { at } if now >= at + PING_AFTER && is_awaited(&link.state) => {
