@@ -26,6 +26,7 @@ use reshuffle_wire::{
     control::{EarlyStart, FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, ToMaster},
     frame::{BlockId, frames},
     message::{self, LENGTH_BYTES, Message},
+    pool::Pool,
     relay::{FetchList, FromRelay, ToRelay},
     repair::{Assembler, RepairRequest},
 };
@@ -191,16 +192,17 @@ impl Rig {
     /// Loses three frames of a sample's second stripe, and returns the reads that their repair took.
     fn reads_to_repair(&mut self, burst: &[u8]) -> usize {
         let (mut assembler, reads_before) = (Assembler::default(), self.corpus.reads.load(Ordering::Relaxed));
-        frames(burst)
-            .skip(3)
-            .for_each(|frame| assert!(assembler.accept(Time::ZERO, frame.unwrap()).is_none()));
+        frames(burst).skip(3).for_each(|frame| {
+            assert!(assembler.accept(Time::ZERO, frame.unwrap(), &Pool::default()).is_none())
+        });
         let request = assembler.requests().remove(0);
         let ask = |from| FromRelay::Repair { from, request: request.clone() };
         let repair = self.say(RELAY, &ask(7)).concat();
         assert!(self.say(RELAY, &ask(8)).is_empty(), "the same parity was sent twice");
 
-        let mut bytes =
-            frames(&repair).find_map(|frame| assembler.accept(Time::ZERO, frame.unwrap())).unwrap();
+        let mut bytes = frames(&repair)
+            .find_map(|frame| assembler.accept(Time::ZERO, frame.unwrap(), &Pool::default()))
+            .unwrap();
         let mut block = Block::parse(&mut bytes).unwrap();
         block.decode(0, 1, &mut Vec::new(), |_, _, _| Err(())).unwrap();
         assert!(block.decoded(0).unwrap() == &self.corpus.bytes[SAMPLE_BYTES as usize / 2..]);

@@ -88,7 +88,7 @@ fn assemble(messages: &Pieces) -> Pieces {
     for (seconds, message) in (0..).zip(messages) {
         let (now, message) = (Duration::from_secs(seconds), resealed(message));
         let frames = frames(message.get(1..).unwrap_or_default()).flatten();
-        blocks.extend(frames.filter_map(|frame| assembler.accept(now, frame)));
+        blocks.extend(frames.filter_map(|frame| assembler.accept(now, frame, &Pool::default())));
         assembler.answered(..);
         for request in assembler.requests() {
             sent.repair(&request, RepairMode::Parity);

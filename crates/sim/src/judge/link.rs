@@ -9,6 +9,7 @@ use reshuffle_wire::{
     frame::{Frame, frames},
     message::{self, LENGTH_BYTES},
     multicast::datagram_wire_bytes,
+    pool::Pool,
     relay::{FromRelay, ToRelay},
     repair::Assembler,
 };
@@ -110,7 +111,7 @@ impl LinkWatch {
 
     /// A block's packets count with its last frame.
     fn count_payload(&mut self, frame: Frame<'_>) {
-        if let Some(block) = self.assembler.accept(Time::ZERO, frame)
+        if let Some(block) = self.assembler.accept(Time::ZERO, frame, &Pool::default())
             && let Ok((_, header_bytes)) = Header::parse(&block)
         {
             self.payload_bytes += (block.len() - header_bytes) as u64;

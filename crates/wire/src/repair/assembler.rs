@@ -13,7 +13,10 @@ use std::{
 };
 
 use super::{NO_PARITY, RepairRequest, parity::Basis};
-use crate::frame::{BlockId, Frame, Sharding};
+use crate::{
+    frame::{BlockId, Frame, Sharding},
+    pool::Pool,
+};
 
 /// Past these limits the oldest unfinished block is given up; its samples are fetched later.
 const MAX_PARTIAL_BYTES: usize = 64 << 20;
@@ -31,8 +34,6 @@ pub struct Assembler {
     /// Recent blocks that were finished or given up, so that repairs meant for others do not reopen them.
     closed: BTreeSet<BlockId>,
     closed_order: VecDeque<BlockId>,
-    /// Memory for the next block.
-    recycled: Vec<u8>,
 }
 
 /// A block that still lacks shards.
@@ -58,22 +59,23 @@ struct Partial {
 
 impl Assembler {
     /// Takes in a frame, and returns the block if that completes it. A damaged frame counts as lost.
-    pub fn accept(&mut self, now: Duration, frame: Frame<'_>) -> Option<Vec<u8>> {
+    ///
+    /// Memory comes from the pool only as a block begins, since a worker has an assembler for every relay.
+    pub fn accept(&mut self, now: Duration, frame: Frame<'_>, pool: &Pool) -> Option<Vec<u8>> {
         let sharding = frame.sharding;
         if !frame.is_intact() {
             return None;
         }
         if sharding.is_anonymous() {
-            let mut block = std::mem::take(&mut self.recycled);
-            block.clear();
-            block.extend_from_slice(frame.content());
+            let mut block = pool.take(frame.content().len());
+            block.copy_from_slice(frame.content());
             return Some(block);
         }
         if !self.partial.contains_key(&frame.block) {
             if frame.shard >= sharding.originals || self.closed.contains(&frame.block) {
                 return None;
             }
-            self.open(now, frame.block, sharding);
+            self.open(now, frame.block, sharding, pool);
         }
         let partial = self.partial.get_mut(&frame.block).filter(|partial| partial.sharding == sharding)?;
         partial.add(frame);
@@ -81,10 +83,10 @@ impl Assembler {
     }
 
     /// Takes the sender's word on a block, which overrules whatever frames have said of it.
-    pub fn expect(&mut self, now: Duration, block: BlockId, sharding: Sharding) {
+    pub fn expect(&mut self, now: Duration, block: BlockId, sharding: Sharding, pool: &Pool) {
         if self.partial.get(&block).is_none_or(|partial| partial.sharding != sharding) {
             self.close(block);
-            self.open(now, block, sharding);
+            self.open(now, block, sharding, pool);
         }
     }
 
@@ -101,11 +103,6 @@ impl Assembler {
 
     pub fn is_open(&self, block: BlockId) -> bool {
         self.partial.contains_key(&block)
-    }
-
-    /// Hands a block's memory back, which spares the next one an allocation.
-    pub fn recycle(&mut self, block: Vec<u8>) {
-        self.recycled = block;
     }
 
     /// Requests that are due. Call it whenever the frames that came together have all been accepted.
@@ -141,7 +138,7 @@ impl Assembler {
         self.partial.values().any(|partial| partial.opened_at <= time)
     }
 
-    fn open(&mut self, now: Duration, block: BlockId, sharding: Sharding) {
+    fn open(&mut self, now: Duration, block: BlockId, sharding: Sharding, pool: &Pool) {
         while self.partial_bytes + sharding.block_bytes > MAX_PARTIAL_BYTES
             || self.partial.len() >= MAX_PARTIAL_BLOCKS
         {
@@ -151,8 +148,7 @@ impl Assembler {
             tracing::debug!(block = ?oldest, "gave up the oldest unfinished block, to make room");
             self.close(oldest);
         }
-        let mut bytes = std::mem::take(&mut self.recycled);
-        bytes.resize(usize::from(sharding.originals) * sharding.shard_bytes, 0);
+        let mut bytes = pool.take(usize::from(sharding.originals) * sharding.shard_bytes);
         bytes[sharding.block_bytes..].fill(0);
         self.partial_bytes += sharding.block_bytes;
         let partial = Partial {
@@ -204,8 +200,6 @@ impl Partial {
     }
 
     fn ask(&mut self, block: BlockId) -> RepairRequest {
-        // Shrink it while it waits: it may have a far longer block's memory, which the limits do not count.
-        self.bytes.shrink_to(2 * self.bytes.len());
         let hears_no_datagrams = self.sharding.is_for_datagrams()
             && ((self.doubts_datagrams && self.shards_needed == self.sharding.originals)
                 || self.fruitless_requests >= MAX_FRUITLESS_PARITY_REQUESTS);

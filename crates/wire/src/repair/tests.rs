@@ -34,7 +34,7 @@ fn deliver(block_bytes: usize, loss_percent: u64, mode: RepairMode, seed: u64) -
                     let lost = frame.shard > 0
                         && XxHash3_64::oneshot_with_seed(seed, &draws.to_le_bytes()) % 100 < loss_percent;
                     if !lost && only.is_none_or(|only| only == index) {
-                        *got = assembler.accept(Duration::ZERO, frame).or(got.take());
+                        *got = assembler.accept(Duration::ZERO, frame, &Pool::default()).or(got.take());
                     }
                 }
             }
@@ -66,7 +66,10 @@ fn a_damaged_frame_counts_as_lost() {
     *message.last_mut().unwrap() ^= 1;
     let (_, tail) = decode_head::<FromRelay>(&message[LENGTH_BYTES..]).unwrap();
     let mut assembler = Assembler::default();
-    assert!(frames(tail).all(|frame| assembler.accept(Duration::ZERO, frame.unwrap()).is_none()));
+    assert!(
+        frames(tail)
+            .all(|frame| assembler.accept(Duration::ZERO, frame.unwrap(), &Pool::default()).is_none())
+    );
     assert_eq!(assembler.requests()[0].missing, [1]);
 }
 
@@ -75,10 +78,11 @@ fn a_short_block_that_waits_for_repair_does_not_hold_a_long_ones_memory() {
     let sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &[5; 10_000], &Pool::default());
     let (_, tail) = decode_head::<FromRelay>(&sent.message()[LENGTH_BYTES..]).unwrap();
     let (mut assembler, mut frames) = (Assembler::default(), frames(tail).map(Result::unwrap));
-    assembler.recycle(vec![0; 4 << 20]);
-    assembler.accept(Duration::ZERO, frames.next().unwrap());
+    let pool = Pool::default();
+    drop(pool.share(vec![0; 4 << 20]));
+    assembler.accept(Duration::ZERO, frames.next().unwrap(), &pool);
     assembler.requests();
-    let block = assembler.accept(Duration::ZERO, frames.next().unwrap()).unwrap();
+    let block = assembler.accept(Duration::ZERO, frames.next().unwrap(), &pool).unwrap();
     assert!(block == [5; 10_000] && block.capacity() < 30_000);
 }
 

@@ -70,8 +70,8 @@ impl Backlog {
         !self.decoding.is_empty()
     }
 
-    pub fn buffer(&self, bytes: usize) -> Vec<u8> {
-        self.buffers.take(bytes)
+    pub fn buffers(&self) -> &Pool {
+        &self.buffers
     }
 
     pub fn accept(&mut self, block: ArrivedBlock, contents: &Contents) -> Result<(), Malformed> {

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use reshuffle_plan::{Budget, Discard, DiskPlan, Needs, Pace, SEGMENTS, SampleId, Share, SizeProfile};
 use reshuffle_store::{Name, Store, Verdict, tasks::Listed};
-use reshuffle_wire::{block::Header, message::Malformed};
+use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
 
 pub use self::checks::READ_ERRORS_MAY_LAST;
 use self::{backlog::Backlog, checks::Checks, contents::Contents, reservation::Reservation, syncs::Syncs};
@@ -185,9 +185,9 @@ impl SampleCache {
         self.backlog.is_full()
     }
 
-    /// Memory for the next block, which an earlier one has most likely left behind.
-    pub fn buffer(&self, bytes: usize) -> Vec<u8> {
-        self.backlog.buffer(bytes)
+    /// Memory for the next blocks, which earlier ones have left behind.
+    pub fn buffers(&self) -> &Pool {
+        self.backlog.buffers()
     }
 
     /// Behind all blocks so far.

@@ -298,8 +298,7 @@ impl Connection {
                         self.datagrams.as_mut().filter(|_| frame.sharding.is_for_datagrams())
                     {
                         stream.accept(now, frame, cache);
-                    } else if let Some(block) = self.assembler.accept(now, frame) {
-                        self.assembler.recycle(cache.buffer(block.len()));
+                    } else if let Some(block) = self.assembler.accept(now, frame, cache.buffers()) {
                         cache.accept(block)?;
                     }
                 }

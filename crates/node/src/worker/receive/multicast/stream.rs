@@ -114,8 +114,7 @@ impl DatagramStream {
         if !self.awaited.contains_key(&number) && frame.shard < frame.sharding.originals {
             self.unannounced.begin(number, frame.sharding.block_bytes);
         }
-        let Some(block) = self.assembler.accept(now, frame) else { return };
-        self.assembler.recycle(cache.buffer(block.len()));
+        let Some(block) = self.assembler.accept(now, frame, cache.buffers()) else { return };
         match self.awaited.remove(&number) {
             Some(Awaited { announcement, loss, .. }) => {
                 self.heard.extend(
@@ -139,7 +138,7 @@ impl DatagramStream {
             self.heard.push(Heard::Block(sharding.shard_bytes));
             deliver(block, announcement, cache);
         } else {
-            self.assembler.expect(now, self.id(number), sharding);
+            self.assembler.expect(now, self.id(number), sharding, cache.buffers());
             if self.unanswered_whole_losses >= MAX_UNANSWERED_WHOLE_LOSSES && number % TRY_PARITY_EVERY != 0 {
                 self.assembler.doubt_datagrams(self.id(number));
             }
