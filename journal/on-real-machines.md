@@ -1,6 +1,6 @@
 # On real machines: throughput, and faults under load
 
-In the order in which they were run. The fullest figures are [at `96e4849`](#the-fullest-at-96e4849), and the latest at the end.
+In the order in which they were run. The fullest figures for relays are [at `96e4849`](#the-fullest-at-96e4849), and the largest job is that of [240 machines](#240-machines).
 
 ## The set-up
 
@@ -261,3 +261,90 @@ On another set of machines and an earlier build, in single runs, it took 5.6 s; 
 | one destroyed, and evicted after 30 s | 31.9 s, 930 MB |
 
 With no faults and no cap, `ring` through four relays on two machines took 6.4 s there, and `peers` 7.6 s, in one run each: a worker's tunnel then carries half as much, as it sends nothing.
+
+## `reshuffle run`
+
+At `b705fb4`, on four VMs with credentials, a plain Python trainer that checked every sample, and `NNODES`, `NODE_RANK` and `MASTER_ADDR` set. Each was tried once, and nothing failed.
+PyTorch was not on these machines, so torchrun has still not been tried across any.
+
+| | |
+|---|---|
+| the master killed, and then a worker | both were started again; the next epoch was under a second late, and all exited with 0 and left nothing running |
+| the head's machine destroyed, the others stopped, and three launched in the reverse order | they kept their names, and had read their slices within 6 s |
+| then four, one of them new | it took the lost one's name, and two earlier epochs had the same slices as at first |
+
+## 240 machines
+
+### Many relays, first on twelve machines
+
+No job had had more than four senders or relays, so I tried 48 senders, 60 workers and 6 GB, with 12 relays on two machines, and then 96 more spread over those and the workers' six.
+More relays made it slower, and one worker's machine sent half of everything. A sender gave each burst to the relay with the most room, and while relays keep up they
+all have the same. Every sender broke that tie in the same way. One run each, of nine epochs; the periods are the last four, once the new relays had settled:
+
+| a burst goes to | periods, s | where the bytes went |
+|---|---|---|
+| the most room, as before | 18.6, 18.0, 17.0, 17.1 | through two workers' machines |
+| the same, and among equals in turn | 7.8, 8.4, 8.3, 16.3 | through the first two machines: a relay that has carried more has a larger estimated window, and so more room |
+| the most room in the window that the relay asked for | 18.9, 16.5, 11.0, 11.1 | through all the workers' machines, and none through those two. I guess that relays which had lost a sender offered the others a little more |
+| **the shortest queue, and among equals in turn** | run only on the 240 | through all |
+
+The second row was the fastest there, but only since it stayed with the two strongest machines; it would never have used a new relay. Any rule that ranks by the size of a window sends all senders
+one way on the least difference. Windows still bound what each relay is given, and so keep to its share of a cap.
+
+Without a cap every sender had 16 MiB at every relay, so 48 would have left 0.8 GB at each, out of reach of faster ones. They now share 64 MiB, which changes nothing up to four. The last three rows have that too.
+
+### The runs
+
+At `ebbb3a9` with those two changes. 256 AMD EPYC VMs: 240 of 2 cores with a worker each, 12 of 4 cores, three of 2 with a master and an etcd member, and the observer.
+[The command and the summary](../docs/benchmarks.md#separate-machines) are with the benchmarks. `reshuffle index` made the manifest beforehand. Trainers asked at once, and read only the last epoch; no breach in either run.
+
+| | periods after the first, s |
+|---|---|
+| `peers`, with two senders on each of the twelve | 12.74, 11.72, 10.36, 10.71, 11.83 |
+| `peer_copy.py`, afterwards | 15.21, 14.22, 15.95, 15.23 |
+| `ring`, with a relay on each of the twelve, and senders on 48 workers' machines | 30.33, 29.82 |
+| the same job, with `reshuffle relay` started by hand on 48 of the other workers' machines | (17.55), 15.99, 16.71 |
+| on 96 | (16.74), 15.40, 14.06 |
+| on all 192 | (15.02), 11.84, 11.40, 15.28 |
+
+Relays joined during the epochs in brackets. More relays paid at every step, though less and less, and no machine was left without a sender or a relay.
+
+**What limits them.** Every machine logged its CPU by process, its traffic and its disk every 2 s. The bare loops, in Python with no TLS, disk or hashing, ran first, and are timed from those logs.
+CPU is in cores, and *stolen* is what the host withheld.
+
+| machines | MB/s in, out | busy | of which the tunnel; our node | stolen |
+|---|---|---|---|---|
+| bare: each of the 240 takes 1 GB from the others, four at a time | 145, 145 | 1.23 of 2 | 0.48 | 0.21 |
+| `peers`, in mid-exchange | 131, 131 | 1.36 of 2 | 0.38; 0.40 | 0.26 |
+| `ring` with 204 relays, in mid-stream | 140, 130 | 1.38 of 2 | 0.36; 0.29 and the relay 0.11 | 0.32 |
+| bare: the twelve send 1 GB to each of the 240 | 1, 590 | 1.8 of 4 | 0.82 | 0.25 |
+| their senders, in the first epoch of `peers` | 0, 580 | 2.2 of 4 | 0.68; 0.90 in two | 0.16 |
+| their relays, when they were the only ones | 100, 654 | 2.2 of 4 | 0.73; 0.51 | 0.04 |
+| bare: the twelve receive | 182, 0 | 1.55 of 4 | 0.37 | 0.20 |
+| their relays, in the first epoch of `ring` | 209, 613 | 2.4 of 4 | 0.75; 0.44 | 0.05 |
+| a worker's machine with one of 48 added relays | 93, 199 | 1.14 of 2 | 0.35; 0.17 and the relay 0.18 | 0.34 |
+
+So the machines that set the pace moved nine tenths or more of what a bare loop did. The tunnel is one thread, and in the trial above machines of 8 cores sent no more than these of 4. With 48 or 96 added relays the twelve were
+no longer full, and the workers' machines that had one were the busiest; I have no bare loop for that mix. A typical worker needs 7.6 s for its slice, and the rest of a period is the wait for the slowest, from some of which the host stole
+0.8 of a core. The bare loop's slowest machine took 16 s. Disks were 8% busy under `peers`, and at most 16% on any machine in any of these. The leading master used 0.15 of a core and 43 MB, and 0.5 and 67 MB with 204 relays.
+
+**Faults,** in another job of `peers`, with `--train-s 0 --readmit`, so that trainers read every epoch. Stores were on disks that lose what was not synced.
+**One run, 24 epochs, 5,600,118 samples read, 23,583 looks at disks: no breach**, against the listing but with no reference. The median period was 12.5 s.
+
+| fault | the epoch that it struck | on the link |
+|---|---|---|
+| power cut on one worker's machine, 2 s, in mid-exchange | 19.15 s | 16.3 MB |
+| on 24, which had just synced their slices | 19.71 s | 4.8 MB |
+| on all masters and etcd | 13.47 s | 6.0 MB |
+| eight cut off for 60 s, and evicted after 30 | 36.79 s; and 12.36 s when they were added again | 5,686 MB; 37.7 MB |
+| power cut on all 240, 2 s into an exchange | 23.83 s, and 53 GB were copied again | 11.6 MB |
+| one destroyed, and evicted after 30 s | 34.99 s | 809 MB |
+
+### What the runs showed
+
+- **A worker's memory grew with the relays,** to 607 MB on the median machine and 744 at most, with 204. Each link kept a buffer ready for its next block. Blocks now take one from the worker's pool as they begin.
+  `reshuffle bench --workers 12 --samples 3600 --sample-size 1MB --senders 4 --relays 100 --epochs 4` then peaked at 116 MB a worker instead of 356, in one run each. That has not been run on separate machines.
+- **Under `peers` a silent sender was logged as a relay.** Mended.
+- **Not explained:** from the time that the second 48 relays joined, workers fetched about 260 MB plain in every epoch, 0.7% of the link. A few slow machines took over 4 s to greet the last 96, and so will have missed bursts,
+  but that should not cost as much three epochs later. The job above, whose 100 relays are there from the start, fetched nothing.
+- Senders under `peers` peaked at 717 MB, and relays at 996 MB, which is about the bound on their queues.

@@ -91,6 +91,6 @@ By hand, with `tests/launches.py` on one busy 32-core machine, a debug build and
 
 A sender outside the launch, and typing and Ctrl-C on a terminal, worked too. No test holds these last three.
 
-Not tried: GPUs, Slurm's cgroup plugins, IPv6, and separate real machines.
+It has also run on [separate machines](on-real-machines.md#reshuffle-run). Not tried: GPUs, Slurm's cgroup plugins, and IPv6.
 
 What a launch does to the job is in [the next entry](a-launch-is-an-act.md).
