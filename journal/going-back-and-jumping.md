@@ -19,8 +19,8 @@ in memory. Time followed bytes within 2% in every run, so the bytes are all that
 The bytes go two ways.
 
 1. **The old slices come back plain.** With a share f of the stream sent, about 0.75 f of each has been overwritten: a disk of three
-   slices has nowhere else to put the new ones. I had guessed that all that was freed is lost, but a restarted store finds what was not
-   yet overwritten, which is why 15% is cheap.
+   slices has nowhere else to put the new ones. I had guessed that all that was freed is lost, but the restarted store found what was not
+   yet overwritten, which is why 15% was cheap. That was [an accident of the small job](#what-a-restarted-store-still-finds).
 2. **They push out as much again,** and each of those copies came back plain when it fell due, over the next three epochs. The figure
    from the real machines did not even include that.
 
@@ -39,6 +39,23 @@ If the state's `epoch` itself moved on, a loop with its own counter would silent
 Is it within the 1.05 passes that going back may cost? Yes, even at its worst. With 85% and 98% of the stream sent, the extra was 5.58 and
 5.78 epochs' bytes, or 0.88 and 0.92 of a pass, of which 0.61 and 0.66 were fetched plain. The struck period came to 1.04 and 1.07 passes,
 but it holds two requests: the one that goes back, and the ordinary epoch after it. So this was left as it is.
+
+### What a restarted store still finds
+
+After [the worker's rebuild](a-worker-that-never-waits.md) the scaled job's blackout cost 5.65 epochs' bytes, where it had cost 5.06. We looked for something that the new worker fails to keep.
+In the job above, this much was fetched plain, in ordinary epochs' bytes. The middle column of the first two rows is three runs at 80 Mbit/s, within 0.01 of each other; the rest are single runs.
+
+| sent | 15% | 50% | 85% |
+|---|---|---|---|
+| `6aa61e7`, one thread | 0.38 | 3.18 | 3.94 |
+| `3f24108`, rebuilt | 2.85 | 3.61 | 4.02 |
+| `6aa61e7`, syncing every 0.2 s and not every 8 | 1.89 | 3.59 | |
+
+The old store erased the records of freed samples at its next sync, and the new one does so with its next write. These blackouts come less than 8 s into an epoch, so the old store still had the records, and
+the bytes that were not yet overwritten. The reference job's epoch takes 228 s: there the old worker would have lost as much. **So only the small job had been flattered, and we left it.**
+
+Erasing a record only when its room is reused would help at any size, by up to 0.4 of a pass, when all workers die early in an epoch and trainers then go back. It would need an account of which freed records each write
+makes stale, or else a restart would take them all for damage. We did not build it.
 
 ## Jumping
 

@@ -38,7 +38,30 @@ So the gain here is small. On a quiet but slower VM, where the bare loop sent 7.
 | the loop alone | 1.14, 1.18, 1.29 s | 5.2 Gbit/s | 1.7 |
 | **four threads** | 1.00, 1.05, 1.07 s | 5.8 Gbit/s | 2.4 |
 
-A period also holds the end of the stream and the release, which the bare loop has not. We have not profiled what limits the second row. On an overloaded host two senders were no faster than one.
+A period also holds the end of the stream and the release, which the bare loop has not.
+
+### With the four threads
+
+At `b705fb4` on idle 32-core VMs, three runs held 5.2, 4.8 and 4.9 Gbit/s, and the bare loop right after each 8.3, 7.2 and 7.4. No thread is near a whole core: the sender's loop and encoders take 0.22 at most,
+a sealing thread 0.41, a worker's loop 0.35. That looks like waiting for the workers, and is not. We read `/proc/PID/syscall` of the sender's loop every millisecond, in three runs on another such VM:
+
+| the loop is | share of its time |
+|---|---|
+| waiting for the four threads to seal and send a turn of 1 MiB | 64% |
+| running, or waiting for a core | 33% |
+| idle, with nothing that it may send | 3% |
+
+**So the limit is still the one loop,** which makes a turn and then waits for it, some 700 times a second. Over a third of its own samples in `perf` are in waking threads and being woken.
+The rate also climbs through each epoch, from 3 Gbit/s to 7 or 8. It starts at 5 when the trainers, which share the machine, do not read.
+
+| on that VM | period of three runs, s | Gbit/s | repair, at worst | busy cores |
+|---|---|---|---|---|
+| as it is | 1.21, 1.05, 0.98 | 5.8 | 0.95% | 16 |
+| trainers read nothing | 1.00, 0.93, 0.94 | 6.5 | none | 15 |
+| turns of 4 MiB on eight threads | 0.87, 0.90, 0.94 | 6.8 | 0.15% | 21 |
+
+We kept the short turns. The loop hears nothing during one, and on a link of 100 Mbit/s 4 MiB take a third of a second. More senders do as much: on the first VM two held 6.9 Gbit/s, with 1% of repair.
+Four held 5.6 with 7%, so there the machine was dropping datagrams. Those are single runs.
 
 ## A narrow link behind a switch
 

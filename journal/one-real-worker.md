@@ -64,48 +64,46 @@ machine, so its rate cannot be set against theirs.
 
 ## Whole jobs
 
-On idle 32-core AMD EPYC VMs, with all workers on one virtual disk with ext4. Each line is **one run**, as the code was still changing, and most had a VM of their own.
-The runs given for `6b77942` and `16ed093`, here and above, were made before those commits were rebased.
+On idle 32-core AMD EPYC VMs, with all workers on one virtual disk with ext4.
 
 ```sh
-reshuffle bench --workers 240 --samples 57600 --sample-size 125000 --rate 800Mbit --epochs 6            # scaled
-reshuffle bench --workers 1000 --samples 120000 --sample-size 32KB --rate 427Mbit --epochs 6            # 1,000 workers
-reshuffle bench --workers 240 --samples 240000 --sample-size 16KB --sigma 1 --rate 427Mbit --epochs 6   # uneven
+reshuffle bench --workers 240 --samples 57600 --sample-size 125000 --rate 800Mbit --epochs 5            # scaled
+reshuffle bench --workers 1000 --samples 120000 --sample-size 32KB --rate 427Mbit --epochs 5            # 1,000 workers
+reshuffle bench --workers 240 --samples 240000 --sample-size 16KB --sigma 1 --rate 427Mbit --epochs 5   # uneven
 reshuffle bench --workers 8 --samples 12000 --sample-size 1MB --epochs 4                                # no cap; 36 GB of disk
 ```
 
-The first two aim at a gain of 6.25, and a median period within 5% of the time that its bytes need. `--dir /dev/shm/run` puts the stores in memory.
+The first two aim at a gain of 6.25, and a median period within 5% of the time that its bytes need. `TMPDIR=/dev/shm` puts the stores in memory.
+The worker with one thread is `6aa61e7`, and the rebuilt one `b705fb4`. They took turns on the same machine.
 
-| job | commit | gain | median period, s | over its bytes' time | worst, s | workers' CPU, s |
+| job | worker | gain | median period of each run, s | their median, over its bytes' time | worst epoch, s | workers' CPU, s |
 |---|---|---|---|---|---|---|
-| scaled | `6aa61e7`, one thread | 6.295 | 11.49 | 1.01 | 11.62 | 206 |
-| | `16ed093` | 6.294 | 11.71 | 1.03 | 12.82 | 316 |
-| | `6b77942` | 6.294 | 11.77 | 1.03 | 14.60 | 511 |
-| | `f7ff4ed` | 6.293 | 15.28 | **1.34** | 16.31 | 408 |
-| | `1429f97` | 6.293 | 13.21 | **1.16** | 14.04 | 470 |
-| scaled, in memory | `47ca0da` | 6.294 | 11.66 | 1.02 | 12.08 | 358 |
-| 1,000 workers | `6aa61e7`, one thread | 6.299 | 11.60 | 1.02 | 11.68 | 367 |
-| | `0ab2bc2` | 6.294 | 11.90 | 1.04 | 12.29 | 681 |
-| | `6b77942` | 6.293 | 12.20 | **1.07** | 12.29 | 740 |
-| | `f7ff4ed` | 6.292 | 16.57 | **1.45** | 17.22 | 782 |
-| | `1429f97` | 6.291 | 13.57 | **1.19** | 13.97 | 809 |
-| 1,000 workers, in memory | `47ca0da` | 6.294 | 11.70 | 1.02 | 11.86 | 468 |
-| uneven | `6aa61e7`, one thread | 6.136 | 11.81 | 1.01 | 11.91 | 250 |
-| | `47ca0da` | 6.134 | 13.60 | 1.16 | 13.82 | 639 |
-| | `6b77942` | 6.134 | 13.90 | 1.19 | 14.06 | 626 |
-| | `f7ff4ed` | 6.133 | 17.55 | 1.50 | 18.55 | 719 |
-| | `1429f97` | 6.133 | 14.86 | 1.27 | 15.06 | 666 |
+| scaled | one thread | 6.295 | 11.56, 11.90, 11.48 | 1.01 | 12.53 | 160 |
+| | **rebuilt** | 6.294 | 12.27, 11.58, 11.55 | **1.02** | 12.42 | 264 |
+| | in memory | 6.294 | 11.52 | 1.01 | 11.74 | 241 |
+| 1,000 workers | one thread | 6.300 | 11.62, 11.75, 11.69 | 1.02 | 11.81 | 309 |
+| | **rebuilt** | 6.294 | 11.78, 11.83, 11.73 | **1.03** | 11.95 | 612 |
+| | in memory | 6.294 | 11.66 | 1.02 | 11.74 | 444 |
+| uneven | **rebuilt** | 6.135 | 12.11, 12.13, 12.14 | 1.04 | 12.41 | 550 |
 
-**On one shared disk the rebuilt worker misses the aim for the period, which the old one met.** The bytes are the same, and in memory it meets the aim. The period follows
-how much [reading back](a-worker-that-never-waits.md#reading-back) drops from the page cache: whole pages up to `6b77942`, which let some damage through; 2 MiB at `f7ff4ed`; and as much as
-it takes at `1429f97`. So we think that the time goes to reads, which the old worker never made from the device. We did not trace it. A worker with 8 GB and a disk of its own did not notice the 2 MiB.
+**Both aims are met,** for 1.7 to 2 times the CPU. One run of the scaled job was not within 5%: two of its four epochs were slow, and `bench` takes the upper of the middle two.
+The old worker had such an epoch too, and the run in memory had none, so we put them down to [the disk's slow spells](writing-in-runs.md#the-problem).
 
-With no cap, the aim is that repair is under 0.5% of the link bytes. It is met, and this job too is slower. Part of that is the gain, which fell when [keepsakes went](what-each-mechanism-buys.md).
+It was a miss for some time. [Reading back](reading-back.md) first dropped each range from the page cache, and the period followed how much went with it. Single runs, over their bytes' time:
 
-| 8 workers, no cap | repair | gain | median period of each run, s | worst, s |
+| reading back | commit | scaled | 1,000 workers | uneven |
 |---|---|---|---|---|
-| `6aa61e7`, two runs | 0.09%, 2.27% | 7.13, 6.98 | 2.8, 8.5 | 8.9 |
-| `16ed093`, `0ab2bc2`, `47ca0da` | none | 5.52 | 13.3, 8.3, 10.6 | 13.8 |
+| drops whole pages, which lets some damage through | `6b77942`, before it was rebased | 1.03 | 1.07 | 1.19 |
+| drops 2 MiB | `f7ff4ed` | 1.34 | 1.45 | 1.50 |
+| drops as much as it takes | `1429f97` | 1.16 | 1.19 | 1.27 |
+
+With no cap, the aim is that repair is under 0.5% of the link bytes, and it is met. The gain fell when [keepsakes went](what-each-mechanism-buys.md).
+The period is that of the one disk, which takes 10 GB in each, and varies too much to rank the two.
+
+| 8 workers, no cap | repair in each run | gain | median period of each run, s | worst epoch, s |
+|---|---|---|---|---|
+| one thread | 0.70%, none, 0.72% | 7.09 | 8.9, 5.8, 9.4 | 9.6 |
+| **rebuilt** | **none** | 5.52 | 7.0, 13.3, 6.9 | 15.1 |
 
 ## Faults
 
@@ -130,4 +128,4 @@ three for both commits. Bytes are the worst of the three, and times their median
 Every limit on bytes holds in every run, and every limit on time by the median. Six epochs later, every median is back within 3%; five single runs of 36 were not, the worst at 1.16.
 
 These ratios flatter the rebuilt worker, since what they divide by is slower too: 12.5 to 14.3 s, where it was 11.9 to 12.2. Over all epochs of ordinary bytes, the median period on these machines went
-from 11.8 to 12.6 s, and the ninth decile from 12.4 to 14.1. We do not know why a blackout costs more bytes.
+from 11.8 to 12.6 s, and the ninth decile from 12.4 to 14.1. A blackout costs more bytes since [freed samples are forgotten sooner](going-back-and-jumping.md#what-a-restarted-store-still-finds).
