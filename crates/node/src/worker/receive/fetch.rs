@@ -28,6 +28,8 @@ const MOST_FETCH_BYTES: u64 = 8 << 20;
 /// Far less than a relay will queue for us, so that a draft is completed however slow the disk is.
 const GAP_BYTES: u64 = 8 << 20;
 const FETCHES_AT_ONCE: usize = 4;
+/// With only one, a read that began while that was under way would get an ordinary fetch.
+const URGENT_FETCHES_AT_ONCE: usize = 2;
 /// Senders answer in the order of asking. In an early start other workers' reads wait behind each fetch, so the
 /// least is then no more than this part of a slice.
 const FETCHES_A_SLICE: u64 = 256;
@@ -189,9 +191,9 @@ impl Fetcher {
         }
     }
 
-    /// All that reads wait for. One such fetch goes beside the others, which may have a long queue ahead of them.
+    /// All that reads wait for. Such a fetch goes beside the others, which may have a long queue ahead of them.
     fn next_urgent(&self, reading: Reading, cache: &SampleCache) -> Option<FetchList> {
-        if self.fetches.values().any(|fetch| fetch.is_urgent) {
+        if self.fetches.values().filter(|fetch| fetch.is_urgent).count() >= URGENT_FETCHES_AT_ONCE {
             return None;
         }
         let is_left = |it| cache.plan().wants(it) && !cache.plan().awaits(it) && !self.fetching.contains(&it);
