@@ -75,6 +75,19 @@ evict and release. That found a third, in 1 seed of 4,000: a master that was pau
 | With no `--disk`, two workers were evicted and the rest filled their file systems for good. | Workers report the room that they really have. |
 | A worker that was added back was evicted 10 ms later, for its old silence. | Silence starts anew. |
 
+## When etcd loses its data too
+
+With a shared ledger a restarted worker counted at once, since the ledger knows every release. Seed 29533 wiped the ledger as well, gave two workers of three
+old disks, and cut off the third, which alone knew the last release. The master took the two for a quorum, and released another epoch in its place.
+
+| | |
+|---|---|
+| Never let the ledger vouch | Then etcd would not spare the operator after a power cut that one machine does not survive, which is its use. |
+| Not while it is blank | A new job looks the same, and could no longer evict a worker that never starts. A snapshot is not blank. |
+| **Not once any node knows a term or a release that it lacks,** until an election is won | Chosen. Senders and relays give it away too. So that workers can count then, they now catch up under etcd as they do without. |
+
+What remains is in the known limits: etcd goes back, and every node that the master can hear has gone back at least as far.
+
 ## What it costs
 
 - A worker that never starts is no longer evicted from a new job, since a blank majority could be a wiped one. The same goes for a

@@ -121,7 +121,7 @@ BUGS = {
         ),
     ],
     "count a restarted worker before it has caught up": [
-        ("node/src/master/admission.rs", "voter.is_caught_up || self.ledger.is_shared()", "true"),
+        ("node/src/master/quorum.rs", "self == Self::Ledger || slot.votes.is_caught_up", "true"),
     ],
     "release before a quorum has voted": [
         (

@@ -1,10 +1,10 @@
-//! What a master with no etcd may do on heartbeats alone, and what takes a round of votes.
+//! What a master may do on heartbeats alone, and what takes a round of votes.
 //!
 //! The schedules that make these rules matter are too rare for the simulation to be sure of meeting them.
 
 mod common;
 
-use common::{Stage, WORKER};
+use common::{AnyLedger, Stage, WORKER};
 use reshuffle_node::LinkId;
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
@@ -158,4 +158,22 @@ fn a_new_master_completes_a_release_that_a_single_worker_had_accepted() {
     answer_polls(&mut stage, &[W0, W1]);
     let is_released = |order| matches!(order, Order::Direct(it) if matches!(&it.release, Some((1, portion, _)) if *portion == 5.into()));
     assert!(stage.orders_to(W0).any(is_released));
+}
+
+#[test]
+fn a_shared_ledger_vouches_for_restarted_workers_unless_it_has_lost_a_term() {
+    for term_seen in [0, 2] {
+        let mut stage = Stage::with_ledger(3, Default::default(), AnyLedger { is_shared: true });
+        for (link, name, term_seen) in [(W0, "w0", term_seen), (W1, "w1", 0)] {
+            let (name, role, voter) = (name.into(), WORKER.into(), Box::default());
+            stage.say(link, &ToMaster::Hello { term_seen, name, incarnation: 1, role, voter });
+        }
+        answer_polls(&mut stage, &[W0, W1]);
+        let was_polled = stage.orders_to(W0).any(|order| matches!(order, Order::Poll(_)));
+        assert_eq!(was_polled, term_seen == 0);
+
+        stage.greet(W2, "w2", WORKER);
+        answer_polls(&mut stage, &[W0, W1, W2]);
+        assert!([W0, W1, W2].iter().all(|&worker| is_caught_up(&stage, worker)));
+    }
 }

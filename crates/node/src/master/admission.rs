@@ -108,8 +108,7 @@ impl Master {
                 if let Some(state) = remembered {
                     self.restore_if_later(now, &name, state, out);
                 }
-                let is_caught_up = voter.is_caught_up || self.ledger.is_shared();
-                let votes = Votes::new(is_caught_up, voter.knows_other_masters);
+                let votes = Votes::new(voter.is_caught_up, voter.knows_other_masters);
                 self.merge_votes(now, voter);
                 let applicant = Applicant { name, incarnation, disk, votes, heard_at: now };
                 return self.admit_or_challenge(now, link, applicant, out);

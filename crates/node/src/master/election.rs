@@ -14,6 +14,7 @@ use reshuffle_wire::{
 use super::{
     Master,
     callers::{SILENT_AFTER, WorkerSlot},
+    quorum::Witness,
 };
 use crate::{Outbox, Time, master_link::SETTLED_AFTER};
 
@@ -30,6 +31,8 @@ pub struct Election {
     round: Round,
     /// The number and the start of the last round that showed this master to lead.
     confirmed: Option<(u64, Time)>,
+    /// Some node has known a term or a release that the record lacked, and no election has been won since.
+    record_was_behind: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,7 +65,15 @@ enum RoundState {
 impl Election {
     pub fn new(incarnation: Incarnation, recorded_term: Term) -> Self {
         let (phase, round) = (Phase::Waiting, Round::default());
-        Self { incarnation, phase, highest_term: recorded_term, proposal: None, round, confirmed: None }
+        Self {
+            incarnation,
+            phase,
+            highest_term: recorded_term,
+            proposal: None,
+            round,
+            confirmed: None,
+            record_was_behind: false,
+        }
     }
 
     pub fn highest_term(&self) -> Term {
@@ -71,6 +82,10 @@ impl Election {
 
     pub fn is_won(&self) -> bool {
         self.phase == Phase::Leading
+    }
+
+    pub fn distrust_record(&mut self) {
+        self.record_was_behind = true;
     }
 
     pub fn forget_proposal(&mut self) {
@@ -99,13 +114,22 @@ impl Master {
         self.election.highest_term > self.record.term
     }
 
+    /// A shared ledger that was wiped or put back from a snapshot may lack more than the nodes so far have shown.
+    pub(super) fn witness(&self) -> Witness {
+        if self.ledger.is_shared() && !self.election.record_was_behind {
+            Witness::Ledger
+        } else {
+            Witness::Workers
+        }
+    }
+
     pub(super) fn hears_quorum(&self, now: Time) -> bool {
         self.is_quorum(|slot| slot.is_live(now))
     }
 
     fn is_quorum(&self, counts: impl Fn(&WorkerSlot) -> bool) -> bool {
         self.pending_launch().is_none()
-            && self.electorate.is_quorum(self.workers.values().filter(|slot| counts(slot)))
+            && self.electorate.is_quorum(self.workers.values().filter(|slot| counts(slot)), self.witness())
     }
 
     pub(super) fn standing(&self, now: Time) -> Standing {
@@ -142,6 +166,7 @@ impl Master {
             self.record.note(now, line);
         }
         self.election.highest_term = term;
+        self.election.distrust_record();
         self.election.resign();
     }
 
@@ -225,6 +250,7 @@ impl Master {
                 }
                 self.election.enter(Phase::Leading, RoundState::Closed);
                 self.election.confirmed = Some((number, began));
+                self.election.record_was_behind = false;
             }
         }
     }

@@ -13,7 +13,10 @@ use crate::{Outbox, Time, names::some_of};
 
 impl Master {
     fn hears_majority(&self, now: Time) -> bool {
-        self.electorate.is_majority(self.members().map(|(_, slot)| slot).filter(|slot| slot.is_live(now)))
+        self.electorate.is_majority(
+            self.members().map(|(_, slot)| slot).filter(|slot| slot.is_live(now)),
+            self.witness(),
+        )
     }
 
     /// Whether this master has never led and no worker has come to it, which is no cause for alarm.

@@ -25,9 +25,9 @@ impl Master {
         if !has_quorum && state.release.is_none() && live * 2 <= state.roster.members.names().len() {
             return;
         }
-        let workers = self.workers.values_mut();
+        let (witness, workers) = (self.witness(), self.workers.values_mut());
         let workers =
-            workers.filter(|slot| has_quorum || slot.votes.is_caught_up || !slot.votes.knows_other_masters);
+            workers.filter(|slot| has_quorum || witness.vouches_for(slot) || !slot.votes.knows_other_masters);
         let workers = workers.filter_map(|slot| Some((slot.link?, &mut slot.told)));
         let mut links = Vec::new();
         for (link, told) in workers.chain(self.nodes.iter_mut().map(|(&link, node)| (link, &mut node.told))) {

@@ -10,6 +10,20 @@ use reshuffle_wire::control::JobState;
 
 use super::callers::{VotingRights, WorkerSlot};
 
+/// Who can tell a master what earlier ones have released.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Witness {
+    /// All masters share it, and it has lost nothing. So it does not matter what a worker has forgotten.
+    Ledger,
+    Workers,
+}
+
+impl Witness {
+    pub fn vouches_for(self, slot: &WorkerSlot) -> bool {
+        self == Self::Ledger || slot.votes.is_caught_up
+    }
+}
+
 #[derive(Default)]
 pub struct Electorate {
     voters: BTreeSet<String>,
@@ -41,12 +55,17 @@ impl Electorate {
         &self.required
     }
 
-    pub fn is_majority<'a>(&self, workers: impl Iterator<Item = &'a WorkerSlot>) -> bool {
-        workers.filter(|slot| slot.rights.is_voter && slot.votes.is_caught_up).count() * 2 > self.voters.len()
+    pub fn is_majority<'a>(&self, workers: impl Iterator<Item = &'a WorkerSlot>, witness: Witness) -> bool {
+        let voters = workers.filter(|slot| slot.rights.is_voter && witness.vouches_for(slot));
+        voters.count() * 2 > self.voters.len()
     }
 
-    pub fn is_quorum<'a>(&self, workers: impl Iterator<Item = &'a WorkerSlot> + Clone) -> bool {
-        self.is_majority(workers.clone())
+    pub fn is_quorum<'a>(
+        &self,
+        workers: impl Iterator<Item = &'a WorkerSlot> + Clone,
+        witness: Witness,
+    ) -> bool {
+        self.is_majority(workers.clone(), witness)
             || workers.filter(|slot| slot.rights.is_required).count() == self.required.len()
     }
 }

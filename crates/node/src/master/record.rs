@@ -30,7 +30,7 @@ pub trait Ledger {
     fn save(&mut self, record: &Record) -> Result<(), String>;
 
     /// Whether every master of the job writes to this ledger. If so a worker that has forgotten its votes
-    /// can do no harm, and counts towards a quorum at once.
+    /// can do no harm, and counts towards a quorum at once, unless the ledger turns out to have lost something too.
     fn is_shared(&self) -> bool;
 }
 

@@ -68,6 +68,7 @@ impl Master {
         }
         let progress = |state: &JobState| (state.roster.launch.id, state.serial());
         if progress(&remembered) > progress(state) {
+            self.election.distrust_record();
             self.restore(now, name, remembered, out);
         // A roster that a quorum has not heard of was never confirmed, and must not overrule a leader's.
         } else if remembered.key() > state.key() && !self.election.is_won() {

@@ -111,7 +111,8 @@ impl Master {
         let version = self.record.state.roster.version;
         let knows =
             |slot: &WorkerSlot| slot.report.as_ref().is_some_and(|report| report.roster_version == version);
-        let is_safe = self.electorate.is_quorum(self.workers.values().filter(|slot| knows(slot)));
+        let is_safe =
+            self.electorate.is_quorum(self.workers.values().filter(|slot| knows(slot)), self.witness());
         let is_unaware =
             |name: &String| self.workers.get(name).is_some_and(|slot| slot.report.is_some() && !knows(slot));
         let is_done = |change: &PendingChange| {

@@ -15,7 +15,9 @@ use reshuffle_wire::{
 pub const WORKER: RoleInfo =
     RoleInfo::Worker { disk: reshuffle_plan::DiskLimit::JobSpare, remembered: None, launch: None };
 
-struct AnyLedger;
+pub struct AnyLedger {
+    pub is_shared: bool,
+}
 
 impl Ledger for AnyLedger {
     fn save(&mut self, _: &Record) -> Result<(), String> {
@@ -23,7 +25,7 @@ impl Ledger for AnyLedger {
     }
 
     fn is_shared(&self) -> bool {
-        false
+        self.is_shared
     }
 }
 
@@ -35,6 +37,10 @@ pub struct Stage {
 
 impl Stage {
     pub fn new(workers: usize, link: LinkSettings) -> Self {
+        Self::with_ledger(workers, link, AnyLedger { is_shared: false })
+    }
+
+    pub fn with_ledger(workers: usize, link: LinkSettings, ledger: AnyLedger) -> Self {
         let sizes = SizeProfile::of(4, |_| 1);
         let config = MasterConfig {
             incarnation: 1,
@@ -45,7 +51,7 @@ impl Stage {
             corpus: Default::default(),
             evict_after: Duration::from_secs(600),
         };
-        let master = Master::take_over(config, None, Box::new(AnyLedger), Time::ZERO).unwrap();
+        let master = Master::take_over(config, None, Box::new(ledger), Time::ZERO).unwrap();
         Self { master, out: Outbox::default(), now: Time::ZERO }
     }
 
