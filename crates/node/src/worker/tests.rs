@@ -270,6 +270,26 @@ fn trainers_let_go_of_their_slice_though_a_new_master_has_set_no_goal() {
 }
 
 #[test]
+fn trainers_let_go_of_their_slice_again_if_they_went_back_to_it_during_planning() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.ask_for(8);
+
+    // The next slice becomes another worker's.
+    stage.is_stuck = |task| matches!(task, Task::Plan(_));
+    let roster = Some(Roster { version: 2, ..Roster::first(Membership::new(["w1".to_owned()]).unwrap()) });
+    let directive = Directive { roster, release: None, checkpoint: None, goal: to_epoch_8() };
+    stage.order(Order::Direct(Box::new(directive)));
+    stage.ask_for(7);
+    stage.ask_for(8);
+    stage.is_stuck = |_| false;
+    stage.wait(200);
+    stage.wait(200);
+    assert_eq!(stage.last_report().disk_used_bytes, 0);
+}
+
+#[test]
 fn a_master_that_has_yet_to_name_a_goal_costs_no_side_information() {
     let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
     stage.welcome();

@@ -214,6 +214,9 @@ impl TrainerSessions {
         }
         if state.is_in_effect() {
             self.update_slice_use(state, cache);
+        } else if self.slice_use == SliceUse::GivenUp {
+            // Trainers may come back for it and leave again before the next plan, so it is given up anew then.
+            self.slice_use = SliceUse::Reading;
         }
         let (mut waiters, mut entries) = (mem::take(&mut self.waiters), 0);
         waiters.retain(|&link, waiter| {
