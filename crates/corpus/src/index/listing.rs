@@ -119,10 +119,11 @@ fn refuse_mixture(
     ))
 }
 
-/// A `.bin`, `.npy` or `.json` file that is the whole corpus is meant to be divided, but its name does not say how.
+/// A `.bin`, `.npy` or `.json` file that is named as the corpus is meant to be divided, but its name does not say how.
 fn refuse_lone_sample(source: &dyn Source, files: &[File], format: Format) -> Result<(), CorpusError> {
     let ([file], Format::Auto) = (files, format) else { return Ok(()) };
-    if FileKind::by_name(&file.path) != FileKind::Whole || !may_hold_many_samples(&file.path) {
+    let is_named = source.location().to_string().as_bytes().ends_with(file_name(&file.path));
+    if !is_named || FileKind::by_name(&file.path) != FileKind::Whole || !may_hold_many_samples(&file.path) {
         return Ok(());
     }
     Err(CorpusError::unusable(
