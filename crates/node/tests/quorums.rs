@@ -86,6 +86,18 @@ fn an_eviction_waits_for_votes_since_heartbeats_may_be_old() {
 }
 
 #[test]
+fn an_eviction_waits_for_a_new_member_whose_disk_may_be_too_small() {
+    let mut stage = elected(3);
+    send_heartbeats(&mut stage, &[W0, W1], UNTIL_OVERDUE);
+    stage.say(OPERATOR, &ToMaster::ChangeMembers { add: vec!["w3".into()], remove: Vec::new() });
+    answer_polls(&mut stage, &[W0, W1]);
+    assert_eq!(members_told_to(&stage, W0), ["w0", "w1", "w2", "w3"]);
+    stage.greet(LinkId(13), "w3", WORKER);
+    answer_polls(&mut stage, &[W0, W1]);
+    assert_eq!(members_told_to(&stage, W0), ["w0", "w1", "w3"]);
+}
+
+#[test]
 fn a_request_that_was_taken_back_during_a_silence_releases_nothing() {
     let mut stage = elected(3);
     let report = |asking| {

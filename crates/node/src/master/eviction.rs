@@ -55,7 +55,9 @@ impl Master {
         self.eviction_withheld = objection;
 
         let may_evict = !overdue.is_empty() && self.eviction_withheld.is_none() && hears_majority;
-        if may_evict && self.pending_release().is_none() && self.confirm_lead(now) {
+        // Nothing is known of a member's disk until it has come. If it never does, it will be overdue too.
+        let knows_the_rest = self.members().all(|(_, slot)| slot.incarnation.is_some() || is_overdue(slot));
+        if may_evict && knows_the_rest && self.pending_release().is_none() && self.confirm_lead(now) {
             let mut roster = self.changed_roster(&[], &overdue).expect("a majority remains");
             roster.evicted.extend(overdue.into_iter().filter(|name| self.electorate.voters().contains(name)));
             self.adopt_roster(now, roster, "--evict-after", out);
