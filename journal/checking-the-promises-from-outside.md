@@ -196,3 +196,53 @@ Left as they were at first, and mended since ([the slow owner](peers.md#an-owner
   other owners would mend that. But a bad port is slow both ways, so that worker's own slice would hold the release up as long, and a liar can simply not be ready.
 - **A signal that is sent to every process of a machine reaches the command twice,** once from its sender and once from `run`.
 - **SIGUSR1 ends a `run` that is still waiting for the other machines,** since there is no command yet to pass it to.
+
+## Early starts, discards, elastic resumes, launches and the validation split, checked by other hands
+
+The rig shared no code with `tests/faults`. Each machine had a network namespace on one bridge, and an ext4 on a loop device, which lost power by being shut down with its
+journal unflushed. Trainers were the stock `Dataset` and `DataLoader` in a Gloo group. Again and again they were killed, and resumed from a checkpoint up to twelve saves old,
+on other machines, with 1 to 3 ranks on each and another batch size. In a third of the jobs each such change was a new launch of `reshuffle run`, with the machines that were left out
+dead, paused, cut off or still running. After each round of faults the rig waited for progress, so that no later fault could undo a stall.
+
+Jobs had 3 to 6 machines or 18, 30 to 20,000 samples of 300 B to 2 MB on average (sigma 0 to 1.5), spares of 0 to 2 or a tight `--disk`, and all schemes and transports. Their corpora were files,
+tar, tar.gz, JSONL, Parquet and tokens. Faults were kills, pauses, cuts in one or both directions, power cuts, and disks that were wiped, old, damaged, full or frozen.
+
+| promised | how it was judged | outcome |
+|---|---|---|
+| An early start and discards change no slice, order or byte | each rank's reads, against `reshuffle slice` and the rig's own hashes; some trainers peek at random, read twice or stop early | held |
+| An early read is durable; what was not discarded stays | a power cut on all machines, and then reading with no sender | held |
+| The rest of an epoch follows from the checkpoint and the members, and each sample is trained on once | a division written anew from promises.md, and a count over each epoch's chain of resumes | held |
+| A launch is the membership, even a minority, and silence is not; survivors keep their names | every release and name; drills with a majority cut off, an eviction, and a latecomer | held |
+| Validation parts are disjoint, even, fixed and durable, and cross the link once | every read; a drill that deletes the split from the corpus, and then jumps, discards and restarts | held |
+| The disk budget, with the part on top | the files' lengths every 20 ms, against the slices of that time; 28% of the looks were within 1% of it | held |
+| Under `peers`, with no fault, senders send only the first epoch | the kernel's count at the sender's port | broken twice, below |
+| A trainer that restarts gets its epoch again | drills that take a request back during a cut | broken, below |
+
+From `b705fb4` to `cc5bbe0` it ran 361 jobs, with 6,500 faults, 2,400 restarts of the trainers and 730 launches, and hashed 19 million reads, 2.5 million of them of the split. Of the epochs, 824 were
+resumed once and 295 more often. No answer was wrong, and no job stood still for over 12 s once its faults had ended.
+The judge caught five bugs that were planted for it, among them a budget that was 0.03 slices too high.
+Two of those, in resumes, needed jobs that resume more often than the first ones did, so such jobs were added. It raised two alarms on budgets, and was mended for both.
+One worker came back with the disk of a smaller membership, and shrank it 0.1 s later. Another kept its outgoing slice while a peer's frozen disk held up an early start, as the first mend below intends.
+
+With 6 workers, 3,000 samples and a split a fifth their size, these are passes at the sender's port, from one run each:
+
+| | `relay` | `multicast` | `peers` |
+|---|---|---|---|
+| epochs 0 and 1, with no split | 1.172 | 1.183 | 1.011 |
+| with the split | 1.367 | 1.396 | 1.214 |
+| and an early start | 1.363 | 1.396 | 1.215 |
+| the next three, with no split | 0.495 | 0.505 | 0.002 |
+| with it, and the master and all workers restarted and a tenth of an epoch read again | 0.495 | 0.505 | 0.002 |
+| one machine lost half-way: slices until the rest is released | 1.57 | 1.20 | 0.71 |
+
+| found | cause | now |
+|---|---|---|
+| Under `peers` with a spare of 0.1, an early jump took 0.045 passes from the sender, and 0.09 with very uneven sizes | The release makes a new disk plan in the middle of the exchange. Its budget forgot the outgoing slice, and it forgot the receipts, so samples that were still owed made way | None. The plan keeps both, and asks for no more until the blocks in hand are written. Mending the budget alone left about a fifth of the bytes, and the wait for the blocks, my second guess, changed nothing until the receipts were kept |
+| A trainer asked for the next epoch, its worker was cut off, and it restarted in the current one. When the cut healed, its reads raised `SliceExpired`: 6 times of 6 | The master went by a silent worker's last report. Once in some 250 tries the same followed a cut of the master, it seems from a request that had queued up just ahead of its withdrawal | 0 of 6. A release needs every member to have been heard within a second, and for 0.4 s since any silence |
+
+Left as they are, and stated in promises.md:
+
+- **A request that is taken back within a second of a cut, or during the vote,** still ends in `SliceExpired`. To close that, a worker would have to ask the master before it hands the current epoch out again, which is promised to need nobody else.
+- **Under `peers` with a small spare, a jump after discards** needs the senders: 0.40 passes at a spare of 0.1 after nine tenths of an epoch, and none at 1 or 2. The samples have gone to the next epoch's owners, whom a jump does not ask.
+
+The fault run has had a part with a validation split since.
