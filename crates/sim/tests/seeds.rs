@@ -74,6 +74,11 @@ fn a_launch_on_fewer_machines_can_validate_first_on_a_small_disk() {
     }
 }
 
+#[test]
+fn an_earlier_launch_does_not_evict_a_worker_that_it_turns_away() {
+    assert_eq!(run(1_750_027_613).err(), None);
+}
+
 /// Longer sweeps found these: old fetches that held up an early start, and a peer that trickled for minutes.
 #[test]
 fn seeds_that_have_failed_pass() {

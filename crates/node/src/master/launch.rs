@@ -8,6 +8,8 @@
 //! The machines that were left out may still be running. Their nodes are turned away, and what their disks
 //! remember no longer counts, even if they went on to later releases. See `journal/a-launch-is-an-act.md`.
 
+use std::time::Duration;
+
 use reshuffle_plan::Membership;
 use reshuffle_wire::control::{JobState, Launch, LaunchId, Order};
 
@@ -34,7 +36,7 @@ impl Master {
 
     /// The answer for a worker of another launch. One that was started by hand has none, and may join any.
     pub(super) fn objection_to_launch(
-        &self,
+        &mut self,
         name: &str,
         theirs: Option<LaunchId>,
         remembered: Option<&JobState>,
@@ -47,11 +49,16 @@ impl Master {
         }
         // This master is the one left over. A worker may lie, so the master does not exit on its word.
         let latest = theirs.max(remembered.map(|state| state.roster.launch.id))?;
-        (latest > own?).then(|| {
-            Order::WrongJob(format!(
-                "it is of an earlier launch than worker {name}; stop its `reshuffle run`"
-            ))
-        })
+        if latest <= own? {
+            return None;
+        }
+        // It is not silent, and to evict it would let this launch go on beside the later one.
+        if let Some(slot) = self.workers.get_mut(name) {
+            slot.silence = Duration::ZERO;
+        }
+        Some(Order::WrongJob(format!(
+            "it is of an earlier launch than worker {name}; stop its `reshuffle run`"
+        )))
     }
 
     /// Makes the launch's workers the members, once all of them are there.
