@@ -23,7 +23,10 @@ SENDER_ADDRESS = "10.99.0.1"
 SENDER_ENDPOINT = f"{SENDER_ADDRESS}:7400"
 CREDENTIALS = "/run/credentials"
 # A bridge prunes nothing until its querier has waited this long for answers.
-QUERY_RESPONSE_S = 1
+FIRST_QUERY_RESPONSE_S = 1
+# IGMP's default. A thousand hosts that all answer in one second overflow the kernel's queues, and a bridge
+# forgets a host after two lost answers.
+QUERY_RESPONSE_S = 10
 
 
 def main():
@@ -117,14 +120,15 @@ class Fabric:
         batch(
             "ip",
             "link add switch type bridge mcast_snooping 1 mcast_igmp_version 3"
-            f" mcast_hash_max {switch_groups} mcast_query_response_interval {QUERY_RESPONSE_S * 100}",
+            f" mcast_hash_max {switch_groups} mcast_query_response_interval {FIRST_QUERY_RESPONSE_S * 100}",
             f"link set switch up type bridge mcast_querier {int(has_querier)}",
         )
         hosts = {host: number for number, host in enumerate([SENDER, *self.workers], start=1)}
         for host, number in hosts.items():
             self._add_host(host, number, mtu, hosts.values() if host == SENDER else [hosts[SENDER]])
         self._spread_copying()
-        time.sleep(1.5 * QUERY_RESPONSE_S)
+        time.sleep(1.5 * FIRST_QUERY_RESPONSE_S)
+        run(f"ip link set switch type bridge mcast_query_response_interval {QUERY_RESPONSE_S * 100}")
 
     def _add_host(self, host, number, mtu, neighbours):
         batch(
