@@ -69,12 +69,14 @@ A change of members cuts it short too. Keeping a goal for other members than the
 
     make bench-idle ARGS='--rows early --transport relay'
 
-60 workers of 1,000 samples, mean 64 KB, sigma 1, a pass of 60 s, real PyTorch trainers. Single runs of a debug build in memory, on a 32-core VM under a load of 100 to 370 from
-other work. Times count from the first trainer's request. The link alone needs 3.84 s for the first 64 samples.
+60 workers of 1,000 samples, mean 64 KB, sigma 1, a pass of 60 s, PyTorch trainers, and stores in memory. Three seeds, each on an 8-core VM of its own. Times are seconds from the first trainer's request.
+The link alone needs 3.84 s for the first 64 samples.
 
-| | first 64 samples, normal start | early (limit 6 s) | end of epoch 0 (limit 66 s) | more link bytes (limit 1%) |
+| | the last request | first 64 samples (limit 6) | end of epoch 0 (limit 66) | more link bytes (limit 1%) |
 |---|---|---|---|---|
-| `relay`, at a load of 370 | 62.7 s | 8.0 s | 62.5 s | 0.02% |
-| `relay` again, at 170 | 62.8 s | 4.6 s | 61.2 s | 0.02% |
-| `multicast` | 64.4 s | 5.7 s | 64.7 s | 0.12% |
-| `peers` | 63.6 s | 5.3 s | 61.5 s | 0.02% |
+| `relay` | 2.25, 1.35, 1.52 | **6.03**, 4.99, 5.00 | 62.2, 61.5, 61.4 | 0.03% |
+| `multicast` | 1.56, 1.65, 1.80 | 5.74, 5.65, 5.51 | 62.9, 63.0, 62.7 | 0.15% |
+| `peers` | 1.67, 1.83, 1.57 | 5.27, 4.80, 5.23 | 61.6, 61.3, 61.3 | 0.03% |
+
+A normal start takes 63 to 65 s. The requests are so far apart because one process forks all trainers in turn. The miss was on a VM of which the host at times took 31%; the same seed took 4.61 s on another machine.
+On 10 cores of a machine at a load of over 150, it took up to 8.0 s.

@@ -63,15 +63,23 @@ A sixty-fourth of the slice is held back even when the stream is late. That is f
 
 ## With real PyTorch, at full size
 
-`make bench-idle` with its defaults, over relays: one run, of a debug build, on a 32-core machine at a load of 100 to 200. Trust the bytes, and not the times.
+The first run of `make bench-idle ARGS='--rows steady'` idled for 16% of the training time, against an aim of 3%. Five of its eight epochs waited 0.2 s or less, and three 1.7 to 3.4 s.
+It was a debug build on a machine at a load of 100 to 200, but the trainers' uneven speeds, the discards or the reading back could have been to blame too. They were not, and nothing had to change.
+Release builds over relays, in seconds an epoch of 14.8:
 
-| row | bytes | time |
-|---|---|---|
-| `steady` | 0.003% more than with no discards | 16% of the training time, **a miss** against 3%. Five of eight epochs waited 0.2 s or less, and three 1.7 to 3.4 s |
-| `restart` | 0.019 pass more, against a limit of 0.15 | 2.9 s to the first batch |
-| `restart-earlier` | 0.89 pass more | 48 s to the first batch |
+| machine | until the last trainer has its slice | the slowest's blocked reads | both, of the training |
+|---|---|---|---|
+| 10 cores of 32, at a load of 50 to 130 | 0.18 | 0.33 | 3.4% |
+| the same, at 40 to 60 | 0.10 | 0.11 | 1.4% |
+| an 8-core VM to itself | 0.08 | 0.07 | 1.0% |
+| two more, of which the host at times took 31% | 0.13, 0.14 | 0.15, 0.22 | 1.9%, 2.4% |
 
-On the quiet VMs above, no epoch with that training time waited over 0.01 s.
+In all five the master released every epoch after the first within about 0.01 s of the last request, so the stream was never late. In the first row the first trainer had its slice after 0.02 s, and the others
+queued for the cores: 60 workers turn to a new epoch at once, and 120 loader processes begin one. A third of the blocked time was the first batch, and the rest about 1 ms a step in the DataLoader.
+
+`peers` idles more, 2.3 to 2.7%, though it is never late either. Its exchange begins at the release and has no cap, so it takes all 8 cores just when the loaders start.
+
+[The benchmarks](../docs/benchmarks.md#idle-time) have all rows. A restart at 70% of the epoch cost 0.03 to 0.05 pass there, and 0.02 on the busy machine.
 
 ## Discards cut samples up
 
