@@ -42,7 +42,7 @@ but it holds two requests: the one that goes back, and the ordinary epoch after 
 
 ### What a restarted store still finds
 
-After [the worker's rebuild](a-worker-that-never-waits.md) the scaled job's blackout cost 5.65 epochs' bytes, where it had cost 5.06. We looked for something that the new worker fails to keep.
+After [the worker's rebuild](a-worker-that-never-waits.md) the scaled job's blackout cost 5.6 epochs' bytes, where it had cost 5.1. We looked for something that the new worker fails to keep.
 In the job above, this much was fetched plain, in ordinary epochs' bytes. The middle column of the first two rows is three runs at 80 Mbit/s, within 0.01 of each other; the rest are single runs.
 
 | sent | 15% | 50% | 85% |

@@ -5,13 +5,24 @@ nothing ran on a real switch.
 
 ## The table
 
-It is in [docs/multicast.md](../docs/benchmarks.md#multicast), from `make fabric-table` at 77ef632 on an otherwise idle 32-core AMD EPYC VM.
+It is in [docs/benchmarks.md](../docs/benchmarks.md#multicast). The rows with 32 cores are from `make fabric-table` at 77ef632 on an otherwise idle AMD EPYC VM, but for `uncapped`, [below](#with-the-four-threads).
 
 - **We ran three fabrics at once, and that was a mistake.** We had guessed five cores a job. It takes eight, and the VM's host was short of cores too. In the three `scaled` runs the VM waited for it
   1,791 CPU seconds, and got 2,664; in the other shared rows about a fifth or less; in the lone `scaled` run, 49 for 717. `thousand` ran alone too.
   Bytes hardly depend on it. We then ran `uncapped`, and `scaled` twice more, alone on a quiet host at 2905df4: the three lone runs took 11.75, 11.77 and 11.81 s.
 - The three rows with a wrong rate or slow ports are within 1.11 to 1.14 times the lone run's period, although they shared the machine.
-- The three faults ran at ea855f8 on another machine, at a load of over 130, for two epochs each.
+- The rows with 8 cores are from 3f24108, each run alone on a VM. Their bytes differ between runs by under 0.2%, but for `thousand`. The uncoded baseline is 73.3 s there: the 78.2 s that we first gave flattered us.
+- **Eight cores are too few for two rows.** `loss` has the bridge copy single datagrams, and kept seven busy: 14.5, 16.2 and 20.3 s. `thousand` took 27.5, 40.0 and 40.8 s, at a gain of 6.04, 5.97 and 5.96.
+  There `tc` counted up to 2.5% more than we did, and 3.5% more than `plan`, against aims of 1% and 2%. The kernel was dropping packets, so we suspect TCP's retransmissions, which we cannot count.
+
+### A bridge that forgot its groups
+
+Two of our first three runs of `thousand` on 8 cores sent more and more repair after some minutes, and we stopped them. `status` named dozens of workers that multicast no longer reached, and `bridge mdb show` had only 369 and 489 of the ports left.
+
+The fabric gave hosts one second to answer an IGMP query, so that it would start quickly. `/proc/net/softnet_stat` showed half a million packets dropped on one core, and a bridge forgets a port after 260 s without an answer.
+No run with so many hosts had lasted that long. The third, which ended in time, took 21.4 s an epoch at a gain of 6.06. With IGMP's usual ten seconds, the same two machines had all 64,000 memberships after 320 s, and finished.
+
+The job did what it should with a switch that forgets: it named the workers, and served them by unicast. A worker could also join its groups anew when blocks stop coming, and does not.
 
 ## What limits an uncapped job
 

@@ -45,22 +45,22 @@ We expected the rate to be the largest miss. It is the restart, which hashes 24 
 
 ## The worker with a pool
 
-After [the rebuild](a-worker-that-never-waits.md): one run on the same shared machine, at a load of about 30, and three on idle ones of its kind.
+After [the rebuild](a-worker-that-never-waits.md): three runs at `3f24108`, each on an idle VM of 8 cores. An early commit of it ran once on the shared machine, at a load of about 30.
 
-| | shared | idle, `0ab2bc2` | idle, `6b77942` | idle, `f7ff4ed` | aim |
+| | shared | run 1 | run 2 | run 3 | aim |
 |---|---|---|---|---|---|
-| stored, MB/s | 276 | 504 | 569 | 538 | 400, or 85% of the bare loop |
-| the bare loop, MB/s | 374 | 741 | 688 | 676 | |
-| the latest heartbeat, ms late, before and after the restart | 19, 9 | 6, 7 | 8, 5 | 19, 8 | 250 |
-| resident, MB | 114 | 111 | 110 | 120 | 256 |
-| CPU, ns a byte stored | 3.28 | 2.94 | 2.87 | 2.79 | |
-| bytes that the worker read from disk, for each stored | | 1.40 | 1.40 | 1.42 | |
-| from the restart to a trainer's first read, s | 0.17 | 0.18 | 0.14 | 0.16 | 3 |
-| until all was verified, s | 35.7 | 26.7 | 24.0 | 28.7 | |
+| stored, MB/s | 276 | 538 | 655 | 662 | 400, or 85% of the bare loop |
+| the bare loop, MB/s | 374 | 575 | 887 | 598 | |
+| the latest heartbeat, ms late, before and after the restart | 19, 9 | 7, 5 | 4, 3 | 4, 4 | 250 |
+| resident, MB | 114 | 131 | 112 | 116 | 256 |
+| CPU, ns a byte stored | 3.28 | 2.40 | 1.91 | 1.96 | |
+| bytes that the worker read from disk, for each stored | | 1.31 | 1.32 | 1.31 | |
+| from the restart to a trainer's first read, s | 0.17 | 0.16 | 0.12 | 0.12 | 3 |
+| until all was verified, s | 35.7 | 15.5 | 10.8 | 14.2 | |
 | then sent plain | 0% | 0% | 0% | 0% | 5% |
 
-The idle machines meet every aim, and the shared one misses the rate. The worker with one thread read nothing back, so it had less to do. It was never run on an idle
-machine, so its rate cannot be set against theirs.
+The idle machines meet every aim, and the shared one misses the rate. Before [direct reads](reading-back.md), single runs at three commits on idle 32-core VMs stored 504 to 569 MB/s, for 2.8 to 2.9 ns a byte.
+The worker with one thread read nothing back, so it had less to do. It was never run on an idle machine, so its rate cannot be set against theirs.
 
 ## Whole jobs
 
@@ -107,25 +107,24 @@ The period is that of the one disk, which takes 10 GB in each, and varies too mu
 
 ## Faults
 
-`benchmarks/faults.py ROW...` at `6aa61e7` and at `0ab2bc2`, which is before reading back dropped whole folios. Each row ran on three idle AMD EPYC VMs of 8 cores, the same
-three for both commits. Bytes are the worst of the three, and times their median, against each run's own four fault-free epochs.
+`benchmarks/faults.py` at `6aa61e7` and at `3f24108`. Each row ran on three idle AMD EPYC VMs of 8 cores, other ones for each commit.
+Bytes are the worst of the three, and times their median, against each run's own four fault-free epochs. Those took 11.9 to 12.2 s before, and 12.0 to 12.4 after.
 
 | row | bytes before | after | limit | time before | after | at worst | limit |
 |---|---|---|---|---|---|---|---|
-| `wipe` | 1.029 | 1.029 | 1.10 | 1.00 | 1.10 | 1.10 | 1.25 |
-| `pause` | 1.000 | 1.000 | 1.10 | 0.98 | 0.93 | 0.99 | 1.05 |
-| `freeze` | 1.000 | 1.000 | 1.01 | 0.98 | 0.96 | 0.99 | 1.05 |
-| `master` | 1.007 | 1.000 | 1.05 | -0.1 s | -0.6 s | -0.5 s | +3 s |
-| `standby` | 1.000 | 1.000 | 1.05 | +2.9 s | +3.2 s | +5.7 s | +10 s |
-| `leave` | 1.104 | 1.105 | 1.25 | 1.09 | 1.26 | **1.43** | 1.35 |
-| `join` | 1.104 | 1.104 | 1.25 | 1.09 | 1.18 | 1.24 | 1.35 |
-| `loss` | 1.038 | 1.038 | 1.05 | 1.01 | 1.02 | 1.02 | 1.10 |
-| `loss-1mb` | 1.019 | 1.019 | 1.03 | 1.02 | 1.03 | 1.03 | 1.10 |
-| `together` | 1.088 | 1.080 | 1.5 | 1.07 | 1.04 | 1.08 | 1.5 |
-| `blackout` | 5.06 | 5.65 | | 5.4 | 5.3 | 5.3 | |
-| `blackout-and-on` | 1.08 | 1.24 | | 1.8 | 1.5 | 1.6 | |
+| `wipe` | 1.029 | 1.029 | 1.10 | 1.00 | 1.01 | 1.03 | 1.25 |
+| `pause` | 1.000 | 1.000 | 1.10 | 0.98 | 0.98 | 0.99 | 1.05 |
+| `freeze` | 1.000 | 1.000 | 1.01 | 0.98 | 0.99 | 1.00 | 1.05 |
+| `master` | 1.007 | 1.000 | 1.05 | -0.1 s | 0.0 s | +0.1 s | +3 s |
+| `standby` | 1.000 | 1.000 | 1.05 | +2.9 s | +3.3 s | +3.6 s | +10 s |
+| `leave` | 1.104 | 1.105 | 1.25 | 1.09 | 1.08 | 1.10 | 1.35 |
+| `join` | 1.104 | 1.105 | 1.25 | 1.09 | 1.10 | 1.10 | 1.35 |
+| `loss` | 1.038 | 1.038 | 1.05 | 1.01 | 1.03 | 1.03 | 1.10 |
+| `loss-1mb` | 1.019 | 1.020 | 1.03 | 1.02 | 1.02 | 1.02 | 1.10 |
+| `together` | 1.088 | 1.079 | 1.5 | 1.07 | 1.05 | 1.05 | 1.5 |
+| `blackout` | 5.06 | 5.56 | | 5.4 | 5.3 | 5.4 | |
+| `blackout-and-on` | 1.08 | 1.03 | | 1.8 | 1.4 | 1.4 | |
 
-Every limit on bytes holds in every run, and every limit on time by the median. Six epochs later, every median is back within 3%; five single runs of 36 were not, the worst at 1.16.
+Every limit holds in every run, and six epochs later each was back within 1%. At `0ab2bc2`, which read back through the page cache, fault-free epochs took up to 14.3 s, and `leave` 1.26 times that, once 1.43.
 
-These ratios flatter the rebuilt worker, since what they divide by is slower too: 12.5 to 14.3 s, where it was 11.9 to 12.2. Over all epochs of ordinary bytes, the median period on these machines went
-from 11.8 to 12.6 s, and the ninth decile from 12.4 to 14.1. A blackout costs more bytes since [freed samples are forgotten sooner](going-back-and-jumping.md#what-a-restarted-store-still-finds).
+A blackout costs more bytes since [freed samples are forgotten sooner](going-back-and-jumping.md#what-a-restarted-store-still-finds).
