@@ -8,6 +8,7 @@ a standby master.
 
 import argparse
 import contextlib
+import math
 import os
 import re
 import shutil
@@ -18,7 +19,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-FAULT_RUN_PACKAGES = ["reshuffle", "reshuffle-python", "reshuffle-test-disk"]
+# It is kept, so that other people's crates are built once.
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "planted-bugs"
 NO_BUG = "no bug"
 # The simulation takes a job's transport from its seed.
 FIRST_SEEDS = {
@@ -29,8 +31,11 @@ FIRST_SEEDS = {
     "peers": 2_000_000_000,
     "slow owners": 3_000_000_000,
 }
-# These jobs are far larger than the others, and much alike.
-MOST_SEEDS = {"slow owners": 40}
+# These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
+THINNED = {"slow owners": 50}
+# Each round of seeds is as long as all before it, until so many have failed.
+FIRST_ROUND_SEEDS = 25
+ENOUGH_BREACHES = 5
 
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
 CACHE = "node/src/worker/cache/mod.rs"
@@ -293,39 +298,41 @@ def edited(edits):
     return texts
 
 
-def build(tree, *packages):
-    argv = ["cargo", "build", "--quiet", "--profile", "sim", "--target-dir", tree / "target"]
-    built = subprocess.run(
-        [*argv, *(f"-p{name}" for name in packages)], cwd=tree, capture_output=True, text=True
-    )
+def build(tree, *flags):
+    argv = ["cargo", "build", "--quiet", "--target-dir", TARGET, *flags]
+    built = subprocess.run(argv, cwd=tree, capture_output=True, text=True)
     if built.returncode != 0:
         sys.exit(built.stderr)
 
 
-def seed_counts(seeds_each):
-    return {kind: min(seeds_each, MOST_SEEDS.get(kind, seeds_each)) for kind in FIRST_SEEDS}
+def sweep(first, seeds):
+    argv = [TARGET / "sim/reshuffle-sim", "sweep", "--from", str(first), "--seeds", str(seeds)]
+    swept = subprocess.run(argv, capture_output=True, text=True)
+    if f" of {seeds} seeds failed" not in swept.stdout:
+        sys.exit(swept.stderr)
+    return re.findall(r"^seed \d+: .*", swept.stdout, re.MULTILINE)
 
 
-def simulate(tree, seeds_each):
-    """The breach of each seed that fails."""
-    breaches = []
-    for kind, seeds in seed_counts(seeds_each).items():
-        first = FIRST_SEEDS[kind]
-        argv = [tree / "target/sim/reshuffle-sim", "sweep", "--from", str(first), "--seeds", str(seeds)]
-        swept = subprocess.run(argv, capture_output=True, text=True)
-        if f" of {seeds} seeds failed" not in swept.stdout:
-            sys.exit(swept.stderr)
-        breaches += re.findall(r"^seed \d+: .*", swept.stdout, re.MULTILINE)
-    return breaches
+def simulate(seeds_each):
+    """How many seeds were run, and the breach of each that fails. Stops once a bug is well caught."""
+    seeds, breaches, done = 0, [], 0
+    while done < seeds_each and len(breaches) < ENOUGH_BREACHES:
+        end = min(seeds_each, max(FIRST_ROUND_SEEDS, 2 * done))
+        for kind, first in FIRST_SEEDS.items():
+            start, stop = (math.ceil(it / THINNED.get(kind, 1)) for it in (done, end))
+            breaches += sweep(first + start, stop - start)
+            seeds += stop - start
+        done = end
+    return seeds, breaches
 
 
 def copy_build(tree, folder):
     """Copies what a fault run needs, so that the next bug can be built while it runs."""
     shutil.copytree(tree / "python/reshuffle", folder / "reshuffle")
-    shutil.copy(tree / "target/sim/libreshuffle_native.so", folder / "reshuffle/_native.abi3.so")
+    shutil.copy(TARGET / "debug/libreshuffle_native.so", folder / "reshuffle/_native.abi3.so")
     (folder / "bin").mkdir()
     for name in ("reshuffle", "libreshuffle_test_disk.so"):
-        shutil.copy(tree / "target/sim" / name, folder / "bin")
+        shutil.copy(TARGET / "debug" / name, folder / "bin")
 
 
 def run_faults(folder, seed):
@@ -371,12 +378,12 @@ def show(name, seeds, failed_seeds, runs):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--seeds", type=int, default=4000, help="of the simulation, for each transport")
+    parser.add_argument("--seeds", type=int, default=4000, help="of the simulation at most, of each kind")
     parser.add_argument("--fault-runs", type=int, default=0, help="on real processes, for each bug")
     parser.add_argument("--at-once", type=int, default=3, help="how many fault runs")
-    parser.add_argument("--only", default="", help="the bugs with this in their names")
+    parser.add_argument("--only", default="", help="the bugs whose names match this regular expression")
     args = parser.parse_args()
-    bugs = {NO_BUG: {}} | {name: edited(edits) for name, edits in BUGS.items() if args.only in name}
+    bugs = {NO_BUG: {}} | {name: edited(edits) for name, edits in BUGS.items() if re.search(args.only, name)}
 
     outcomes, wrong = {}, []
     with (
@@ -384,20 +391,23 @@ def main():
         ThreadPoolExecutor(args.at_once) as pool,
     ):
         tree = Path(scratch) / "tree"
-        shutil.copytree(ROOT, tree, ignore=shutil.ignore_patterns("target", ".*"))
+        # The copies bear today's date, or cargo could take the last run's build for theirs.
+        shutil.copytree(ROOT, tree, ignore=shutil.ignore_patterns("target", ".*"), copy_function=shutil.copy)
         for number, (name, texts) in enumerate(bugs.items()):
             print(f"building with {name!r}", file=sys.stderr)
             fault_runs = 0 if name in FOR_THE_SIMULATION_ONLY else args.fault_runs
             with planted(tree, texts):
-                build(tree, "reshuffle-sim", *(FAULT_RUN_PACKAGES if fault_runs else []))
+                build(tree, "--profile", "sim", "--package", "reshuffle-sim")
+                if fault_runs:
+                    build(tree, "--workspace")
             folder = Path(scratch) / str(number)
             if fault_runs:
                 copy_build(tree, folder)
             runs = [pool.submit(run_faults, folder, seed + 1) for seed in range(fault_runs)]
-            outcomes[name] = simulate(tree, args.seeds), runs
-        for name, (failed_seeds, pending) in outcomes.items():
+            outcomes[name] = *simulate(args.seeds), runs
+        for name, (seeds, failed_seeds, pending) in outcomes.items():
             runs = [run.result() for run in pending]
-            show(name, sum(seed_counts(args.seeds).values()), failed_seeds, runs)
+            show(name, seeds, failed_seeds, runs)
             verdicts = {"the simulation": bool(failed_seeds)} | ({"the fault run": any(runs)} if runs else {})
             for judge, has_failed in verdicts.items():
                 if has_failed == (name == NO_BUG):
