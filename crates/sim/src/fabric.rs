@@ -49,11 +49,6 @@ impl FabricFaults {
         }
     }
 
-    /// A block has several datagrams, and one forged spoils it.
-    pub fn spoils_most_blocks(&self) -> bool {
-        self.forges.is_some_and(|odds| odds <= 3)
-    }
-
     pub fn of(&self, host: Host) -> Option<Unreached> {
         self.unreached.filter(|&(worker, _)| host == Host::Worker(worker)).map(|(_, way)| way)
     }

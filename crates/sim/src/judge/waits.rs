@@ -22,9 +22,7 @@ pub struct WaitWatch {
 
 impl WaitWatch {
     pub fn new(scenario: &Scenario) -> Self {
-        // If most blocks are spoilt, most samples are fetched, and a read waits behind everybody's earlier fetches.
-        let most_bytes =
-            if scenario.fabric.spoils_most_blocks() { u64::MAX } else { scenario.spec.sizes.bytes() / 4 };
+        let most_bytes = scenario.spec.sizes.bytes() / 4;
         let limits = scenario.long_pass.map(|pass| (pass * scenario.slowdown / 4, most_bytes));
         Self { limits, calm_at: Time::ZERO, reads: BTreeMap::new() }
     }
