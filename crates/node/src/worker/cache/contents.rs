@@ -15,6 +15,8 @@ pub struct Contents {
     /// Rises whenever something may have to be fetched that did not before.
     pub shortages: u64,
     pub damaged_samples: u64,
+    /// Those that were changed on their way here.
+    pub spoilt_blocks: u64,
 }
 
 impl Contents {
@@ -30,6 +32,7 @@ impl Contents {
             sizes,
             changes: 0,
             shortages: 0,
+            spoilt_blocks: 0,
         }
     }
 
@@ -80,6 +83,7 @@ impl Contents {
     /// Puts what is still wanted of a block into the store's next write, evicting lesser samples if need be.
     /// Returns the samples whose last stripe this was.
     pub fn place(&mut self, mut block: DecodedBlock, round: Round) -> Vec<SampleId> {
+        self.spoilt_blocks += u64::from(block.is_spoilt());
         block.pieces.retain(|piece| self.wants(piece.label().sample) && !self.is_leftover(piece));
         if !block.is_stripe {
             // All of it is in memory now, so if room is short its own side information can make way.

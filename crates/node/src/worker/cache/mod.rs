@@ -342,6 +342,16 @@ impl SampleCache {
         self.contents.damaged_samples
     }
 
+    /// How many blocks have been changed on their way here.
+    pub fn spoilt_blocks(&self) -> u64 {
+        self.contents.spoilt_blocks
+    }
+
+    /// For one that was found out before it came to the cache.
+    pub fn count_spoilt_block(&mut self) {
+        self.contents.spoilt_blocks += 1;
+    }
+
     /// What is wrong with the disk, and the remedy.
     pub fn problem(&self, now: Time) -> Option<String> {
         self.failure.as_ref().filter(|(_, at)| now < *at + COMPLAIN_FOR).map(|(line, _)| line.clone())

@@ -118,6 +118,9 @@ impl Upstream {
         if !member.has_joined() {
             return member.receive_report(now, &body, out);
         }
+        if member.forgery.ignores_datagrams() {
+            return;
+        }
         let mut datagram = Vec::from(body);
         for stream in self.links.states().filter_map(|connection| connection.datagrams.as_mut()) {
             if let Ok(frame) = stream.open(&mut datagram) {
@@ -130,7 +133,14 @@ impl Upstream {
     }
 
     pub fn unicast_cause(&self) -> Option<String> {
-        self.member.as_ref()?.reach.problem()
+        let member = self.member.as_ref()?;
+        member.forgery.problem().or_else(|| member.reach.problem())
+    }
+
+    pub fn set_starts_early(&mut self, starts_early: bool) {
+        if let Some(member) = &mut self.member {
+            member.forgery.starts_early = starts_early;
+        }
     }
 
     /// When a request for lost datagrams may be due.
@@ -226,7 +236,7 @@ impl Upstream {
         out: &mut Outbox,
     ) {
         let Some(connection) = self.links.heard(now, link) else { return };
-        if let Err(error) = connection.receive(now, body, self.member.as_ref(), cache) {
+        if let Err(error) = connection.receive(now, body, self.member.as_mut(), cache) {
             tracing::warn!(%error, "hung up on a relay");
             out.close(link);
             self.links.closed(now, link);
@@ -286,7 +296,7 @@ impl Connection {
         &mut self,
         now: Time,
         body: &[u8],
-        member: Option<&GroupMember>,
+        member: Option<&mut GroupMember>,
         cache: &mut SampleCache,
     ) -> Result<(), DecodeError> {
         match message::decode_head(body)? {
@@ -307,8 +317,9 @@ impl Connection {
                 self.datagrams = Some(member.ok_or(Malformed("key"))?.stream_from(sender, key, mtu));
             }
             (FromRelay::Announced(blocks), _) => {
-                let stream = self.datagrams.as_mut().ok_or(Malformed("announcement"))?;
+                let (stream, member) = self.datagrams.as_mut().zip(member).ok_or(Malformed("announcement"))?;
                 for announcement in blocks {
+                    member.forgery.count_block(cache.spoilt_blocks());
                     self.consumed_bytes += u64::from(announcement.block_bytes);
                     stream.announced(now, announcement, cache)?;
                 }

@@ -64,6 +64,13 @@ pub struct DecodedBlock {
     pub memory_bytes: u64,
 }
 
+impl DecodedBlock {
+    /// Whether a hash is wrong though no side information can be to blame.
+    pub fn is_spoilt(&self) -> bool {
+        self.suspects.is_empty() && self.pieces.iter().any(|piece| matches!(piece, Piece::WrongHash(_)))
+    }
+}
+
 pub enum Piece {
     Whole(Verified),
     /// It cannot be hashed until all stripes of its sample have come.

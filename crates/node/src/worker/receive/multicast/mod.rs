@@ -5,8 +5,10 @@
 //! | `stream` | one sender's blocks: which are whole, which are announced, and what to ask for |
 //! | `unannounced` | how long a block is kept that its sender has yet to announce |
 //! | `reordering` | how long to wait for a datagram that its announcement has overtaken |
+//! | `forgery` | when so many blocks are spoilt that datagrams are better ignored |
 //! | `reach` | why multicast does not arrive, for the operator |
 
+mod forgery;
 mod reach;
 mod reordering;
 mod stream;
@@ -26,8 +28,8 @@ use reshuffle_wire::{
     multicast::{MulticastSettings, SocketReport},
 };
 
-use self::reach::Reach;
 pub use self::stream::DatagramStream;
+use self::{forgery::ForgeryWatch, reach::Reach};
 use crate::{LinkId, MulticastSocket, Outbox, Time, machine::ms, relay::LossyPath};
 
 /// What kept a worker out may pass: an interface that is not up yet, or a port that is taken.
@@ -41,6 +43,7 @@ pub struct GroupMember {
     /// Drops datagrams for `--loss`.
     path: LossyPath,
     pub reach: Reach,
+    pub forgery: ForgeryWatch,
 }
 
 enum Socket {
@@ -53,7 +56,8 @@ impl GroupMember {
     pub fn new(settings: MulticastSettings, worker: &str) -> Self {
         let (socket, path) =
             (Socket::Closed { join_at: Time::ZERO }, LossyPath::new(receiver_id(worker).into()));
-        Self { settings, worker: worker.into(), socket, path, reach: Reach::default() }
+        let (reach, forgery) = Default::default();
+        Self { settings, worker: worker.into(), socket, path, reach, forgery }
     }
 
     pub fn set_loss(&mut self, loss: &Loss) {

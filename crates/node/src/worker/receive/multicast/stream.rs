@@ -224,5 +224,6 @@ fn deliver(block: Vec<u8>, announcement: Announcement, cache: &mut SampleCache) 
             .is_ok_and(|(_, end)| header_digest(&block[..end]) == announcement.header_digest);
     if !is_genuine || cache.accept(block).is_err() {
         tracing::debug!(block = announcement.number, "dropped a block with a forged frame");
+        cache.count_spoilt_block();
     }
 }
