@@ -285,6 +285,14 @@ FOR_THE_SIMULATION_ONLY = {
     "take the rest of an epoch for the whole",
     "release the rest of an epoch to those that ask for another checkpoint",
 }
+# A bug whose name matches is looked for only in that kind of job, since the others never run its code.
+ONLY_IN = {
+    "validation": "validation",
+    "launch": "launches",
+    "multicast": "multicast",
+    "slow": "slow owners",
+    "peer|receipt|owed": "peers",
+}
 
 
 def edited(edits):
@@ -313,14 +321,15 @@ def sweep(first, seeds):
     return re.findall(r"^seed \d+: .*", swept.stdout, re.MULTILINE)
 
 
-def simulate(seeds_each):
+def simulate(name, seeds_each):
     """How many seeds were run, and the breach of each that fails. Stops once a bug is well caught."""
+    kinds = [kind for pattern, kind in ONLY_IN.items() if re.search(pattern, name)] or FIRST_SEEDS
     seeds, breaches, done = 0, [], 0
     while done < seeds_each and len(breaches) < ENOUGH_BREACHES:
         end = min(seeds_each, max(FIRST_ROUND_SEEDS, 2 * done))
-        for kind, first in FIRST_SEEDS.items():
+        for kind in kinds:
             start, stop = (math.ceil(it / THINNED.get(kind, 1)) for it in (done, end))
-            breaches += sweep(first + start, stop - start)
+            breaches += sweep(FIRST_SEEDS[kind] + start, stop - start)
             seeds += stop - start
         done = end
     return seeds, breaches
@@ -404,7 +413,7 @@ def main():
             if fault_runs:
                 copy_build(tree, folder)
             runs = [pool.submit(run_faults, folder, seed + 1) for seed in range(fault_runs)]
-            outcomes[name] = *simulate(args.seeds), runs
+            outcomes[name] = *simulate(name, args.seeds), runs
         for name, (seeds, failed_seeds, pending) in outcomes.items():
             runs = [run.result() for run in pending]
             show(name, seeds, failed_seeds, runs)
