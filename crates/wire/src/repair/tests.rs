@@ -75,15 +75,16 @@ fn a_damaged_frame_counts_as_lost() {
 
 #[test]
 fn a_short_block_that_waits_for_repair_does_not_hold_a_long_ones_memory() {
-    let sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &[5; 10_000], &Pool::default());
+    // A block under 16 KiB would not come from the pool at all.
+    let sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &[5; 20_000], &Pool::default());
     let (_, tail) = decode_head::<FromRelay>(&sent.message()[LENGTH_BYTES..]).unwrap();
     let (mut assembler, mut frames) = (Assembler::default(), frames(tail).map(Result::unwrap));
     let pool = Pool::default();
     drop(pool.share(vec![0; 4 << 20]));
     assembler.accept(Duration::ZERO, frames.next().unwrap(), &pool);
     assembler.requests();
-    let block = assembler.accept(Duration::ZERO, frames.next().unwrap(), &pool).unwrap();
-    assert!(block == [5; 10_000] && block.capacity() < 30_000);
+    let block = frames.find_map(|frame| assembler.accept(Duration::ZERO, frame, &pool)).unwrap();
+    assert!(block == [5; 20_000] && block.capacity() < 60_000);
 }
 
 proptest! {
