@@ -30,6 +30,7 @@ FIRST_SEEDS = {
     "multicast": 1_000_000_000,
     "peers": 2_000_000_000,
     "slow owners": 3_000_000_000,
+    "damage": 4_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
 THINNED = {"slow owners": 50}

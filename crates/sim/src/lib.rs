@@ -42,7 +42,7 @@ pub use self::{
     faults::Fault,
     run::{Outcome, Sweep, replay, run, sweep},
     scenario::{
-        FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_SLOW_OWNER_SEED,
+        FIRST_DAMAGE_SEED, FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_SLOW_OWNER_SEED,
         FIRST_VALIDATION_SEED,
     },
 };

@@ -27,6 +27,9 @@ pub const FIRST_PEERS_SEED: u64 = 2_000_000_000;
 /// Jobs from this seed on use peers too, and one or all of those are slow.
 pub const FIRST_SLOW_OWNER_SEED: u64 = 3_000_000_000;
 
+/// In jobs from this seed on, disks keep being damaged and nodes restarted.
+pub const FIRST_DAMAGE_SEED: u64 = 4_000_000_000;
+
 /// In each transport's range of seeds, jobs from this one on are launched again and again.
 pub const FIRST_LAUNCH_SEED: u64 = 500_000_000;
 
@@ -96,6 +99,9 @@ pub struct WorkerSetup {
 impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
+        if seed >= FIRST_DAMAGE_SEED {
+            return Self::damage_and_restarts(random);
+        }
         if seed >= FIRST_SLOW_OWNER_SEED {
             return Self::slow_owners(random);
         }
@@ -343,6 +349,21 @@ impl Scenario {
             members: members - random.below(2),
             first_epoch,
             disks_lag: true,
+            ..scenario
+        }
+    }
+
+    /// Elsewhere a worker seldom restarts between the damage to a sample and its use as side information.
+    fn damage_and_restarts(random: &mut Random) -> Self {
+        let corpus = MemoryCorpus::new(vec![500; 40], u32::MAX);
+        let mut scenario = Self::plain(corpus, 3 + random.below(3), random);
+        scenario.spec.scheme = random.pick(&SchemeKind::ALL);
+        scenario.disks_lag = random.one_in(2);
+        Self {
+            fault_mix: FaultMix::Random,
+            faults: [vec![Fault::FlipBytes; 4], vec![Fault::Kill]].concat(),
+            fault_gap: random.millis(200..1000),
+            faults_last: (Duration::from_secs(30), 8),
             ..scenario
         }
     }

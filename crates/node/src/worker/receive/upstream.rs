@@ -317,7 +317,8 @@ impl Connection {
                 self.datagrams = Some(member.ok_or(Malformed("key"))?.stream_from(sender, key, mtu));
             }
             (FromRelay::Announced(blocks), _) => {
-                let (stream, member) = self.datagrams.as_mut().zip(member).ok_or(Malformed("announcement"))?;
+                let (stream, member) =
+                    self.datagrams.as_mut().zip(member).ok_or(Malformed("announcement"))?;
                 for announcement in blocks {
                     member.forgery.count_block(cache.spoilt_blocks());
                     self.consumed_bytes += u64::from(announcement.block_bytes);

@@ -43,7 +43,8 @@ impl ForgeryWatch {
 
     /// For the operator.
     pub fn problem(&self) -> Option<String> {
-        let line = "many blocks fail their hashes, so a machine with the job's key forges datagrams; remove it";
+        let line =
+            "many blocks fail their hashes, so a machine with the job's key forges datagrams; remove it";
         self.ignores_datagrams().then(|| line.into())
     }
 }
