@@ -31,6 +31,7 @@ FIRST_SEEDS = {
     "peers": 2_000_000_000,
     "slow owners": 3_000_000_000,
     "damage": 4_000_000_000,
+    "unheard releases": 5_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
 THINNED = {"slow owners": 50}

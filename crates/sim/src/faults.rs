@@ -49,6 +49,8 @@ pub enum Fault {
     Leave,
     /// Only in a job that was itself launched, and so not among [`Self::ALL`].
     Launch,
+    /// The next release is made, and its master cut off before it can tell anybody. Only in jobs that are aimed at it.
+    UnheardRelease,
 }
 
 impl Fault {
@@ -85,6 +87,9 @@ pub struct Injection {
     /// How many more messages until a fault. Timing by messages finds the short, busy moments.
     pub messages_until_fault: Option<u64>,
     pub old_disks: BTreeMap<usize, Snapshot>,
+    /// The serial of the last release that any master has sent, and whether the next is to go unheard.
+    pub last_release: u64,
+    pub awaits_release: bool,
     pub first_welcome: Option<(Term, Bytes)>,
 }
 

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use reshuffle_node::Time;
 use reshuffle_store::{File, Snapshot};
-use reshuffle_wire::control::ToMaster;
+use reshuffle_wire::{
+    control::{FromMaster, Order, ToMaster},
+    message,
+};
 
 use crate::{
     faults::{Fault, Repair},
@@ -12,6 +15,9 @@ use crate::{
     network::{End, Host, Packet},
     world::{Event, World},
 };
+
+/// Time enough for workers to find another master, and for that to evict one of them and release an epoch.
+const UNHEARD_FOR: Duration = Duration::from_secs(20);
 
 impl World {
     pub fn plan_fault(&mut self) -> Verdict {
@@ -118,6 +124,7 @@ impl World {
                 self.scenario.corpus.fail_every(self.random.scale(1..64));
                 self.repair_after(lasts, Repair::Corpus);
             }
+            Fault::UnheardRelease => self.injection.awaits_release = true,
             Fault::Launch => self.launch(lasts)?,
             Fault::Join | Fault::Leave => {
                 let names = vec![Host::Worker(worker).to_string()];
@@ -162,6 +169,27 @@ impl World {
             Repair::StepDown(_) => {}
         }
         Ok(())
+    }
+
+    /// A worker is paused too, so that the next master has reason to release something else.
+    pub fn cut_off_if_releasing(&mut self, from: End, body: &[u8]) {
+        let (Host::Master(_), Host::Worker(_)) = (from.host, from.peer) else { return };
+        let Ok(FromMaster { order: Order::Direct(directive), .. }) = message::decode(body) else { return };
+        let Some((serial, ..)) = directive.release.filter(|it| it.0 > self.injection.last_release) else {
+            return;
+        };
+        self.injection.last_release = serial;
+        if !std::mem::take(&mut self.injection.awaits_release) || self.injection.is_over {
+            return;
+        }
+        let until = self.now + UNHEARD_FOR;
+        self.note(format_args!("{} is cut off as it makes release {serial}", from.host));
+        self.injection.repaired_at = self.injection.repaired_at.max(until);
+        for node in self.scenario.nodes() {
+            self.network.cut(from.host, node, until);
+            self.network.cut(node, from.host, until);
+        }
+        self.pause(from.peer, until);
     }
 
     fn cut_power(&mut self, node: Host, lasts: Duration) -> Verdict {

@@ -43,6 +43,6 @@ pub use self::{
     run::{Outcome, Sweep, replay, run, sweep},
     scenario::{
         FIRST_DAMAGE_SEED, FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_SLOW_OWNER_SEED,
-        FIRST_VALIDATION_SEED,
+        FIRST_UNHEARD_RELEASE_SEED, FIRST_VALIDATION_SEED,
     },
 };

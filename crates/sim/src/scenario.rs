@@ -30,6 +30,9 @@ pub const FIRST_SLOW_OWNER_SEED: u64 = 3_000_000_000;
 /// In jobs from this seed on, disks keep being damaged and nodes restarted.
 pub const FIRST_DAMAGE_SEED: u64 = 4_000_000_000;
 
+/// In jobs from this seed on, masters are cut off just as they make a release.
+pub const FIRST_UNHEARD_RELEASE_SEED: u64 = 5_000_000_000;
+
 /// In each transport's range of seeds, jobs from this one on are launched again and again.
 pub const FIRST_LAUNCH_SEED: u64 = 500_000_000;
 
@@ -99,11 +102,11 @@ pub struct WorkerSetup {
 impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
-        if seed >= FIRST_DAMAGE_SEED {
-            return Self::damage_and_restarts(random);
-        }
-        if seed >= FIRST_SLOW_OWNER_SEED {
-            return Self::slow_owners(random);
+        match seed {
+            FIRST_UNHEARD_RELEASE_SEED.. => return Self::unheard_releases(random),
+            FIRST_DAMAGE_SEED.. => return Self::damage_and_restarts(random),
+            FIRST_SLOW_OWNER_SEED.. => return Self::slow_owners(random),
+            _ => {}
         }
         let has_launches = seed % FIRST_MULTICAST_SEED >= FIRST_LAUNCH_SEED;
         let is_multicast = (FIRST_MULTICAST_SEED..FIRST_PEERS_SEED).contains(&seed);
@@ -326,6 +329,14 @@ impl Scenario {
         }
     }
 
+    /// The next master can learn of such a release only from the workers' votes.
+    fn unheard_releases(random: &mut Random) -> Self {
+        let mut scenario = Self::rival_masters(random);
+        scenario.faults.truncate(random.below(3));
+        scenario.faults.extend([Fault::UnheardRelease; 2]);
+        scenario
+    }
+
     /// Both an old launch and a new one are likely to have all that it takes to evict workers and release epochs.
     fn launches(random: &mut Random) -> Self {
         let mut scenario = Self::rival_masters(random);
@@ -361,7 +372,7 @@ impl Scenario {
         scenario.disks_lag = random.one_in(2);
         Self {
             fault_mix: FaultMix::Random,
-            faults: [vec![Fault::FlipBytes; 4], vec![Fault::Kill]].concat(),
+            faults: [vec![Fault::FlipBytes; 4], vec![Fault::Kill, Fault::Blackout]].concat(),
             fault_gap: random.millis(200..1000),
             faults_last: (Duration::from_secs(30), 8),
             ..scenario
