@@ -100,6 +100,47 @@ while a read waits, at most a quarter of the corpus may go by. Its times are fiv
 That found a real fault (1 of 800). Between a new master's welcome and its first goal, a worker forgot that it was in an early start, and asked for all that it lacked in one fetch.
 Other workers' reads waited behind that for 17 s. It now goes by the job's record, and 1,200 further seeds pass.
 
-**One case is still excused from the limit in bytes:** a worker that forges a third of all datagrams. Most blocks are then spoilt, so every worker has four fetches queued, and a read waits behind all of
-them if its sample is already in one. That failed 16 of the first 1,000 jobs, after 16 to 41 s. Asking for that sample again, urgently, would send most samples twice to a trainer that is faster than
-the link, and was not built. Keeping a late chunk from returning to the same sender was built, mended one seed, broke another, and was dropped.
+### A forger in an early start
+
+For a while one case was excused from the limit in bytes: a worker that forges a third of all datagrams. It failed 16 of the first 1,000 jobs, after 16 to 41 s. The excuse is gone.
+
+Most blocks are then spoilt, which shows only when they are hashed, so most samples are fetched. The useless stream still takes half of the link, and urgent fetches half of the rest. A read whose sample
+is already in an ordinary fetch waits behind those of all workers, at a quarter of the link. On 100 such jobs, with the longest wait of each:
+
+| option | over the limit | longest wait: median, worst | all jobs' time |
+|---|---|---|---|
+| as it was | 30 | 16 s, 61 s | 8.0 h |
+| two fetches at once, or one, unless the window calls for more | 27, 27 | | |
+| two at once, always | 8 | | |
+| **a worker ignores datagrams for 256 blocks once over a quarter are spoilt** | **0** | **14 s, 30 s** | **8.5 h** |
+| that, outside an early start too | 0 | 14 s, 30 s | 9.0 h |
+
+Such a worker asks for each block as it is announced, as one that multicast does not reach, so its samples come in reading order. `status` names the cause.
+The seconds are the fair measure: those blocks count as repairs, which the limit in bytes leaves out. So the worst wait is halved, and the usual one hardly changes, as the link still carries everything twice.
+Sound blocks go twice too, which is why it is done only in an early start. A forger that spoils only coded or striped blocks, and never their headers, is not noticed. Of 1,000 jobs on all kinds of bad fabric none fails now.
+
+Asking again, urgently, for a sample that is being fetched would send most samples twice to a trainer that is faster than the link, and was not built. Keeping a late chunk from returning to the same sender was built, mended one seed, broke another, and was dropped.
+
+## A third search, from `b705fb4` to `41dd693`
+
+Again somebody who had written none of it read every line taken from a test or a judge. That covers the mends of the second search.
+
+| what had changed | verdict |
+|---|---|
+| `c80e0ea`: discarded keys | Stricter. Jobs with random faults are judged as before, and the others lose two excuses. |
+| `002e03a`: the time for an epoch | Stricter. It counts from the start again, and only a long pass adds to it. |
+| `528891a`: a second fetch of a validation sample | Stricter: it only adds a condition. |
+| `d46d6ee`: evictions in the test of many machines | Stricter. Its 8 s include three epochs after the restart, so it still excuses a little more than a slow restart. |
+| `32def5f`: the early start on a bad fabric | Older jobs keep their limit in seconds, and gain one in bytes. Five times the time goes only to the new job. **Its excuse for forgers was too loose;** see above. |
+| `e739502`: a sample's owner | Stricter: every sample in a batch, and as many alone as before. |
+| `d9db7d4`, `42bdc98`, `6f3b5d6`, `5b12a2f`, `ef9c3c2`, `cc5bbe0`, `3167a25` | They add tests, and change only imports and helpers of the old ones. |
+| `ec0681b`: a test's script ends its process group | Right, and no assertion changed. See below. |
+| `a037845`: in an early exchange, the budget goes by the slice that is being passed on | Looser, and right. That is the budget from just before the release, so a disk's peak is no higher, and it ends with the exchange. |
+| `930d912`: the checker's budget allows for validation parts | With no split its sums are as before. With one, a doctored record shows that an overrun is caught. |
+| `fdb4f31`: an urgent fetch need not overtake the first that waits | `b8e5fe7` put the old test back, line for line. |
+| `43361c6`: a short block must not hold a long one's memory | **It could no longer fail:** a block of 10 kB never comes from the pool. Now it has 20 kB. |
+| `2187e36`, `ebbb3a9`, `663cd4c` | A stricter pattern, and code that only moved. |
+
+The abort behind `ec0681b` is PyTorch's. A script that never imports this package, calls `all_gather_object` under Gloo and then raises, aborted in 2 of 20 processes once Gloo's threads had idle priority
+(none of 120 without that, and none of 20 with `destroy_process_group`). The stack shows `ProcessGroupGloo::runLoop` freeing a tensor, asking for the GIL while the interpreter exits, and being ended by `pthread_exit`.
+Our extension has one thread, which closes files and never calls Python. It starts only once a sample is read, and that test reads none.
