@@ -112,3 +112,23 @@ listed, and a worker that is in a sync dials it a quarter of a second later. Wit
 Senders still hang up at once. That makes the relay drop their queue, which keeps the cap, and a sender that is slow to dial again misses nothing.
 A quarter of the jobs in which only masters crash now have three relays. Their bound allows a window for each; with one relay it is as it was.
 The bound has since [gone back to 96 KiB](checks-that-had-been-loosened.md), for any number of senders and relays.
+
+## Long sweeps, after early starts, launches and the validation split
+
+Each feature had passed some thousands of seeds of its own. Sweeps of 8,000 to 30,000 seeds in each range, about 700,000 in all, found these. Most need two features at once.
+
+| seed | what it showed | the fix |
+|---|---|---|
+| 29533 | **Two releases under one serial,** after etcd was wiped and two workers came back on old disks | [etcd vouches for nobody once it is seen to be behind](two-masters.md#when-etcd-loses-its-data-too) |
+| 21772 | A torn copy was listed as sound. The trainer's hash would have caught it | [its record is erased first](a-worker-that-never-waits.md) |
+| 2250019520 | Stuck: trainers went back and on again during planning, and their old slice stayed pinned. Only the change of state unpinned it, and the worker had missed one | it is given up anew after each plan |
+| 2250001443, 1750009110 | Stuck: trainers validated first, and the part had no room | [two causes](a-validation-split.md), [one of them in the early start](an-early-start.md) |
+| 94026 | An eviction counted on the disk of a member that had not come yet | it waits for that member |
+| 1750027613 | A master that a later launch had replaced turned a worker away, and then evicted it as silent | such a worker is not silent |
+| 2000005550, 1250007973, 2250004945, 2000017366 | A read in an early start waited for over a quarter of a pass | [four causes](an-early-start.md) |
+
+A seed makes a poor regression test, since almost any change of timing gives it another history: 29533 passed for that reason too. So the fixes to elections, evictions and pins have tests of their own.
+
+**Not fixed.** In about one seed of 30,000, a read in an early start still waits just over its limit of 15 s (107054, 119520 and 2000121252 at `4248cf0`). All have a link of 350 kbit/s, three senders and
+2% loss. There one sample takes seconds, and a fetch that is lost whole takes them twice. Asking again urgently after 5 s was tried. With the limit at 10 s, so as to see more, it left 12 failures in about
+1,450 such jobs where there had been 16. That is no clear gain for bytes sent twice, so it was dropped. No byte is wrong in these jobs, and the limit was not moved.
