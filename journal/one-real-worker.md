@@ -89,6 +89,8 @@ The worker with one thread is `6aa61e7`, and the rebuilt one `b705fb4`. They too
 **Both aims are met,** for 1.7 to 2 times the CPU. One run of the scaled job was not within 5%: two of its four epochs were slow, and `bench` takes the upper of the middle two.
 The old worker had such an epoch too, and the run in memory had none, so we put them down to [the disk's slow spells](writing-in-runs.md#the-problem).
 
+With only 8 cores the scaled job's median was 12.0 to 12.4 s, and that of 1,000 workers 11.9 to 15.8, on five VMs. `3f24108` and `470b2ad` differed less there than the machines did.
+
 It was a miss for some time. [Reading back](reading-back.md) first dropped each range from the page cache, and the period followed how much went with it. Single runs, over their bytes' time:
 
 | reading back | commit | scaled | 1,000 workers | uneven |
