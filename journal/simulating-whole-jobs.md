@@ -123,6 +123,7 @@ Each feature had passed some thousands of seeds of its own. Sweeps of 8,000 to 3
 | 21772 | A torn copy was listed as sound. The trainer's hash would have caught it | [its record is erased first](a-worker-that-never-waits.md) |
 | 2250019520 | Stuck: trainers went back and on again during planning, and their old slice stayed pinned. Only the change of state unpinned it, and the worker had missed one | it is given up anew after each plan |
 | 2250001443, 1750009110 | Stuck: trainers validated first, and the part had no room | [two causes](a-validation-split.md), [one of them in the early start](an-early-start.md) |
+| 87079 | A worker took over 2 s to keep to a budget that had fallen. Its new plan waited for the last blocks, and each of those for a sync to bring room | they take that room at once |
 | 94026 | An eviction counted on the disk of a member that had not come yet | it waits for that member |
 | 1750027613 | A master that a later launch had replaced turned a worker away, and then evicted it as silent | such a worker is not silent |
 | 2000005550, 1250007973, 2250004945, 2000017366 | A read in an early start waited for over a quarter of a pass | [four causes](an-early-start.md) |

@@ -89,10 +89,11 @@ fn an_earlier_launch_does_not_evict_a_worker_that_it_turns_away() {
     assert_eq!(run(1_750_027_613).err(), None);
 }
 
-/// Longer sweeps found these: old fetches that held up an early start, and a peer that trickled for minutes.
+/// Longer sweeps found these: a plan that waited for one sync after another, old fetches that held up an early
+/// start, and a peer that trickled for minutes.
 #[test]
 fn seeds_that_have_failed_pass() {
-    for seed in [2_000_005_550, 2_000_017_366, 2_000_013_708, 2_000_303_290] {
+    for seed in [87_079, 2_000_005_550, 2_000_017_366, 2_000_013_708, 2_000_303_290] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
 }

@@ -104,7 +104,7 @@ impl SampleCache {
         }
         let room_check_is_due = |this: &Self| this.reservation.room_check_at().is_some_and(|at| now >= at);
         if !room_check_is_due(self) {
-            self.place_decoded_blocks(now);
+            self.place_decoded_blocks(now, mode);
             if let Some(task) = self.contents.store.begin_write() {
                 return Some(Task::Write(task));
             }
@@ -113,7 +113,7 @@ impl SampleCache {
     }
 
     /// Fills the next write. Stops early at a block for which a room check or a sync is about to bring room.
-    fn place_decoded_blocks(&mut self, now: Time) {
+    fn place_decoded_blocks(&mut self, now: Time, mode: Mode) {
         let mut bytes = 0;
         while bytes < WRITE_BYTES
             && let Some(block) = self.backlog.peek_decoded()
@@ -135,8 +135,8 @@ impl SampleCache {
                 }
                 if self.syncs.holds_back_room() {
                     self.syncs.sync_soon();
-                    // Waiting is free only for as long as it does not hold up the stream.
-                    if !self.backlog.is_half_full() {
+                    // Waiting is free only for as long as it does not hold up the stream, or the next plan.
+                    if mode == Mode::Run && !self.backlog.is_half_full() {
                         return;
                     }
                     self.syncs.free_early(contents);
