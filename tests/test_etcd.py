@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -12,6 +13,7 @@ import trustme
 
 from cluster import PATIENCE_S, Cluster, free_port, in_parallel, wait_until
 from etcd_server import Etcd
+from reshuffle import Timeout
 
 
 @pytest.fixture
@@ -130,6 +132,34 @@ def test_losing_etcd_only_pauses_the_job(job, etcd, corpus, fault):
     assert (release["epoch"], release["serial"]) == (3, 4)
     if fault != "wiped with the leader":
         assert history(job) == [0, 1, 2, 3]
+
+
+def test_after_a_wipe_a_stale_copy_and_empty_workers_evict_nobody(up, etcd, corpus, tmp_path):
+    job = up(3, "--etcd", etcd.url, "--evict-after", "2s")
+
+    def folder(name):
+        argv = job.nodes[name]["argv"]
+        return argv[argv.index("--dir") + 1]
+
+    check_epoch(job, corpus, 0)
+    # A standby's copy of the record lags like this.
+    shutil.copytree(folder("m0"), tmp_path / "stale")
+    check_epoch(job, corpus, 1)
+    lost = ["m0", "w0", "w1"]
+    for name in lost:
+        job.kill(name)
+        shutil.rmtree(folder(name))
+    job.signal("w2", signal.SIGSTOP)
+    etcd.wipe()
+    etcd.start()
+    shutil.copytree(tmp_path / "stale", folder("m0"))
+    for name in lost:
+        job.restart(name)
+
+    with pytest.raises(Timeout):
+        in_parallel(lambda name: job.connect(name).epoch(1, timeout=12), ["w0", "w1"])
+    job.signal("w2", signal.SIGCONT)
+    check_epoch(job, corpus, 1)
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])

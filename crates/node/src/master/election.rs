@@ -31,7 +31,7 @@ pub struct Election {
     round: Round,
     /// The number and the start of the last round that showed this master to lead.
     confirmed: Option<(u64, Time)>,
-    /// Some node has known a term or a release that the record lacked, and no election has been won since.
+    /// Some node, or this master's own copy, has known a term or a release that the record lacked, and no election has been won since.
     record_was_behind: bool,
 }
 

@@ -182,6 +182,9 @@ impl Master {
             decided_at: now,
             heartbeat_at: now,
         };
+        if master.ledger.was_found_behind() {
+            master.election.distrust_record();
+        }
         master.update_slots(now);
         Ok(master)
     }

@@ -32,6 +32,11 @@ pub trait Ledger {
     /// Whether every master of the job writes to this ledger. If so a worker that has forgotten its votes
     /// can do no harm, and counts towards a quorum at once, unless the ledger turns out to have lost something too.
     fn is_shared(&self) -> bool;
+
+    /// Whether it was behind this master's own copy of the record, which may then be behind too.
+    fn was_found_behind(&self) -> bool {
+        false
+    }
 }
 
 impl Record {

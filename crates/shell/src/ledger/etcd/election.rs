@@ -102,10 +102,14 @@ impl Candidate {
         }
         lease.renew_soon();
         let stored = self.etcd.read().map_err(Failure::EtcdUnavailable)?;
-        let found = self.newest(self.join(&stored)?).map_err(Failure::Fatal)?;
+        let shared = self.join(&stored)?;
+        let key_of = |record: &Option<Record>| record.as_ref().map(|record| record.state.key());
+        let shared_key = key_of(&shared);
+        let found = self.newest(shared).map_err(Failure::Fatal)?;
+        let was_found_behind = shared_key < key_of(&found);
         let (etcd, mirror) = (self.etcd.clone(), self.folder.clone());
         Ok(Some(Leadership {
-            ledger: EtcdLedger { etcd, lease: lease.clone(), stored, mirror },
+            ledger: EtcdLedger { etcd, lease: lease.clone(), stored, mirror, was_found_behind },
             lease,
             found,
         }))

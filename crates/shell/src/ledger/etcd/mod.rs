@@ -138,6 +138,7 @@ pub struct EtcdLedger {
     /// What etcd holds. Nobody else can write while we lead, and after a failed save we no longer do.
     stored: Parts,
     mirror: FileLedger,
+    was_found_behind: bool,
 }
 
 impl Ledger for EtcdLedger {
@@ -159,6 +160,10 @@ impl Ledger for EtcdLedger {
 
     fn is_shared(&self) -> bool {
         true
+    }
+
+    fn was_found_behind(&self) -> bool {
+        self.was_found_behind
     }
 }
 
