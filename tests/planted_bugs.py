@@ -32,9 +32,10 @@ FIRST_SEEDS = {
     "slow owners": 3_000_000_000,
     "damage": 4_000_000_000,
     "unheard releases": 5_000_000_000,
+    "capped peers": 6_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
-THINNED = {"slow owners": 50}
+THINNED = {"slow owners": 50, "capped peers": 5}
 # Each round of seeds is as long as all before it, until so many have failed.
 FIRST_ROUND_SEEDS = 25
 ENOUGH_BREACHES = 5
@@ -293,6 +294,7 @@ ONLY_IN = {
     "launch": "launches",
     "multicast": "multicast",
     "slow": "slow owners",
+    "no cap": "capped peers",
     "peer|receipt|owed": "peers",
 }
 

@@ -33,6 +33,9 @@ pub const FIRST_DAMAGE_SEED: u64 = 4_000_000_000;
 /// In jobs from this seed on, masters are cut off just as they make a release.
 pub const FIRST_UNHEARD_RELEASE_SEED: u64 = 5_000_000_000;
 
+/// In jobs from this seed on, peers have a cap, and nodes keep being paused.
+pub const FIRST_CAPPED_PEERS_SEED: u64 = 6_000_000_000;
+
 /// In each transport's range of seeds, jobs from this one on are launched again and again.
 pub const FIRST_LAUNCH_SEED: u64 = 500_000_000;
 
@@ -103,6 +106,7 @@ impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_CAPPED_PEERS_SEED.. => return Self::capped_peers(random),
             FIRST_UNHEARD_RELEASE_SEED.. => return Self::unheard_releases(random),
             FIRST_DAMAGE_SEED.. => return Self::damage_and_restarts(random),
             FIRST_SLOW_OWNER_SEED.. => return Self::slow_owners(random),
@@ -391,6 +395,14 @@ impl Scenario {
         let (fault_mix, slow_owners) =
             if are_all_slow { (FaultMix::None, members) } else { (FaultMix::SlowOwner, 1) };
         Self { fault_mix, slow_owners, faults_last: (Duration::from_secs(60), 1), ..scenario }
+    }
+
+    /// Callers keep to the cap too, so an owner's own cap shows only when all turn to it at once, as after a pause.
+    fn capped_peers(random: &mut Random) -> Self {
+        let mut scenario = Self::plain(MemoryCorpus::new(vec![500; 360], u32::MAX), 6, random);
+        (scenario.relays, scenario.link.peers) = (0, Some(PeerSettings { bits_per_second: Some(100_000) }));
+        (scenario.spec.scheme, scenario.spec.spare) = (random.pick(&SchemeKind::ALL), 1.1);
+        Self { fault_mix: FaultMix::Random, faults: vec![Fault::Pause], ..scenario }
     }
 
     /// A stream that takes a minute, and faults that make workers miss parts of it.

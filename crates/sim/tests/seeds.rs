@@ -1,6 +1,6 @@
 use reshuffle_sim::{
-    FIRST_DAMAGE_SEED, FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_SLOW_OWNER_SEED,
-    FIRST_UNHEARD_RELEASE_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
+    FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED,
+    FIRST_SLOW_OWNER_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -35,6 +35,11 @@ fn the_promises_hold_while_damaged_workers_restart() {
 #[test]
 fn a_release_that_nobody_heard_of_is_not_contradicted() {
     faults_of_passing(FIRST_UNHEARD_RELEASE_SEED..FIRST_UNHEARD_RELEASE_SEED + 50);
+}
+
+#[test]
+fn an_owner_keeps_to_its_cap_when_all_turn_to_it() {
+    faults_of_passing(FIRST_CAPPED_PEERS_SEED..FIRST_CAPPED_PEERS_SEED + 20);
 }
 
 #[test]
