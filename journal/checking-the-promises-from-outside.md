@@ -92,6 +92,22 @@ load of 110 to 160) found nothing with no bug, and the one fault run caught each
 591, 8, 26, 30, 15, 38, 451, 600, 503, 600, 272 and 96 of 600 seeds failed, and 130 for the forgotten term. `make sweep ARGS='--seeds 20000'`
 failed none.
 
+### All 49, after the code had moved
+
+Every edit still applied. At `8783ad7`, `make planted-bugs ARGS='--fault-runs 1 --seeds 400'` on the 14 bugs that are meant for the fault run: it caught each, and found nothing with no bug (10 cores of a VM under a load of 100 to 250).
+At `1a37060`, `make planted-bugs ARGS='--seeds 1000'` took 13 minutes on 10 cores: the simulation caught all 49, and none of 7,020 seeds failed with no bug.
+A bug's sweep now stops once five seeds have failed, where each used to take 20,000.
+
+One bug had not been caught, and two barely. Each got a range of seeds aimed at it, so that no older seed changes its job:
+
+| bug | before | the new jobs | of those, fail |
+|---|---|---|---|
+| forget what an earlier master proposed | 0 of 2,008 | a master is cut off as it sends a release, and a worker paused | 214 of 400 |
+| report side information before it is verified | 3 of 2,008 | flipped bytes, kills and blackouts only | 23 of 400 |
+| serve peers with no cap | 1 of 1,000 | pauses between capped peers; added after `1a37060` | 118 of 200 |
+
+Those jobs pass with no bug. The thinnest catch now is a restarted worker that counts before it has caught up, at 10 of 5,616 seeds. Four more are caught by between 0.6 and 0.9% of their seeds.
+
 ## What it found
 
 No trainer ever got a wrong slice or a wrong byte. These were wrong:

@@ -121,7 +121,7 @@ Sound blocks go twice too, which is why it is done only in an early start. A for
 
 Asking again, urgently, for a sample that is being fetched would send most samples twice to a trainer that is faster than the link, and was not built. Keeping a late chunk from returning to the same sender was built, mended one seed, broke another, and was dropped.
 
-## A third search, from `b705fb4` to `41dd693`
+## A third search, from `b705fb4` to `8319948`
 
 Again somebody who had written none of it read every line taken from a test or a judge. That covers the mends of the second search.
 
@@ -133,7 +133,7 @@ Again somebody who had written none of it read every line taken from a test or a
 | `d46d6ee`: evictions in the test of many machines | Stricter. Its 8 s include three epochs after the restart, so it still excuses a little more than a slow restart. |
 | `32def5f`: the early start on a bad fabric | Older jobs keep their limit in seconds, and gain one in bytes. Five times the time goes only to the new job. **Its excuse for forgers was too loose;** see above. |
 | `e739502`: a sample's owner | Stricter: every sample in a batch, and as many alone as before. |
-| `d9db7d4`, `42bdc98`, `6f3b5d6`, `5b12a2f`, `ef9c3c2`, `cc5bbe0`, `3167a25` | They add tests, and change only imports and helpers of the old ones. |
+| `d9db7d4`, `42bdc98`, `6f3b5d6`, `5b12a2f`, `ef9c3c2`, `cc5bbe0`, `3167a25`, `5fa4a59` and the later fixes | They add tests, and change only imports and helpers of the old ones. |
 | `ec0681b`: a test's script ends its process group | Right, and no assertion changed. See below. |
 | `a037845`: in an early exchange, the budget goes by the slice that is being passed on | Looser, and right. That is the budget from just before the release, so a disk's peak is no higher, and it ends with the exchange. |
 | `930d912`: the checker's budget allows for validation parts | With no split its sums are as before. With one, a doctored record shows that an overrun is caught. |

@@ -89,6 +89,8 @@ fault run catch all thirteen; [the table](checking-the-promises-from-outside.md#
 hash bugs also switch off the client's check, which would otherwise hide them. The thinnest catch is the hash after decoding, 9 of 600
 seeds: side information must be damaged between its write and its use.
 
+There are 49 now, and [all are caught](checking-the-promises-from-outside.md#all-49-after-the-code-had-moved).
+
 One planted bug was no bug. Replacing every coded step by plain broadcasts kept promise 5 in all of 600 seeds, because a ring's sample is
 still sent once for several owners. It was taken off the list.
 
