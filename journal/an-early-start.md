@@ -69,14 +69,16 @@ A change of members cuts it short too. Keeping a goal for other members than the
 
     make bench-idle ARGS='--rows early --transport relay'
 
-60 workers of 1,000 samples, mean 64 KB, sigma 1, a pass of 60 s, PyTorch trainers, and stores in memory. Three seeds, each on an 8-core VM of its own. Times are seconds from the first trainer's request.
-The link alone needs 3.84 s for the first 64 samples.
+60 workers of 1,000 samples, mean 64 KB, sigma 1, a pass of 60 s, PyTorch trainers, and stores in memory. Seeds 0 to 5, each on an 8-core VM of its own. Times are seconds from the first trainer's request.
+The link alone needs 3.84 s for the first 64 samples, and a normal start takes 63 to 65 s.
 
 | | the last request | first 64 samples (limit 6) | end of epoch 0 (limit 66) | more link bytes (limit 1%) |
 |---|---|---|---|---|
-| `relay` | 2.25, 1.35, 1.52 | **6.03**, 4.99, 5.00 | 62.2, 61.5, 61.4 | 0.03% |
-| `multicast` | 1.56, 1.65, 1.80 | 5.74, 5.65, 5.51 | 62.9, 63.0, 62.7 | 0.15% |
-| `peers` | 1.67, 1.83, 1.57 | 5.27, 4.80, 5.23 | 61.6, 61.3, 61.3 | 0.03% |
+| `relay` | 1.4 to 2.3 | **6.03**, 4.99, 5.00, 5.89, 5.19, **6.07** | 61.4 to 62.3 | 0.03% |
+| `multicast` | 1.0 to 2.0 | 5.74, 5.65, 5.51, 5.63, 4.46, 5.21 | 61.8 to 63.0 | 0.15% |
+| `peers` | 1.6 to 1.9 | 5.27, 4.80, 5.23, 5.35, 5.11, 4.87 | 61.2 to 61.8 | 0.03% |
 
-A normal start takes 63 to 65 s. The requests are so far apart because one process forks all trainers in turn. The miss was on a VM of which the host at times took 31%; the same seed took 4.61 s on another machine.
-On 10 cores of a machine at a load of over 150, it took up to 8.0 s.
+Both misses were on VMs of which the host at times took 30%. Seed 0 took 4.61 s on 10 cores of another machine. At a load of over 150 there, `peers` took 8.0 s.
+
+One process forks all trainers in turn, and I took that for the cause. But with all of them held until the last was forked, five runs over relays took 5.0, 5.5, 6.2, 6.6 and 7.1 s. The two slowest VMs spent
+over 40% of those seconds in the kernel. The 120 loader processes are forked just then, and the 60 stores claim their memory. I did not tell the two apart, and did not try a machine for each worker.

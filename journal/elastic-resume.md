@@ -72,8 +72,8 @@ came back. That is a few MB a worker, whatever the slice, so it shows only in sm
 Under `peers` the rest first came from senders too, and doubling the machines took 3.95 slices. It is now an exchange among the members. For the epoch after, I tried asking the owners that the epoch
 began with, not those of the new membership. It saved 0.05 slices at best, and was dropped.
 
-With PyTorch trainers, 60 workers of 1,000 samples of 64 kB and a pass of 60 s (`make bench-idle ARGS='--rows lost-machine'`, three seeds of each transport, each on an 8-core VM):
-the rest took 0.45 to 0.57 slices, and all had their first batch 2.5 to 3.2 s after they were started. They did not wait for the next epoch. The five after the loss took 0.07 of a pass more than usual, and under `peers` nothing.
+With PyTorch trainers, 60 workers of 1,000 samples of 64 kB and a pass of 60 s (`make bench-idle ARGS='--rows lost-machine'`, six seeds of each transport, each on an 8-core VM):
+the rest took 0.45 to 0.57 slices, and all had their first batch 1.7 to 3.3 s after they were started. They did not wait for the next epoch. The five after the loss took 0.06 to 0.07 of a pass more than usual, and under `peers` nothing.
 
 ## What the tests missed at first
 

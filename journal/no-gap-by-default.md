@@ -77,9 +77,12 @@ Release builds over relays, in seconds an epoch of 14.8:
 In all five the master released every epoch after the first within about 0.01 s of the last request, so the stream was never late. In the first row the first trainer had its slice after 0.02 s, and the others
 queued for the cores: 60 workers turn to a new epoch at once, and 120 loader processes begin one. A third of the blocked time was the first batch, and the rest about 1 ms a step in the DataLoader.
 
-`peers` idles more, 2.3 to 2.7%, though it is never late either. Its exchange begins at the release and has no cap, so it takes all 8 cores just when the loaders start.
+Three more seeds idled 1.4 to 2.1%. `peers` idles 2.3 to 2.7%, though it is never late either. Most likely its exchange, which begins at the release and has no cap, takes the cores just when the loaders start.
 
-[The benchmarks](../docs/benchmarks.md#idle-time) have all rows. A restart at 70% of the epoch cost 0.03 to 0.05 pass there, and 0.02 on the busy machine.
+[The benchmarks](../docs/benchmarks.md#idle-time) have all rows. A restart at 70% of the epoch cost 0.03 to 0.05 pass there.
+
+A checkpoint in the epoch before is a jump, and waits for the whole slice though only its last tenth is read: 45 s and 0.89 pass. With an early start the stream begins at the saved sample, and is cut short
+when trainers move on. That took 1.6 to 3.5 s and 0.30 pass, and over relays the run idled 18 s in place of 56.
 
 ## Discards cut samples up
 
