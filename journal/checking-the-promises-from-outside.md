@@ -262,3 +262,39 @@ Left as they are, and stated in promises.md:
 - **Under `peers` with a small spare, a jump after discards** needs the senders: 0.40 passes at a spare of 0.1 after nine tenths of an epoch, and none at 1 or 2. The samples have gone to the next epoch's owners, whom a jump does not ask.
 
 The fault run has had a part with a validation split since.
+
+## All of it again, after the last fixes
+
+Somebody who had written none of the system repeated the checks at `8319948`, in a debug build. No trainer got a wrong slice or byte.
+That commit itself mends the one wrong answer that they found, by reading: [an epoch released twice after etcd was wiped](two-masters.md#when-etcd-loses-its-data-too).
+
+| | runs | faults | reads hashed | outcome |
+|---|---|---|---|---|
+| `make faults`, seeds 9101 to 9106 | two on each transport; three with `--standby`, three with `--discard --early-start` | 612 | 0.4 million | no breach |
+| the rig of the last section, with new seeds | 60 jobs, 20 on each transport, with 154 launches; 42 drills | 1,278 | 1.8 million | one alarm, below. Three drills showed the known limit on taking a request back |
+| `benchmarks.machines` on 11 machines of 2 cores | `ring` through relays, 238 epochs, and `peers` at a spare of 0.1, 187 epochs | below | 1.7 million | no breach |
+
+The two jobs on machines ran side by side, each with 8 workers, 800 MB, TLS, three masters with etcd and `--evict-after 12s`. Before any fault an epoch took at most 130 MB on the link under `ring`,
+and 0.1 MB under `peers`. The 2,637 slices that were also compared with `reshuffle slice` were the same. Multicast does not pass between these machines, so it was checked only in namespaces.
+
+| fault | what both jobs did |
+|---|---|
+| power cuts: one worker; all machines; all masters and etcd | went on within 16 s |
+| two workers cut off; three, with a master and a member of etcd | evicted them, and took them back |
+| half of the workers cut off | waited, and evicted nobody |
+| etcd wiped, five workers on old or empty disks, and one cut off | the leader put the record back, and the job went on once the cut had healed |
+| that with the leader's folder lost too, and seven such workers; with all masters' folders lost, and six | waited for the one that was cut off, and resumed the epoch |
+| a member added 3 s before an eviction, with a disk too small for it; one that never starts | evicted nobody, and said why; evicted both |
+| a power cut of all that one worker's machine does not survive | evicted it with no operator, and went on after 20 to 22 s |
+| the leader's machine destroyed, with its sender, relay and member of etcd | went on within 6 s |
+
+Left as they are:
+
+- **The rig's alarm.** A machine kept its file from a launch of two, got another name in a launch of three, and was 1.7% over that name's budget until it shrank the file, 0.14 s later. The judge goes by names, and was not changed.
+- **A 61st job of the rig was never judged in full.** Its trainers stopped early in every epoch of one step, so the checkpoint that the rig waited for never came. The job ran on for over 300 epochs, and its 5,259 reads had the right hashes.
+- **Under `peers` with no spare, a sample of several stripes is now and then counted as damaged,** with no fault, and fetched again: 2 times in 334 epochs, and never in 314 at a spare of 1. Each time its owner
+  had given it up between two stripes. So its room was probably written over as a stripe was read, which only the receiver's hash can show.
+- **Under `peers` at a spare of 0.1, the power cut of all cost 0.97 passes from the senders.** The trainers had asked for the next epoch, and came back asking for the one before, which had made way.
+
+They also read the latest changes to tests and judges. `43361c6` had left one test unable to fail, which `e719a71` mended. `a037845` lets a slice count as outgoing for as long as an early start passes it on, as
+promises.md now says, and so allows more disk in that one state. No other change is less strict than what it replaced.

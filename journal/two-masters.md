@@ -86,7 +86,11 @@ old disks, and cut off the third, which alone knew the last release. The master 
 | Not while it is blank | A new job looks the same, and could no longer evict a worker that never starts. A snapshot is not blank. |
 | **Not once any node knows a term or a release that it lacks,** until an election is won | Chosen. Senders and relays give it away too. So that workers can count then, they now catch up under etcd as they do without. |
 
-What remains is in the known limits: etcd goes back, and every node that the master can hear has gone back at least as far.
+That missed one witness, the master itself. A standby that finds etcd empty starts from its own copy, which may be 5 s old. With two workers on empty disks and the third
+paused, no node knew better, so it evicted the third and released an epoch a second time. A copy that is ahead of etcd now counts as a node's word does.
+
+What remains is in the known limits: etcd goes back, and the master's own copy and every node that it can hear have gone back at least as far.
+That includes a second master that takes over after the first has put its stale copy into etcd, since the doubt is not saved.
 
 ## What it costs
 
