@@ -126,11 +126,15 @@ Each feature had passed some thousands of seeds of its own. Sweeps of 8,000 to 3
 | 2250019520 | Stuck: trainers went back and on again during planning, and their old slice stayed pinned. Only the change of state unpinned it, and the worker had missed one | it is given up anew after each plan |
 | 2250001443, 1750009110 | Stuck: trainers validated first, and the part had no room | [two causes](a-validation-split.md), [one of them in the early start](an-early-start.md) |
 | 87079 | A worker took over 2 s to keep to a budget that had fallen. Its new plan waited for the last blocks, and each of those for a sync to bring room | they take that room at once |
+| 208903 | Stuck in silence: a slice that was released early exceeded a fixed `--disk`, and after a join only the next slice was held against that | the worker says so, as for any slice that is too large. The simulated operator then gives it more disk, if the slice really is |
 | 94026 | An eviction counted on the disk of a member that had not come yet | it waits for that member |
 | 1750027613 | A master that a later launch had replaced turned a worker away, and then evicted it as silent | such a worker is not silent |
 | 2000005550, 1250007973, 2250004945, 2000017366 | A read in an early start waited for over a quarter of a pass | [four causes](an-early-start.md) |
 
 A seed makes a poor regression test, since almost any change of timing gives it another history: 29533 passed for that reason too. So the fixes to elections, evictions and pins have tests of their own.
+
+At `8319948`, none of the 100,000 seeds of `make sweep` failed, nor any of 25,000 under multicast, 25,000 under `peers` and 49,000 of the other kinds. But the fixes came from those ranges.
+Of 67,000 seeds that had never run, one failed: 208903, mended since.
 
 **Not fixed.** In about one seed of 30,000, a read in an early start still waits just over its limit of 15 s (107054, 119520 and 2000121252 at `4248cf0`). All have a link of 350 kbit/s, three senders and
 2% loss. There one sample takes seconds, and a fetch that is lost whole takes them twice. Asking again urgently after 5 s was tried. With the limit at 10 s, so as to see more, it left 12 failures in about

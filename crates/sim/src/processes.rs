@@ -182,8 +182,17 @@ impl World {
             let host = Host::Worker(worker);
             let vitals = self.processes.get(&host).and_then(|it| it.machine.as_ref()?.vitals(self.now));
             let is_of_another_run = matches!(&vitals, Some(Vitals::Follower(Follower { problem: Some(line), .. })) if line.contains("another run"));
-            let complains = matches!(vitals, Some(Vitals::Follower(Follower { worker: Some(report), .. })) if report.is_blocked);
-            if complains && self.judge.slice_exceeds_disk(worker) {
+            let complaint = match vitals {
+                Some(Vitals::Follower(Follower { worker: Some(report), .. })) if report.is_blocked => {
+                    Some(report)
+                }
+                _ => None,
+            };
+            // The released slice is a reason only until trainers have asked for the next.
+            if let Some(report) = complaint
+                && (self.judge.slice_exceeds_disk(worker)
+                    || report.asking.is_none() && self.judge.released_slice_exceeds_disk(worker))
+            {
                 self.note(format_args!("{host} is given more disk"));
                 self.scenario.workers[worker].disk_bytes = None;
                 self.stop(host, RESTART_AFTER, true);

@@ -94,6 +94,11 @@ fn an_earlier_launch_does_not_evict_a_worker_that_it_turns_away() {
     assert_eq!(run(1_750_027_613).err(), None);
 }
 
+#[test]
+fn a_worker_says_so_if_a_slice_that_was_released_early_exceeds_its_disk() {
+    assert_eq!(run(208_903).err(), None);
+}
+
 /// Longer sweeps found these: a plan that waited for one sync after another, old fetches that held up an early
 /// start, and a peer that trickled for minutes.
 #[test]

@@ -333,7 +333,8 @@ impl EpochState {
         }
     }
 
-    fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {
+    /// What to tell the operator if a fixed `--disk` is less than so many bytes.
+    pub fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {
         let disk = self.disk.fixed_bytes().filter(|&disk| disk < slice_bytes)?;
         let and =
             if self.job.spec.sizes.validation_ids().is_empty() { "" } else { " and its validation part" };

@@ -252,6 +252,10 @@ impl Judge {
     pub fn slice_exceeds_disk(&self, worker: usize) -> bool {
         self.workers[worker].slice_exceeds_disk()
     }
+
+    pub fn released_slice_exceeds_disk(&self, worker: usize) -> bool {
+        self.workers[worker].released_slice_exceeds_disk()
+    }
 }
 
 fn read<T: message::Message>(body: &[u8]) -> T {

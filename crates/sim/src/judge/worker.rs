@@ -58,6 +58,7 @@ struct Knowledge {
     release: Option<Release>,
     goal: Option<Goal>,
     readable: Rc<[SampleId]>,
+    readable_bytes: u64,
     /// The size of the slice that was readable before that.
     earlier_bytes: u64,
     coming: Rc<[SampleId]>,
@@ -123,6 +124,7 @@ impl WorkerWatch {
         if let Some((serial, portion, members)) = release {
             let members = members.unwrap_or_else(|| roster.clone());
             let earlier = mem::replace(&mut known.readable, slices.of(&portion, &members, &self.name)?);
+            known.readable_bytes = slices.corpus.bytes_of(&*known.readable);
             let release = Release { serial, epoch: portion.epoch, checkpoint: portion.checkpoint, members };
             is_new_release = known.release.replace(release.clone()) != Some(release);
             if is_new_release {
@@ -141,7 +143,7 @@ impl WorkerWatch {
         let budget = |slice_bytes| {
             self.setup.disk_bytes.unwrap_or(slice_bytes + known.validation_bytes + spare_bytes as u64)
         };
-        let readable_bytes = slices.corpus.bytes_of(&*known.readable);
+        let readable_bytes = known.readable_bytes;
         if let Some(coming) = coming {
             known.coming = slices.of(&coming, roster, &self.name)?;
             known.coming_bytes = slices.corpus.bytes_of(&*known.coming);
@@ -169,6 +171,11 @@ impl WorkerWatch {
         self.setup
             .disk_bytes
             .is_some_and(|disk| self.process.coming_bytes + self.process.validation_bytes > disk)
+    }
+
+    pub fn released_slice_exceeds_disk(&self) -> bool {
+        let known = &self.process;
+        known.release.is_some() && self.setup.disk_bytes.is_some_and(|disk| known.readable_bytes > disk)
     }
 
     pub fn told_master(&mut self, now: Time, message: &ToMaster, slices: &mut Slices) -> Verdict {

@@ -41,7 +41,10 @@ impl Worker {
 
     fn status(&self, now: Time) -> WorkerReport {
         let (state, cache) = (self.state.as_ref(), self.storage.cache());
-        let shortfall = state.and_then(EpochState::shortfall);
+        // After an early start, the slice that trainers wait for may be too large although the coming one is not.
+        let shortfall = state.and_then(|state| {
+            state.shortfall().cloned().or_else(|| state.disk_shortfall(cache?.plan().pinned_bytes()))
+        });
         let (asking, resuming) = self.asking().map(Portion::id).unzip();
         WorkerReport {
             release_serial: state.map_or(0, |state| state.job.serial()),
@@ -57,7 +60,7 @@ impl Worker {
             disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
             disk_capacity_bytes: cache.and_then(SampleCache::disk_capacity_bytes),
             damaged_samples: cache.map_or(0, SampleCache::damaged_samples),
-            problem: shortfall.cloned().or_else(|| self.storage.problem(now)).or_else(|| self.pool.problem()),
+            problem: shortfall.clone().or_else(|| self.storage.problem(now)).or_else(|| self.pool.problem()),
             is_blocked: shortfall.is_some(),
             unicast_cause: self.receiver.transport.unicast_cause(),
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
