@@ -7,6 +7,8 @@ nothing ran on a real switch.
 
 It is in [docs/benchmarks.md](../docs/benchmarks.md#multicast). The rows with 32 cores are from `make fabric-table` at 77ef632 on an otherwise idle AMD EPYC VM, but for `uncapped`, [below](#with-the-four-threads).
 
+- **At 66fa3f0** we measured three of them again, and the table now has those: `scaled` at 11.66, 11.65 and 11.72 s (it was 11.8), `uncoded` at 72.9, 75.5 and 73.4 s, all three at once,
+  and `thousand` at 12.37 and 12.23 s (it was 12.7, in one run).
 - **We ran three fabrics at once, and that was a mistake.** We had guessed five cores a job. It takes eight, and the VM's host was short of cores too. In the three `scaled` runs the VM waited for it
   1,791 CPU seconds, and got 2,664; in the other shared rows about a fifth or less; in the lone `scaled` run, 49 for 717. `thousand` ran alone too.
   Bytes hardly depend on it. We then ran `uncapped`, and `scaled` twice more, alone on a quiet host at 2905df4: the three lone runs took 11.75, 11.77 and 11.81 s.
