@@ -119,3 +119,11 @@ Connections are closed after each visit, so that their number does not grow with
 which shows only with tiny slices: 64 workers with 120 samples of 32 kB each took 0.6 to 1.1 s an epoch, and 0.2 to 0.3 s without. A worker held 23 MB at most.
 
 Those times are noisy. Separate machines are in [the comparison](../benchmarks/compare/README.md).
+
+## Blocks left over from another exchange
+
+`test_between_peers_an_early_jump_to_a_lighter_slice_keeps_what_is_owed` failed once on a loaded machine, with one sample from a sender. With 24 copies at once it failed in 34 runs of 48.
+We suspected a false stall, a shrink and the room that reads take, and logging showed none of them. Arriving samples pushed out owed ones, although every request had had room.
+
+The worker had begun to copy the next epoch when its trainers jumped. Those blocks waited in memory behind a slow sync, had their room in that epoch's larger budget, and some were wanted after the jump too.
+Now a change of exchange drops the blocks that are not decoded yet, and peers send them again. None of 48 runs fails, and the test is unchanged.

@@ -327,6 +327,10 @@ impl EpochState {
             Err(_) => Share::keeping(cache.plan().held()),
         };
         let share = Share { validation: validation.into_iter().collect(), ..share };
+        // What peers sent for another exchange had its room in another budget, and would push out what is owed.
+        if exchange_was.zip(self.exchange_id()).is_some_and(|(was, is)| was != is) {
+            cache.drop_undecoded_blocks();
+        }
         cache.switch_plan(now, DiskPlanInput { share, budget, readable, outgoing_bytes, is_filling });
         for sample in handed_over {
             cache.hand_over(sample);

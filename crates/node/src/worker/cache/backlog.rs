@@ -125,6 +125,13 @@ impl Backlog {
         }
     }
 
+    /// Drops the blocks that wait to be decoded. There must be no others.
+    pub fn clear(&mut self) {
+        assert!(self.decoding.is_empty() && self.decoded.is_empty(), "blocks leave in order");
+        self.waiting.clear();
+        (self.bytes, self.waiting_bytes, self.decode_at, self.taken) = (0, 0, None, self.accepted);
+    }
+
     pub fn peek_decoded(&self) -> Option<&DecodedBlock> {
         self.decoded.front()
     }

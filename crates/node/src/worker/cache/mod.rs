@@ -120,6 +120,11 @@ impl SampleCache {
         !is_busy && self.backlog.peek_decoded().is_none() && store.is_all_durable()
     }
 
+    /// Drops the blocks that are left over once the cache is drained.
+    pub fn drop_undecoded_blocks(&mut self) {
+        self.backlog.clear();
+    }
+
     /// Turns to a new plan: frees what it has no use for, and schedules the reading back.
     pub fn switch_plan(&mut self, now: Time, new: DiskPlanInput) {
         assert!(self.is_drained(), "a plan is changed only between writes");
