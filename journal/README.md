@@ -106,3 +106,23 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Fuzzing with recorded runs](fuzzing-with-recorded-runs.md): hostile bytes
 - [Checks that had been loosened](checks-that-had-been-loosened.md): tests that had been made to fit
 - [One build, and tests side by side](one-build-and-parallel-tests.md): keeping `make test` short
+
+## Bugs
+
+One entry for each bug: how it showed, what caused it, how it was fixed, and which test shows it.
+
+### Trainers
+
+### The corpus
+
+### Masters
+
+### Security
+
+### `reshuffle run`
+
+### A worker and its disk
+
+### Senders and transports
+
+### Bytes and forecasts
