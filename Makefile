@@ -17,9 +17,9 @@ define light-venv
 		> "$$($(1)/bin/python $(SITE_PACKAGES))/checkout.pth"
 endef
 
-export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH)
+export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: bench-idle bench-rows test tools build lint test-rust test-python faults sweep planted-bugs fuzz bench-worker fabric fabric-job fabric-table fabric-peers compare test-schedulers develop format wheel
+.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools faults sweep planted-bugs fuzz bench-worker fabric fabric-job fabric-table fabric-peers compare test-schedulers develop format wheel
 
 # On a new machine the download and the build take minutes each, so they run side by side.
 test:
@@ -47,7 +47,21 @@ test-rust:
 # One file or test: make test-python PYTEST_ARGS='tests/test_client.py -k timeout'
 PYTEST_ARGS ?= --numprocesses auto --dist worksteal
 test-python: develop tools
-	$(VENV)/bin/python -m pytest $(PYTEST_ARGS)
+	$(VENV)/bin/python -m pytest -m 'not root and not slow' $(PYTEST_ARGS)
+	@echo 'Not run here: the tests that need root (make test-root), and the slowest (make test-slow).'
+
+# These mount file systems, act as other users and cut networks, all in namespaces of their own.
+test-root: root-tools develop tools
+	$(VENV)/bin/python -m pytest -m 'root and not slow' $(PYTEST_ARGS)
+
+test-slow: root-tools develop tools
+	$(VENV)/bin/python -m pytest -m slow $(PYTEST_ARGS)
+
+ROOT_PACKAGES := btrfs-progs e2fsprogs iproute2 nftables strace util-linux
+root-tools:
+	@[ "$$(id -u)" = 0 ] || { echo 'This needs root.' >&2; exit 1; }
+	[ "$$(dpkg-query --show --showformat '$${Status}\n' $(ROOT_PACKAGES) | grep -c 'ok installed')" = $(words $(ROOT_PACKAGES)) ] || \
+		{ apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends $(ROOT_PACKAGES); }
 
 # A longer fault run: make faults ARGS='--scheme ring --seed 7 --passes 5'
 faults: develop

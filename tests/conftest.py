@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+import open_bugs
 from cluster import Cluster, write_corpus
 from faults.power import Disks
 from launches import Site
@@ -19,6 +20,25 @@ def pytest_xdist_auto_num_workers():
     More than 12 gain nothing, as the longest test then sets the time.
     """
     return min(len(os.sched_getaffinity(0)) + 1, 12)
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--control", action="store_true", help="run the cases of tests/bugs without their triggers"
+    )
+
+
+def pytest_collection_modifyitems(items):
+    """Expects the tests that tests/bugs/open.txt names to fail, but only by an assertion."""
+    listed = {bug.name: bug for bug in open_bugs.listed()}
+    for item in items:
+        if bug := listed.get(item.nodeid) or listed.get(item.nodeid.partition("[")[0]):
+            item.add_marker(bug.expected_failure(raises=AssertionError))
+
+
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("root") and os.geteuid() != 0:
+        pytest.fail("this test needs root: run `make test-root`, or leave it out with -m 'not root'")
 
 
 @pytest.fixture
