@@ -143,7 +143,9 @@ def test_signals_are_passed_on_and_nothing_is_left_running(site, ending):
 @pytest.mark.parametrize("on_terminal", [False, True], ids=["in a batch job", "on a terminal"])
 def test_the_command_gets_a_signal_once_whoever_else_is_sent_it(site, on_terminal):
     keyboard, terminal = os.openpty()
-    session = {"prefix": ["setsid", "--ctty"], "stdin": terminal} if on_terminal else {"prefix": ["setsid"]}
+    # A script's `make test &` starts with SIGINT ignored, and `run` rightly leaves that so.
+    prefix = ["env", "--default-signal", "setsid"]
+    session = {"prefix": [*prefix, "--ctty"], "stdin": terminal} if on_terminal else {"prefix": prefix}
     machine = site.start("a", command=[sys.executable, "-c", COUNTS_SIGNALS], **session)
     machine.await_line("ready")
     run, nodes = machine.process.pid, machine.nodes()
