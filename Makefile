@@ -19,7 +19,7 @@ endef
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools faults sweep planted-bugs fuzz bench-worker fabric fabric-job fabric-table fabric-peers compare test-schedulers develop format wheel
+.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep planted-bugs fuzz bench-worker fabric fabric-job fabric-table fabric-peers compare test-schedulers develop format wheel
 
 # On a new machine the download and the build take minutes each, so they run side by side.
 test:
@@ -66,6 +66,10 @@ root-tools:
 # A longer fault run: make faults ARGS='--scheme ring --seed 7 --passes 5'
 faults: develop
 	PYTHONPATH=tests $(VENV)/bin/python -m faults.run $(ARGS)
+
+# Every promise, from outside. Needs root: make check-promises ARGS='--transport relay --etcd --seed 7'
+check-promises: root-tools develop
+	$(VENV)/bin/python tests/promise_check/run.py $(ARGS)
 
 # The Slurm script on a real Slurm, and the units under a real systemd. Needs root and Debian.
 test-schedulers: develop

@@ -1,0 +1,460 @@
+"""Judges a record against PROMISES.md. It knows no shuffle, and imports nothing of the product. `python
+checker.py RECORD` judges one again.
+"""
+
+import collections
+import functools
+import itertools
+import json
+import operator
+import sys
+
+RULES = {
+    "right_bytes": "B1 B2",
+    "partition": "B1 D2",
+    "one_slice": "B1 D3",
+    "as_asked": "D4",
+    "barrier": "D8",
+    "slice_stays": "D10",
+    "take_back": "D11",
+    "slice_expires": "D12",
+    "known_errors": "D14",
+    "rest_once": "D20",
+    "validation_parts": "D21",
+    "one_history": "B1 D23",
+    "release_is_kept": "B4 D24",
+    "change_is_kept": "D26",
+    "fair_eviction": "D27 D33",
+    "goes_on_alone": "D28",
+    "progress": "D30",
+    "no_crash": "D35",
+    "disk_budget": "D39 D40",
+    "half_the_bytes": "B5 D50",
+    "outlives": "D31 D46 D47 D51",
+    "needs_nobody": "B3 D9 D13 D38",
+}
+# Other rules judge `Removed` and `SliceExpired`.
+ERRORS = {
+    "ask": {"Unreachable", "Removed"},
+    "read": {"SliceExpired"},
+    "old_read": {"SliceExpired"},
+    "validation": {"Timeout", "Unreachable", "Removed", "MembershipMismatch"},
+}
+
+
+def portion(event):
+    return event["epoch"], event["checkpoint"]
+
+
+def release(event):
+    return event["epoch"], event["checkpoint"], tuple(event["members"])
+
+
+class Checker:
+    """Each `check_` method yields (rule, time, text) for every breach."""
+
+    def __init__(self, events):
+        self.of = collections.defaultdict(list)
+        for event in sorted(events, key=lambda event: event["t"]):
+            self.of[event["kind"]].append(event)
+        self.job, self.end = self.of["job"][0], max(event["t"] for event in events)
+        self.corpus, self.settings = self.job["corpus"], self.job["settings"]
+        self.leases = {}
+        self.seen = {}
+        self.asks = collections.defaultdict(list)
+        self.slices = collections.defaultdict(dict)
+        self.lengths, self.first_ask = collections.defaultdict(dict), {}
+        for got in self.of["got"]:
+            self.leases.setdefault(got["lease"], got)
+            self.seen.setdefault(release(got), got["t"])
+            self.lengths[release(got)].setdefault(got["worker"], got["length"])
+        for ask in self.of["ask"]:
+            self.asks[ask["worker"]].append(ask)
+            self.first_ask.setdefault((portion(ask), ask["worker"], ask["rank"]), ask["t"])
+        for read in self.of["read"]:
+            for position, key, _ in read["seen"]:
+                self.slices[release(self.leases[read["lease"]]), read["worker"]].setdefault(position, key)
+
+    def breaches(self):
+        found = [
+            breach for name in dir(self) if name.startswith("check_") for breach in getattr(self, name)()
+        ]
+        rounds = [{"t": 0, "name": "start"}] + self.of["round"]
+        return [
+            {
+                "rule": rule,
+                "promises": RULES[rule],
+                "t": t,
+                "round": [r["name"] for r in rounds if r["t"] <= t][-1],
+                "text": text,
+            }
+            for rule, t, text in sorted(found, key=lambda b: b[1])
+        ]
+
+    def check_reads(self):
+        for read in self.of["read"] + self.of["validation"]:
+            for position, key, digest in read["seen"]:
+                if self.corpus.get(key, [None])[0] != digest or key.startswith("val") != (
+                    read["kind"] == "validation"
+                ):
+                    yield (
+                        "right_bytes",
+                        read["t"],
+                        f"{read['worker']} read wrong bytes, or a sample of the wrong split, as {key}",
+                    )
+                if (
+                    read["kind"] == "read"
+                    and self.slices[name := release(self.leases[read["lease"]]), read["worker"]][position]
+                    != key
+                ):
+                    yield (
+                        "one_slice",
+                        read["t"],
+                        f"{read['worker']} had two samples at position {position} of {name}",
+                    )
+        for ref in self.of["reference"]:
+            seen, length = self.slices[release(ref), ref["name"]], self.lengths[release(ref)][ref["name"]]
+            if length != len(ref["keys"]) or any(
+                ref["keys"][position] != key for position, key in seen.items()
+            ):
+                yield (
+                    "one_slice",
+                    self.seen[release(ref)],
+                    f"{ref['name']}'s slice of {release(ref)} is not the one that `reshuffle slice` prints",
+                )
+        for got in self.of["got"]:
+            if (
+                portion(got) != portion(got["asked"])
+                or got["asked"]["members"] not in (None, got["members"])
+                or got["worker"] not in got["members"]
+            ):
+                yield (
+                    "as_asked",
+                    got["t"],
+                    f"{got['worker']} asked for {got['asked']}, and got {release(got)}",
+                )
+            if got["length"] != self.lengths[release(got)][got["worker"]]:
+                yield "one_slice", got["t"], f"{got['worker']}'s slice of {release(got)} has had two lengths"
+
+    def left(self, epoch, checkpoint):
+        """The keys that are still to be trained on, and the checkpoint's event."""
+        if checkpoint is None:
+            return {key for key in self.corpus if not key.startswith("val")}, None
+        saved = next(saved for saved in self.of["checkpoint"] if portion(saved) == (epoch, checkpoint))
+        before = epoch, saved["after"], tuple(saved["members"])
+        return self.left(epoch, saved["after"])[0] - {
+            self.slices[before, name][i] for name, count in saved["trained"].items() for i in range(count)
+        }, saved
+
+    @staticmethod
+    def division(whole, members, lengths, keys):
+        """What is wrong with dividing `whole` so, as far as the parts were seen."""
+        if len(set(keys)) < len(keys) or not set(keys) <= whole:
+            yield "a sample came twice, or should not have come"
+        if any(
+            length not in (len(whole) // len(members), -(-len(whole) // len(members))) for length in lengths
+        ):
+            yield f"{len(whole)} samples were divided as {lengths}"
+        elif len(lengths) == len(members) and sum(lengths) != len(whole):
+            yield f"the parts have {sum(lengths)} samples of {len(whole)}"
+
+    def check_divisions(self):
+        for name, t in self.seen.items():
+            (whole, saved) = self.left(*name[:2])
+            keys = [key for worker in name[2] for key in self.slices[name, worker].values()]
+            for text in self.division(whole, name[2], list(self.lengths[name].values()), keys):
+                yield "rest_once" if saved else "partition", t, f"in {name} {text}"
+            for worker, count in saved["trained"].items() if saved else ():
+                before = self.slices[(name[0], saved["after"], tuple(saved["members"])), worker]
+                if any(
+                    before.get(count + position, key) != key
+                    for position, key in self.slices[name, worker].items()
+                ):
+                    yield "rest_once", t, f"in {name} {worker} did not keep its own samples, in order"
+        parts = collections.defaultdict(dict)
+        # One that is no member rightly has an empty part.
+        for read in [
+            read for read in self.of["validation"] if read["seen"] or read["worker"] in read["members"]
+        ]:
+            members, keys = tuple(read["members"]), [key for _, key, _ in read["seen"]]
+            if parts[members].setdefault(read["worker"], keys) != keys:
+                yield "validation_parts", read["t"], f"{read['worker']} had two parts under {members}"
+            for text in self.division(
+                {key for key in self.corpus if key.startswith("val")},
+                members,
+                [*map(len, parts[members].values())],
+                functools.reduce(operator.iadd, parts[members].values(), []),
+            ):
+                yield "validation_parts", read["t"], f"under {members} {text}"
+
+    def standing(self, worker, start, end):
+        """Between these times: whether the worker can have been a member, whether it can have been none, and
+        the last change that was confirmed before.
+        """
+        changes = [
+            change for change in self.of["members"] if worker in change["names"] and change["began"] < end
+        ]
+        sure = [change for change in changes if change["code"] == 0 and change["t"] < start]
+        last = (
+            sure[-1]
+            if sure
+            else {
+                "verb": "add" if worker in self.job["members"] else "remove",
+                "began": 0,
+                "t": 0,
+                "text": "",
+            }
+        )
+        verbs = {last["verb"]} | {change["verb"] for change in changes if change["t"] > last["began"]}
+        for fault in self.of["fault"]:
+            healed = min([heal["t"] for heal in self.of["heal"] if heal["t"] > fault["t"]], default=end)
+            # After a cut TCP may back off for as long again.
+            silent_until = min(end, healed + (healed - fault["t"]) + 3)
+            if (
+                worker in fault["silences"]
+                and silent_until > last["began"]
+                and silent_until - fault["t"] > self.job["evict_after"] - 1.5
+            ):
+                verbs.add("remove")
+        return "add" in verbs, "remove" in verbs, last
+
+    def check_releases(self):
+        reported = set()
+        for name, t in self.seen.items():
+            asked = [
+                self.first_ask.get((name[:2], worker, rank), t + 1)
+                for worker in name[2]
+                for rank in range(self.job["ranks"][worker])
+            ]
+            if max(asked) > t:
+                yield "barrier", t, f"{name} was released before every rank had asked for it"
+                continue
+            for worker in self.job["ranks"]:
+                may_be_in, may_be_out, last = self.standing(worker, max(asked), t)
+                if (
+                    not (may_be_in if worker in name[2] else may_be_out)
+                    and (worker, last["t"]) not in reported
+                ):
+                    reported.add((worker, last["t"]))
+                    is_change = last["verb"] == "remove" or not any(
+                        worker in other[2] for other, at in self.seen.items() if last["t"] < at < t
+                    )
+                    said = (
+                        f"`members {last['verb']} {worker}` had exited 0 {max(asked) - last['t']:.1f} s "
+                        f"before all had asked ({last['text'] or 'no warning'})"
+                    )
+                    yield (
+                        ("change_is_kept", t, f"{name} was released, though {said}")
+                        if is_change
+                        else (
+                            "fair_eviction",
+                            t,
+                            f"{name} lacks {worker}, which was a member, "
+                            "and has been neither removed nor silent",
+                        )
+                    )
+
+    def never_left(self, worker, wanted, t0, t1):
+        """An epoch is rightly released anew if trainers redo it, or have all turned away and come back."""
+        asks = [ask for ask in self.asks[worker] if ask["t"] < t1]
+        times = [ask["t"] for ask in asks if portion(ask) == wanted] or [t1]
+        return all(
+            portion(ask) == wanted and not ask["members"] for ask in asks if times[0] <= ask["t"] <= times[-1]
+        ) and all(worker in other[2] for other, at in self.seen.items() if t0 < at < t1)
+
+    def check_history(self):
+        by_portion = collections.defaultdict(list)
+        for name, t in self.seen.items():
+            by_portion[name[:2]].append((name[2], t))
+        for wanted, seen in by_portion.items():
+            for (first, t0), (second, t1) in itertools.combinations(seen, 2):
+                both = set(first) & set(second)
+                if not both or any(self.never_left(worker, wanted, t0, t1) for worker in both):
+                    yield "one_history", t1, f"epoch {wanted[0]} was released to {first} and also to {second}"
+        serials = {}
+        for status in self.of["status"]:
+            for serial, *what in status["releases"]:
+                known = serials.setdefault(serial, [what])
+                if what not in known:
+                    known.append(what)
+                    yield (
+                        "one_history" if what[0] == known[0][0] else "release_is_kept",
+                        status["t"],
+                        f"release {serial} was [epoch, workers] {known[0]}, "
+                        f"and {status['master']} now says {what}",
+                    )
+        for realign in self.of["realign"]:
+            last = [got for got in self.leases.values() if got["t"] < realign["t"]][-6:]
+            if not any(
+                got["epoch"] in [realign["epoch"], *realign["epochs"]]
+                for got in last
+                if got["t"] >= max(self.seen[release(got)] for got in last)
+            ):
+                yield (
+                    "release_is_kept",
+                    realign["t"],
+                    f"trainers have had epoch {last[-1]['epoch']}, but the leader is at {realign['epoch']}",
+                )
+
+    def check_errors(self):
+        for error in self.of["error"]:
+            worker, t = error["worker"], error["t"]
+            if error["error"] not in ERRORS[error["during"]]:
+                yield (
+                    "known_errors",
+                    t,
+                    f"{worker}: {error['during']} raised {error['error']}: {error['text']}",
+                )
+            elif error["error"] == "Removed":
+                _, may_be_out, last = self.standing(
+                    worker, max([0] + [r["t"] - 3 for r in self.of["round"] if r["t"] < t]), t
+                )
+                if not may_be_out:
+                    yield (
+                        "change_is_kept" if last["text"] else "fair_eviction",
+                        t,
+                        f"{worker} said Removed, and was neither removed nor silent since it was added "
+                        f"({last['text'] or 'no warning'})",
+                    )
+            elif error["during"] == "read":
+                got = self.leases[error["lease"]]
+                if not self.standing(worker, got["t"] - 1, t)[1]:
+                    had_left = {
+                        ask["rank"]
+                        for ask in self.asks[worker]
+                        if got["t"] < ask["t"] < t and (portion(ask) != portion(got) or ask["members"])
+                    }
+                    rule = "take_back" if len(had_left) == self.job["ranks"][worker] else "slice_stays"
+                    yield (
+                        rule,
+                        t,
+                        f"{worker}'s slice of epoch {got['epoch']} expired while rank {error['rank']}, "
+                        "whose last request it had met, was reading it",
+                    )
+        for read in self.of["old_read"]:
+            yield (
+                "slice_expires",
+                read["t"],
+                f"{read['worker']} could read its old slice after it had got the next",
+            )
+        for exit in self.of["exit"]:
+            # A master that starts with no record rightly refuses a corpus that has changed.
+            if not (
+                exit["node"][0] == "m"
+                and exit["code"] == 2
+                and "changed after the corpus was indexed" in exit["text"]
+            ):
+                yield "no_crash", exit["t"], f"{exit['node']} ended with {exit['code']}: {exit['text']!r}"
+
+    def check_progress(self):
+        done = collections.defaultdict(dict)
+        for event in self.of["done"]:
+            done[release(self.leases[event["lease"]])].setdefault(event["worker"], event["t"])
+        whole = [
+            (self.seen[name], max(times.values()))
+            for name, times in done.items()
+            if set(times) == set(name[2])
+        ]
+        for expect in self.of["expect"]:
+            start, end = expect["t"], expect["t"] + expect["bound"]
+            if "workers" in expect:
+                if late := set(expect["workers"]) - {
+                    event["worker"] for event in self.of["done"] if start < event["t"] <= end
+                }:
+                    yield (
+                        expect["rule"],
+                        start,
+                        f"{sorted(late)} could not read their released slices again in {expect['bound']} s",
+                    )
+            elif end <= self.end and sum(start < seen and read <= end for seen, read in whole) < 2:
+                last = {
+                    status["master"]: status["next"]
+                    for status in self.of["status"]
+                    if end - 3 < status["t"] < end
+                }
+                yield (
+                    expect["rule"],
+                    start,
+                    f"no two epochs in {expect['bound']} s; the masters say "
+                    f"{ ({name: it and (it['blocked'] or it['waiting_for']) for name, it in last.items()}) }",
+                )
+
+    def check_budgets(self):
+        def size(keys):
+            return sum(self.corpus[key][1] for key in keys)
+
+        s = self.settings
+        count = len(self.job["members"])
+        whole, split = size(self.left(0, None)[0]), size(key for key in self.corpus if key.startswith("val"))
+        calm = {
+            name: keys
+            for name, keys in self.slices.items()
+            if list(name[0][2]) == self.job["members"] and not name[0][1]
+        }
+        calm_until = min([r["t"] for r in self.of["round"]], default=self.end)
+        # The default budget is judged only while the membership is steady, against the largest slice that was
+        # seen.
+        budget = (
+            self.job["disk"]
+            or max([size(keys.values()) for keys in calm.values()], default=whole) * 1.02
+            + s["spare"] * whole / count
+            + split
+        )
+        for disks in self.of["disks"]:
+            for worker, (samples, everything) in (
+                disks["bytes"].items() if self.job["disk"] or disks["t"] < calm_until - 2 else ()
+            ):
+                allowance = 128 * len(self.corpus) * min(1, budget / whole) + 256 * 1024
+                if samples > budget or everything > budget + allowance:
+                    yield (
+                        "disk_budget",
+                        disks["t"],
+                        f"{worker} has {samples} bytes of samples and {everything} in all, "
+                        f"on a budget of {budget:.0f} + {allowance:.0f}",
+                    )
+        largest = max(length for _, length in self.corpus.values())
+        for mark in (
+            self.of["bytes"] if not s["loss"] and largest <= whole / count * min(s["spare"], 0.25) else ()
+        ):
+            owner = {(name[0], key): worker for (name, worker), keys in calm.items() for key in keys.values()}
+            moved = size(
+                key
+                for (epoch, key), worker in owner.items()
+                if mark["first"] < epoch <= mark["last"] and owner.get((epoch - 1, key)) != worker
+            )
+            most = (
+                0.05
+                if s["transport"] == "peers" and s["spare"] >= 0.1
+                else 0.5
+                if s["scheme"] == "ring" and s["spare"] >= 2
+                else None
+            )
+            if most and mark["bytes"] > most * moved:
+                yield (
+                    "half_the_bytes",
+                    mark["t"],
+                    f"senders sent {mark['bytes']} bytes, where uncoded delivery would send {moved}",
+                )
+
+
+def load(path):
+    with open(path) as record:
+        return [json.loads(line) for line in record]
+
+
+def report(breaches):
+    """One line for each rule and round."""
+    for (rule, name), group in itertools.groupby(
+        sorted(breaches, key=lambda b: (b["rule"], b["round"])), lambda b: (b["rule"], b["round"])
+    ):
+        first, *others = group
+        print(
+            f"BREACH of {first['promises']} ({rule}) in round {name}, at {first['t']:.3f}: {first['text']}"
+            + f" (and {len(others)} more)" * bool(others),
+            flush=True,
+        )
+
+
+if __name__ == "__main__":
+    report(found := Checker(load(sys.argv[1])).breaches())
+    sys.exit(bool(found))

@@ -1,0 +1,457 @@
+"""One job in the sandbox: a network namespace for each node, the trainers, the operator, and the record of
+them all.
+"""
+
+import collections
+import contextlib
+import fcntl
+import hashlib
+import json
+import os
+import random
+import shutil
+import signal
+import struct
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+SIZE = int(os.environ.get("PROMISE_CHECK_MEMBERS", 5))
+WORKERS = [f"w{i}" for i in range(SIZE + 1)]  # The last one is no member at first.
+HOSTS = ["m0", "m1", "m2", "s0", "s1", "r0", "r1", "etcd", *WORKERS]
+IP = {host: f"10.9.0.{i + 1}" for i, host in enumerate(HOSTS)}
+RANKS = {name: 2 if name == "w1" else 1 for name in WORKERS}
+EVICT_AFTER = 6
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
+
+
+def sh(*argv, text=None):
+    return subprocess.run(list(map(str, argv)), input=text, text=True, check=True, capture_output=True).stdout
+
+
+def wire():
+    """A bridge that floods multicast, and drops what goes between a pair of ports in `cut`, and UDP to those
+    in `deaf`. The operator is never cut off.
+    """
+    os.makedirs("/run/netns", exist_ok=True)
+    sh("mount", "-t", "tmpfs", "names", "/run/netns")
+    lines = [
+        "link set lo up",
+        "link add br0 up type bridge mcast_snooping 0",
+        "addr add 10.9.0.254/24 dev br0",
+    ]
+    for host in HOSTS:
+        lines += [
+            f"netns add {host}",
+            f"link add {host} mtu 9000 master br0 up type veth peer name eth0 mtu 9000 netns {host}",
+        ]
+    sh("ip", "-batch", "-", text="\n".join(lines) + "\n")
+    for host in HOSTS:
+        sh(
+            "ip",
+            "-n",
+            host,
+            "-batch",
+            "-",
+            text=f"addr add {IP[host]}/24 dev eth0\nlink set eth0 up\nlink set lo up\n",
+        )
+    sh(
+        "nft",
+        "table bridge t { set cut { type ifname . ifname; }; set deaf { type ifname; }; "
+        "chain c { type filter hook forward priority 0;",
+        "ether type ip iifname . oifname @cut drop; ip protocol udp oifname @deaf drop; }; }",
+    )
+
+
+class Job:
+    def __init__(self, root, settings):
+        self.root, self.settings, self.rng = Path(root), settings, random.Random(settings["seed"])
+        self.masters, self.members = HOSTS[: settings["masters"]], sorted(WORKERS[:SIZE])
+        self.own_spares, self.slowed = {}, set()
+        self.use(settings["transport"])
+        self.nodes = {}
+        self.trainers = {}
+        self.paused = set()
+        self.lock = threading.RLock()
+        self.is_over = False
+        # What the rounds steer by. The checker uses only the record.
+        self.waiting = {}
+        self.last_got = {}
+        self.leases = {}
+        self.statuses = {}
+        self.finished = collections.defaultdict(set)
+        self.positions = collections.defaultdict(set)
+        self.first_seen = {}
+        self.top_epoch = 0
+        self.originals = {}
+        # The folders of masters and workers share one ext4 of their own, so that it can lose its power, or be
+        # full.
+        self.disks = self.root / "disks"
+        self.disks.mkdir(parents=True)
+        self.record = (self.root / "record.jsonl").open("w")
+
+    def use(self, transport):
+        self.settings = self.settings | {"transport": transport}
+        self.carriers = ["s0", "s1"] + ["r0", "r1"] * (transport == "relay")
+        self.hosts = ["etcd"] * self.settings["etcd"] + self.masters + self.carriers + WORKERS
+
+    def note(self, kind, **fields):
+        self.take({"kind": kind, "t": time.monotonic(), **fields})
+
+    def take(self, event):
+        with self.lock:
+            print(json.dumps(event), file=self.record, flush=True)
+            kind, who = event["kind"], (event.get("worker"), event.get("rank"))
+            if kind == "ask":
+                self.waiting[who] = event
+            elif kind == "got":
+                self.waiting.pop(who, None)
+                self.last_got[who[0]], self.top_epoch = event, max(self.top_epoch, event["epoch"])
+                self.leases[event["lease"]] = release = (
+                    event["epoch"],
+                    event["checkpoint"],
+                    tuple(event["members"]),
+                )
+                self.first_seen.setdefault(release, event["t"])
+            elif kind == "read":
+                self.positions[self.leases[event["lease"]], who[0]].update(
+                    position for position, _, _ in event["seen"]
+                )
+            elif kind == "done":
+                self.finished[self.leases[event["lease"]]].add(who[0])
+
+    def whole_releases(self, since):
+        """Those first seen since then, which every member has read to the end."""
+        with self.lock:
+            return [
+                release
+                for release, t in self.first_seen.items()
+                if t > since and self.finished[release] == set(release[2])
+            ]
+
+    def __enter__(self):
+        settings, rng, corpus = self.settings, self.rng, {}
+        for i in range(settings["samples"] + 23 * settings["validation"]):
+            size = int(
+                settings["size"] * rng.lognormvariate(-(settings["sigma"] ** 2) / 2, settings["sigma"])
+            )
+            key = f"{'train' if i < settings['samples'] else 'val'}/{i}"
+            data = (
+                b""
+                if i == 7 and settings["sigma"]
+                else b"twin" * (settings["size"] // 4)
+                if i in (8, 9)
+                else rng.randbytes(size)
+            )
+            (self.root / "corpus" / key).parent.mkdir(parents=True, exist_ok=True)
+            (self.root / "corpus" / key).write_bytes(data)
+            corpus[key] = [hashlib.sha256(data).hexdigest()[:12], len(data)]
+        self.keys = ["--credentials", self.root / "keys"]
+        self.selection = ["--manifest", self.root / "manifest"] + ["--validation", "val"] * settings[
+            "validation"
+        ]
+        self.disk = settings["disk"] and int(settings["disk"] * sum(size for _, size in corpus.values()))
+        sh("reshuffle", "credentials", self.root / "keys")
+        sh("reshuffle", "index", self.root / "corpus", *self.selection)
+        self.note(
+            "job",
+            settings=settings,
+            corpus=corpus,
+            members=self.members,
+            ranks=RANKS,
+            evict_after=EVICT_AFTER,
+            disk=self.disk,
+        )
+        sh("mkfs.ext4", "-qm0", "-N1024", "-Elazy_journal_init", self.root / "image", "1G")
+        sh("mount", "-o", "loop", self.root / "image", self.disks)
+        self.order(held=[], take_back=0, idle=True, discards=settings["discards"])
+        self.uncut()
+        for host in rng.sample(self.hosts, len(self.hosts)):
+            self.start(host)
+        self.start_trainers(WORKERS, 0, early=rng.random() < 0.3)
+        self.watchers = [
+            threading.Thread(target=self.watch, args=[master]) for master in [None, *self.masters]
+        ]
+        for thread in self.watchers:
+            thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self.is_over = True
+        self.stop_trainers(WORKERS)
+        for host in self.hosts:
+            self.kill(host)
+        for thread in self.watchers:
+            thread.join()
+        sh("umount", self.disks)
+        for log in self.root.glob("*.log"):
+            for line in log.read_text(errors="replace").splitlines():
+                if "panicked" in line:
+                    self.note("exit", node=log.stem, code="a panic", text=line)
+        self.note("end")
+
+    def addresses(self, masters=None):
+        return ",".join(f"{IP[master]}:7400" for master in masters or self.masters)
+
+    def folder(self, host):
+        return (self.root if host == "etcd" else self.disks) / host
+
+    def argv(self, host):
+        s, folder, etcd = self.settings, self.folder(host), f"http://{IP['etcd']}:2379"
+        if host == "etcd":
+            return [
+                "etcd",
+                "--data-dir",
+                folder,
+                "--listen-client-urls",
+                etcd,
+                "--advertise-client-urls",
+                etcd,
+                "--log-level",
+                "error",
+            ]
+        corpus, master = ["--corpus", self.root / "corpus", *self.selection], ["--master", self.addresses()]
+        flags = {
+            "m": [
+                "master",
+                "--dir",
+                folder,
+                "--listen",
+                f"{IP[host]}:7400",
+                "--workers",
+                SIZE,
+                *corpus,
+                "--evict-after",
+                f"{EVICT_AFTER}s",
+                *["--etcd", etcd] * s["etcd"],
+                *(
+                    word
+                    for flag in ["seed", "transport", "scheme", "spare", "rate", "loss"]
+                    for word in (f"--{flag}", s[flag])
+                ),
+            ],
+            "s": ["sender", *corpus, *master],
+            "r": ["relay", "--listen", f"{IP[host]}:7410", *master],
+            "w": [
+                "worker",
+                "--dir",
+                folder,
+                *master,
+                *(["--disk", self.disk] if self.disk else self.own_spares.get(host, [])),
+            ],
+        }[host[0]]
+        return ["reshuffle", *flags, "--name", host, *self.keys]
+
+    def start(self, host):
+        with self.lock, open(self.root / f"{host}.log", "a") as log:
+            if host not in self.nodes:
+                print(f"--- started at {time.monotonic():.3f}", file=log, flush=True)
+                self.nodes[host] = subprocess.Popen(
+                    ["ip", "netns", "exec", host, *map(str, self.argv(host))], stdout=log, stderr=log
+                )
+
+    def kill(self, host):
+        with self.lock:
+            node = self.nodes.pop(host, None)
+            self.paused.discard(host)
+        if node:
+            node.kill()
+            node.wait()
+
+    def pause(self, host, is_paused=True):
+        if node := self.nodes.get(host):
+            node.send_signal(signal.SIGSTOP if is_paused else signal.SIGCONT)
+            (self.paused.add if is_paused else self.paused.discard)(host)
+
+    def cut(self, sources, targets):
+        if pairs := [f'"{a}" . "{b}"' for a in sources for b in targets if a != b]:
+            sh("nft", f"add element bridge t cut {{ {', '.join(pairs)} }}")
+
+    def uncut(self):
+        sh("nft", "flush set bridge t cut; flush set bridge t deaf")
+        while self.slowed:
+            sh("tc", "qdisc", "del", "dev", self.slowed.pop(), "root")
+
+    def slow(self, host):
+        self.slowed.add(host)
+        sh(
+            "tc",
+            "qdisc",
+            "replace",
+            "dev",
+            host,
+            "root",
+            "tbf",
+            "rate",
+            "20mbit",
+            "burst",
+            "64k",
+            "limit",
+            "256k",
+        )
+
+    def snapshot(self, host):
+        """Keeps the folder as a crash at this moment would leave it."""
+        was_paused, copy = host in self.paused, self.root / f"{host}.old"
+        self.pause(host)
+        shutil.rmtree(copy, ignore_errors=True)
+        subprocess.run(["cp", "-a", "--sparse=always", self.folder(host), copy], capture_output=True)
+        self.pause(host, was_paused)
+
+    def replace_disk(self, host, is_old):
+        self.kill(host)
+        shutil.rmtree(self.folder(host), ignore_errors=True)
+        if is_old and (self.root / f"{host}.old").exists():
+            subprocess.run(
+                ["cp", "-a", "--sparse=always", self.root / f"{host}.old", self.folder(host)],
+                capture_output=True,
+            )
+
+    def cut_power(self):
+        """Every node and trainer dies at once, and what was not synced is lost."""
+        for host in self.hosts:
+            self.pause(host)
+        self.stop_trainers(WORKERS)
+        with self.lock:
+            fcntl.ioctl((disks := os.open(self.disks, os.O_RDONLY)), EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
+            os.close(disks)
+            for host in self.hosts:
+                self.kill(host)
+            sh("umount", self.disks)
+            sh("mount", "-o", "loop", self.root / "image", self.disks)
+
+    def order(self, **orders):
+        self.orders = getattr(self, "orders", {}) | orders
+        (self.root / "orders.new").write_text(json.dumps(self.orders))
+        (self.root / "orders.new").rename(self.root / "orders")
+
+    def stop_trainers(self, names):
+        stopped = [self.trainers.pop(who) for who in list(self.trainers) if who[0] in names]
+        for process, _ in stopped:
+            process.kill()
+        for process, thread in stopped:
+            process.wait()
+            thread.join()
+
+    def start_trainers(
+        self, names, epoch, checkpoint=None, members=None, early=False, insists=True, start=0.0
+    ):
+        """Kills these workers' trainers, and starts new ones. Those that insist wait for just this epoch."""
+        self.stop_trainers(names)
+        request = {"epoch": epoch, "checkpoint": checkpoint, "members": members, "early": early}
+        self.top_epoch = max(self.top_epoch, epoch)
+        for who in [(name, rank) for name in names for rank in range(RANKS[name])]:
+            self.waiting.pop(who, None)
+            me = {
+                "worker": who[0],
+                "rank": who[1],
+                "ranks": RANKS[who[0]],
+                "socket": str(self.folder(who[0]) / "worker.sock"),
+                "orders": str(self.root / "orders"),
+                "parent": os.getpid(),
+                "seed": self.rng.random(),
+                "request": request,
+                "insists": insists,
+                "start": start,
+                "validates": self.settings["validation"],
+            }
+            with open(self.root / "trainers.log", "a") as log:
+                process = subprocess.Popen(
+                    [sys.executable, "-B", Path(__file__).with_name("trainer.py"), json.dumps(me)],
+                    stdout=subprocess.PIPE,
+                    stderr=log,
+                )
+            self.trainers[who] = process, threading.Thread(target=self.listen, args=[process, who])
+            self.trainers[who][1].start()
+
+    def listen(self, process, who):
+        for line in process.stdout:
+            if line.endswith(b"\n"):
+                self.take(json.loads(line))
+        if process.wait() != -signal.SIGKILL:
+            self.note(
+                "exit",
+                node=f"the trainer of {who[0]}",
+                code=process.returncode,
+                text=(self.root / "trainers.log").read_text()[-300:],
+            )
+
+    def command(self, *argv, timeout):
+        try:
+            done = subprocess.run(
+                ["reshuffle", *map(str, [*argv, *self.keys])], capture_output=True, text=True, timeout=timeout
+            )
+            return done.returncode, done.stdout, done.stderr.strip()
+        except subprocess.TimeoutExpired:
+            return None, "", "no answer"
+
+    def change(self, verb, names, masters=None):
+        began = time.monotonic()
+        code, out, text = self.command("members", self.addresses(masters), verb, *names, timeout=8)
+        self.note("members", began=began, verb=verb, names=names, code=code, text=text)
+        if code == 0:
+            self.members = out.strip().split(",")
+        return code == 0
+
+    def leader(self):
+        """The name and the status of the master that last said that it leads."""
+        fresh = [
+            (status["term"], name)
+            for name, status in list(self.statuses.items())
+            if status["leads"] and status["t"] > time.monotonic() - 2
+        ]
+        return (name := max(fresh)[1], self.statuses[name]) if fresh else (self.masters[0], None)
+
+    def watch(self, master):
+        """Records one master's status, or else nodes that exit and the size of the workers' files."""
+        while not self.is_over and not time.sleep(0.4):
+            if (
+                master
+                and (answer := self.command("status", self.addresses([master]), "--json", timeout=2))[0] == 0
+            ):
+                full = json.loads(answer[1])
+                status = {
+                    key: full[key] for key in ["epoch", "checkpoint", "term", "leads", "members", "next"]
+                } | {"t": time.monotonic()}
+                self.statuses[master] = status | {"full": full}
+                self.note(
+                    "status",
+                    master=master,
+                    releases=[[e["serial"], e["epoch"], e["workers"]] for e in full["epochs"][-12:]],
+                    **status,
+                )
+            elif not master:
+                with self.lock:
+                    for host in [
+                        host
+                        for host, node in self.nodes.items()
+                        if node.poll() is not None and host != "etcd"
+                    ]:
+                        self.note(
+                            "exit",
+                            node=host,
+                            code=self.nodes.pop(host).returncode,
+                            text=(self.root / f"{host}.log").read_text()[-300:],
+                        )
+                with self.lock, contextlib.suppress(OSError):
+                    self.note(
+                        "disks",
+                        bytes={
+                            name: [
+                                (self.disks / name / "reshuffle.data").stat().st_size,
+                                sum(file.stat().st_size for file in (self.disks / name).iterdir()),
+                            ]
+                            for name in WORKERS
+                            if (self.disks / name / "reshuffle.data").exists()
+                        },
+                    )
+
+    def link_bytes(self):
+        """All that the senders have sent, as the kernel counts it."""
+        return sum(
+            port["stats64"]["rx"]["bytes"]
+            for port in json.loads(sh("ip", "-s", "-j", "link"))
+            if port["ifname"] in ("s0", "s1")
+        )

@@ -1,0 +1,580 @@
+"""The nemesis. A round does some harm; then `settle` heals all, and waits for the job to go on."""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import time
+
+from job import EVICT_AFTER, RANKS, SIZE, WORKERS, sh
+
+import reshuffle
+
+
+def until(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not (result := condition()) and time.monotonic() < deadline:
+        time.sleep(0.02)
+    return result
+
+
+def fault(job, what, hosts=(), silences=()):
+    """`silences` are the nodes that a master may rightly take for silent from now until all is healed."""
+    job.note("fault", what=what, hosts=list(hosts), silences=list(silences))
+
+
+def bounce(job, host, disk=None, stays_down=False):
+    fault(
+        job,
+        {None: "kill", "wiped": "wipe", "old": "old disk"}[disk]
+        + f" {'etcd' if host == 'etcd' else host[0]}",
+        [host],
+        [host] * stays_down,
+    )
+    if disk:
+        job.replace_disk(host, disk == "old")
+    else:
+        job.kill(host)
+    if not stays_down:
+        job.start(host)
+
+
+def split(job, side, others=None, one_way=False):
+    others = others or [host for host in job.hosts if host not in side]
+    silenced = [
+        *side * any(host in job.masters for host in others),
+        *others * any(host in job.masters for host in side),
+    ]
+    fault(job, "one-way cut" if one_way else "cut", [side, others], silenced)
+    job.cut(side, others)
+    if not one_way:
+        job.cut(others, side)
+
+
+def damage(job, name):
+    file = job.rng.choice(["reshuffle.data"] * 3 + ["reshuffle.index", "reshuffle.header", "lease"])
+    how = job.rng.choice(["garble", "garble", "truncate", "delete"])
+    fault(job, f"{how} {file}", [name])
+    with contextlib.suppress(OSError), open(job.folder(name) / file, "r+b") as opened:
+        size = os.fstat(opened.fileno()).st_size
+        for _ in range(20 * (how == "garble" and size > 0)):
+            os.pwrite(opened.fileno(), job.rng.randbytes(1), job.rng.randrange(size))
+        if how == "truncate":
+            opened.truncate(size // 2)
+        elif how == "delete":
+            os.unlink(opened.name)
+
+
+def restart_trainers(job, how):
+    rng, early = job.rng, job.rng.random() < 0.5
+    now = job.last_got[rng.choice([name for name in job.members if name in job.last_got])]
+    fault(job, f"trainers: {how}")
+    if how == "one restarts":
+        now = job.last_got.get(name := rng.choice(job.members), now)
+        job.start_trainers([name], now["epoch"], now["checkpoint"], insists=False, start=rng.random())
+    elif how == "all restart":
+        job.start_trainers(
+            WORKERS, now["epoch"], now["checkpoint"], early=early, insists=False, start=rng.random()
+        )
+    elif how == "jump":
+        job.start_trainers(
+            WORKERS, job.top_epoch + rng.randint(3, 50), early=early, start=rng.choice([0, rng.random()])
+        )
+    elif how == "go back":
+        job.start_trainers(WORKERS, max(0, now["epoch"] - rng.randint(1, 3)), early=early)
+    elif how == "redo":
+        job.start_trainers(WORKERS, now["epoch"], members=job.members, early=early)
+    elif whole := job.whole_releases(0):
+        epoch, after, members = release = whole[-1]
+        read = [job.positions[release, name] for name in members]
+        trained = {
+            name: rng.randint(0, min(set(range(len(seen) + 1)) - seen) * 3 // 4)
+            for name, seen in zip(members, read, strict=False)
+        }
+        text = reshuffle.checkpoint(members, trained, after=after)
+        job.note("checkpoint", epoch=epoch, checkpoint=text, after=after, members=members, trained=trained)
+        job.start_trainers(WORKERS, epoch, text, members=job.members, early=early)
+
+
+def change_members(job, masters=None):
+    absent = [name for name in WORKERS if name not in job.members]
+    if absent and (len(job.members) < SIZE or job.rng.random() < 0.5):
+        return job.change("add", [job.rng.choice(absent)], masters)
+    return job.change("remove", [job.rng.choice(job.members)], masters)
+
+
+def one_fault(job):
+    rng, name = job.rng, job.rng.choice(job.members)
+    host = rng.choice([name, name, job.leader()[0], rng.choice(job.hosts)])
+    kind = rng.choice(
+        [
+            "kill",
+            "down",
+            "pause",
+            "isolate",
+            "one way",
+            "pair",
+            "partition",
+            "disk",
+            "disk",
+            "damage",
+            "damage",
+            "trainers",
+            "members",
+            "snapshot",
+            "swap",
+            "reset",
+            "corpus",
+            "full",
+            "own spare",
+            "slow",
+        ]
+    )
+    if kind in ("kill", "down"):
+        bounce(job, host, stays_down=kind == "down")
+    elif kind == "pause":
+        fault(job, "pause", [host], [host])
+        job.pause(host)
+    elif kind == "isolate":
+        split(job, [host])
+    elif kind == "one way":
+        split(job, *rng.sample([[host], [other for other in job.hosts if other != host]], 2), one_way=True)
+    elif kind == "pair":
+        split(
+            job,
+            [host],
+            [rng.choice([other for other in job.hosts if other != host])],
+            one_way=rng.random() < 0.5,
+        )
+    elif kind == "partition":
+        split(job, rng.sample(job.hosts, len(job.hosts) // 2))
+    elif kind == "disk" and host not in job.carriers:
+        bounce(job, host, rng.choice(["wiped", "old"]))
+    elif kind == "damage":
+        damage(job, name)
+        if rng.random() < 0.3:
+            bounce(job, name)
+    elif kind == "trainers":
+        restart_trainers(
+            job, rng.choice(["one restarts", "all restart", "jump", "go back", "redo", "elastic"])
+        )
+    elif kind == "members":
+        change_members(job)
+    elif kind == "snapshot" and host not in job.carriers:
+        job.snapshot(host)
+    elif kind == "reset":
+        fault(job, "reset connections", [host])
+        subprocess.run(["ip", "netns", "exec", host, "ss", "-Kt"], capture_output=True)
+    elif kind == "own spare":
+        job.own_spares[name] = rng.choice([[], *(["--own-spare", spare] for spare in (0, 0.2, 1, 6))])
+        fault(job, "own spare", [name, *job.own_spares[name]])
+        bounce(job, name)
+    elif kind == "slow":
+        fault(job, "slow port", [host], [host])
+        job.slow(host)
+    elif kind == "full":
+        fault(job, "full disk")
+        subprocess.run(["fallocate", "-l", "1G", job.disks / "filler"], capture_output=True)
+    elif kind == "corpus":
+        fault(job, "change a corpus file")
+        job.originals.setdefault(
+            (path := (job.root / f"corpus/train/{rng.randrange(7)}")), (data := path.read_bytes())
+        )
+        path.write_bytes(data[::-1])
+    elif (
+        kind == "swap"
+        and (other := rng.choice(WORKERS)) != name
+        and all(job.folder(it).exists() for it in (name, other))
+    ):
+        fault(job, "swap disks", [name, other])
+        job.kill(name)
+        job.kill(other)
+        for source, target in [(name, "swap"), (other, name), ("swap", other)]:
+            os.rename(job.folder(source), job.folder(target))
+        job.start(name)
+        job.start(other)
+
+
+def mixed(job, count=None):
+    for _ in range(count or job.rng.randint(3, 7)):
+        one_fault(job)
+        time.sleep(job.rng.choice([0, 0.05, 0.3, 1.0]) * job.rng.random())
+    time.sleep(job.rng.choice([0, 0.5, 1.5, 1.5, EVICT_AFTER + 2]))
+
+
+def jump(job):
+    restart_trainers(job, job.rng.choice(["jump", "jump", "go back"]))
+    time.sleep(job.rng.uniform(0.1, 0.6))
+    mixed(job, 3)
+
+
+def elastic(job):
+    for _ in range(job.rng.randint(1, 3)):
+        change_members(job)
+        restart_trainers(job, "elastic")
+        time.sleep(job.rng.uniform(0.1, 0.8))
+        one_fault(job)
+
+
+def resize(job):
+    """The job shrinks to one, two or three members, and grows again."""
+    job.change(
+        "remove", job.rng.sample(job.members, len(job.members) - job.rng.randint(1 + bool(job.disk), 3))
+    )
+    restart_trainers(job, job.rng.choice(["one restarts", "jump", "redo", "elastic"]))
+    time.sleep(job.rng.uniform(0, 2))
+    mixed(job, 2)
+
+
+def new_transport(job):
+    """The masters restart with another transport, whatever the job is doing, and come back to the first."""
+    first = job.settings["transport"]
+    for transport in [
+        job.rng.choice([other for other in ("peers", "multicast", "relay") if other != first]),
+        first,
+    ]:
+        restart_trainers(job, job.rng.choice(["one restarts", "jump", "go back", "elastic"]))
+        time.sleep(job.rng.uniform(0.1, 0.6))
+        fault(job, f"transport {transport}")
+        for host in job.masters + job.carriers[2:]:
+            job.kill(host)
+        job.use(transport)
+        for host in job.hosts:
+            job.start(host)
+        if job.rng.random() < 0.3:
+            time.sleep(job.rng.uniform(0, 1))
+        else:
+            expect(job, "progress", job.settings["bound"])
+
+
+def power_cut(job):
+    for _ in range(job.rng.randrange(3)):
+        one_fault(job)
+        time.sleep(job.rng.uniform(0, 0.5))
+    if job.rng.random() < 0.3:
+        change_members(job)
+    fault(job, "power cut")
+    job.cut_power()
+    if job.rng.random() < 0.2:
+        for host in job.masters + ["etcd"] * job.settings["etcd"]:
+            bounce(job, host, "wiped", True)
+    for host in job.rng.sample(job.hosts, len(job.hosts)):
+        job.start(host)
+        time.sleep(job.rng.uniform(0, 0.2))
+    restart_trainers(job, "all restart")
+
+
+def take_back(job):
+    """Requests are taken back all the time, around votes. Then one is while its worker is cut off, or the
+    master is paused.
+    """
+    job.order(take_back=0.5)
+    time.sleep(2)
+    job.order(take_back=0)
+    time.sleep(0.5)
+    name, leader = job.rng.choice(job.members), job.leader()[0]
+    job.order(held=[other for other in WORKERS if other != name])
+    time.sleep(1)
+    if until(lambda: all((name, rank) in job.waiting for rank in range(RANKS[name])), 3):
+        how = job.rng.randrange(3)
+        if how:
+            split(job, [name], job.masters, one_way=how == 1)
+        else:
+            fault(job, "pause", [leader])
+            job.pause(leader)
+        now = job.last_got[name]
+        job.order(held=WORKERS)
+        job.start_trainers([name], now["epoch"], now["checkpoint"], insists=False)
+        until(lambda: job.last_got[name] is not now, 1)
+        job.order(held=[name])
+        time.sleep(0.7)
+        job.uncut()
+        job.pause(leader, False)
+        time.sleep(2)
+
+
+def change_then_die(job):
+    """The leader confirms a change of membership, perhaps while it is cut off from the workers, and is lost
+    for a while.
+    """
+    leader = job.leader()[0]
+    if job.rng.random() < 0.5:
+        split(job, [leader], WORKERS)
+    change_members(job, [leader])
+    bounce(job, leader, job.rng.choice([None, "wiped", "old"]), stays_down=True)
+    if job.settings["etcd"] and job.rng.random() < 0.5:
+        bounce(job, "etcd", job.rng.choice(["wiped", "old"]))
+    began = time.monotonic()
+    until(lambda: len(job.whole_releases(began)) > 2, 8)
+
+
+def lose_etcd(job):
+    bounce(job, "etcd", job.rng.choice(["wiped", "old"]), stays_down=True)
+    for host in job.rng.sample(job.masters + job.members, 2):
+        bounce(job, host, job.rng.choice([None, "wiped", "old"]))
+    time.sleep(job.rng.uniform(0, 4))
+    job.start("etcd")
+    mixed(job, 2)
+
+
+def stays_down(job):
+    """One worker is lost for good, and perhaps the others restart. The job must go on without it."""
+    lost, *others = job.rng.sample(job.members, len(job.members))
+    bounce(job, lost, stays_down=True)
+    for name in others[: job.rng.choice([0, 1, len(others)])]:
+        bounce(job, name)
+    time.sleep(1.5)
+    expect(job, "goes_on_alone", EVICT_AFTER + 20)
+
+
+def degraded(job):
+    """Faults that the job is to outlive while they last."""
+    rng, leader, workers = job.rng, job.leader()[0], job.rng.sample(job.members, 2)
+    carriers = [rng.choice(job.carriers[i : i + 2]) for i in range(0, len(job.carriers), 2)]
+    for kind in rng.sample(
+        ["carrier", "carrier", "leader", "peers", "deaf", "slow", "path", "wipe", "trainers"]
+        + ["etcd"] * job.settings["etcd"],
+        rng.randint(1, 4),
+    ):
+        if kind in ("carrier", "leader"):
+            host, how = leader if kind == "leader" else rng.choice(carriers), rng.randrange(4)
+            others = [other for other in job.hosts if other != host]
+            if how == 0:
+                bounce(job, host, stays_down=True)
+            elif how == 1:
+                fault(job, "pause", [host])
+                job.pause(host)
+            else:
+                split(job, *rng.sample([[host], others], 2), one_way=how == 2)
+        elif kind == "peers":
+            split(job, workers[:1], rng.choice([workers[1:], WORKERS]), one_way=rng.random() < 0.5)
+        elif kind == "deaf":
+            fault(job, "no multicast", workers[:1])
+            sh("nft", f'add element bridge t deaf {{ "{workers[0]}" }}')
+        elif kind == "slow":
+            fault(job, "slow port", workers[:1], workers[:1])
+            job.slow(workers[0])
+        elif kind == "path":
+            split(job, [rng.choice(carriers)], [rng.choice([*workers, leader, *carriers])])
+        elif kind == "etcd":
+            split(job, [leader], ["etcd"])
+        else:
+            if kind == "wipe":
+                bounce(job, workers[1], "wiped")
+            else:
+                restart_trainers(job, rng.choice(["jump", "go back", "elastic"]))
+        time.sleep(rng.uniform(0, 0.5))
+    time.sleep(1)
+    expect(job, "outlives", job.settings["bound"] * 2)
+
+
+def alone(job):
+    """With no sender, the power is cut. Then, with no master or peer either, trainers restart. All must read
+    their slices.
+    """
+    job.order(discards=False)
+    expect(job, "progress", job.settings["bound"])
+    expect(job, "progress", job.settings["bound"])
+    job.order(held=WORKERS)
+    time.sleep(1)
+    # A trainer that is held, and has not asked, keeps the job at its epoch.
+    names = [name for name in job.members if not any(who[0] == name for who in list(job.waiting))]
+    held_at = time.monotonic()
+    status = until(lambda: (it := job.leader()[1]) and it["t"] > held_at + 0.5 and it, 5)
+    whole = (
+        {last["epoch"] for last in status["full"]["epochs"][-1:] if not last["missing_share"]}
+        if status
+        else None
+    )
+    if names and whole == {job.last_got[name]["epoch"] for name in names} == {status["epoch"]}:
+        for host in job.carriers:
+            bounce(job, host, stays_down=True)
+        fault(job, "power cut")
+        job.cut_power()
+        for host in job.hosts:
+            if host not in job.carriers:
+                job.start(host)
+        job.start_trainers([name for name in WORKERS if name not in names], status["epoch"], insists=False)
+        for step in range(2):
+            for host in job.hosts * step:
+                split(job, [host])
+            job.stop_trainers(names)
+            job.note("expect", rule="needs_nobody", bound=20, workers=names)
+            job.finished.pop((release := job.leases[job.last_got[names[0]]["lease"]]), None)
+            job.start_trainers(names, status["epoch"])
+            until(lambda: job.finished[release] >= set(names), 20)
+
+
+def rollback(job):
+    """Some machines go back to old disks, with a master and a sender of their own: a majority, or all of a
+    job that has grown since.
+    """
+    back, rest = job.members[: len(job.members) // 2 + 1], job.members[len(job.members) // 2 + 1 :]
+    has_grown, has_etcd = job.rng.random() < 0.5, job.settings["etcd"]
+    if has_grown:
+        back, rest = job.members[:2], job.members[2:]
+        job.change("remove", rest)
+        expect(job, "progress", job.settings["bound"])
+    leader = job.leader()[0]
+    rival = next(master for master in job.masters if master != leader)
+    side = back + [rival] + job.carriers[1::2] + ["etcd"] * has_etcd
+    for host in side:
+        if host not in job.carriers:
+            job.snapshot(host)
+    epoch = job.last_got[back[0]]["epoch"]
+    job.change("add", rest)
+    expect(job, "progress", job.settings["bound"])
+    split(job, side)
+    job.stop_trainers(back)
+    for host in side:
+        bounce(job, host, None if host in job.carriers else "old", stays_down=True)
+    for host in side:
+        job.start(host)
+    job.start_trainers(back, epoch + 1)
+    time.sleep(EVICT_AFTER + 8)
+
+
+def remove_half(job):
+    """The operator takes a majority that is only cut off for lost, and removes it as `status` advises."""
+    leader, few = job.leader()[0], job.members[: (len(job.members) - 1) // 2]
+    others = [name for name in job.members if name not in few]
+    split(job, few + [leader] + job.carriers[::2] + ["etcd"] * job.settings["etcd"])
+    time.sleep(2)
+    job.change("remove", others, [leader])
+    time.sleep(EVICT_AFTER + 6)
+
+
+ROUNDS = {
+    mixed: 6,
+    jump: 2,
+    elastic: 2,
+    resize: 1,
+    new_transport: 1,
+    power_cut: 2,
+    take_back: 1.5,
+    change_then_die: 1.5,
+    lose_etcd: 1.5,
+    degraded: 3,
+    alone: 1,
+    stays_down: 0.5,
+    rollback: 1,
+    remove_half: 0.5,
+}
+MAY_SPLIT = [rollback, remove_half]  # What follows these in the same job could not be judged.
+
+
+def expect(job, rule, bound):
+    """Waits for two new releases. Trainers that stand at different epochs are restarted at one, as the guide
+    says; nothing else is done.
+    """
+    began = asked = time.monotonic()
+    job.note("expect", rule=rule, bound=bound)
+    while not until(lambda: len(job.whole_releases(began)) >= 2, 0.5):
+        if time.monotonic() > began + bound:
+            job.note(
+                "gave_up",
+                statuses={name: status["full"] for name, status in job.statuses.items()},
+                waiting=list(job.waiting.values()),
+            )
+            return False
+        if not (status := job.leader()[1]):
+            asked = time.monotonic()
+            continue
+        asks = [
+            ask
+            for (name, _), ask in list(job.waiting.items())
+            if name in status["members"] and name in job.nodes
+        ]
+        wanted = {
+            (ask["epoch"], ask["checkpoint"])
+            for ask in asks
+            if ask["worker"] not in (status["full"]["released_members"] or [])
+            or (ask["epoch"], ask["checkpoint"], ask["members"])
+            != (status["epoch"], status["checkpoint"], None)
+        }
+        is_confused = len(wanted) > 1 or any(ask["members"] not in (None, status["members"]) for ask in asks)
+        if not is_confused:
+            asked = time.monotonic()
+        elif time.monotonic() > asked + 2.5:
+            job.note(
+                "realign",
+                epoch=status["epoch"],
+                epochs=[e["epoch"] for e in status["full"]["epochs"][-12:]],
+                waiting=asks,
+            )
+            job.start_trainers(WORKERS, job.top_epoch + 2)
+            asked = time.monotonic()
+    return True
+
+
+def settle(job):
+    job.note("heal")
+    job.uncut()
+    (job.disks / "filler").unlink(missing_ok=True)
+    job.order(held=[], take_back=0, discards=job.settings["discards"])
+    for path, data in list(job.originals.items()):
+        if path.write_bytes(data) >= 0:
+            job.originals.popitem()
+    for host in list(job.paused):
+        job.pause(host, False)
+    for host in job.hosts:
+        job.start(host)
+    if not expect(job, "progress", job.settings["bound"]):
+        return False
+    job.members = (until(lambda: job.leader()[1], 5) or {"members": job.members})["members"]
+    # Confirm the membership, so that the checker knows it again. Bring evicted workers back.
+    wanted = (
+        job.members + [name for name in WORKERS if name not in job.members][: max(0, SIZE - len(job.members))]
+    )
+    return (job.change("add", wanted) and expect(job, "progress", job.settings["bound"])) or job.note(
+        "unsettled"
+    )
+
+
+def calm(job):
+    """No faults: count the bytes of eight epochs. Trainers are held at both ends, so that the link has run
+    ahead alike.
+    """
+    marks = []
+    if not expect(job, "progress", job.settings["bound"]):
+        return False
+    for epochs in (0, 8):
+        last = job.top_epoch + epochs
+        job.order(held=[])
+        while job.top_epoch < last:
+            if not expect(job, "progress", job.settings["bound"]):
+                return False
+        job.order(held=["w0"])
+        time.sleep(1)
+        marks.append((job.top_epoch, job.link_bytes()))
+    job.note("bytes", first=marks[0][0], last=marks[1][0], bytes=marks[1][1] - marks[0][1])
+    job.order(held=[], idle=False)
+    for host in job.hosts:
+        if host not in job.carriers:
+            job.snapshot(host)
+    shutil.copytree(job.root / f"{job.leader()[0]}.old", job.root / "reference")
+    return True
+
+
+def references(job):
+    """Some of the slices as `reshuffle slice` derives them, from the record as it was before any fault."""
+    slices = sorted(job.positions, key=str) if (job.root / "reference").exists() else []
+    for (epoch, checkpoint, members), name in job.rng.sample(slices, min(40, len(slices))):
+        flags = [
+            "--epoch",
+            epoch,
+            "--worker",
+            name,
+            "--members",
+            ",".join(members),
+            *["--checkpoint", checkpoint] * bool(checkpoint),
+        ]
+        job.note(
+            "reference",
+            epoch=epoch,
+            checkpoint=checkpoint,
+            members=members,
+            name=name,
+            keys=[*map(json.loads, sh("reshuffle", "slice", job.root / "reference", *flags).split())],
+        )

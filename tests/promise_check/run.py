@@ -1,0 +1,162 @@
+"""Runs jobs under faults for about --seconds, and judges them. Exits with 0 if clean, 1 on a breach, and 2 if
+the run is void.
+"""
+
+import argparse
+import collections
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from pathlib import Path
+
+import checker
+import job as sandbox
+import rounds
+import selftest
+
+
+def settings_for(args, rng):
+    spare = rng.choice([2, 2, 2, 1, 0.3, 0]) if args.spare is None else args.spare
+    samples, size = (
+        (4003, 1500)
+        if spare == 0 and args.transport != "peers" and rng.random() < 0.5
+        else rng.choice([(601, 12_000), (601, 12_000), (203, 60_000), (37, 900_000)])
+    )
+    return {
+        "seed": rng.randrange(1 << 30),
+        "transport": args.transport,
+        "etcd": args.etcd,
+        "masters": rng.choice([2, 3]),
+        "bound": args.bound,
+        "spare": spare,
+        "samples": samples,
+        "size": size,
+        "sigma": rng.choice([0, 0.5, 1]),
+        "scheme": rng.choice(["ring", "ring", "ring", "lookahead", "lookahead", "structured", "uncoded"]),
+        "loss": rng.choice([0, 0, 0.01, 0.05]),
+        "rate": rng.choice(["100Mbit", "400Mbit"] if samples > 99 else ["800Mbit"]),
+        "disk": rng.choice([None, None, 0.8 if samples > 99 else None]),
+        "discards": rng.random() < 0.7,
+        "validation": rng.random() < 0.5,
+    }
+
+
+def run_job(root, settings, choices, deadline):
+    with sandbox.Job(root, settings) as job:
+        goes_on = rounds.calm(job)
+        # Rounds come from a generator of their own, so that timing has no say in them.
+        for play in random.Random(settings["seed"]).choices(
+            list(choices), list(choices.values()), k=8 * goes_on
+        ):
+            job.note("round", name=play.__name__)
+            play(job)
+            if not rounds.settle(job) or play in rounds.MAY_SPLIT or time.monotonic() > deadline:
+                break
+        rounds.references(job)
+    return checker.load(root / "record.jsonl")
+
+
+def inside(args):
+    sandbox.wire()
+    rng = random.Random(args.seed)
+    deadline = time.monotonic() + args.seconds
+    totals = collections.Counter()
+    broken = collections.Counter()
+    choices = {
+        play: weight
+        for play, weight in rounds.ROUNDS.items()
+        if play.__name__ in (args.only or [play.__name__])
+        and play.__name__ not in args.skip
+        and (args.etcd or play is not rounds.lose_etcd)
+    }
+    while not totals["jobs"] or time.monotonic() < deadline - 15:
+        root, settings = Path(args.inside) / str(totals["jobs"]), settings_for(args, rng)
+        print(f"job {totals['jobs']}: {settings}", flush=True)
+        try:
+            judge = checker.Checker(run_job(root, settings, choices, deadline))
+            checker.report(breaches := judge.breaches())
+        except Exception:
+            traceback.print_exc()
+            judge, breaches = None, []
+        if args.keep and (breaches or not judge):
+            kept = Path(args.keep) / f"{args.transport}{'-etcd' * args.etcd}-{args.seed}-{totals['jobs']}"
+            kept.mkdir(parents=True, exist_ok=True)
+            for file in [*root.glob("*.log"), root / "record.jsonl"]:
+                shutil.copy(file, kept)
+        broken.update({f"{breach['promises']} ({breach['rule']})" for breach in breaches})
+        shutil.rmtree(root, ignore_errors=True)
+        totals.update(jobs=1, void=int(not judge or not judge.seen))
+        if judge:
+            totals.update(
+                rounds=len(judge.of["round"]),
+                faults=len(judge.of["fault"]),
+                changes=len(judge.of["members"]),
+                releases=len(judge.seen),
+                reads=sum(len(read["seen"]) for read in judge.of["read"] + judge.of["validation"]),
+            )
+    print(f"{dict(totals)}; jobs with a breach, by promise: {dict(broken) or 'none'}")
+    return 1 if broken else 2 if totals["void"] else 0
+
+
+def main():
+    names, parser = [play.__name__ for play in rounds.ROUNDS], argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--transport", choices=["peers", "multicast", "relay"], default="peers")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=120)
+    parser.add_argument("--etcd", action="store_true")
+    parser.add_argument(
+        "--members", type=int, default=5, help="5 or more; from 16, a stream may leave slow workers behind"
+    )
+    parser.add_argument("--spare", type=float, help="instead of one drawn for each job")
+    parser.add_argument(
+        "--bound", type=float, default=45, help="seconds within which a healed job must deliver two epochs"
+    )
+    parser.add_argument("--only", nargs="+", choices=names, help="play only these rounds")
+    parser.add_argument("--skip", nargs="+", choices=names, default=[])
+    parser.add_argument(
+        "--keep", metavar="DIR", help="where to keep the record and the logs of each job with a breach"
+    )
+    parser.add_argument(
+        "--selftest",
+        action="store_true",
+        help="show that each rule catches a doctored record; starts no node",
+    )
+    parser.add_argument("--inside", help=argparse.SUPPRESS)
+    args = parser.parse_args()
+    os.environ["PATH"] += ":/usr/sbin:/sbin"
+    if args.selftest or args.inside:
+        return selftest.main() if args.selftest else inside(args)
+    # Namespaces of its own for the network, mounts and pids: nothing gets out, and nothing outlives it.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    with tempfile.TemporaryDirectory(prefix="promises", ignore_cleanup_errors=True) as root:
+        unshare = [
+            "setpriv",
+            "--pdeathsig",
+            "KILL",
+            "unshare",
+            "--net",
+            "--mount-proc",
+            "--pid",
+            "--fork",
+            "--kill-child",
+        ]
+        subprocess.run([*unshare, "true"], check=True)
+        code = subprocess.run(
+            [*unshare, sys.executable, __file__, *sys.argv[1:], "--inside", root],
+            env=os.environ | {"XDG_CACHE_HOME": root, "PROMISE_CHECK_MEMBERS": str(args.members)},
+        ).returncode
+    return code if code in (0, 1) else 2
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except Exception:
+        traceback.print_exc()
+        sys.exit(2)

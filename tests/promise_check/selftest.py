@@ -1,0 +1,138 @@
+"""Shows that the checker passes a sound record, and that each rule catches a doctored one."""
+
+from checker import RULES, Checker
+
+MEMBERS, KEYS = ["w0", "w1"], [f"train/{i}" for i in range(8)]
+
+
+def event(kind, t, **fields):
+    return {"kind": kind, "t": t, **fields}
+
+
+def trained(t, epoch, slices, checkpoint=None, asks=True):
+    """All ask at t, get their slices a second later, and read them."""
+    request, events = {"epoch": epoch, "checkpoint": checkpoint, "members": None}, []
+    for name, keys in slices.items():
+        who = {"worker": name, "rank": 0, "lease": f"{t}{name}"}
+        events += [event("ask", t, **who, **request)] * asks
+        events += [
+            event(
+                "got", t + 1, **who, **request | {"members": list(slices)}, length=len(keys), asked=request
+            ),
+            event("read", t + 2, **who, seen=[[i, key, key] for i, key in enumerate(keys)]),
+            event("done", t + 3, **who),
+        ]
+    return events
+
+
+def sound():
+    settings = {"spare": 2, "loss": 0, "transport": "relay", "scheme": "ring"}
+    corpus = {key: [key, 1000] for key in [*KEYS, "val/0", "val/1"]}
+    return [
+        event(
+            "job",
+            0,
+            settings=settings,
+            corpus=corpus,
+            members=MEMBERS,
+            ranks={"w0": 1, "w1": 1},
+            evict_after=6,
+            disk=9000,
+        ),
+        event("expect", 1, rule="progress", bound=45),
+        *trained(10, 0, {"w0": KEYS[:4], "w1": KEYS[4:]}),
+        *trained(20, 1, {"w0": KEYS[::2], "w1": KEYS[1::2]}),
+        event(
+            "checkpoint", 29, epoch=1, checkpoint="c", after=None, members=MEMBERS, trained={"w0": 2, "w1": 2}
+        ),
+        *trained(30, 1, {"w0": KEYS[4::2], "w1": KEYS[5::2]}, "c"),
+        *(
+            event("validation", 34, worker=f"w{i}", members=MEMBERS, seen=[[0, f"val/{i}", f"val/{i}"]])
+            for i in (0, 1)
+        ),
+        event("reference", 35, epoch=0, checkpoint=None, members=MEMBERS, name="w0", keys=KEYS[:4]),
+        event("bytes", 24, first=0, last=1, bytes=1900),
+        event("status", 24, master="m0", releases=[[1, 0, 2], [2, 1, 2]], next=None),
+        event("disks", 24, bytes={"w0": [9000, 10_000]}),
+        event("end", 200),
+    ]
+
+
+def changed(kind, **fields):
+    events = sound()
+    next(it for it in events if it["kind"] == kind).update(fields)
+    return events
+
+
+def error(t, during, name):
+    return event("error", t, worker="w0", rank=0, during=during, error=name, text="", lease="30w0")
+
+
+def main():
+    halves = {"w0": KEYS[:4], "w1": KEYS[4:]}
+    removal = event("members", 36, began=35, verb="remove", names=["w1"], code=0, text="")
+    next_ask = [
+        event("ask", 40, worker=name, rank=0, epoch=2, checkpoint=None, members=None) for name in MEMBERS
+    ]
+    silence = [event("fault", 33, silences=["w1"])]
+    doctored = [
+        (None, sound()),
+        (None, [*sound(), removal, *trained(40, 2, {"w0": KEYS})]),
+        (None, sound() + silence + trained(40, 2, {"w0": KEYS})),
+        ("right_bytes", changed("read", seen=[[0, KEYS[0], "other bytes"]])),
+        ("partition", sound() + trained(40, 2, {"w0": KEYS[:4], "w1": KEYS[3:7]})),
+        ("partition", sound() + trained(40, 2, {"w0": KEYS[:4], "w1": KEYS[4:7]})),
+        ("one_slice", changed("reference", keys=KEYS[3::-1])),
+        ("one_slice", sound() + trained(40, 0, {"w0": KEYS[4:], "w1": KEYS[:4]})),
+        ("as_asked", changed("got", asked={"epoch": 5, "checkpoint": None, "members": None})),
+        ("barrier", sound() + trained(40, 2, halves, asks=False) + next_ask[:1]),
+        ("slice_stays", [*sound(), error(41, "read", "SliceExpired")]),
+        ("take_back", sound() + next_ask + [error(41, "read", "SliceExpired")]),
+        ("slice_expires", [*sound(), event("old_read", 41, worker="w0")]),
+        ("known_errors", [*sound(), error(41, "read", "Unreadable")]),
+        ("rest_once", changed("checkpoint", trained={"w0": 3, "w1": 1})),
+        ("validation_parts", changed("validation", seen=[[0, "val/1", "val/1"]])),
+        (
+            "one_history",
+            sound()
+            + silence
+            + next_ask
+            + trained(40, 2, {"w0": KEYS})
+            + trained(50, 2, {"w0": KEYS[:4], "w1": KEYS[4:]}, asks=False),
+        ),
+        ("release_is_kept", [*sound(), event("status", 40, master="m1", releases=[[2, 7, 2]], next=None)]),
+        ("release_is_kept", [*sound(), event("realign", 40, epoch=0, epochs=[0])]),
+        ("change_is_kept", [*sound(), removal, *trained(40, 2, halves)]),
+        ("fair_eviction", sound() + trained(40, 2, {"w0": KEYS})),
+        ("fair_eviction", [*sound(), error(41, "ask", "Removed")]),
+        ("goes_on_alone", [*sound(), event("expect", 40, rule="goes_on_alone", bound=26)]),
+        (
+            "progress",
+            [
+                *sound(),
+                event("expect", 40, rule="progress", bound=45),
+                *trained(90, 2, halves),
+                *trained(100, 3, halves),
+            ],
+        ),
+        ("outlives", [*sound(), event("expect", 40, rule="outlives", bound=90), *trained(50, 2, halves)]),
+        (
+            "needs_nobody",
+            [
+                *sound(),
+                event("expect", 40, rule="needs_nobody", bound=20, workers=MEMBERS),
+                event("done", 41, worker="w0", lease="30w0"),
+            ],
+        ),
+        ("no_crash", [*sound(), event("exit", 40, node="w0", code=101, text="")]),
+        ("disk_budget", changed("disks", bytes={"w0": [9001, 10_000]})),
+        ("half_the_bytes", changed("bytes", bytes=2100)),
+    ]
+    failures = len(set(RULES) - {rule for rule, _ in doctored})
+    for rule, events in doctored:
+        found = {breach["rule"] for breach in Checker(events).breaches()}
+        failures += found != {rule} - {None}
+        print(
+            f"{'ok' if found == {rule} - {None} else 'FAILED':6} {rule or 'a sound record'}: {sorted(found)}"
+        )
+    return int(failures > 0)

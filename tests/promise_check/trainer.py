@@ -1,0 +1,172 @@
+"""One local rank. Trains epoch after epoch, and prints each request before it is made, and each answer.
+
+Its one argument is JSON: see `Job.start_trainers`. A request is {epoch, checkpoint, members, early}.
+"""
+
+import hashlib
+import json
+import os
+import random
+import sys
+import time
+from pathlib import Path
+
+import reshuffle
+
+me = json.loads(sys.argv[1])
+rng, last_request = random.Random(me["seed"]), None
+worker = reshuffle.connect(me["socket"], local_rank=me["rank"], local_ranks=me["ranks"], timeout=None)
+
+
+def say(kind, **fields):
+    print(
+        json.dumps(
+            {"kind": kind, "t": time.monotonic(), "worker": me["worker"], "rank": me["rank"], **fields}
+        ),
+        flush=True,
+    )
+
+
+def failed(during, error, **fields):
+    say("error", during=during, error=type(error).__name__, text=str(error)[:300], **fields)
+
+
+def orders():
+    return json.loads(Path(me["orders"]).read_text())
+
+
+def plain(epoch):
+    return {"epoch": epoch, "checkpoint": None, "members": None, "early": me["request"]["early"]}
+
+
+def ask(request, timeout):
+    """The slice, or the error's name."""
+    global last_request
+    if request != last_request:
+        say("ask", **request)
+    last_request = request
+    try:
+        part = worker.epoch(
+            request["epoch"],
+            timeout,
+            checkpoint=request["checkpoint"],
+            members=request["members"],
+            early_start=request["early"],
+            progress=False,
+        )
+    except Exception as error:
+        if not isinstance(error, reshuffle.Timeout):
+            failed("ask", error)
+            time.sleep(0.3)
+        return type(error).__name__
+    say(
+        "got",
+        epoch=part.epoch,
+        checkpoint=part.checkpoint,
+        members=part.members,
+        lease=part.lease,
+        length=len(part),
+        asked=request,
+    )
+    last_request = None
+    return part
+
+
+def obtain(request, insists, follows, finished):
+    """Waits for a slice. One that is new to the job, or has restarted alone, follows `worker.job()`, as the
+    guide says.
+    """
+    began = time.monotonic()
+    while isinstance(part := ask(request, 0.4), str):
+        try:
+            job = worker.job(0.4)
+        except reshuffle.Error:
+            continue
+        if (
+            not job
+            or job.epoch is None
+            or (insists and (me["worker"] in job.members or time.monotonic() < began + 2))
+        ):
+            continue
+        insists, follows = False, follows or not job.has_slice
+        if follows:
+            request = plain(job.epoch + (not job.has_slice or job.epoch == finished))
+    return part
+
+
+def read(part, positions, pause=0.0, discards=False):
+    """False if a read raised."""
+    seen = []
+    try:
+        for position in positions:
+            seen.append([position, part.keys[position], hashlib.sha256(part[position]).hexdigest()[:12]])
+            if discards:
+                part.discard(position)
+            if len(seen) > len(part) // 6:
+                say("read", lease=part.lease, seen=seen)
+                seen.clear()
+                time.sleep(pause)
+        return True
+    except Exception as error:
+        failed("read", error, lease=part.lease)
+        return False
+    finally:
+        say("read", lease=part.lease, seen=seen)
+
+
+def read_again(part):
+    return read(part, rng.sample(range(len(part)), min(3, len(part))))
+
+
+def validate():
+    try:
+        part = worker.validation(0.4)
+        say(
+            "validation",
+            members=part.members,
+            seen=[[i, part.keys[i], hashlib.sha256(part[i]).hexdigest()[:12]] for i in range(len(part))],
+        )
+    except Exception as error:
+        failed("validation", error)
+
+
+def train(part, start):
+    # Local ranks all read the whole slice, so what one discards may cross the link again for another.
+    discards = orders()["discards"] and (me["ranks"] == 1 or not orders()["idle"])
+    is_fine = read(part, range(int(start * len(part)), len(part)), rng.uniform(0, 0.04), discards)
+    if is_fine:
+        say("done", lease=part.lease)
+    if me["validates"] and rng.random() < 0.15:
+        validate()
+    # A trainer that is held is one whose epoch takes long: it goes on reading, unless bytes are being
+    # counted.
+    while is_fine and me["worker"] in orders()["held"]:
+        is_fine = (orders()["idle"] or read_again(part)) and not time.sleep(0.05)
+    return is_fine
+
+
+request, insists, follows, start, old = me["request"], me["insists"], not me["insists"], me["start"], None
+while os.getppid() == me["parent"]:
+    part = obtain(request, insists, follows, old.epoch if old is not None else None)
+    if old is not None and len(old) and old.lease != part.lease and rng.random() < 0.3:
+        try:
+            old[0]
+            say("old_read", lease=old.lease)
+        except Exception as error:
+            failed("old_read", error, lease=old.lease)
+    is_fine = train(part, start)
+    request = plain(part.epoch + 1)
+    insists = False
+    follows = False
+    start = 0
+    old = part
+    # As a trainer that restarts into its epoch does, but within milliseconds of the vote.
+    if (
+        is_fine
+        and rng.random() < orders()["take_back"]
+        and isinstance(ask(request, rng.uniform(0.001, 0.1)), str)
+    ):
+        again = ask(plain(part.epoch) | {"checkpoint": part.checkpoint}, 0.2)
+        if not isinstance(again, str) and read_again(again):
+            time.sleep(rng.uniform(0, 0.1))
+            read_again(again)
