@@ -17,6 +17,7 @@ import threading
 import time
 
 import blake3  # all at the start, since the other user may be unable to read them
+import msgpack  # noqa: F401
 import xxhash
 
 from _rig import CONTROL, OTHER_USER, Launches, Link, judge, wait_until
