@@ -1,14 +1,30 @@
 """How far training has come in an epoch, in a form from which another membership can go on."""
 
+from collections import deque
 from collections.abc import Iterable, Mapping
 
 from reshuffle import _native
+from reshuffle.errors import StateMismatch
 
 MAX_COUNT = 2**32 - 1
 
+# The `members` of the latest slices, each with its job. Counts of samples mean nothing in another shuffle, so a
+# checkpoint names its job. They stay plain lists, since programs save them with their models.
+_handed_out: deque[tuple[list[str], str]] = deque(maxlen=16)
+
+
+def remember_job(members: list[str], job: str) -> list[str]:
+    _handed_out.appendleft((members, job))
+    return members
+
 
 def checkpoint(
-    members: Iterable[str], trained: int | Mapping[str, int], *, after: str | None = None, pad: bool = False
+    members: Iterable[str],
+    trained: int | Mapping[str, int],
+    *,
+    after: str | None = None,
+    pad: bool = False,
+    job: str | None = None,
 ) -> str:
     """A short text to save, and to pass to `Worker.epoch` for the rest of the epoch.
 
@@ -18,7 +34,30 @@ def checkpoint(
             stands for all. A count beyond the end of a slice means all of it.
         after: The slice's own `checkpoint`, which is None unless the epoch has been resumed before.
         pad: If fewer samples are left than there are members, gives each of the others one to repeat.
+        job: The slice's `job`. Any other job refuses the checkpoint. Give it if `members` is a list of
+            your own making, since the slice's own brings it along.
     """
+    earlier, earlier_job = split(after)
+    job = job or next((of for given, of in _handed_out.copy() if given is members), earlier_job)
+    if job:
+        check_job(after, job)
     names = sorted(members)
     counts = [trained[name] for name in names] if isinstance(trained, Mapping) else [trained]
-    return _native.checkpoint(after, names, [min(count, MAX_COUNT) for count in counts], pad)
+    stages = _native.checkpoint(earlier, names, [min(count, MAX_COUNT) for count in counts], pad)
+    return f"{stages}@{job}" if job else stages
+
+
+def split(text: str | None) -> tuple[str | None, str | None]:
+    """What a worker is told of a checkpoint, and its job if it names one. None of 0.1.0 does."""
+    if not isinstance(text, str):
+        return text, None
+    stages, _, job = text.partition("@")
+    return stages, job or None
+
+
+def check_job(text: str | None, job: str) -> None:
+    if (saved_in := split(text)[1]) not in (None, job):
+        raise StateMismatch(
+            f"the checkpoint is of job {saved_in}, and this is job {job}, which shuffles differently; start "
+            "it with the same corpus, --seed, --scheme and --spare, or redo the epoch without the checkpoint"
+        )

@@ -8,6 +8,7 @@ from functools import cached_property
 from typing import Any, SupportsIndex, TypeVar, overload
 
 from reshuffle import _native
+from reshuffle._checkpoint import remember_job
 
 T = TypeVar("T")
 
@@ -91,7 +92,7 @@ class Samples(_LazySequence[bytes]):
     @cached_property
     def members(self) -> list[str]:
         """The membership that fixed these samples, sorted."""
-        return self._native.members
+        return remember_job(self._native.members, self._native.job)
 
     @property
     def worker(self) -> str:
@@ -107,6 +108,10 @@ class Slice(Samples):
     A slice can be shared between threads, inherited by a fork, or pickled to another process on this
     machine. Reading raises `SliceExpired` once all local ranks have asked for another epoch.
     """
+
+    def __init__(self, socket: str, native: _native.Slice, tied_to: str | None = None) -> None:
+        super().__init__(socket, native)
+        self._tie = f"@{tied_to}" if tied_to else ""
 
     @classmethod
     def reopen(cls, socket: str, lease: int) -> "Slice":
@@ -129,7 +134,7 @@ class Slice(Samples):
     @cached_property
     def checkpoint(self) -> str | None:
         """The checkpoint, if this slice is part of the rest of an epoch after one."""
-        return rest[0] if (rest := self._native.rest) else None
+        return rest[0] + self._tie if (rest := self._native.rest) else None
 
     @cached_property
     def divided_samples(self) -> int:

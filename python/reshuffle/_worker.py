@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from reshuffle import _native
+from reshuffle._checkpoint import check_job, split
 from reshuffle._progress import Progress, ProgressDisplay
 from reshuffle._slice import Slice
 from reshuffle._validation import ValidationPart
@@ -69,7 +70,7 @@ class Worker:
                 Finding that out can stretch a very short timeout to a second and a half.
             members: Redoes the epoch under this membership. Every one of them must ask the same.
             checkpoint: Asks only for the samples that are left after this `reshuffle.checkpoint`, divided
-                among the members. Every one of them must ask the same.
+                among the members. Every one of them must ask the same. One of another job raises `StateMismatch`.
             early_start: Returns once every member has asked, if this is a first epoch or a jump and
                 all of them ask for an early start. The slice then arrives in order, and reading a sample
                 or its key waits for that sample.
@@ -97,11 +98,16 @@ class Worker:
 
         names = None if members is None else list(members)
         early_from = first_position if early_start else None
+        stages, saved_in = split(checkpoint)
+        # Asking gives up the present slice, so refuse before that if the worker knows its job already.
+        if saved_in and (job := self.job(timeout)):
+            check_job(checkpoint, job.id)
         try:
-            native = self._native_worker().epoch(epoch, checkpoint, names, early_from, timeout, observe)
-            return Slice(self.socket, native)
+            native = self._native_worker().epoch(epoch, stages, names, early_from, timeout, observe)
         finally:
             display.clear()
+        check_job(checkpoint, native.job)
+        return Slice(self.socket, native, saved_in)
 
     def validation(
         self, timeout: float | None = None, *, members: Iterable[str] | None = None

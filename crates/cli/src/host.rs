@@ -74,6 +74,12 @@ pub fn outlive_warnings() -> io::Result<()> {
     Ok(())
 }
 
+/// A parent that ignores SIGCHLD passes that on, and the kernel would then keep our children's ends from us.
+pub fn hear_of_children() {
+    // SAFETY: the default action runs no code of ours.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
+}
+
 pub fn ignores_signal(signal: libc::c_int) -> bool {
     // SAFETY: zeroes are a valid action, and with no new action the call only fills in the present one.
     unsafe {

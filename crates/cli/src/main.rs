@@ -82,6 +82,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    host::hear_of_children();
     let outcome = parse().and_then(|cli| {
         logging::start(cli.logs);
         dispatch(cli.command)

@@ -18,7 +18,7 @@ use reshuffle_wire::{
     status::{Status, with_run},
 };
 
-use crate::{cluster::RunFolder, flags, host::path_text, launch::MachineFolder, security::SecurityFlags};
+use crate::{cluster::RunFolder, flags, launch::MachineFolder, security::SecurityFlags};
 
 /// How long a master is waited for: enough for one that has just started to hear from its workers first.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
@@ -32,10 +32,6 @@ pub struct RunArgument {
 }
 
 impl RunArgument {
-    pub fn in_folder(dir: &Path, security: &SecurityFlags) -> Result<Self> {
-        Ok(Self { run: path_text(dir)?, security: security.clone() })
-    }
-
     /// Asks whichever master leads.
     pub fn ask(&self, request: &ToMaster) -> Result<Status> {
         self.try_to_ask(request)?

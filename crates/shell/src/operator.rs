@@ -110,6 +110,18 @@ fn ask_one(
     Err(OperatorError::Unreachable(format!("{master}: {cause}")))
 }
 
+/// Puts a request to every master at once, and returns the answers of those that give one in time.
+pub fn ask_all(masters: &[String], request: &ToMaster, security: &Security, timeout: Duration) -> Vec<Order> {
+    let ask = |master: &String| {
+        let body = exchange(master, request, security, timeout).ok()?;
+        message::decode::<FromMaster>(&body).ok().map(|answer| answer.order)
+    };
+    thread::scope(|scope| {
+        let askers: Vec<_> = masters.iter().map(|master| scope.spawn(move || ask(master))).collect();
+        askers.into_iter().filter_map(|asker| asker.join().ok()?).collect()
+    })
+}
+
 /// Sends the request, and returns the body of the answer.
 fn exchange(master: &str, request: &ToMaster, security: &Security, timeout: Duration) -> io::Result<Vec<u8>> {
     let address = resolve_within(master, LOOKUP_TIMEOUT)?;

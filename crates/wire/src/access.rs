@@ -109,12 +109,13 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         | ToMaster::Checkpoint(_)
         | ToMaster::Needs { .. }
         | ToMaster::Pong { .. }
+        | ToMaster::AskLaunch { .. }
         | ToMaster::Vote { .. } => ACT_AS_WORKER,
         ToMaster::AskStanding | ToMaster::Leaving { .. } => CHOOSE_MASTER,
         ToMaster::Sender(_) | ToMaster::Sent { .. } | ToMaster::SenderTallies(_) => ACT_AS_SENDER,
         ToMaster::Tallies(_) | ToMaster::CannotUseRate => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,
-        ToMaster::ChangeMembers { .. } => CHANGE_MEMBERS,
+        ToMaster::ChangeMembers { .. } | ToMaster::EndLaunch { .. } => CHANGE_MEMBERS,
     }
 }
 

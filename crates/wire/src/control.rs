@@ -17,7 +17,7 @@ use crate::{
     election::{Poll, Standing, Voter},
     frame::Incarnation,
     message::{DecodeError, Message, read_named, write_named},
-    status::Status,
+    status::{LaunchReport, Status},
     version,
 };
 pub use crate::{
@@ -95,6 +95,10 @@ pub enum ToMaster {
     Vote { round: u64 },
     /// From a node that looks for a better master. Answered by `Standing`.
     AskStanding,
+    /// From the `reshuffle run` of this worker's machine, with whether its command has ended. Answered by `Launch`.
+    AskLaunch { launch: LaunchId, worker: String, has_ended: bool },
+    /// From the `reshuffle run` of a launch that is to replace this one. Answered by `Alive`.
+    EndLaunch { launch: LaunchId },
     /// A node's last word to a master that it leaves for one of this term.
     Leaving { term: Term },
     /// As `Tallies`, from a sender that workers dial.
@@ -254,6 +258,8 @@ pub enum Order {
 
     /// To an operator.
     Status(Box<Status>),
+    /// To a `reshuffle run`.
+    Launch(Box<LaunchReport>),
     /// To a worker whose name another process claims. Answered by `Pong` with the same number.
     Ping { number: u64 },
     /// To a worker that missed much of the stream: it will not be sent again.

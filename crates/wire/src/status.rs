@@ -1,6 +1,8 @@
 //! What the master tells operators. Field names are those of `reshuffle status --json`.
 
-use reshuffle_plan::{Checkpoint, Epoch, JobSpec, Membership};
+use std::time::Duration;
+
+use reshuffle_plan::{Checkpoint, Epoch, JobId, JobSpec, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -51,6 +53,24 @@ impl Status {
 /// Makes the command in a master's advice ready to paste. Only its reader knows how it reaches the job.
 pub fn with_run(advice: &str, run: &str) -> String {
     advice.replace("`reshuffle members RUN ", &format!("`reshuffle members {run} "))
+}
+
+/// What a master tells the `reshuffle run` of one worker's machine, which may have only a worker's credentials.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LaunchReport {
+    pub job: JobId,
+    /// The launch that the master was started for, or zero.
+    pub launch: LaunchId,
+    /// Completes "waiting for ...", until the launch has taken effect and the worker knows that it is a member.
+    pub awaited: Option<String>,
+    /// The worker is a member, and is not there.
+    pub misses_worker: bool,
+    /// The workers whose machines say that their commands have ended.
+    pub ended: Vec<String>,
+    /// How long ago any other worker was last heard, if one is connected.
+    pub last_at_work: Option<Duration>,
+    /// A later launch has asked this one to end.
+    pub is_replaced: bool,
 }
 
 /// Where the master found the corpus and its manifest, and the settings that select its samples.

@@ -14,8 +14,8 @@ from reshuffle import MembershipMismatch, Progress, StateMismatch, Timeout, Work
 # How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
 POLL_S = 1.0
-# Each `reshuffle run` gives its command a value of its own.
-RUN_VARIABLE = "RESHUFFLE_RUN_ID"
+# Each launch by `reshuffle run` gives the commands of all its machines a value of its own.
+LAUNCH_VARIABLE = "RESHUFFLE_LAUNCH_ID"
 
 
 @dataclass(frozen=True)
@@ -35,7 +35,7 @@ class Ranks:
         variables it sets.
         """
         places: list[Any] = [None] * dist.get_world_size(group)
-        dist.all_gather_object(places, (worker_name, os.environ.get(RUN_VARIABLE)), group)
+        dist.all_gather_object(places, (worker_name, os.environ.get(LAUNCH_VARIABLE)), group)
         _check_one_job(places)
         names = [name for name, _ in places]
         return cls(names[: dist.get_rank(group)].count(worker_name), names.count(worker_name), Counter(names))
@@ -80,16 +80,14 @@ class Ranks:
 
 
 def _check_one_job(places: list[tuple[str, str | None]]) -> None:
-    """Raises if two `reshuffle run`s have a worker of one name, given each rank's worker and run.
+    """Raises if ranks are of separate launches, given each rank's worker and launch.
 
-    Their ranks would take themselves for one machine's, and each worker would wait for the other's ranks.
+    Each launch divides the whole corpus among its own workers, and would wait for ever for the others'.
     """
-    first_on: dict[str, tuple[int, str]] = {}
-    for rank, (name, run) in enumerate(places):
-        if run is None:
-            continue
-        first_rank, first_run = first_on.setdefault(name, (rank, run))
-        if run != first_run:
+    launched = [(rank, launch) for rank, (_, launch) in enumerate(places) if launch is not None]
+    for rank, launch in launched:
+        first_rank, first_launch = launched[0]
+        if launch != first_launch:
             raise MembershipMismatch(
                 f"ranks {first_rank} and {rank} read from separate jobs, since `reshuffle run` could not see "
                 "that your launcher has several machines; give it --machines N --machine-rank R --head HOST"

@@ -1,4 +1,7 @@
-use std::time::Duration;
+use std::{
+    io::{Write, stdout},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use clap::Parser;
@@ -38,14 +41,15 @@ pub fn run(args: Args) -> Result<()> {
         .tempdir()
         .context("cannot make a temporary folder")?;
     CORPUS.write_folder(folder.path())?;
-    println!(
+    writeln!(
+        stdout(),
         "{} files ({}), {} worker processes with {} slices of spare disk,\nand one shared link of {}.",
         CORPUS.samples,
         show_bytes(CORPUS.sizes().bytes()),
         nodes.workers.count(),
         job.spare,
         show_rate(job.rate)
-    );
+    )?;
 
     let training = Training { epochs: 0..EPOCHS, time: Duration::ZERO, spread: 0.0, discard: false };
     let corpus = CorpusSpec {
@@ -55,7 +59,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let mut rows = Vec::new();
     for scheme in [SchemeKind::Uncoded, args.scheme] {
-        println!("\nReshuffling {EPOCHS} times with `{scheme}`, checking every sample delivered:");
+        writeln!(stdout(), "\nReshuffling {EPOCHS} times with `{scheme}`, checking every sample delivered:")?;
         let outcome = bench::measure(
             None,
             &corpus,
@@ -70,17 +74,18 @@ pub fn run(args: Args) -> Result<()> {
         ));
     }
 
-    println!("\n                           each later epoch");
-    println!("scheme       first epoch   link bytes     time   fewer bytes   faster");
+    writeln!(stdout(), "\n                           each later epoch")?;
+    writeln!(stdout(), "scheme       first epoch   link bytes     time   fewer bytes   faster")?;
     let uncoded = &rows[0].2;
     for (scheme, first_s, steady) in &rows {
-        println!(
+        writeln!(
+            stdout(),
             "{scheme:<12} {first_s:>9.2} s {:>12} {:>6.2} s {:>12.1}x {:>7.1}x",
             show_bytes(steady.mean_link_bytes),
             steady.median_period_s,
             uncoded.mean_link_bytes as f64 / steady.mean_link_bytes as f64,
             uncoded.median_period_s / steady.median_period_s
-        );
+        )?;
     }
     Ok(())
 }

@@ -1,4 +1,7 @@
-use std::path::PathBuf;
+use std::{
+    io::{Write, stdout},
+    path::PathBuf,
+};
 
 use anyhow::Result;
 use reshuffle_corpus::{IndexOptions, Location, default_staging_root};
@@ -34,17 +37,18 @@ pub fn run(args: Args) -> Result<()> {
         indexing::stage(&corpus, &manifest)?;
     }
     let sizes = manifest.sizes();
-    println!(
+    writeln!(
+        stdout(),
         "{} samples, {}; the manifest is {}",
         sizes.samples(),
         show_bytes(sizes.bytes()),
         path.display()
-    );
+    )?;
     if let Some(split) = describe_validation(sizes) {
-        println!("{split}");
+        writeln!(stdout(), "{split}")?;
     }
     if options.staging.is_some_and(|folder| folder.exists()) {
-        println!("the staged samples are in {}", corpus.staging_path().display());
+        writeln!(stdout(), "the staged samples are in {}", corpus.staging_path().display())?;
     }
     Ok(())
 }

@@ -1,3 +1,5 @@
+use std::io::{Write, stdout};
+
 use anyhow::Result;
 use reshuffle_wire::control::ToMaster;
 
@@ -28,6 +30,6 @@ pub fn run(Args { run, change, names }: Args) -> Result<()> {
     if !status.leads {
         eprintln!("warning: the master hears too few workers, so only its own record holds this change");
     }
-    println!("{}", status.members.names().join(","));
+    writeln!(stdout(), "{}", status.members.names().join(","))?;
     Ok(())
 }

@@ -25,7 +25,7 @@ pub fn run(Args { run, output }: Args) -> Result<()> {
     Ok(writeln!(stdout(), "{}", output.display())?)
 }
 
-pub fn write(run: &RunArgument, output: &Path) -> Result<()> {
+fn write(run: &RunArgument, output: &Path) -> Result<()> {
     fs::write(output, report::render(&run.status()?)?)
         .map_err(|error| anyhow!("cannot write {}: {error}; give another --output", output.display()))
 }

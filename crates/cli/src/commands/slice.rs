@@ -5,7 +5,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Manifest;
-use reshuffle_plan::{Checkpoint, Epoch, Membership, Rest};
+use reshuffle_plan::{Checkpoint, Epoch, JobId, Membership, Rest};
 
 use crate::{flags, run_argument::RunArgument};
 
@@ -32,7 +32,7 @@ pub struct Args {
     members: Option<Membership>,
     /// Print the worker's part of the rest of the epoch after this checkpoint, as `status --json` shows one
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
-    checkpoint: Option<Checkpoint>,
+    checkpoint: Option<String>,
     /// The corpus's manifest [default: where the master has it]
     #[arg(long, value_name = "PATH")]
     manifest: Option<PathBuf>,
@@ -53,7 +53,8 @@ pub fn run(args: Args) -> Result<()> {
     let worker =
         worker.with_context(|| format!("{} is not a member; name one, or give --members", args.worker))?;
     let spec = &status.spec;
-    let slice = match (args.epoch, &args.checkpoint) {
+    let checkpoint = args.checkpoint.map(|text| checkpoint_of(spec.id(), &text)).transpose()?;
+    let slice = match (args.epoch, &checkpoint) {
         (None, _) => {
             ensure!(
                 !spec.sizes.validation_ids().is_empty(),
@@ -71,6 +72,16 @@ pub fn run(args: Args) -> Result<()> {
         writeln!(out, "{}", json_string(&manifest.label(sample)?.key))?;
     }
     Ok(out.flush()?)
+}
+
+/// `reshuffle.checkpoint` ends its text with `@` and the job's id, if it knows that.
+fn checkpoint_of(job: JobId, text: &str) -> Result<Checkpoint> {
+    let (stages, tied_to) = text.split_once('@').map_or((text, None), |(stages, job)| (stages, Some(job)));
+    ensure!(
+        tied_to.is_none_or(|id| id == job.to_string()),
+        "the checkpoint is of another job than this one, {job}; give that job's folder"
+    );
+    stages.parse().context("invalid value for --checkpoint")
 }
 
 /// Quotes a key. Bytes that are not UTF-8 become lone surrogates, so a key reads the same here as in Python.

@@ -33,7 +33,13 @@ pub struct LaunchFlags {
     /// At the end, write the page of `reshuffle report` here, on the master's machine
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
-    /// How long to wait for the other machines, and for a head that is lost
+    /// If the corpus no longer gives the samples that the job began with, delete that job and train on what is there
+    #[arg(long)]
+    pub new_job: bool,
+    /// If an earlier launch of this job still runs on other machines, stop it [default: wait for it to end]
+    #[arg(long)]
+    pub replace: bool,
+    /// How long to wait for the other machines, and for one without which the launch cannot go on
     #[arg(long, value_name = "TIME", default_value = "15m", value_parser = units::duration)]
     pub launch_timeout: Duration,
     #[command(flatten)]
@@ -66,6 +72,10 @@ pub struct LaunchFlags {
 }
 
 impl LaunchFlags {
+    pub fn has_etcd(&self) -> bool {
+        self.etcd.urls().is_ok_and(|urls| !urls.is_empty())
+    }
+
     /// The flags that only pass through to a master.
     pub fn master_args(&self) -> Result<Vec<String>> {
         let etcd = Some(self.etcd.urls()?.join(",")).filter(|urls| !urls.is_empty());

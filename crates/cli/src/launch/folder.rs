@@ -1,8 +1,11 @@
 //! The folder that one `reshuffle run` keeps its nodes' data in, from launch to launch.
 //!
 //! ```text
-//! DIR/run-0/launch.json  launch.lock  manifest  logs/NAME.log  master/job.json  worker/
+//! DIR/run-0/launch.json  launch.lock  ID.sock  manifest  logs/NAME.log  master/job.json  worker/
 //! ```
+//!
+//! `ID.sock` leads to the worker's socket, and is the command's way there. Each `run` makes its own and removes any
+//! other, so that trainers which an earlier one left behind never reach its worker.
 //!
 //! A second `run` on the same machine takes `DIR/run-1`, and so on.
 
@@ -10,15 +13,18 @@ use std::{
     env,
     fs::{self, DirBuilder, File, TryLockError},
     io::{self, ErrorKind},
-    os::unix::fs::{DirBuilderExt, MetadataExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, symlink},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_folder::{ClaimError, Folder, overwrite};
+use reshuffle_node::worker::JobRecord;
+use reshuffle_shell::ledger::FileLedger;
+use reshuffle_store::{FolderDisk, Header};
 use reshuffle_wire::access::Role;
 
-use super::rendezvous::protocol::LastLaunch;
+use super::rendezvous::protocol::{Job, LastLaunch, Origin};
 use crate::{host, logging};
 
 const LAST_LAUNCH: &str = "launch.json";
@@ -29,6 +35,10 @@ const NODES_WITH_FOLDERS: [Role; 2] = [Role::Master, Role::Worker];
 
 pub struct MachineFolder {
     pub path: PathBuf,
+    /// Where the command finds the worker.
+    pub socket: PathBuf,
+    /// As it was when the folder was claimed.
+    last: Option<LastLaunch>,
     handle: Folder,
     /// A lock on a folder holds only on one machine. This one also keeps out others that share the file system.
     _lock: File,
@@ -73,10 +83,16 @@ impl MachineFolder {
         if let Err(TryLockError::WouldBlock) = lock.try_lock() {
             return Err(ClaimError::InUse);
         }
-        let folder = Self { path: path.into(), handle, _lock: lock };
+        let socket = path.join(format!("{:012x}.sock", host::random() >> 16));
+        let mut folder = Self { path: path.into(), socket, last: None, handle, _lock: lock };
         for role in NODES_WITH_FOLDERS.into_iter().filter(|&role| folder.node_dir(role).exists()) {
             folder.lock_node_dir(role)?;
         }
+        for earlier in folder.other_sockets() {
+            unless_missing(fs::remove_file(earlier))?;
+        }
+        folder.link_socket()?;
+        folder.last = folder.recall();
         Ok(folder)
     }
 
@@ -86,14 +102,72 @@ impl MachineFolder {
         host::retry_while_busy(lock, |error| matches!(error, ClaimError::InUse))
     }
 
-    pub fn last_launch(&self) -> Option<LastLaunch> {
-        read_last_launch(&self.path)
+    fn link_socket(&self) -> io::Result<()> {
+        if self.socket.is_symlink() {
+            return Ok(());
+        }
+        symlink(Path::new(Role::Worker.name()).join(FolderDisk::SOCKET), &self.socket)
     }
 
-    /// Records a new launch. If that is of another job, the earlier one's data goes first.
+    fn other_sockets(&self) -> impl Iterator<Item = PathBuf> {
+        let paths = fs::read_dir(&self.path).into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.filter(|path| {
+            path.extension() == self.socket.extension() && path.is_symlink() && *path != self.socket
+        })
+    }
+
+    /// Fails if another machine has claimed the folder too, as it can where locks hold only on each machine.
+    pub fn check_is_ours_alone(&self) -> Result<()> {
+        ensure!(
+            self.other_sockets().next().is_none(),
+            "another machine uses {} too; give --dir a folder on a local disk",
+            self.path.display()
+        );
+        Ok(())
+    }
+
+    pub fn last_launch(&self) -> Option<&LastLaunch> {
+        self.last.as_ref()
+    }
+
+    /// The last launch. The nodes' own records say most of it too, and stand in where its file is damaged, or is of
+    /// 0.1.0 and has no origin.
+    fn recall(&self) -> Option<LastLaunch> {
+        let written = read_last_launch(&self.path);
+        if written.as_ref().is_some_and(|last| last.origin.is_some()) {
+            return written;
+        }
+        let worker_dir = Some(self.node_dir(Role::Worker)).filter(|dir| dir.exists());
+        let disk = worker_dir.and_then(|dir| FolderDisk::open(&dir).ok());
+        let name = disk.as_ref().and_then(|disk| Some(Header::read(disk).ok()??.worker));
+        let workers = disk.and_then(|disk| Some((JobRecord::read(&disk).ok()??.state, None)));
+        let masters = FileLedger::read(&self.node_dir(Role::Master)).ok().flatten();
+        let masters = masters.map(|record| (record.state, Some(Origin::corpus_of(&record.corpus))));
+        let Some((state, corpus)) = masters.or(workers) else { return written };
+        let origin = Some(Origin { seed: state.spec.seed, spare: state.spec.spare, corpus });
+        let last = written.unwrap_or_else(|| LastLaunch {
+            id: state.roster.launch.id,
+            job: Job { id: state.spec.id(), scheme: state.spec.scheme },
+            worker: name.unwrap_or_else(|| state.roster.members.names()[0].clone()),
+            members: state.roster.members,
+            rank: None,
+            origin: None,
+            masters: Vec::new(),
+            evicts: false,
+        });
+        Some(LastLaunch { origin, ..last })
+    }
+
+    /// Whether the folder's data would keep its nodes out of a launch: it is of another job, or of a later launch,
+    /// such as a test of this machine while it was away from its own.
+    pub fn is_in_the_way_of(&self, launch: &LastLaunch) -> bool {
+        self.last_launch().is_some_and(|last| last.job.id != launch.job.id || last.id > launch.id)
+    }
+
+    /// Records a new launch. Data that is in its way goes first.
     pub fn begin(&self, launch: &LastLaunch) -> Result<()> {
         let shown = self.path.display();
-        if self.last_launch().is_none_or(|last| last.job.id != launch.job.id) {
+        if self.is_in_the_way_of(launch) {
             self.remove_data()
                 .with_context(|| format!("cannot remove the earlier job's data from {shown}"))?;
         }
@@ -114,15 +188,13 @@ impl MachineFolder {
             overwrite(&lock, &[])?;
             overwrite(&last_launch, &serde_json::to_vec(launch)?)?;
         }
-        Ok(())
+        self.link_socket()
     }
 
     fn remove_data(&self) -> Result<()> {
         if self.node_dir(Role::Worker).exists() {
             logging::notice(&format!("replacing the data of an earlier job in {}", self.path.display()));
         }
-        // From here on the folder is no job's, even if the rest is cut short.
-        unless_missing(fs::remove_file(self.path.join(LAST_LAUNCH)))?;
         for role in NODES_WITH_FOLDERS {
             let _lock = self.lock_node_dir(role).map_err(|error| match error {
                 ClaimError::Unusable(error) => error.into(),
@@ -165,9 +237,8 @@ impl MachineFolder {
     }
 }
 
-/// A damaged one counts as none: the samples can be sent again.
 fn read_last_launch(path: &Path) -> Option<LastLaunch> {
-    serde_json::from_slice(&fs::read(path.join(LAST_LAUNCH)).ok()?).ok()
+    serde_json::from_slice(&fs::read(path.join(LAST_LAUNCH)).ok()?).ok().filter(LastLaunch::is_sound)
 }
 
 fn unless_missing(removal: io::Result<()>) -> io::Result<()> {

@@ -8,38 +8,42 @@ use std::{
     collections::BTreeSet,
     ffi::OsString,
     fs,
-    io::{ErrorKind, IsTerminal, stdin},
-    os::unix::process::{CommandExt, ExitStatusExt},
+    io::{self, ErrorKind, IsTerminal, PipeReader, PipeWriter, Read, Write, stdin},
+    os::{
+        fd::{AsRawFd, FromRawFd, RawFd},
+        unix::process::{CommandExt, ExitStatusExt},
+    },
     process::{Child, Command, ExitStatus},
+    sync::{Arc, atomic::AtomicBool},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use rustix::process::{
-    Pid, Signal, WaitOptions, getpgid, getpid, getppid, kill_process, set_child_subreaper, wait, waitpid,
+use rustix::{
+    io::{FdFlags, fcntl_setfd, ioctl_fionbio},
+    process::{
+        Pid, Signal, WaitOptions, getpgid, getpid, getppid, kill_process, set_child_subreaper, wait, waitpid,
+    },
 };
-use signal_hook::{
-    consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM},
-    iterator::{SignalsInfo, exfiltrator::WithRawSiginfo},
-};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
 use super::witness::Witness;
 use crate::{host, logging, settings};
 
 pub const SUBCOMMAND: &str = "keep-command";
+/// Has a value of its own under each `run`.
+const RUN_VARIABLE: &str = "RESHUFFLE_RUN_ID";
 const STOPPING_SIGNALS: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long what the command leaves behind has between SIGTERM and SIGKILL.
 const ORPHANS_GRACE: Duration = Duration::from_secs(5);
 
 /// The signals that are passed on. Any that this process was told to ignore, as under `nohup`, stays ignored.
-pub struct Signals(SignalsInfo<WithRawSiginfo>);
+pub struct Signals(signal_hook::iterator::Signals);
 
 pub struct Received {
     pub signal: Signal,
-    /// Absent for the terminal, and for a process outside our container.
-    sender: Option<Pid>,
 }
 
 impl Received {
@@ -54,43 +58,82 @@ impl Received {
 }
 
 impl Signals {
+    /// Has the signals to stop end this process for as long as the flag is set. They do by default, but not for the
+    /// first process of a container.
+    pub fn obey_while(flag: &Arc<AtomicBool>) -> Result<()> {
+        if getpid().is_init() {
+            for signal in STOPPING_SIGNALS.into_iter().filter(|&signal| !host::ignores_signal(signal)) {
+                signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, flag.clone())?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn catch() -> Result<Self> {
         let signals = STOPPING_SIGNALS.into_iter().chain(host::WARNING_SIGNALS);
-        Ok(Self(SignalsInfo::new(signals.filter(|&signal| !host::ignores_signal(signal)))?))
+        Ok(Self(signal_hook::iterator::Signals::new(
+            signals.filter(|&signal| !host::ignores_signal(signal)),
+        )?))
     }
 
     pub fn pending(&mut self) -> impl Iterator<Item = Received> + use<> {
-        self.0.pending().filter_map(|info| {
-            // SAFETY: the field is there for every signal that is caught here. The kernel leaves it zero.
-            let sender = Pid::from_raw(unsafe { info.si_pid() });
-            Some(Received { signal: Signal::from_named_raw(info.si_signo)?, sender })
-        })
+        self.0.pending().filter_map(|number| Some(Received { signal: Signal::from_named_raw(number)? }))
     }
 }
 
 /// The keeper, as `run` holds it.
-pub struct Keeper(Child);
+pub struct Keeper {
+    process: Child,
+    /// Carries the numbers of the signals to pass on. As signals, they could merge with those that the keeper is sent too.
+    signals: PipeWriter,
+    /// The variable, with its value, that the command's processes inherit.
+    mark: String,
+    /// The process groups of `run`, and of the children that its process had before it was `run`.
+    scripts_groups: Vec<Pid>,
+}
 
 impl Keeper {
     pub fn start(command: &[OsString], variables: Vec<(&str, String)>) -> Result<Self> {
+        let id = host::random().to_string();
+        let scripts_groups = children().map(Some).chain([None]).filter_map(|pid| getpgid(pid).ok()).collect();
         set_child_subreaper(Some(getpid()))?;
         let mut keeper = Command::new(std::env::current_exe()?);
         keeper.args([SUBCOMMAND, settings::FLAGS_ONLY, "--parent", &std::process::id().to_string()]);
+        let (keepers_end, signals) = io::pipe()?;
+        keeper.args(["--signals", &keepers_end.as_raw_fd().to_string()]);
+        // SAFETY: it makes one system call, and allocates nothing.
+        unsafe { keeper.pre_exec(move || Ok(fcntl_setfd(&keepers_end, FdFlags::empty())?)) };
         // In a group of its own, so that it outlives a SIGKILL to ours.
         keeper.args(logging::to_args()).arg("--").args(command).envs(variables).process_group(0);
-        Ok(Self(keeper.spawn().context("cannot start the command")?))
+        let process = keeper.env(RUN_VARIABLE, &id).spawn().context("cannot start the command")?;
+        Ok(Self { process, signals, mark: format!("{RUN_VARIABLE}={id}"), scripts_groups })
     }
 
     /// The keeper passes it on, unless the command has had it already.
     pub fn signal(&self, signal: Signal) {
-        _ = kill_process(Pid::from_child(&self.0), signal);
+        _ = (&self.signals).write_all(&[signal.as_raw() as u8]);
+    }
+
+    pub fn kill(&mut self) {
+        _ = self.process.kill();
     }
 
     /// The command's exit code, once all that it started has ended. `nodes` are our other children.
     pub fn exit_code(&mut self, nodes: impl Iterator<Item = u32>) -> Result<Option<u8>> {
-        let Some(status) = self.0.try_wait()? else { return Ok(None) };
-        end_children(Duration::ZERO, &nodes.filter_map(|pid| Pid::from_raw(pid as i32)).collect::<Vec<_>>());
+        let Some(status) = self.process.try_wait()? else { return Ok(None) };
+        // A keeper that ends by itself has left nothing.
+        if status.signal().is_some() {
+            let nodes: Vec<_> = nodes.filter_map(|pid| Pid::from_raw(pid as i32)).collect();
+            end_children(Duration::ZERO, |child| !nodes.contains(&child) && self.is_the_commands(child));
+        }
         Ok(Some(exit_code(status)))
+    }
+
+    /// A script's own `> >(gzip > log)` or `upload &` is our child too, if the script ends in `run`.
+    fn is_the_commands(&self, child: Pid) -> bool {
+        let variables = fs::read(format!("/proc/{}/environ", child.as_raw_pid())).unwrap_or_default();
+        variables.split(|&byte| byte == 0).any(|variable| variable == self.mark.as_bytes())
+            || getpgid(Some(child)).is_ok_and(|group| !self.scripts_groups.contains(&group))
     }
 }
 
@@ -103,13 +146,22 @@ fn shares_the_terminal() -> bool {
 pub struct Args {
     #[arg(long)]
     parent: i32,
+    #[arg(long)]
+    signals: RawFd,
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
 }
 
 /// The keeper itself. Returns the command's exit code.
-pub fn run(Args { parent, command: argv }: Args) -> Result<u8> {
-    let (parent, mut signals) = (Pid::from_raw(parent), Signals::catch()?);
+pub fn run(Args { parent, signals, command: argv }: Args) -> Result<u8> {
+    // Under the program's name, `pkill -9 reshuffle` would end both of those who can end the command's processes.
+    _ = fs::write("/proc/self/comm", SUBCOMMAND);
+    // Slurm signals every process of a step, so only what `run` passes on is passed on.
+    let (parent, _caught) = (Pid::from_raw(parent), Signals::catch()?);
+    // SAFETY: `run` has left this open for us, and nothing else here knows of it.
+    let mut signals = unsafe { PipeReader::from_raw_fd(signals) };
+    fcntl_setfd(&signals, FdFlags::CLOEXEC)?;
+    ioctl_fionbio(&signals, true)?;
     set_child_subreaper(Some(getpid()))?;
     let mut command = Command::new(&argv[0]);
     host::die_with_this_thread(command.args(&argv[1..]));
@@ -127,13 +179,14 @@ pub fn run(Args { parent, command: argv }: Args) -> Result<u8> {
         }
     };
     while getppid() == parent {
-        // Slurm signals every process of a step, so only what `run` passes on is passed on.
-        for received in signals.pending().filter(|received| received.sender == parent) {
-            witness.hold(received.signal);
+        let mut numbers = [0; 16];
+        let count = signals.read(&mut numbers).unwrap_or(0);
+        for signal in numbers[..count].iter().filter_map(|&number| Signal::from_named_raw(number.into())) {
+            witness.hold(signal);
         }
         match wait(WaitOptions::NOHANG) {
             Ok(Some((pid, status))) if pid == child => {
-                end_children(ORPHANS_GRACE, &[]);
+                end_children(ORPHANS_GRACE, |_| true);
                 return Ok(exit_code(ExitStatus::from_raw(status.as_raw())));
             }
             Ok(Some((pid, status))) => {
@@ -147,7 +200,7 @@ pub fn run(Args { parent, command: argv }: Args) -> Result<u8> {
             }
         }
     }
-    end_children(Duration::ZERO, &[]);
+    end_children(Duration::ZERO, |_| true);
     Ok(1)
 }
 
@@ -157,10 +210,10 @@ fn exit_code(status: ExitStatus) -> u8 {
 
 /// Ends our children, and then theirs as we adopt them. Only children are signalled, since nobody else can reap
 /// one, and so its id cannot have passed to another process.
-fn end_children(grace: Duration, spared: &[Pid]) {
+fn end_children(grace: Duration, is_to_end: impl Fn(Pid) -> bool) {
     let (deadline, mut asked) = (Instant::now() + grace, BTreeSet::new());
     loop {
-        let children: Vec<_> = children().filter(|child| !spared.contains(child)).collect();
+        let children: Vec<_> = children().filter(|&child| is_to_end(child)).collect();
         if children.is_empty() {
             return;
         }

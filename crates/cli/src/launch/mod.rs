@@ -5,58 +5,74 @@
 //! | `flags` | what the user has asked for |
 //! | `place` | how many machines the launcher names, and where they meet |
 //! | `folder` | where this machine keeps its worker's name and samples |
-//! | `rendezvous`, `prepare` | meeting the others, and agreeing on the job, the names and who runs what |
+//! | `meeting`, `rendezvous` | meeting the others, and agreeing on the names and who runs what |
+//! | `prepare`, `job` | which job this is, and whether the launch may begin on this machine |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | starting the nodes, and restarting them |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
 //! | `witness` | whether the command has had a signal already |
-//! | `operator` | adding machines that join later, and noticing that the job can never finish |
+//! | `masters`, `operator` | asking the masters, and adding machines that join later |
+//! | `stall`, `wait` | ending a launch that cannot go on, or cannot begin |
 //!
 //! What a launch means to the job is in the master's own module of that name.
 
 mod flags;
 mod folder;
+mod job;
 pub mod keeper;
+mod masters;
+mod meeting;
 mod nodes;
 mod operator;
 mod place;
 mod prepare;
 mod rendezvous;
 mod session;
+mod stall;
+mod wait;
 mod witness;
 
 use std::{
     env,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     path::Path,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
+use reshuffle_shell::security::Security;
+use reshuffle_wire::access::Role;
 
 pub use self::{flags::LaunchFlags, folder::MachineFolder};
 use self::{
+    job::Request,
+    keeper::Signals,
+    meeting::Meeting,
     place::Place,
-    rendezvous::protocol::{LastLaunch, Stage, Start},
+    rendezvous::protocol::{LastLaunch, Origin, Stage, Start},
     session::Session,
 };
 use crate::{corpus::CorpusSpec, host};
 
 const HEAD_ENDS_WITHIN: Duration = Duration::from_secs(3);
 
-/// Writes the page for `--report`, given the master's folder and the page's path.
-type WriteReport<'a> = &'a dyn Fn(&Path, &Path) -> Result<()>;
-
 pub struct Launch {
     args: LaunchFlags,
     place: Place,
     folder: MachineFolder,
+    /// The worker's credentials, which every machine has.
+    security: Security,
+    /// No node runs yet, so a signal to stop may simply end the process.
+    is_gathering: Arc<AtomicBool>,
 }
 
 impl Launch {
     pub fn new(args: LaunchFlags) -> Result<Self> {
         host::outlive_warnings()?;
         host::allow_many_files();
+        let is_gathering = Arc::new(AtomicBool::new(true));
+        Signals::obey_while(&is_gathering)?;
         // A mistake in these is better found before the wait for the others.
         args.master_args()?;
         let place = Place::find(&args.place, &args.command, &|name| env::var_os(name))?;
@@ -64,16 +80,18 @@ impl Launch {
             args.corpus.refuse_path_inside("--dir", dir)?;
         }
         let folder = MachineFolder::claim(args.dir.as_deref(), place.rank)?;
-        Ok(Self { args, place, folder })
+        let security = args.security.load(&[Role::Worker])?;
+        Ok(Self { args, place, folder, security, is_gathering })
     }
 
     /// Returns the command's exit code.
-    pub fn run(&self, write_report: WriteReport) -> Result<u8> {
-        let (mut attendee, head) = self.attend()?;
-        let outcome = self.await_start(&mut attendee).and_then(|start| {
+    pub fn run(&self) -> Result<u8> {
+        let mut meeting = self.attend()?;
+        let outcome = self.await_start(&mut meeting).and_then(|start| {
             self.folder.begin(&self.record_of(&start))?;
-            Session::start(self, &start, &mut attendee)?.run(write_report)
+            Session::start(self, &start, &mut meeting.attendee)?.run()
         });
+        let Meeting { mut attendee, head } = meeting;
         attendee.leave(
             outcome.as_ref().map_or_else(|error| Stage::Broken(format!("{error:#}")), |_| Stage::Left),
         );
@@ -87,8 +105,21 @@ impl Launch {
 
     /// What the folder keeps for the next launch.
     fn record_of(&self, start: &Start) -> LastLaunch {
-        let Start { launch: id, job, worker, members, .. } = start.clone();
-        LastLaunch { id, job, worker, members, rank: self.place.rank }
+        let Start { launch: id, job, worker, members, masters, .. } = start.clone();
+        let (rank, origin, evicts) = (self.place.rank, Some(self.request().origin), self.evicts());
+        LastLaunch { id, job, worker, members, rank, origin, masters, evicts }
+    }
+
+    /// Whether the launch goes on without a machine that is lost. That machine may be in a later launch by now, behind
+    /// a cut, so it does only if the user has asked for that, or if etcd keeps the two from both going on.
+    fn evicts(&self) -> bool {
+        !self.place.machines.is_fixed() || self.args.masters > 1 || self.args.has_etcd()
+    }
+
+    fn request(&self) -> Request {
+        let (job, corpus) = (&self.args.job, Origin::corpus_of(&self.corpus().to_record(Path::new(""))));
+        let origin = Origin { seed: job.seed, spare: job.spare, corpus: Some(corpus) };
+        Request { origin, scheme: job.scheme, accepts_changes: self.args.new_job }
     }
 
     fn corpus(&self) -> CorpusSpec {

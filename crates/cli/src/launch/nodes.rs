@@ -1,14 +1,11 @@
 //! This machine's nodes: their command lines, and starting each again when it dies.
 
 use std::{
-    fs,
     net::{IpAddr, SocketAddr},
-    path::PathBuf,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use reshuffle_store::FolderDisk;
 use reshuffle_wire::access::Role;
 
 use super::{
@@ -25,13 +22,13 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// A node that has run for this long was well, so its next restart is prompt again.
 const HEALTHY_AFTER: Duration = Duration::from_secs(30);
-/// A node that refuses its input at once has been given a wrong one. After a restart the cause is more likely to
-/// pass: the corpus's store is down, or a port is not yet free.
-const BEAR_REFUSALS_FOR: Duration = Duration::from_secs(60);
+const NEVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 pub struct Nodes {
     nodes: Vec<Supervised>,
-    pub socket: PathBuf,
+    /// A node that refuses its input at once has been given a wrong one. After a restart the cause is more likely
+    /// to pass: the corpus's store is down, or a port is not yet free.
+    bear_refusals_for: Duration,
 }
 
 struct Supervised {
@@ -49,9 +46,6 @@ enum State {
 
 impl Nodes {
     pub fn start(launch: &Launch, start: &Start) -> Result<Self> {
-        let socket = launch.folder.node_dir(Role::Worker).join(FolderDisk::SOCKET);
-        // So that the socket's being there shows that this worker listens.
-        _ = fs::remove_file(&socket);
         let mut nodes = Vec::new();
         for (role, name, args) in launch.node_arguments(start)? {
             let mut argv = vec![
@@ -72,14 +66,14 @@ impl Nodes {
             let state = State::Down { until: Instant::now() };
             nodes.push(Supervised { entry, state, pause: FIRST_PAUSE, died_at: None });
         }
-        let mut nodes = Self { nodes, socket };
+        let mut nodes = Self { nodes, bear_refusals_for: launch.args.launch_timeout };
         nodes.keep_running()?;
         Ok(nodes)
     }
 
     /// Starts the nodes that are down. Fails with the line of one that will not run.
     pub fn keep_running(&mut self) -> Result<()> {
-        self.nodes.iter_mut().try_for_each(Supervised::keep_running)
+        self.nodes.iter_mut().try_for_each(|node| node.keep_running(self.bear_refusals_for))
     }
 
     pub fn stop_worker(&mut self) {
@@ -95,7 +89,7 @@ impl Nodes {
 }
 
 impl Supervised {
-    fn keep_running(&mut self) -> Result<()> {
+    fn keep_running(&mut self, bear_refusals_for: Duration) -> Result<()> {
         let now = Instant::now();
         let ending = match &mut self.state {
             State::Down { until } if now < *until => return Ok(()),
@@ -116,7 +110,7 @@ impl Supervised {
                 self.died_at = Some(now);
                 line
             }
-            Err(error) if self.died_at.is_some_and(|at| now < at + BEAR_REFUSALS_FOR) => format!("{error:#}"),
+            Err(error) if self.died_at.is_some_and(|at| now < at + bear_refusals_for) => format!("{error:#}"),
             Err(error) => return Err(error),
         };
         logging::warning(&format!("{line}; starting {} again", self.entry.name));
@@ -138,6 +132,10 @@ impl Launch {
         let interface = args.interface.clone().map_or(Vec::new(), |name| flag("--interface", name));
         let ip = if start.address.is_loopback() { start.address } else { any_address_like(start.address) };
         let listen = |port| flag("--listen", SocketAddr::new(ip, port).to_string());
+        let mut job = args.job.resuming(Some(start.job.scheme));
+        if !self.evicts() {
+            job.evict_after = NEVER;
+        }
 
         let mut nodes = Vec::new();
         for &(kind, number) in &start.roles.0 {
@@ -148,7 +146,7 @@ impl Launch {
                     flag("--members", start.members.names().join(",")),
                     launch.clone(),
                     corpus.clone(),
-                    args.job.resuming(Some(start.job.scheme)).to_args(),
+                    job.to_args(),
                     args.master_args()?,
                 ],
                 NodeKind::Sender => vec![masters.clone(), corpus.clone(), interface.clone()],

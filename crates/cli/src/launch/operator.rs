@@ -1,100 +1,157 @@
-//! What the first master's machine does in the operator's name while the launch runs. It has a thread of its
-//! own, since a master may be slow to answer.
+//! Looking at the masters while the launch runs, and on a master's machine adding members in the operator's name.
+//! It has a thread of its own, since a master may be slow to answer.
 
 use std::{
     collections::BTreeSet,
-    sync::mpsc::{self, Receiver, Sender},
+    sync::{
+        Arc, Mutex,
+        mpsc::{self, Receiver},
+    },
     thread,
     time::Duration,
 };
 
 use anyhow::Result;
-use reshuffle_shell::operator;
+use reshuffle_shell::{operator, security::Security};
 use reshuffle_wire::{
     access::Role,
-    control::{LaunchId, ToMaster},
-    status::Status,
+    control::ToMaster,
+    status::{LaunchReport, Presence, Status},
 };
 
 use super::{
+    Launch,
+    masters::ASK_WITHIN,
     place::MachineCount,
-    rendezvous::protocol::{Roll, Start},
+    rendezvous::protocol::{LastLaunch, NodeKind, Roll, Start},
 };
-use crate::{cluster::announce_when_blocked, security::SecurityFlags};
+use crate::cluster::announce_when_blocked;
 
-const LOOK_EVERY: Duration = Duration::from_millis(500);
-const ASK_WITHIN: Duration = Duration::from_secs(5);
-/// A trainer that has only just asked may be about to give up by itself.
-const STUCK_AFTER_LOOKS: u32 = 10;
+/// The first looks come sooner, since the command waits for them.
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// How things stand on this machine.
+#[derive(Clone, Default)]
+pub struct Situation {
+    pub roll: Roll,
+    pub has_begun: bool,
+    pub has_ended: bool,
+    pub is_head_silent: bool,
+}
+
+/// What the launch's masters have said.
+pub struct Look {
+    pub reports: Vec<LaunchReport>,
+    /// Only a master's machine may read it.
+    pub status: Option<Status>,
+}
+
+pub struct Lookout {
+    situation: Arc<Mutex<Situation>>,
+    /// `None` stands for a look that was not needed.
+    looks: Receiver<Option<Look>>,
+}
+
+impl Lookout {
+    pub fn start(launch: &Launch, start: &Start) -> Result<Self> {
+        let (record, security) = (launch.record_of(start), launch.security.clone());
+        let mut operator =
+            start.roles.has(NodeKind::Master).then(|| Operator::new(launch, start)).transpose()?;
+        let (shared, (send, looks)) = (Arc::<Mutex<Situation>>::default(), mpsc::channel());
+        let situation = shared.clone();
+        thread::spawn(move || {
+            let mut pause = FIRST_PAUSE;
+            loop {
+                thread::sleep(pause);
+                pause = (pause * 5 / 4).min(LOOK_EVERY);
+                let now = shared.lock().expect("nothing panics under it").clone();
+                let is_needed = operator.is_some() || !now.has_begun || now.is_head_silent;
+                let look = is_needed.then(|| Look {
+                    reports: record.ask_masters(&security, now.has_ended),
+                    status: operator.as_mut().and_then(|operator| operator.look(&now.roll)),
+                });
+                if send.send(look).is_err() {
+                    return;
+                }
+            }
+        });
+        Ok(Self { situation, looks })
+    }
+
+    /// Takes how things stand, and returns the next look if there has been one.
+    pub fn exchange(&self, situation: &Situation) -> Option<Option<Look>> {
+        self.situation.lock().expect("nothing panics under it").clone_from(situation);
+        self.looks.try_recv().ok()
+    }
+}
 
 pub struct Operator {
-    rolls: Sender<Roll>,
-    verdict: Receiver<String>,
+    launch: LastLaunch,
+    security: Security,
+    count: MachineCount,
+    /// The incarnations of the machines that came later and have been made members.
+    added: BTreeSet<u64>,
+    /// The members at the last look, each with whether it was live.
+    members: Vec<(String, bool)>,
+    /// Those that ceased to be members while they were away.
+    evicted: BTreeSet<String>,
 }
 
 impl Operator {
-    pub fn start(start: &Start, count: MachineCount, flags: &SecurityFlags) -> Result<Self> {
+    fn new(launch: &Launch, start: &Start) -> Result<Self> {
+        let (flags, record) = (&launch.args.security, launch.record_of(start));
         let security = flags.load(&[Role::Operator])?;
-        let masters: Vec<_> = start.masters.iter().map(ToString::to_string).collect();
-        let run = [vec![start.master_list()], flags.to_args(Role::Operator)?].concat().join(" ");
-        announce_when_blocked(masters.clone(), security.clone(), run);
-        let ((rolls, new_rolls), (give_verdict, verdict)) = (mpsc::channel(), mpsc::channel());
-        let ask = move |request: &ToMaster| operator::ask(&masters, request, &security, ASK_WITHIN).ok();
-        let launch = start.launch;
-        thread::spawn(move || give_verdict.send(watch(&new_rolls, launch, count, ask)));
-        Ok(Self { rolls, verdict })
+        if start.roles.has_first_master() {
+            let run = [vec![start.master_list()], flags.to_args(Role::Operator)?].concat().join(" ");
+            announce_when_blocked(record.master_addresses(), security.clone(), run);
+        }
+        let (added, members, evicted) = Default::default();
+        Ok(Self { launch: record, security, count: launch.place.machines, added, members, evicted })
     }
 
-    pub fn take_roll(&self, roll: Roll) {
-        _ = self.rolls.send(roll);
+    fn look(&mut self, roll: &Roll) -> Option<Status> {
+        let status = self.launch.ask_leader(&self.security, &ToMaster::AskStatus)?;
+        let add = self.to_add(&status, roll);
+        if add.is_empty() {
+            return Some(status);
+        }
+        let request = ToMaster::ChangeMembers { add, remove: Vec::new() };
+        let changed = self.launch.ask_leader(&self.security, &request);
+        Some(changed.unwrap_or(status))
     }
 
-    /// Why the commands that still run can never finish, once that is so.
-    pub fn verdict(&self) -> Option<String> {
-        self.verdict.try_recv().ok()
-    }
-}
-
-/// Adds each machine that joins to the membership, once. Returns only when the job is stuck for good.
-fn watch(
-    new_rolls: &Receiver<Roll>,
-    launch: LaunchId,
-    count: MachineCount,
-    ask: impl Fn(&ToMaster) -> Option<Status>,
-) -> String {
-    let (mut roll, mut added, mut stuck_looks) = (Roll::default(), BTreeSet::new(), 0);
-    loop {
-        thread::sleep(LOOK_EVERY);
-        roll = new_rolls.try_iter().last().unwrap_or(roll);
-        let newcomers: Vec<_> =
-            roll.joined.iter().filter(|(incarnation, _)| !added.contains(incarnation)).collect();
-        let has_work = !newcomers.is_empty() || !roll.ended.is_empty();
-        // A later launch may have a master at one of our addresses.
-        let status =
-            has_work.then(|| ask(&ToMaster::AskStatus)).flatten().filter(|status| status.launch == launch);
-        if let (Some(Status { members, .. }), Some((incarnation, name))) = (&status, newcomers.first()) {
-            // The head needs only a worker's credentials, so it is held to what this machine's launcher allows.
-            let has_room = members.names().len() < count.max;
-            let add = ToMaster::ChangeMembers { add: vec![name.clone()], remove: Vec::new() };
-            if members.contains(name) || has_room && ask(&add).is_some() {
-                added.insert(*incarnation);
+    /// Each machine that has joined, once. And where the launcher takes a machine back that was evicted, so does the job.
+    fn to_add(&mut self, status: &Status, roll: &Roll) -> Vec<String> {
+        let live = status.workers.iter().filter(|worker| worker.presence == Presence::Live);
+        let live: BTreeSet<_> = live.map(|worker| &worker.name).collect();
+        let members = status.members.names().iter().map(|name| (name.clone(), live.contains(name))).collect();
+        for (name, was_live) in std::mem::replace(&mut self.members, members) {
+            if !(self.count.is_fixed() || was_live && live.contains(&name)) {
+                self.evicted.insert(name);
             }
         }
-        let deadlock = status.and_then(|status| deadlock(&status, &roll.ended));
-        stuck_looks = if deadlock.is_some() { stuck_looks + 1 } else { 0 };
-        if let Some(line) = deadlock.filter(|_| stuck_looks >= STUCK_AFTER_LOOKS) {
-            return line;
-        }
+        self.evicted.retain(|name| !status.members.contains(name));
+        let is_seated = |name: &String| status.members.contains(name) && live.contains(name);
+        self.added.extend(
+            roll.joined.iter().filter(|(_, name)| is_seated(name)).map(|(incarnation, _)| incarnation),
+        );
+
+        let joined = roll.joined.iter().filter(|(incarnation, _)| !self.added.contains(incarnation));
+        let wanted: BTreeSet<_> = joined.map(|(_, name)| name).chain(&self.evicted).collect();
+        let is_due = |name: &&String| {
+            live.contains(name) && !status.members.contains(name) && !roll.ended.contains(name)
+        };
+        // The head needs only a worker's credentials, so it is held to what this machine's launcher allows.
+        let room = self.count.max.saturating_sub(status.members.names().len());
+        wanted.into_iter().filter(is_due).take(room).cloned().collect()
     }
 }
 
-/// Says so if trainers wait for an epoch that a member whose command has ended will never ask for.
-fn deadlock(status: &Status, ended: &[String]) -> Option<String> {
-    let members = || status.workers.iter().filter(|worker| worker.member);
-    let epoch = members().filter(|worker| !ended.contains(&worker.name)).find_map(|worker| worker.asking)?;
-    let missed = members().find(|worker| ended.contains(&worker.name) && worker.asking != Some(epoch))?;
-    Some(format!(
-        "trainers wait for epoch {epoch}, but the command on the machine of {} has ended",
-        missed.name
-    ))
+impl LastLaunch {
+    /// A later launch may have a master at one of the addresses.
+    pub fn ask_leader(&self, security: &Security, request: &ToMaster) -> Option<Status> {
+        let status = operator::ask(&self.master_addresses(), request, security, ASK_WITHIN).ok();
+        status.filter(|status| status.launch == self.id)
+    }
 }

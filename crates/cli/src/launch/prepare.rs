@@ -1,215 +1,250 @@
-//! Before anything runs: finding the head, waiting for the other machines, and indexing the corpus.
+//! Before anything runs: waiting for the other machines and for an earlier launch, indexing the corpus, and checking
+//! what the head says. The head needs only a worker's credentials, so nothing is deleted or written on its word.
 
 use std::{
-    io,
-    net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket},
-    thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Result, anyhow, bail, ensure};
 use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, default_staging_root};
-use reshuffle_shell::{Network, multicast::address_towards, security::Security};
-use reshuffle_wire::access::Role;
+use reshuffle_plan::Membership;
+use reshuffle_wire::{access::Role, control::LaunchId};
 
 use super::{
-    Launch, any_address_like,
+    Launch,
+    meeting::{LOOK_UP_EVERY, Meeting},
     rendezvous::{
-        Attendee, Head,
-        protocol::{Arrival, FromHead, Job, NodeKind, Roles, Settings, Stage, Start},
+        Attendee,
+        protocol::{EarlierJob, FromHead, Job, LastLaunch, NodeKind, Preparation, Roles, Stage, Start},
     },
+    wait::{FIRST_NOTICE_AFTER, Wait},
 };
-use crate::{
-    cluster::claim_port,
-    corpus::describe_validation,
-    flags::{JobFlags, Transport},
-    host, indexing, logging,
-    units::show_bytes,
-};
+use crate::{cluster::claim_port, corpus::describe_validation, indexing, logging, units::show_bytes};
 
-const FIRST_NOTICE_AFTER: Duration = Duration::from_secs(3);
-const NOTICE_EVERY: Duration = Duration::from_secs(30);
-const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// How far the id of a launch may be ahead of this machine's clock, and of its last launch.
+const MAX_LEAD_MS: LaunchId = 365 * 24 * 3600 * 1000;
 
-/// A wait that says from time to time what it is for, and ends at `--launch-timeout`.
-struct Wait {
-    deadline: Instant,
-    notice_at: Instant,
-}
-
-impl Wait {
-    fn new(timeout: Duration) -> Self {
-        Self { deadline: Instant::now() + timeout, notice_at: Instant::now() + FIRST_NOTICE_AFTER }
-    }
-
-    fn go_on(&mut self, awaited: &str) -> Result<()> {
-        let now = Instant::now();
-        ensure!(now < self.deadline, "gave up, at --launch-timeout, waiting for {awaited}");
-        if now >= self.notice_at {
-            self.notice_at = now + NOTICE_EVERY;
-            logging::notice(&format!("waiting for {awaited}"));
-        }
-        Ok(())
-    }
+/// What this machine has worked out for itself.
+#[derive(Default)]
+struct Findings {
+    /// Its last launch cannot go on beside this one.
+    is_clear: bool,
+    manifest: Option<Manifest>,
+    job: Option<Job>,
+    master_port: Option<u16>,
 }
 
 impl Launch {
-    /// Calls the head. If this machine is the head, it starts that first, and returns its thread.
-    pub(super) fn attend(&self) -> Result<(Attendee, Option<JoinHandle<()>>)> {
-        let security = self.args.security.load(&[Role::Worker])?;
-        let mut head = self.look_up_head()?;
-        security.permit(head)?;
-        let arrival = self.arrival(head.ip())?;
-        let mut thread = None;
-        if let Some((mut network, port)) = self.listen_as_head(head, &security)? {
-            head.set_port(port);
-            let mut machine = Head::new(&arrival, self.place.last_call, self.args.job.evict_after);
-            thread = Some(thread::spawn(move || _ = network.run(&mut machine)));
+    /// Waits until all machines have come and are prepared, and this one's folder may be used for the launch.
+    pub(super) fn await_start(&self, meeting: &mut Meeting) -> Result<Start> {
+        let mut found = Findings::default();
+        let start = self.await_the_others(meeting, &mut found)?;
+        self.check(&start, &found, meeting.head.is_some())?;
+        self.folder.check_is_ours_alone()?;
+        let record = self.record_of(&start);
+        let is_rival = |last: &&LastLaunch| last.job == start.job && last.id != start.launch;
+        if let Some(last) = self.folder.last_launch().filter(is_rival).filter(|_| !found.is_clear) {
+            self.wait_while(&mut meeting.attendee, || self.objection_to(last))?;
         }
-        Ok((Attendee::start(head, arrival, security)?, thread))
+        if self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master) {
+            let awaited = format!("a master to answer, at {}", start.master_list());
+            let unproved =
+                || Ok(record.ask_masters(&self.security, false).is_empty().then(|| awaited.clone()));
+            self.wait_while(&mut meeting.attendee, unproved)?;
+        }
+        Ok(start)
     }
 
-    /// A scheduler may give the head its name only once that has started.
-    fn look_up_head(&self) -> Result<SocketAddr> {
-        let (host, mut wait) = (&*self.place.head, Wait::new(self.args.launch_timeout));
-        loop {
-            let found = (host, self.place.rendezvous_port()).to_socket_addrs();
-            if let Some(address) = found.into_iter().flatten().min_by_key(SocketAddr::is_ipv6) {
-                return Ok(address);
-            }
-            wait.go_on(&format!("the head's name, {host}, to resolve"))?;
-            thread::sleep(LOOK_UP_EVERY);
-        }
-    }
-
-    /// The head has rank 0. Where there are no ranks, it is the first on the head's machine to take the port.
-    fn listen_as_head(&self, head: SocketAddr, security: &Security) -> Result<Option<(Network, u16)>> {
-        let is_candidate =
-            self.place.rank.map_or_else(|| UdpSocket::bind((head.ip(), 0)).is_ok(), |rank| rank == 0);
-        if !is_candidate {
-            return Ok(None);
-        }
-        // A host name may stand for loopback here, and for a real address on the other machines.
-        let is_loopback_everywhere =
-            self.place.head == "localhost" || self.place.head.parse() == Ok(head.ip());
-        let stays_local =
-            head.ip().is_loopback() && (is_loopback_everywhere || matches!(security, Security::Loopback));
-        let address =
-            SocketAddr::new(if stays_local { head.ip() } else { any_address_like(head.ip()) }, head.port());
-        let mut network = Network::new(security.clone())?;
-        let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
-        let has_rank = self.place.rank.is_some();
-        match host::retry_while_busy(
-            || network.listen(&address.to_string()),
-            |error| has_rank && is_taken(error),
-        ) {
-            Ok(bound) => Ok(Some((network, bound.port()))),
-            Err(error) if is_taken(&error) && !has_rank => Ok(None),
-            Err(error) => {
-                bail!("cannot listen on {address}: {error}; stop any earlier launch, or give another --port")
-            }
-        }
-    }
-
-    fn arrival(&self, head_address: IpAddr) -> Result<Arrival> {
-        let args = &self.args;
-        let mut may_run = Vec::new();
-        for kind in NodeKind::ALL {
-            if args.security.has(kind.role())?
-                && (kind != NodeKind::Master || args.security.has(Role::Operator)?)
-            {
-                may_run.push(kind);
-            }
-        }
-        let corpus = vec!["--corpus".into(), args.corpus.to_string()];
-        let settings = Settings {
-            machines: self.place.machines,
-            masters: args.masters.into(),
-            senders: args.senders.into(),
-            relays: if args.job.transport == Transport::Relay { args.relays.into() } else { 0 },
-            job: [corpus, self.corpus().selection.to_args(), args.job.to_args()].concat(),
-        };
-        Ok(Arrival {
-            incarnation: host::random(),
-            host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
-            rank: self.place.rank,
-            settings,
-            address: address_towards(head_address)
-                .map_err(|error| anyhow!("no way to {head_address}: {error}"))?,
-            head_address,
-            may_run,
-            last: self.folder.last_launch(),
-        })
-    }
-
-    /// Waits until all machines have come and are prepared.
-    pub(super) fn await_start(&self, attendee: &mut Attendee) -> Result<Start> {
+    fn await_the_others(&self, meeting: &mut Meeting, found: &mut Findings) -> Result<Start> {
         let head = format!("the head to answer, at {}:{}", self.place.head, self.place.rendezvous_port());
         // Absent while others index the corpus, which may rightly take hours.
         let mut awaited = Some(head.clone());
-        let (mut wait, mut manifest, mut master_port) = (Wait::new(self.args.launch_timeout), None, None);
+        let (mut wait, mut looked_up_at) = (Wait::new(self.args.launch_timeout), Instant::now());
         loop {
-            match attendee.next() {
-                Some(FromHead::Start(start)) => return self.checked(*start),
+            match meeting.attendee.next() {
+                Some(FromHead::Start(start)) => return Ok(*start),
                 Some(FromHead::Abort(line)) => bail!("{line}"),
-                Some(FromHead::Wait(line)) => awaited = Some(line),
-                Some(FromHead::Prepare { roles, earlier_jobs }) => {
+                Some(FromHead::Wait(line)) => awaited = Some(line + self.note_on_loopback(meeting)),
+                Some(FromHead::Prepare(preparation)) => {
                     awaited = None;
-                    if roles.reads_the_corpus() {
-                        if roles.has(NodeKind::Master) && master_port.is_none() {
-                            master_port = Some(claim_port(self.place.master_port)?);
-                        }
-                        let manifest = match &manifest {
-                            Some(manifest) => manifest,
-                            None => manifest.insert(self.index(&roles)?),
-                        };
-                        let job = identify(&self.args.job, manifest, &earlier_jobs);
-                        attendee.report(Stage::Prepared { job, master_port });
-                    }
+                    let stage = self.prepare(&preparation, found)?;
+                    meeting.attendee.report(stage);
                 }
-                None if attendee.silence() >= FIRST_NOTICE_AFTER => awaited = Some(head.clone()),
                 _ => {}
             }
-            match &awaited {
+            let silence = meeting.attendee.silence();
+            if silence >= LOOK_UP_EVERY && looked_up_at.elapsed() >= LOOK_UP_EVERY {
+                self.look_for_the_head_again(meeting)?;
+                looked_up_at = Instant::now();
+            }
+            match if silence >= FIRST_NOTICE_AFTER { Some(&head) } else { awaited.as_ref() } {
                 Some(awaited) => wait.go_on(awaited)?,
                 None => wait = Wait::new(self.args.launch_timeout),
             }
         }
     }
 
-    /// The head needs only a worker's credentials, so it is held to what this machine's launcher says.
-    fn checked(&self, start: Start) -> Result<Start> {
-        let (count, allowed) = (start.members.names().len(), self.place.machines);
+    fn note_on_loopback(&self, meeting: &Meeting) -> &'static str {
+        match meeting.head.is_some() && self.stays_local(meeting.attendee.head().ip()) {
+            true => " (the head listens only on loopback; other machines need --credentials)",
+            false => "",
+        }
+    }
+
+    fn prepare(&self, preparation: &Preparation, found: &mut Findings) -> Result<Stage> {
+        let Preparation { roles, earlier_jobs, machines, round } = preparation;
+        let (request, last) = (self.request(), self.folder.last_launch());
+        // Now, and not after the start: with etcd, a new master takes the job over as soon as it runs.
+        if let Some(last) =
+            last.filter(|last| !found.is_clear && request.is_for(last.job, last.origin.as_ref()))
+        {
+            let mut wait = Wait::new(self.args.launch_timeout);
+            // The head's words keep meanwhile, and none of them can be to start.
+            while let Some(awaited) = self.objection_to(last)? {
+                wait.go_on(&awaited)?;
+                thread::sleep(ASK_AGAIN_AFTER);
+            }
+            found.is_clear = true;
+        }
+        if !roles.reads_the_corpus() {
+            return Ok(Stage::Ready);
+        }
+        if roles.has(NodeKind::Master) && found.master_port.is_none() {
+            found.master_port = Some(claim_port(self.place.master_port)?);
+        }
+        let is_new = found.manifest.is_none();
+        let manifest = match &found.manifest {
+            Some(manifest) => manifest,
+            None => found.manifest.insert(self.index(roles)?),
+        };
+        let mut earlier_jobs = earlier_jobs.clone();
+        if let Some(last) = last.filter(|last| earlier_jobs.iter().all(|earlier| earlier.job != last.job)) {
+            earlier_jobs.push(EarlierJob { job: last.job, origin: last.origin.clone(), machines: 1 });
+        }
+        let under = |recorded| {
+            let spec = self.args.job.resuming(recorded).spec(manifest);
+            Job { id: spec.id(), scheme: spec.scheme }
+        };
+        let job = *found.job.insert(request.identify(under, &earlier_jobs, *machines)?);
+        if is_new {
+            self.keep(manifest)?;
+        }
+        Ok(Stage::Prepared { job, master_port: found.master_port, round: *round })
+    }
+
+    /// What to wait for, if this machine's last launch could go on beside a new one. An epoch would then have a
+    /// membership in each. Trials share their job's id, so the earlier launch is stopped only on the user's word.
+    fn objection_to(&self, last: &LastLaunch) -> Result<Option<String>> {
+        let reports = last.ask_masters(&self.security, false);
+        if reports.is_empty() {
+            return Ok(None);
+        }
+        let earlier =
+            format!("an earlier launch of this job to end, at {}", last.master_addresses().join(","));
+        if self.args.replace && self.args.security.has(Role::Operator)? {
+            last.ask_to_end(&self.args.security.load(&[Role::Operator])?);
+            return Ok(Some(earlier));
+        }
+        let needs_this_machine = !last.evicts && reports.iter().all(|report| report.misses_worker);
+        let remedy =
+            "stop it there, or give --replace, which needs the operator's credentials on this machine";
+        Ok((!needs_this_machine).then(|| format!("{earlier}; {remedy}")))
+    }
+
+    fn wait_while(
+        &self,
+        attendee: &mut Attendee,
+        mut awaited: impl FnMut() -> Result<Option<String>>,
+    ) -> Result<()> {
+        let mut wait = Wait::new(self.args.launch_timeout);
+        while let Some(awaited) = awaited()? {
+            wait.go_on(&awaited)?;
+            thread::sleep(ASK_AGAIN_AFTER);
+            while let Some(news) = attendee.next() {
+                if let FromHead::Abort(line) = news {
+                    bail!("{line}");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Holds the head to what this machine's launcher says, and to what the machine has found.
+    fn check(&self, start: &Start, found: &Findings, is_head: bool) -> Result<()> {
+        let (count, settings) = (start.members.names().len(), self.settings());
+        let allowed = settings.machines;
         ensure!(
             (allowed.min..=allowed.max).contains(&count),
             "the head names {count} machines, not {allowed}"
         );
-        let is_listed =
-            |&(kind, number): &(_, usize)| kind != NodeKind::Master || number < start.masters.len();
-        ensure!(start.roles.0.iter().all(is_listed), "the head names a master that it has no address for");
-        Ok(start)
+        ensure!(
+            Membership::check_name(&start.worker).is_ok(),
+            "the head gives this machine no worker's name"
+        );
+        ensure!(
+            (1..=settings.masters).contains(&start.masters.len()),
+            "the head names other masters than --masters"
+        );
+        let is_asked_for = |&(kind, number): &(_, usize)| match kind {
+            NodeKind::Master => {
+                start.masters.get(number).is_some_and(|it| Some(it.port()) == found.master_port)
+            }
+            NodeKind::Sender => number < settings.senders,
+            NodeKind::Relay => number < settings.relays,
+        };
+        let kinds = NodeKind::ALL.into_iter().filter(|&kind| start.roles.has(kind)).count();
+        ensure!(
+            start.roles.0.iter().all(is_asked_for) && start.roles.0.len() == kinds,
+            "the head gives this machine nodes that were not asked for"
+        );
+        ensure!(
+            !start.roles.reads_the_corpus() || found.job == Some(start.job),
+            "the head names another job than this machine's corpus and settings give"
+        );
+
+        let last_id =
+            self.folder.last_launch().filter(|last| last.job.id == start.job.id).map(|last| last.id);
+        let clock = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as LaunchId;
+        ensure!(
+            is_head || start.launch <= clock.max(last_id.unwrap_or(0)).saturating_add(MAX_LEAD_MS),
+            "the head's clock is over a year ahead of this machine's; set the clocks"
+        );
+        ensure!(
+            !start.roles.has(NodeKind::Master) || last_id < Some(start.launch),
+            "{} is of a launch that is later than this one by the head's clock; set the clocks, or empty it",
+            self.folder.path.display()
+        );
+        Ok(())
     }
 
-    /// Indexes the corpus, or checks that the index is up to date, and keeps a copy of it for the nodes.
+    fn manifest_path(&self) -> PathBuf {
+        self.args.manifest.clone().unwrap_or_else(|| self.corpus().default_manifest_path())
+    }
+
+    /// Indexes the corpus, or checks that the index is up to date.
     fn index(&self, roles: &Roles) -> Result<Manifest> {
         let mut corpus = self.corpus();
         if roles.has(NodeKind::Sender) {
             corpus = corpus.staged_by_default_in(default_staging_root());
         }
-        let path = self.args.manifest.clone().unwrap_or_else(|| corpus.default_manifest_path());
-        if self.args.manifest.is_some() {
-            Manifest::open(&path)?.check_selection(&corpus.selection)?;
-        } else if let Err(error) = indexing::index(&corpus.location, &path, &corpus.index_options()) {
-            let CorpusError::Changed { name, change, .. } = error else { return Err(error.into()) };
-            logging::warning(&format!("{name} {change} after the corpus was indexed, so this is a new job"));
-            indexing::index(
-                &corpus.location,
-                &path,
-                &IndexOptions { refresh: true, ..corpus.index_options() },
-            )?;
-        }
-        self.folder.keep_manifest(&path)?;
-        let manifest = Manifest::open(&self.folder.manifest())?;
+        let path = self.manifest_path();
+        let manifest = if self.args.manifest.is_some() {
+            let manifest = Manifest::open(&path)?;
+            manifest.check_selection(&corpus.selection)?;
+            manifest
+        } else {
+            let options = IndexOptions { refresh: self.args.new_job, ..corpus.index_options() };
+            indexing::index(&corpus.location, &path, &options).map_err(|error| match error {
+                CorpusError::Changed { name, change, .. } => anyhow!(
+                    "{name} {change} after the corpus was indexed; undo that, or give --new-job to delete any job \
+                     that was begun on it and train on what is there"
+                ),
+                error => error.into(),
+            })?
+        };
         if roles.has(NodeKind::Master) {
             let sizes = manifest.sizes();
             let split = describe_validation(sizes).map_or_else(String::new, |split| format!("; {split}"));
@@ -221,13 +256,12 @@ impl Launch {
         }
         Ok(manifest)
     }
-}
 
-/// With no scheme named, an earlier job on the same corpus and settings is resumed under its own.
-fn identify(flags: &JobFlags, manifest: &Manifest, earlier_jobs: &[Job]) -> Job {
-    let under = |recorded| {
-        let spec = flags.resuming(recorded).spec(manifest);
-        Job { id: spec.id(), scheme: spec.scheme }
-    };
-    earlier_jobs.iter().copied().find(|&job| under(Some(job.scheme)) == job).unwrap_or_else(|| under(None))
+    /// Keeps a copy of the manifest for the nodes.
+    fn keep(&self, manifest: &Manifest) -> Result<()> {
+        self.folder.keep_manifest(&self.manifest_path())?;
+        let is_same = Manifest::open(&self.folder.manifest())?.digest() == manifest.digest();
+        ensure!(is_same, "the corpus was indexed anew while this launch began; launch again");
+        Ok(())
+    }
 }

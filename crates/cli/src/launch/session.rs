@@ -1,33 +1,39 @@
 //! The time for which this machine's nodes run: with the command, and then for the other machines' sake.
 
 use std::{
-    env,
+    env, fs,
+    path::Path,
+    sync::atomic::Ordering,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, anyhow, ensure};
-use reshuffle_wire::access::Role;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use reshuffle_node::Time;
+use reshuffle_shell::ledger::FileLedger;
+use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
 use rustix::process::Signal;
 
 use super::{
-    Launch, WriteReport,
+    Launch,
     keeper::{Keeper, Signals},
     nodes::Nodes,
-    operator::Operator,
+    operator::{Look, Lookout, Situation},
     rendezvous::{
         Attendee,
         protocol::{FromHead, LastLaunch, Stage, Start},
     },
+    stall::Stalls,
+    wait::Wait,
 };
-use crate::{
-    host::{self, path_text},
-    logging,
-};
+use crate::{host::path_text, logging, report};
 
 /// How long a command that we stop has before it is killed. torchrun gives its ranks 30 s.
 const STOP_WITHIN: Duration = Duration::from_secs(40);
 /// How long a machine that nobody depends on waits for a silent head before it goes.
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
+/// With no head, how long the masters must know of no command that runs. Workers take a while to restart, or to move
+/// to another master.
+const ALL_ENDED_AFTER: Duration = Duration::from_secs(15);
 
 /// The nodes are killed when it is dropped.
 pub struct Session<'a> {
@@ -37,7 +43,16 @@ pub struct Session<'a> {
     attendee: &'a mut Attendee,
     signals: Signals,
     nodes: Nodes,
-    operator: Option<Operator>,
+    lookout: Lookout,
+    situation: Situation,
+    stalls: Stalls,
+    /// What the command waits for before it starts.
+    awaited: Option<String>,
+    /// When a master last knew of a command that runs, and whether the last to answer knew of none.
+    others_ran_at: Time,
+    have_all_ended: bool,
+    /// The latest from a master that led. The others' machines may have left by the time of the report.
+    status: Option<Status>,
 }
 
 impl<'a> Session<'a> {
@@ -52,31 +67,40 @@ impl<'a> Session<'a> {
             launch.args.security.as_typed(),
             launch.folder.path.display()
         ));
-        attendee.report(Stage::Running);
-        let operator = start
-            .roles
-            .is_operator()
-            .then(|| Operator::start(start, launch.place.machines, &launch.args.security))
-            .transpose()?;
+        let signals = Signals::catch()?;
+        launch.is_gathering.store(false, Ordering::SeqCst);
         Ok(Self {
             launch,
             start,
             record: launch.record_of(start),
             attendee,
-            signals: Signals::catch()?,
+            signals,
             nodes: Nodes::start(launch, start)?,
-            operator,
+            lookout: Lookout::start(launch, start)?,
+            situation: Situation::default(),
+            stalls: Stalls::new(launch),
+            awaited: Some(format!("a master to answer, at {}", start.master_list())),
+            others_ran_at: Time::ZERO,
+            have_all_ended: false,
+            status: None,
         })
     }
 
     /// Returns the command's exit code.
-    pub fn run(mut self, write_report: WriteReport) -> Result<u8> {
-        while !self.nodes.socket.exists() {
+    pub fn run(mut self) -> Result<u8> {
+        // A command that started sooner could fail and take its worker away before the launch has taken effect, or
+        // be told that it is no member.
+        let mut wait = Wait::new(self.launch.args.launch_timeout);
+        while let Some(awaited) = &self.awaited {
+            wait.go_on(awaited)?;
             self.tend()?;
+            ensure!(!self.attendee.is_dismissed(), "the launch has ended before this machine could begin");
             if let Some(signal) = self.signals.pending().find(|signal| signal.is_to_stop()) {
                 return Ok(signal.exit_code());
             }
         }
+        self.situation.has_begun = true;
+        self.attendee.report(Stage::Running);
         let mut keeper = Keeper::start(&self.launch.args.command, self.variables()?)?;
         let outcome = match self.await_command(&mut keeper) {
             Ok(Ending { code, was_signalled: false }) => {
@@ -90,29 +114,54 @@ impl<'a> Session<'a> {
                 Err(error)
             }
         };
-        if let (Some(path), true) = (&self.launch.args.report, self.start.roles.is_operator()) {
-            let written = write_report(&self.launch.folder.node_dir(Role::Master), path);
-            written.unwrap_or_else(|error| logging::warning(&format!("no report: {error:#}")));
+        if let Some(path) = self.report_path() {
+            self.write_report(path)
+                .unwrap_or_else(|error| logging::warning(&format!("no report: {error:#}")));
         }
         outcome
+    }
+
+    fn report_path(&self) -> Option<&'a Path> {
+        self.launch.args.report.as_deref().filter(|_| self.start.roles.has_first_master())
+    }
+
+    fn ask_for_status(&mut self) {
+        let security = self.launch.args.security.load(&[Role::Operator]).ok();
+        self.take_status(
+            security.and_then(|security| self.record.ask_leader(&security, &ToMaster::AskStatus)),
+        );
+    }
+
+    /// A standby knows no epochs, and may lead for a moment as the others leave.
+    fn take_status(&mut self, status: Option<Status>) {
+        let progress = |status: &Status| status.epochs.last().map(|figures| figures.serial);
+        self.status = [self.status.take(), status].into_iter().flatten().max_by_key(progress);
+    }
+
+    fn write_report(&mut self, path: &Path) -> Result<()> {
+        let recorded = FileLedger::read(&self.launch.folder.node_dir(Role::Master)).ok().flatten();
+        self.take_status(recorded.map(|record| record.status()));
+        self.ask_for_status();
+        let page = report::render(self.status.as_ref().context("no master has answered")?)?;
+        fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn variables(&self) -> Result<Vec<(&'static str, String)>> {
         let mut variables = self.launch.place.variables_for_torchrun();
         variables.retain(|(name, _)| env::var_os(name).is_none());
-        variables.push(("RESHUFFLE_SOCKET", path_text(&self.nodes.socket)?));
-        // Lets ranks tell one worker from another of the same name, which belongs to another launch.
-        variables.push(("RESHUFFLE_RUN_ID", host::random().to_string()));
+        variables.push(("RESHUFFLE_SOCKET", path_text(&self.launch.folder.socket)?));
+        // Lets ranks tell that they are of separate launches.
+        variables.push(("RESHUFFLE_LAUNCH_ID", self.start.head.to_string()));
         variables.push(("RESHUFFLE_MASTER", self.start.master_list()));
         Ok(variables)
     }
 
     /// One turn of every wait. Fails if the launch cannot go on.
     fn tend(&mut self) -> Result<()> {
-        match (self.attendee.next(), &self.operator) {
-            (Some(FromHead::Abort(line)), _) => return Err(anyhow!(line)),
-            (Some(FromHead::Roll(roll)), Some(operator)) => operator.take_roll(roll),
-            (None, _) if self.start.needs_the_head => {
+        match self.attendee.next() {
+            Some(FromHead::Abort(line)) => bail!(line),
+            Some(FromHead::Roll(roll)) => self.situation.roll = roll,
+            None if self.start.needs_the_head => {
                 ensure!(!self.attendee.is_head_gone(), "the master's machine has left the launch");
                 let is_lost = self.attendee.silence() >= self.launch.args.launch_timeout;
                 ensure!(!is_lost, "the master's machine has been silent for --launch-timeout");
@@ -122,7 +171,25 @@ impl<'a> Session<'a> {
         // A disk that refuses this is the nodes' to report.
         _ = self.launch.folder.restore_marks(&self.record);
         self.nodes.keep_running()?;
-        self.operator.as_ref().and_then(Operator::verdict).map_or(Ok(()), |line| Err(anyhow!(line)))
+        self.situation.is_head_silent = self.attendee.silence() >= LEAVE_WITHIN;
+        let Some(look) = self.lookout.exchange(&self.situation) else { return Ok(()) };
+        let verdict = self.stalls.verdict(self.attendee.now(), look.as_ref(), &self.situation);
+        if let Some(look) = look {
+            self.take_look(look);
+        }
+        verdict.map_or(Ok(()), |line| Err(anyhow!(line)))
+    }
+
+    fn take_look(&mut self, Look { reports, status }: Look) {
+        self.take_status(status);
+        let Some(best) = reports.iter().min_by_key(|report| report.awaited.is_some()) else { return };
+        self.awaited.clone_from(&best.awaited);
+        let patience = self.launch.args.job.evict_after.max(ALL_ENDED_AFTER);
+        self.have_all_ended =
+            reports.iter().filter_map(|report| report.last_at_work).all(|ago| ago >= patience);
+        if !self.have_all_ended {
+            self.others_ran_at = self.attendee.now();
+        }
     }
 
     fn await_command(&mut self, keeper: &mut Keeper) -> Result<Ending> {
@@ -150,7 +217,7 @@ impl<'a> Session<'a> {
         while keeper.exit_code(self.nodes.pids())?.is_none() {
             self.attendee.next();
             if Instant::now() >= deadline {
-                keeper.signal(Signal::KILL);
+                keeper.kill();
             }
         }
         Ok(())
@@ -158,15 +225,16 @@ impl<'a> Session<'a> {
 
     /// Keeps the nodes running for as long as other machines' commands do.
     fn serve_the_others(&mut self, code: u8) {
+        if self.report_path().is_some() {
+            self.ask_for_status();
+        }
+        self.situation.has_ended = true;
         self.attendee.report(if code == 0 { Stage::Succeeded } else { Stage::Failed });
         if code != 0 {
             // So that it can be evicted, if the launcher goes on without this machine.
             self.nodes.stop_worker();
         }
-        let is_needed = code == 0 && !self.start.roles.is_empty();
-        let patience =
-            if is_needed { self.launch.args.job.evict_after.max(LEAVE_WITHIN) } else { LEAVE_WITHIN };
-        while !self.attendee.is_dismissed() && self.attendee.silence() < patience {
+        while self.may_be_needed(code) {
             if let Err(error) = self.tend() {
                 logging::warning(&format!("{error:#}"));
                 return self.attendee.leave(Stage::Broken(format!("{error:#}")));
@@ -175,6 +243,22 @@ impl<'a> Session<'a> {
                 return;
             }
         }
+    }
+
+    /// The head says. If that is lost and the job goes on, the masters do.
+    fn may_be_needed(&self, code: u8) -> bool {
+        let (silence, has_nodes) = (self.attendee.silence(), !self.start.roles.is_empty());
+        if self.attendee.is_dismissed() {
+            return false;
+        }
+        if code != 0 || self.start.needs_the_head && !has_nodes {
+            return silence < LEAVE_WITHIN;
+        }
+        let patience = match has_nodes && !self.have_all_ended {
+            true => self.launch.args.job.evict_after.max(ALL_ENDED_AFTER),
+            false => ALL_ENDED_AFTER,
+        };
+        silence.min(self.attendee.now() - self.others_ran_at) < patience
     }
 }
 

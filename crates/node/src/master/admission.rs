@@ -49,6 +49,14 @@ impl Master {
             ToMaster::AskStanding => {
                 self.answer_and_close(now, link, Order::Standing(self.standing(now)), out)
             }
+            ToMaster::AskLaunch { launch, worker, has_ended } => {
+                let report = self.report_on_launch(now, launch, worker, has_ended);
+                self.answer_and_close(now, link, Order::Launch(Box::new(report)), out)
+            }
+            ToMaster::EndLaunch { launch } => {
+                self.end_launch(launch);
+                self.answer_and_close(now, link, Order::Alive, out)
+            }
             _ => out.close(link),
         }
     }

@@ -8,10 +8,13 @@
 //! The machines that were left out may still be running. Their nodes are turned away, and what their disks
 //! remember no longer counts, even if they went on to later releases. See `journal/a-launch-is-an-act.md`.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_plan::Membership;
-use reshuffle_wire::control::{JobState, Launch, LaunchId, Order};
+use reshuffle_wire::{
+    control::{JobState, Launch, LaunchId, Order},
+    status::LaunchReport,
+};
 
 use super::Master;
 use crate::{Outbox, Time, names::some_of};
@@ -20,6 +23,15 @@ use crate::{Outbox, Time, names::some_of};
 pub struct OwnLaunch {
     pub id: LaunchId,
     pub members: Membership,
+    /// The master only passes these two on, from one `reshuffle run` to the others. Both are said again and again.
+    ended: BTreeSet<String>,
+    is_replaced: bool,
+}
+
+impl OwnLaunch {
+    pub fn new(id: LaunchId, members: Membership) -> Self {
+        Self { id, members, ended: BTreeSet::new(), is_replaced: false }
+    }
 }
 
 impl Master {
@@ -32,6 +44,50 @@ impl Master {
     pub(super) fn awaited_by_launch(&self, now: Time) -> Option<String> {
         let names = self.pending_launch()?.members.names().iter();
         Some(format!("{} to join the launch", some_of(names.filter(|name| !self.hears(now, name)))))
+    }
+
+    /// The answer for the `reshuffle run` of a worker's machine. Its word counts only if it is of this launch.
+    pub(super) fn report_on_launch(
+        &mut self,
+        now: Time,
+        theirs: LaunchId,
+        worker: String,
+        has_ended: bool,
+    ) -> LaunchReport {
+        let (roster, slot) = (&self.record.state.roster, self.workers.get(&worker));
+        let is_member = roster.members.contains(&worker);
+        let known_version = slot.and_then(|slot| Some(slot.report.as_ref()?.roster_version));
+        let awaited = self
+            .awaited_by_launch(now)
+            .or_else(|| (!self.election.is_won()).then(|| "a master to lead".into()))
+            .or_else(|| {
+                let is_seated = is_member && known_version == Some(roster.version);
+                (!is_seated).then(|| "this machine's worker to be made a member".into())
+            });
+        let misses_worker = is_member && slot.is_none_or(|slot| slot.link.is_none());
+        if let Some(own) = self.launch.as_mut().filter(|own| own.id == theirs) {
+            own.ended.remove(&worker);
+            own.ended.extend((has_ended && slot.is_some()).then_some(worker));
+        }
+        let own = self.launch.as_ref();
+        let ended = own.map(|own| own.ended.clone()).unwrap_or_default();
+        let at_work =
+            self.workers.iter().filter(|(name, slot)| slot.link.is_some() && !ended.contains(*name));
+        LaunchReport {
+            job: self.job,
+            launch: own.map_or(0, |own| own.id),
+            awaited,
+            misses_worker,
+            last_at_work: at_work.map(|(_, slot)| now.saturating_sub(slot.heard_at)).min(),
+            ended: ended.into_iter().collect(),
+            is_replaced: own.is_some_and(|own| own.is_replaced),
+        }
+    }
+
+    pub(super) fn end_launch(&mut self, theirs: LaunchId) {
+        if let Some(own) = &mut self.launch {
+            own.is_replaced |= own.id == theirs;
+        }
     }
 
     /// The answer for a worker of another launch. One that was started by hand has none, and may join any.
@@ -63,7 +119,7 @@ impl Master {
 
     /// Makes the launch's workers the members, once all of them are there.
     pub(super) fn launch_if_all_have_come(&mut self, now: Time, out: &mut Outbox) {
-        let Some(OwnLaunch { id, members }) = self.pending_launch() else { return };
+        let Some(OwnLaunch { id, members, .. }) = self.pending_launch() else { return };
         if !members.names().iter().all(|name| self.hears(now, name)) {
             return;
         }

@@ -138,7 +138,7 @@ impl Master {
         now: Time,
     ) -> Result<Self, Exit> {
         let MasterConfig { incarnation, spec, members, launch, link, corpus, evict_after } = config;
-        let own_launch = launch.map(|id| OwnLaunch { id, members: members.clone() });
+        let own_launch = launch.map(|id| OwnLaunch::new(id, members.clone()));
         let (term, state, epochs, events) = match found {
             Some(record) => {
                 record.check_job(&spec)?;

@@ -50,5 +50,6 @@ mod trainers;
 pub use self::{
     config::{TrainerFiles, WorkerConfig},
     event_loop::Worker,
+    job_record::JobRecord,
     tasks::{DiskPool, Done, InlinePool, Task},
 };

@@ -24,6 +24,10 @@ impl Interface {
         found.ok_or_else(|| io::Error::other(format!("{address} is no interface's IPv4 address")))
     }
 
+    pub fn first_beyond_loopback() -> Option<Self> {
+        Self::all().ok()?.find(|interface| !interface.address.is_loopback())
+    }
+
     fn all() -> io::Result<impl Iterator<Item = Self>> {
         Ok(if_addrs::get_if_addrs()?.into_iter().filter_map(|interface| match interface.ip() {
             IpAddr::V4(address) => Some(Self { name: interface.name, address }),

@@ -82,6 +82,8 @@ pub struct Place {
     pub master_port: u16,
     /// With fewer machines than the most, how long after the last one came the launch goes ahead.
     pub last_call: Duration,
+    /// What the launcher tells this job from others by. Jobs that differ in it may still meet at one port.
+    pub job_mark: String,
     torch_port: Option<u16>,
 }
 
@@ -122,18 +124,21 @@ impl Place {
             ..Hints::default()
         };
         let own = Hints { machines, rank: machine_rank, head, torch_port: None };
-        let hints = own
-            .or(accelerate.hints()?)
-            .or(torchrun.hints()?)
-            .or(usual)
-            .or(slurm::hints(environment)?)
-            .or(one_process_each);
+        let named = own.or(accelerate.hints()?).or(torchrun.hints()?).or(usual);
+        let slurm_job = if named.head.is_none() { slurm::job(environment)? } else { None };
+        let hints = named.or(slurm::hints(environment)?).or(one_process_each);
+        let is_ranked_later = torchrun.assigns_ranks() || accelerate.assigns_ranks();
+        let torch_port = hints.torch_port.unwrap_or(torchrun::DEFAULT_PORTS[usize::from(is_ranked_later)]);
+        let marks = [
+            port.is_none().then(|| format!("torchrun's port {torch_port}")),
+            torchrun.rendezvous_id().map(|id| format!("--rdzv-id {id}")),
+            slurm_job.map(|id| format!("Slurm's job {id}")),
+        ];
 
         let machines = hints.machines.unwrap_or(MachineCount::ONE);
         let (rank, head) = if machines == MachineCount::ONE {
             (Some(0), flags.head.clone())
         } else {
-            let is_ranked_later = torchrun.assigns_ranks() || accelerate.assigns_ranks();
             (if is_ranked_later { machine_rank } else { hints.rank }, hints.head)
         };
         ensure!(
@@ -147,6 +152,7 @@ impl Place {
             head: head.unwrap_or_else(|| "127.0.0.1".into()),
             master_port: port.unwrap_or_else(|| master_port_beside(hints.torch_port)),
             last_call: torchrun.last_call()?,
+            job_mark: Vec::from_iter(marks.into_iter().flatten()).join(", "),
             torch_port: hints.torch_port,
         })
     }
@@ -174,7 +180,11 @@ impl Place {
 /// next to torchrun's, which is where the other job's torchrun is likely to be.
 fn master_port_beside(torch_port: Option<u16>) -> u16 {
     let chosen = torch_port.filter(|port| !torchrun::DEFAULT_PORTS.contains(port));
-    chosen.map_or(DEFAULT_PORT, |port| 10_001 + port % 9000 * 2)
+    chosen.map_or(DEFAULT_PORT, |port| match 10_001 + port % 9000 * 2 {
+        // Two ports would have themselves for the master's or the head's. They go above all the others.
+        ours if ours == port || ours - 1 == port => ours + 2002,
+        ours => ours,
+    })
 }
 
 /// An empty variable counts as unset.

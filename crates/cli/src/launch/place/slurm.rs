@@ -19,6 +19,11 @@ pub fn hints(environment: Environment) -> Result<Hints> {
     })
 }
 
+pub fn job(environment: Environment) -> Result<Option<String>> {
+    let is_step = variable::<String>(environment, "SLURM_STEP_NODELIST")?.is_some();
+    Ok(variable(environment, "SLURM_JOB_ID")?.filter(|_| is_step))
+}
+
 /// `gpu[07-09,12],cpu1` begins with `gpu07`.
 fn first_host(mut list: &str) -> String {
     let mut host = String::new();

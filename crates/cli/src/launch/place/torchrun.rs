@@ -72,6 +72,11 @@ impl<'a> Options<'a> {
         self.text("rdzv-backend").is_some_and(|backend| backend != "static")
     }
 
+    /// Jobs that share an endpoint differ in this. The static rendezvous cannot be shared.
+    pub fn rendezvous_id(&self) -> Option<String> {
+        self.text("rdzv-id").filter(|_| self.assigns_ranks())
+    }
+
     pub fn last_call(&self) -> Result<Duration> {
         let settings = self.text("rdzv-conf").unwrap_or_default();
         let seconds =

@@ -1,11 +1,17 @@
-//! Which machine runs which nodes, and what its worker is called. Both take the machines head first, and then
-//! in the launcher's order.
+//! Which machine runs which nodes, and what follows from their folders. What one of those remembers never outvotes
+//! the others. All of these take the machines head first, and then in the launcher's order.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use reshuffle_plan::{JobId, Membership};
+use reshuffle_wire::control::LaunchId;
 
-use super::protocol::{Arrival, LastLaunch, NodeKind, Roles, Settings};
+use super::protocol::{Arrival, EarlierJob, LastLaunch, NodeKind, Roles, Settings};
+
+const CLOCKS_AGREE_WITHIN_MS: LaunchId = 24 * 3600 * 1000;
 
 /// Gives each kind of node to the first machines that have its credentials, or says which are lacking.
 pub fn roles(machines: &[&Arrival], settings: &Settings) -> Result<Vec<Roles>, String> {
@@ -41,22 +47,81 @@ fn lack_of(kind: NodeKind) -> String {
     }
 }
 
-/// Names the workers.
+/// Names the workers, or says why the machines' folders leave that open.
 ///
 /// A machine keeps the name that it has had in this job, since its disk holds that worker's samples. Any other
 /// takes the name of a machine that is missing, if there is one, which leaves the membership as it was.
-pub fn names(machines: &[&Arrival], job: JobId) -> Vec<String> {
+pub fn names(machines: &[&Arrival], job: JobId) -> Result<Vec<String>, String> {
     let last = |at: usize| machines[at].last_launch_of(job);
-    let mut survivors: Vec<_> = (0..machines.len()).filter_map(|at| Some((at, last(at)?))).collect();
+    let resumed = launch_to_resume(machines, job)?;
+    let is_resumed = |last: &LastLaunch| resumed.is_some_and(|resumed| resumed.id == last.id);
+    // With as many machines as before, a name from any other launch must not change the membership.
+    let same_members = resumed.map(|it| &it.members).filter(|it| it.names().len() == machines.len());
+    let may_keep =
+        |last: &LastLaunch| is_resumed(last) || same_members.is_none_or(|it| it.contains(&last.worker));
+    let mut survivors: Vec<_> =
+        (0..machines.len()).filter_map(|at| Some((at, last(at).filter(|last| may_keep(last))?))).collect();
     // A machine that was replaced may come back. Its successor has the later samples.
-    survivors.sort_by_key(|(_, last)| Reverse(last.id));
+    survivors.sort_by_key(|(_, last)| Reverse((is_resumed(last), last.id)));
     let (mut names, mut taken) = (vec![None; machines.len()], BTreeSet::new());
     for (at, last) in &survivors {
         names[*at] = taken.insert(last.worker.clone()).then(|| last.worker.clone());
     }
-    let last_members = survivors.first().map(|(_, last)| &last.members);
-    let mut free = name_candidates(last_members).filter(|name| taken.insert(name.clone()));
-    names.into_iter().map(|name| name.or_else(|| free.next()).expect("candidates never run out")).collect()
+    let mut free = name_candidates(resumed.map(|it| &it.members)).filter(|name| taken.insert(name.clone()));
+    Ok(names
+        .into_iter()
+        .map(|name| name.or_else(|| free.next()).expect("candidates never run out"))
+        .collect())
+}
+
+/// The launch of this job that most machines remember. Of several, one with as many machines as there are now,
+/// since only then can the slices stay the same. Fails if that leaves two memberships.
+fn launch_to_resume<'a>(machines: &[&'a Arrival], job: JobId) -> Result<Option<&'a LastLaunch>, String> {
+    let mut launches = BTreeMap::new();
+    for (machine, last) in machines.iter().filter_map(|it| Some((it, it.last_launch_of(job)?))) {
+        launches.entry(last.id).or_insert((0, last, &machine.host)).0 += 1;
+    }
+    let fits = |last: &LastLaunch| last.members.names().len() == machines.len();
+    let Some(&(most, best, host)) = launches.values().max_by_key(|(votes, last, _)| (*votes, fits(last)))
+    else {
+        return Ok(None);
+    };
+    match launches
+        .values()
+        .find(|(votes, last, _)| *votes == most && fits(last) && last.members != best.members)
+    {
+        Some((_, _, other_host)) => Err(format!(
+            "{host} and {other_host} remember different launches of this job, whose slices differ; \
+             empty the --dir of whichever was not in the launch that you are resuming"
+        )),
+        None => Ok(Some(best)),
+    }
+}
+
+/// An id for a launch, which is later than those of the job that the machines remember. The clock orders it after
+/// those that none of them was in.
+pub fn launch_id(machines: &[&Arrival], job: JobId, clock: LaunchId) -> LaunchId {
+    let id_of = |machine: &&Arrival| Some(machine.last_launch_of(job)?.id);
+    let mut known: Vec<_> = machines.iter().filter_map(id_of).collect();
+    known.sort_unstable_by_key(|&id| Reverse(id));
+    // On the word of one other machine alone, ids could be driven to where no later launch can follow.
+    let vouched = [Some(clock), id_of(&machines[0]), known.get(1).copied()].into_iter().flatten().max();
+    let believed = known.into_iter().find(|&id| id <= vouched.unwrap_or(clock) + CLOCKS_AGREE_WITHIN_MS);
+    clock.max(believed.unwrap_or(0) + 1)
+}
+
+/// The jobs that the machines' folders hold.
+pub fn earlier_jobs(machines: &[&Arrival]) -> Vec<EarlierJob> {
+    let mut jobs = BTreeMap::new();
+    for last in machines.iter().filter_map(|machine| machine.last.as_ref()) {
+        let earlier =
+            jobs.entry(last.job.id.0).or_insert(EarlierJob { job: last.job, origin: None, machines: 0 });
+        earlier.machines += 1;
+        if earlier.origin.as_ref().is_none_or(|origin| origin.corpus.is_none()) && last.origin.is_some() {
+            earlier.origin = last.origin.clone();
+        }
+    }
+    jobs.into_values().collect()
 }
 
 /// The names of `members`, and then `w0`, `w1` and so on.

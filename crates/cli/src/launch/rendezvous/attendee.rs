@@ -3,7 +3,7 @@
 use std::{
     io::ErrorKind,
     net::{SocketAddr, TcpStream},
-    sync::mpsc::{self, Receiver, Sender},
+    sync::mpsc::{self, Receiver, Sender, TryRecvError},
     thread,
     time::{Duration, Instant},
 };
@@ -26,6 +26,7 @@ use super::{
 
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
 const PROBE_WITHIN: Duration = Duration::from_millis(500);
+const LONGEST_LINE: usize = 4000;
 const LAST_REPORT_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Attendee {
@@ -72,6 +73,15 @@ impl Attendee {
             looked_at: Time::ZERO,
             is_dismissed: false,
         })
+    }
+
+    pub fn head(&self) -> SocketAddr {
+        self.head
+    }
+
+    /// The time by a clock that stands still while this process does.
+    pub fn now(&self) -> Time {
+        self.looked_at
     }
 
     pub fn report(&self, stage: Stage) {
@@ -131,9 +141,16 @@ struct HeadLink {
     heartbeat_at: Time,
 }
 
+/// Any machine can have a part in the head's lines, and must not steer the others' terminals.
+fn printable(line: &str) -> String {
+    line.chars().take(LONGEST_LINE).map(|it| if it.is_control() { ' ' } else { it }).collect()
+}
+
 impl Machine for HeadLink {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         let news = match message::decode(&body) {
+            Ok(FromHead::Wait(line)) => FromHead::Wait(printable(&line)),
+            Ok(FromHead::Abort(line)) => FromHead::Abort(printable(&line)),
             Ok(news) => news,
             Err(DecodeError::OtherVersion(other)) => FromHead::Abort(other.to_string()),
             Err(DecodeError::Malformed(_)) => return,
@@ -155,8 +172,10 @@ impl Machine for HeadLink {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        if let Some(stage) = self.new_stages.try_iter().last() {
-            (self.stage, self.heartbeat_at) = (stage, now);
+        match self.new_stages.try_recv() {
+            Ok(stage) => (self.stage, self.heartbeat_at) = (stage, now),
+            Err(TryRecvError::Disconnected) => out.fail("this machine has left"),
+            Err(TryRecvError::Empty) => {}
         }
         if now >= self.deadline {
             let link = out.dial(Role::Worker, &self.head.to_string());

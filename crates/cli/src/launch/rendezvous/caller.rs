@@ -11,6 +11,7 @@ pub struct Caller {
     /// The launch that it was in when it called.
     pub launch: Option<LaunchId>,
     pub stage: Stage,
+    pub arrived_at: Time,
     pub heard_at: Time,
     /// The last thing that its link carried, heartbeats aside.
     pub told: Option<FromHead>,
@@ -19,8 +20,7 @@ pub struct Caller {
 impl Caller {
     /// Whether it has been told to start, on this link or an earlier one.
     pub fn has_started(&self) -> bool {
-        self.launch.is_some()
-            || !matches!(self.told, None | Some(FromHead::Wait(_) | FromHead::Prepare { .. }))
+        self.launch.is_some() || !matches!(self.told, None | Some(FromHead::Wait(_) | FromHead::Prepare(_)))
     }
 }
 

@@ -18,8 +18,8 @@ use super::{
     HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
     awake::AwakeClock,
     caller::{Answers, Caller},
-    protocol::{Arrival, FromHead, Job, NodeKind, Roles, Settings, Stage, Start, ToHead},
-    running::{Participant, Running},
+    protocol::{Arrival, FromHead, Job, NodeKind, Preparation, Roles, Settings, Stage, Start, ToHead},
+    running::{Participant, Patience, Running},
 };
 
 /// How long machines are given to read the last word.
@@ -32,8 +32,7 @@ pub struct Head {
     clock: AwakeClock,
     settings: Settings,
     last_call: Duration,
-    /// How long a silent machine is waited for after a good run.
-    patience: Duration,
+    patience: Patience,
     callers: BTreeMap<LinkId, Caller>,
     last_arrival_at: Time,
     phase: Phase,
@@ -49,7 +48,7 @@ enum Phase {
 }
 
 impl Head {
-    pub fn new(own: &Arrival, last_call: Duration, patience: Duration) -> Self {
+    pub fn new(own: &Arrival, last_call: Duration, patience: Patience) -> Self {
         Self {
             own: own.incarnation,
             clock: AwakeClock::default(),
@@ -99,12 +98,13 @@ impl Head {
     }
 
     fn objection_to(&self, theirs: &Settings) -> String {
-        let describe = |Settings { machines, masters, senders, relays, job }: &Settings| {
+        let describe = |Settings { machines, masters, senders, relays, job, job_mark }: &Settings| {
             let nodes = format!("--masters {masters} --senders {senders} --relays {relays}");
-            format!("--machines {machines} {} {nodes}", job.join(" "))
+            let mark = if job_mark.is_empty() { String::new() } else { format!(" with {job_mark}") };
+            format!("`--machines {machines} {} {nodes}`{mark}", job.join(" "))
         };
         format!(
-            "a head with this machine's settings, `{}`; it has `{}`",
+            "a head with this machine's settings, {}; it has {}",
             describe(theirs),
             describe(&self.settings)
         )
@@ -133,14 +133,16 @@ impl Head {
 
         let arrivals: Vec<_> = machines.iter().map(|(_, caller)| &caller.arrival).collect();
         let roles = assignment::roles(&arrivals, &self.settings)?;
-        let earlier_jobs = earlier_jobs(&arrivals);
+        let earlier_jobs = assignment::earlier_jobs(&arrivals);
+        let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
         for ((link, _), roles) in machines.iter().zip(&roles) {
+            let (roles, earlier_jobs) = (roles.clone(), earlier_jobs.clone());
             answers.push((
                 *link,
-                FromHead::Prepare { roles: roles.clone(), earlier_jobs: earlier_jobs.clone() },
+                FromHead::Prepare(Preparation { roles, earlier_jobs, machines: count, round }),
             ));
         }
-        let Some(job) = agreed_job(&machines, &roles)? else { return Ok(None) };
+        let Some(job) = agreed_job(&machines, &roles, round)? else { return Ok(None) };
         let participants = participants(now, &machines, roles, job)?;
         Ok(Some(Running::new(self.own, self.settings.machines, self.patience, participants)))
     }
@@ -174,21 +176,20 @@ impl Head {
     }
 }
 
-/// The jobs that the machines' folders hold, the latest first.
-fn earlier_jobs(machines: &[&Arrival]) -> Vec<Job> {
-    let by_launch: BTreeMap<_, _> =
-        machines.iter().filter_map(|machine| machine.last.as_ref()).map(|last| (last.id, last.job)).collect();
-    by_launch.into_values().rev().collect()
-}
-
-/// The job, once every machine that reads the corpus is prepared. Fails if they have found different ones.
-fn agreed_job(machines: &[(LinkId, &Caller)], roles: &[Roles]) -> Result<Option<Job>, String> {
+/// The job, once every machine is ready, and those that read the corpus are prepared. Fails if they have found
+/// different ones.
+fn agreed_job(machines: &[(LinkId, &Caller)], roles: &[Roles], round: u64) -> Result<Option<Job>, String> {
     let mut first: Option<(Job, &String)> = None;
-    for ((_, caller), roles) in machines.iter().zip(roles).filter(|(_, roles)| roles.reads_the_corpus()) {
-        let Stage::Prepared { job, master_port } = caller.stage else { return Ok(None) };
-        if roles.has(NodeKind::Master) && master_port.is_none() {
-            return Ok(None);
-        }
+    for ((_, caller), roles) in machines.iter().zip(roles) {
+        let job = match caller.stage {
+            Stage::Ready | Stage::Prepared { .. } if !roles.reads_the_corpus() => continue,
+            Stage::Prepared { job, master_port, round: theirs }
+                if theirs == round && (master_port.is_some() || !roles.has(NodeKind::Master)) =>
+            {
+                job
+            }
+            _ => return Ok(None),
+        };
         let (expected, host) = *first.get_or_insert((job, &caller.arrival.host));
         if job != expected {
             return Err(format!(
@@ -207,19 +208,18 @@ fn participants(
     job: Job,
 ) -> Result<Vec<Participant>, String> {
     let arrivals: Vec<_> = machines.iter().map(|(_, caller)| &caller.arrival).collect();
-    let names = assignment::names(&arrivals, job.id);
+    let names = assignment::names(&arrivals, job.id)?;
     let members = Membership::new(&names).map_err(|error| error.to_string())?;
-    // The clock orders a launch after those that none of its machines was in.
-    let known =
-        arrivals.iter().filter_map(|machine| machine.last_launch_of(job.id)).map(|last| last.id).max();
-    let launch = (now.as_millis() as LaunchId).max(known.unwrap_or(0).saturating_add(1));
+    let launch = assignment::launch_id(&arrivals, job.id, now.as_millis() as LaunchId);
+    let head = arrivals[0].incarnation;
 
-    let mut addresses: Vec<_> = arrivals.iter().map(|machine| machine.address).collect();
     // Many machines know their own name as a loopback address.
-    if addresses[0].is_loopback() {
-        let seen_by_others = arrivals.iter().map(|machine| machine.head_address).find(|it| !it.is_loopback());
-        addresses[0] = seen_by_others.unwrap_or(addresses[0]);
-    }
+    let seen_by_others = arrivals.iter().map(|machine| machine.head_address).find(|it| !it.is_loopback());
+    let address_of = |machine: &&Arrival| match machine.head_address.is_loopback() {
+        true => seen_by_others.unwrap_or(machine.address),
+        false => machine.address,
+    };
+    let addresses: Vec<_> = arrivals.iter().map(address_of).collect();
     let has_master = |at: &usize| roles[*at].has(NodeKind::Master);
     let masters = (0..machines.len()).filter(has_master).filter_map(|at| match machines[at].1.stage {
         Stage::Prepared { master_port, .. } => Some(SocketAddr::new(addresses[at], master_port?)),
@@ -231,7 +231,7 @@ fn participants(
     let each = arrivals.into_iter().zip(names).zip(addresses).zip(roles);
     let participants = each.map(|(((arrival, worker), address), roles)| {
         let (members, masters) = (members.clone(), masters.clone());
-        let start = Start { launch, job, members, masters, needs_the_head, worker, address, roles };
+        let start = Start { launch, job, members, masters, needs_the_head, head, worker, address, roles };
         Participant::new(now, arrival, start)
     });
     Ok(participants.collect())
@@ -241,13 +241,20 @@ impl Machine for Head {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         let now = self.clock.read(now);
         match (message::decode(&body), self.callers.get_mut(&link)) {
-            (Ok(ToHead::Arrive(arrival, launch)), None) => {
+            (Ok(ToHead::Arrive(mut arrival, launch)), None) => {
+                arrival.last.take_if(|last| !last.is_sound());
                 let is_same = |caller: &mut Caller| caller.arrival.incarnation == arrival.incarnation;
                 for (old, _) in self.callers.extract_if(.., |_, caller| is_same(caller)) {
                     out.close(old);
                 }
-                let caller =
-                    Caller { arrival: *arrival, launch, stage: Stage::Waiting, heard_at: now, told: None };
+                let caller = Caller {
+                    arrival: *arrival,
+                    launch,
+                    stage: Stage::Waiting,
+                    arrived_at: now,
+                    heard_at: now,
+                    told: None,
+                };
                 self.callers.insert(link, caller);
                 self.last_arrival_at = now;
             }

@@ -8,7 +8,7 @@
 //! | `protocol` | the messages |
 //! | `attendee` | a machine's link to the head |
 //! | `head`, `caller` | gathering the machines until the launch can start |
-//! | `assignment` | which machine gets which worker's name, and which other nodes |
+//! | `assignment` | which machine gets which worker's name and which other nodes, and the launch's id |
 //! | `running` | machines that come or go after the start, and when the launch is over |
 //! | `awake` | how much time has passed while this process was not suspended |
 
@@ -24,8 +24,8 @@ mod tests;
 
 use std::time::Duration;
 
-pub use self::{attendee::Attendee, head::Head};
+pub use self::{attendee::Attendee, head::Head, running::Patience};
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
-const SILENT_AFTER: Duration = Duration::from_secs(5);
+pub const SILENT_AFTER: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(20);

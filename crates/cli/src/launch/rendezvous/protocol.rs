@@ -27,18 +27,27 @@ pub enum FromHead {
     Alive,
     /// Completes "waiting for ...".
     Wait(String),
-    /// All machines have come. Answered by [`Stage::Prepared`].
-    Prepare {
-        roles: Roles,
-        earlier_jobs: Vec<Job>,
-    },
+    /// All machines have come. Answered by [`Stage::Prepared`] from those that read the corpus, and else by
+    /// [`Stage::Ready`].
+    Prepare(Preparation),
     Start(Box<Start>),
-    /// To the machine that acts as the operator.
+    /// To the machines that have a master, which act as the operator.
     Roll(Roll),
     /// Nobody needs this machine any more.
     Over,
     /// The launch cannot go on, for this reason.
     Abort(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Preparation {
+    pub roles: Roles,
+    pub earlier_jobs: Vec<EarlierJob>,
+    /// How many have come, and a number that stands for which. The job follows from what they remember.
+    #[serde(default)]
+    pub machines: usize,
+    #[serde(default)]
+    pub round: u64,
 }
 
 /// One `reshuffle run`.
@@ -66,6 +75,8 @@ pub struct Settings {
     pub relays: usize,
     /// The corpus and the job's flags.
     pub job: Vec<String>,
+    /// As [`Place`](crate::launch::place::Place) has it.
+    pub job_mark: String,
 }
 
 /// The nodes that only some machines run.
@@ -106,8 +117,7 @@ impl Roles {
         self.has(NodeKind::Master) || self.has(NodeKind::Sender)
     }
 
-    /// The first master's machine does what an operator would.
-    pub fn is_operator(&self) -> bool {
+    pub fn has_first_master(&self) -> bool {
         self.0.contains(&(NodeKind::Master, 0))
     }
 }
@@ -118,6 +128,23 @@ pub struct Job {
     pub scheme: SchemeKind,
 }
 
+/// What the user typed to get a job. If that now gives another, the corpus has changed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    pub seed: u64,
+    pub spare: f64,
+    /// Its location and selection. Of the folders of 0.1.0, only a master's says.
+    pub corpus: Option<String>,
+}
+
+/// A job that the folders of so many machines hold.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EarlierJob {
+    pub job: Job,
+    pub origin: Option<Origin>,
+    pub machines: usize,
+}
+
 /// What a machine's folder remembers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LastLaunch {
@@ -126,16 +153,36 @@ pub struct LastLaunch {
     pub worker: String,
     pub members: Membership,
     pub rank: Option<u32>,
+    #[serde(default)]
+    pub origin: Option<Origin>,
+    #[serde(default)]
+    pub masters: Vec<SocketAddr>,
+    /// Whether it goes on without a machine that is lost.
+    #[serde(default)]
+    pub evicts: bool,
+}
+
+impl LastLaunch {
+    /// Ids are times in milliseconds, so none comes near this.
+    const MAX_ID: LaunchId = 1 << 60;
+
+    pub fn is_sound(&self) -> bool {
+        self.id < Self::MAX_ID && Membership::check_name(&self.worker).is_ok()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stage {
     Waiting,
-    /// It has indexed the corpus, and has a port if it is to run a master.
+    /// Its last launch is out of the way.
+    Ready,
+    /// It is ready, has indexed the corpus, and has a port if it is to run a master.
     Prepared {
         job: Job,
         master_port: Option<u16>,
+        round: u64,
     },
+    /// Its command has started.
     Running,
     /// Its command has ended with code 0.
     Succeeded,
@@ -155,6 +202,9 @@ pub struct Start {
     pub masters: Vec<SocketAddr>,
     /// The job cannot outlive the head, which has every master.
     pub needs_the_head: bool,
+    /// The head's incarnation. Launches that know nothing of each other may have one id, but not one head.
+    #[serde(default)]
+    pub head: u64,
     /// These are the machine's own.
     pub worker: String,
     pub address: IpAddr,

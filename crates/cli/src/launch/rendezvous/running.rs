@@ -15,11 +15,20 @@ use crate::launch::place::MachineCount;
 /// A machine that lives dials again many times within this.
 const GONE_WITHOUT_LINK_FOR: Duration = Duration::from_secs(3);
 
+/// How long a machine may be silent.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    /// While the others' commands have all succeeded.
+    pub after_success: Duration,
+    /// While it has the last node of a kind.
+    pub for_a_node: Duration,
+}
+
 pub struct Running {
     /// The incarnation of the head's own machine.
     own: u64,
     count: MachineCount,
-    patience: Duration,
+    patience: Patience,
     /// By incarnation.
     machines: BTreeMap<u64, Participant>,
     /// The kinds of node that the launch began with.
@@ -32,6 +41,8 @@ pub struct Participant {
     rank: Option<u32>,
     start: Start,
     has_joined_late: bool,
+    /// Its command has started, so the launch has taken effect.
+    has_begun: bool,
     stage: Stage,
     heard_at: Time,
     /// When it last had a link, and that link if it still has.
@@ -47,6 +58,7 @@ impl Participant {
             rank: arrival.rank,
             start,
             has_joined_late: false,
+            has_begun: false,
             stage: Stage::Running,
             heard_at: now,
             linked_at: now,
@@ -65,7 +77,7 @@ impl Participant {
 }
 
 impl Running {
-    pub fn new(own: u64, count: MachineCount, patience: Duration, machines: Vec<Participant>) -> Self {
+    pub fn new(own: u64, count: MachineCount, patience: Patience, machines: Vec<Participant>) -> Self {
         let is_run = |kind: &NodeKind| machines.iter().any(|machine| machine.start.roles.has(*kind));
         let needed = NodeKind::ALL.into_iter().filter(is_run).collect();
         let machines = machines.into_iter().map(|machine| (machine.incarnation, machine)).collect();
@@ -95,7 +107,7 @@ impl Running {
         for (link, caller) in newcomers {
             if caller.has_started() {
                 answers.push((link, FromHead::Abort("another machine has taken this one's place".into())));
-            } else if let Err(awaited) = self.take_in(now, &caller.arrival) {
+            } else if let Err(awaited) = self.take_in(now, caller) {
                 answers.push((link, FromHead::Wait(awaited.into())));
             }
         }
@@ -124,7 +136,8 @@ impl Running {
                 continue;
             };
             (machine.link, machine.linked_at, machine.heard_at) = (Some(link), now, caller.heard_at);
-            if !matches!(caller.stage, Stage::Waiting | Stage::Prepared { .. }) {
+            machine.has_begun |= matches!(caller.stage, Stage::Running | Stage::Succeeded | Stage::Failed);
+            if !matches!(caller.stage, Stage::Waiting | Stage::Ready | Stage::Prepared { .. }) {
                 machine.stage = caller.stage.clone();
             }
         }
@@ -138,7 +151,7 @@ impl Running {
             Stage::Left | Stage::Broken(_) => Some(FromHead::Over),
             // Its launcher should learn of the failure at once. Senders can stand in for its worker.
             Stage::Failed if !serves_others => Some(FromHead::Over),
-            _ => machine.start.roles.is_operator().then(|| FromHead::Roll(self.roll())),
+            _ => machine.start.roles.has(NodeKind::Master).then(|| FromHead::Roll(self.roll())),
         }
     }
 
@@ -165,20 +178,25 @@ impl Running {
         let machines = || self.machines.values();
         // After a failure the launcher is waiting to launch again, most likely without the silent machine.
         let has_failed = machines().any(|machine| machine.stage == Stage::Failed);
-        let patience = if has_failed { SILENT_AFTER } else { self.patience.max(SILENT_AFTER) };
+        let patience = if has_failed { SILENT_AFTER } else { self.patience.after_success.max(SILENT_AFTER) };
         let is_at_work = |machine: &Participant| {
             machine.stage == Stage::Running && !machine.is_gone(now) && now < machine.heard_at + patience
         };
         if !machines().any(is_at_work) {
             return Some(FromHead::Over);
         }
-        for machine in machines() {
-            let is_vital = self.count.is_fixed() || !machine.start.roles.is_empty();
+        // A launch takes effect only with all the machines that it was started for.
+        let needs_all = self.count.is_fixed() || !machines().any(|machine| machine.has_begun);
+        for machine in machines().filter(|machine| machine.has_begun || !machine.has_joined_late) {
+            let is_vital = needs_all || !machine.start.roles.is_empty();
             if let (Stage::Broken(line), true) = (&machine.stage, is_vital) {
                 return Some(FromHead::Abort(format!("on {}: {line}", machine.host)));
             }
         }
-        let is_run = |kind| machines().any(|machine| machine.start.roles.has(kind) && !machine.is_gone(now));
+        let is_there = |machine: &Participant| {
+            !machine.is_gone(now) && now < machine.heard_at + self.patience.for_a_node.max(SILENT_AFTER)
+        };
+        let is_run = |kind| machines().any(|machine| machine.start.roles.has(kind) && is_there(machine));
         let lost = self.needed.iter().find(|&&kind| !is_run(kind)).map(|kind| kind.role());
         let abort = lost.map(|role| FromHead::Abort(format!("the {role}'s machine has left the launch")));
         // The others can go on without a head, and will find it silent.
@@ -187,18 +205,21 @@ impl Running {
 
     /// Gives a machine that comes after the start the place of one that is absent, or a new place if the launcher
     /// allows more. Otherwise says what it must wait for.
-    fn take_in(&mut self, now: Time, arrival: &Arrival) -> Result<(), &'static str> {
+    fn take_in(&mut self, now: Time, caller: &Caller) -> Result<(), &'static str> {
         const NEXT_LAUNCH: &str = "the launch that is running at the head to end";
+        let arrival = &caller.arrival;
         let is_full = self.machines.len() >= self.count.max;
         if self.head().stage != Stage::Running
             || self.machines.values().any(|machine| self.has_ended(machine))
         {
             return Err(NEXT_LAUNCH);
         }
-        let last = arrival.last_launch_of(self.head().start.job.id);
-        if last.is_some_and(|last| last.id > self.id()) {
-            return Err(NEXT_LAUNCH);
+        // It may be a machine that was here a moment ago, and whose name must not stay a member beside a new one.
+        let is_in_doubt = |it: &Participant| !it.is_absent(now) && it.heard_at <= caller.arrived_at;
+        if self.machines.values().any(is_in_doubt) {
+            return Err("the head to hear from the other machines");
         }
+        let last = arrival.last_launch_of(self.head().start.job.id);
         let own_name = last.map(|last| &last.worker);
         let absent = || self.machines.values().filter(|it| it.is_absent(now) && it.incarnation != self.own);
         let predecessor = absent().find(|machine| Some(&machine.start.worker) == own_name).or_else(|| {
@@ -221,8 +242,13 @@ impl Running {
                 candidates.find(is_free).expect("candidates never run out")
             }
         };
-        let start =
+        let mut start =
             Start { worker, address: arrival.address, roles: Roles::default(), ..self.head().start.clone() };
+        // A head that began alone could only guess its own address.
+        let own_address = self.head().start.address;
+        for master in start.masters.iter_mut().filter(|master| master.ip() == own_address) {
+            master.set_ip(arrival.head_address);
+        }
         let machine = Participant { has_joined_late: true, ..Participant::new(now, arrival, start) };
         self.machines.insert(arrival.incarnation, machine);
         Ok(())

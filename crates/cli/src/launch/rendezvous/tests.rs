@@ -25,6 +25,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
             senders: 1,
             relays: 0,
             job: Vec::new(),
+            job_mark: String::new(),
         },
         address: own(number).into(),
         head_address: if number == 0 { own(0) } else { [10, 0, 0, 100] }.into(),
@@ -42,7 +43,9 @@ struct Meeting {
 
 impl Meeting {
     fn new(machines: &'static str) -> Self {
-        let head = Head::new(&arrival(0, machines), LAST_CALL, Duration::from_secs(600));
+        let patience =
+            Patience { after_success: Duration::from_secs(600), for_a_node: Duration::from_secs(900) };
+        let head = Head::new(&arrival(0, machines), LAST_CALL, patience);
         Self { machines, head, out: Outbox::default(), now: Time::from_secs(1) }
     }
 
@@ -85,19 +88,22 @@ impl Meeting {
     }
 }
 
-const PREPARED: Stage = Stage::Prepared { job: JOB, master_port: Some(7400) };
+/// For a launch of machines 0 to `last`.
+fn prepared(last: u64) -> Stage {
+    Stage::Prepared { job: JOB, master_port: Some(7400), round: (0..=last).sum() }
+}
 
 #[test]
 fn a_machine_that_came_and_fell_silent_holds_the_launch_up_for_good() {
     let mut meeting = Meeting::new("3");
     meeting.arrive(0);
     meeting.arrive(1);
-    meeting.pass(10, &[0], &PREPARED);
+    meeting.pass(10, &[0], &prepared(2));
     meeting.arrive(2);
-    meeting.pass(1, &[0, 2], &PREPARED);
-    meeting.pass(3600, &[0, 2], &PREPARED);
+    meeting.pass(1, &[0, 2], &prepared(2));
+    meeting.pass(3600, &[0, 2], &prepared(2));
     assert_eq!(meeting.start_of(0), None);
-    meeting.pass(2, &[0, 1, 2], &PREPARED);
+    meeting.pass(2, &[0, 1, 2], &prepared(2));
     assert_eq!(meeting.start_of(1).unwrap().masters, ["10.0.0.100:7400".parse().unwrap()]);
 }
 
@@ -106,9 +112,9 @@ fn a_range_of_machines_starts_after_the_last_call_and_takes_in_no_more_than_the_
     let mut meeting = Meeting::new("2:3");
     meeting.arrive(0);
     meeting.arrive(1);
-    meeting.pass(LAST_CALL.as_secs() - 1, &[0, 1], &PREPARED);
+    meeting.pass(LAST_CALL.as_secs() - 1, &[0, 1], &prepared(1));
     assert_eq!(meeting.start_of(1), None);
-    meeting.pass(2, &[0, 1], &PREPARED);
+    meeting.pass(2, &[0, 1], &prepared(1));
     meeting.arrive(2);
     meeting.arrive(3);
     meeting.pass(2, &[0, 1, 2, 3], &Stage::Running);
@@ -130,7 +136,7 @@ fn a_head_that_was_paused_does_not_take_that_for_the_others_silence() {
     let mut meeting = Meeting::new("2");
     meeting.arrive(0);
     meeting.arrive(1);
-    meeting.pass(2, &[0, 1], &PREPARED);
+    meeting.pass(2, &[0, 1], &prepared(1));
     meeting.now += Duration::from_secs(3600);
     meeting.pass(1, &[], &Stage::Running);
     meeting.pass(2, &[0, 1], &Stage::Running);

@@ -1,0 +1,37 @@
+//! Asking the masters of a launch about it. A worker's credentials are enough for that, and a master's answer,
+//! unlike the head's, is backed by credentials that only trusted machines have.
+
+use std::{net::SocketAddr, time::Duration};
+
+use reshuffle_shell::{operator, security::Security};
+use reshuffle_wire::{
+    control::{Order, ToMaster},
+    status::LaunchReport,
+};
+
+use super::rendezvous::protocol::LastLaunch;
+
+pub const ASK_WITHIN: Duration = Duration::from_secs(5);
+
+impl LastLaunch {
+    pub fn master_addresses(&self) -> Vec<String> {
+        self.masters.iter().map(SocketAddr::to_string).collect()
+    }
+
+    /// The reports of those that answer. Another launch may have a master at one of the addresses by now.
+    pub fn ask_masters(&self, security: &Security, has_ended: bool) -> Vec<LaunchReport> {
+        let request = ToMaster::AskLaunch { launch: self.id, worker: self.worker.clone(), has_ended };
+        let answers = operator::ask_all(&self.master_addresses(), &request, security, ASK_WITHIN);
+        let ours = answers.into_iter().filter_map(|answer| match answer {
+            Order::Launch(report) if (report.job, report.launch) == (self.job.id, self.id) => Some(*report),
+            _ => None,
+        });
+        ours.collect()
+    }
+
+    /// Has the launch end itself, which takes the operator's credentials.
+    pub fn ask_to_end(&self, security: &Security) {
+        let request = ToMaster::EndLaunch { launch: self.id };
+        operator::ask_all(&self.master_addresses(), &request, security, ASK_WITHIN);
+    }
+}

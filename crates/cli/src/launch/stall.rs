@@ -1,0 +1,103 @@
+//! Noticing that the launch can never go on, so that no `run` waits for ever. This needs no head: every master's
+//! machine judges by the job's status, and while the head is silent the others judge by whether a master answers.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use reshuffle_node::Time;
+use reshuffle_wire::status::{Presence, Status};
+
+use super::{
+    Launch,
+    operator::{Look, Situation},
+};
+
+/// A trainer that has only just asked may be about to give up by itself.
+const DEADLOCK_AFTER: Duration = Duration::from_secs(5);
+/// How much longer than `--evict-after` an eviction may take.
+const EVICTION_SLACK: Duration = Duration::from_secs(15);
+
+pub struct Stalls {
+    launch_timeout: Duration,
+    /// How long trainers may wait for a member that is away.
+    member_timeout: Duration,
+    runs_senders: bool,
+    /// Each reason to end the launch that has held at every look since that time.
+    since: BTreeMap<String, Time>,
+}
+
+impl Stalls {
+    pub fn new(launch: &Launch) -> Self {
+        let (launch_timeout, evict_after) = (launch.args.launch_timeout, launch.args.job.evict_after);
+        let member_timeout = match launch.evicts() {
+            true => launch_timeout.max(evict_after + EVICTION_SLACK),
+            false => launch_timeout.min(evict_after),
+        };
+        Self { launch_timeout, member_timeout, runs_senders: launch.args.senders > 0, since: BTreeMap::new() }
+    }
+
+    /// Why the launch must end, if it must.
+    pub fn verdict(&mut self, now: Time, look: Option<&Look>, situation: &Situation) -> Option<String> {
+        let reasons = look.map(|look| self.reasons(look, situation)).unwrap_or_default();
+        let since = |line: &String| self.since.get(line).copied().unwrap_or(now);
+        self.since = reasons.iter().map(|(line, _)| (line.clone(), since(line))).collect();
+        reasons.into_iter().find(|(line, limit)| now >= self.since[line] + *limit).map(|(line, _)| line)
+    }
+
+    /// Each with the time for which it must hold.
+    fn reasons(&self, Look { reports, status }: &Look, situation: &Situation) -> Vec<(String, Duration)> {
+        if reports.iter().any(|report| report.is_replaced) {
+            return vec![("a later launch of this job has replaced this one".into(), Duration::ZERO)];
+        }
+        // Until then the wait for the command's start has a line of its own.
+        if !situation.has_begun {
+            return Vec::new();
+        }
+        if reports.is_empty() {
+            return vec![(
+                "no master of the launch has answered for --launch-timeout".into(),
+                self.launch_timeout,
+            )];
+        }
+        let mut ended: Vec<_> = situation.roll.ended.iter().collect();
+        if situation.is_head_silent {
+            ended.extend(reports.iter().flat_map(|report| &report.ended));
+        }
+        let reasons = status.as_ref().and_then(|status| self.why_trainers_wait(status, &ended, situation));
+        reasons.unwrap_or_default()
+    }
+
+    fn why_trainers_wait(
+        &self,
+        status: &Status,
+        ended: &[&String],
+        situation: &Situation,
+    ) -> Option<Vec<(String, Duration)>> {
+        let members = || status.workers.iter().filter(|worker| worker.member);
+        let at_work = members().filter(|worker| !ended.contains(&&worker.name));
+        let epoch =
+            at_work.filter(|worker| worker.presence == Presence::Live).find_map(|worker| worker.asking)?;
+        let mut causes = Vec::new();
+        for worker in members() {
+            let name = &worker.name;
+            if ended.contains(&name) && worker.asking != Some(epoch) {
+                causes.push((format!("the command on the machine of {name} has ended"), DEADLOCK_AFTER));
+            } else if worker.presence != Presence::Live {
+                let cause =
+                    format!("the machine of {name} is lost; launch again on the machines that you have");
+                causes.push((cause, self.member_timeout));
+            }
+        }
+        if !status.leads {
+            let cause = "no master has the workers' votes; launch again".into();
+            causes.push((cause, self.launch_timeout.max(self.member_timeout)));
+        }
+        // While there is a head, that sees to the senders' machines.
+        let has_sender =
+            status.nodes.iter().any(|node| node.role == "sender" && node.presence == Presence::Live);
+        if situation.is_head_silent && self.runs_senders && !has_sender {
+            causes.push(("no sender is left; launch again".into(), self.launch_timeout));
+        }
+        let line = |cause| format!("trainers wait for epoch {epoch}, but {cause}");
+        Some(causes.into_iter().map(|(cause, limit)| (line(cause), limit)).collect())
+    }
+}
