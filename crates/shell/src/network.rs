@@ -229,7 +229,14 @@ impl Network {
                     }
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
-                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        io::ErrorKind::ConnectionAborted | io::ErrorKind::ConnectionReset
+                    ) => {}
+                Err(error) if SecurityError::within(&error).is_some() => {
+                    self.warn_now_and_then(self.now(), error)
+                }
                 // Most likely the descriptors have run out, so take one from a caller without credentials.
                 Err(_) if self.links.drop_oldest_handshake() => {}
                 Err(error) => {

@@ -3,6 +3,7 @@
 use std::{
     io::{self, Read, Write},
     net::{TcpListener, TcpStream},
+    os::fd::{AsFd, BorrowedFd},
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -87,6 +88,12 @@ impl DeadlineStream {
 
     fn time_left(&self) -> io::Result<Duration> {
         self.deadline.checked_duration_since(Instant::now()).ok_or(io::ErrorKind::TimedOut.into())
+    }
+}
+
+impl AsFd for DeadlineStream {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
     }
 }
 

@@ -52,9 +52,10 @@ impl MetricsFlag {
         };
         let address = listener.local_addr()?;
         network.security().permit(address)?;
-        // On loopback it stays plain HTTP, for probes that have no credentials. It can change nothing.
+        // On loopback it stays plain HTTP, for probes that have no credentials and run as any user. It can change
+        // nothing.
         let security =
-            if address.ip().is_loopback() { Security::Loopback } else { network.security().clone() };
+            if address.ip().is_loopback() { Security::Insecure } else { network.security().clone() };
         tracing::info!(%address, "serving /metrics and /health");
         let totals = Mutex::new(JobTotals::since(network.now().as_secs_f64()));
         let monitor = Monitor { role, name: name.into(), inspector: network.inspector(), totals };

@@ -23,6 +23,15 @@ pub enum SecurityError {
     NoCredentials(String),
     #[error("{address} has credentials of this job, but not the {expected}'s; check what listens there")]
     WrongRole { address: String, expected: Role },
+    #[error(
+        "another user's process listens at {0}; use another port, or run this as that user, \
+         or give both the same --credentials"
+    )]
+    OtherUser(SocketAddr),
+    #[error(
+        "refused a caller of another user; run it as the job's user, or give both the same --credentials"
+    )]
+    CallerOfOtherUser,
     #[error("refused a caller: {0}")]
     Forbidden(Forbidden),
 }
@@ -36,8 +45,11 @@ impl SecurityError {
     /// Whether the cause may be this node's own flags, rather than the peer's.
     pub(crate) fn may_be_our_mistake(&self) -> bool {
         match self {
-            Self::BeyondLoopback(_) | Self::OtherCredentials(_) | Self::NoCredentials(_) => true,
-            Self::WrongRole { .. } | Self::Forbidden(_) => false,
+            Self::BeyondLoopback(_)
+            | Self::OtherCredentials(_)
+            | Self::NoCredentials(_)
+            | Self::OtherUser(_) => true,
+            Self::WrongRole { .. } | Self::CallerOfOtherUser | Self::Forbidden(_) => false,
         }
     }
 }

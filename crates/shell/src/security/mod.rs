@@ -3,11 +3,13 @@
 mod credentials;
 mod error;
 mod plain;
+mod same_user;
 mod tls;
 
 use std::{
     io::{self, Read, Write},
     net::SocketAddr,
+    os::fd::AsFd,
     time::Duration,
 };
 
@@ -17,7 +19,10 @@ use socket2::SockRef;
 
 pub(crate) use self::error::refusal;
 pub use self::{credentials::Credentials, error::SecurityError};
-use self::{plain::Plain, tls::Tls};
+use self::{
+    plain::{Dialled, Plain},
+    tls::Tls,
+};
 use crate::{
     resolver::{Dial, resolve_within},
     stream::Stream,
@@ -31,7 +36,7 @@ const EARLY_LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Default)]
 pub enum Security {
-    /// No credentials, and so nothing beyond this machine.
+    /// No credentials, and so nothing beyond this machine, and no other user of it but root.
     #[default]
     Loopback,
     /// No credentials, anywhere.
@@ -79,7 +84,16 @@ impl Security {
                 SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_CIPHERTEXT_BYTES)?;
                 Box::new(Tls::accept(socket, credentials)?)
             }
-            _ => Box::new(Plain::new(socket)),
+            Self::Loopback => {
+                if let Err(error) = same_user::check_caller(&socket) {
+                    if let Some(reason) = SecurityError::within(&error) {
+                        _ = (&socket).write(&refusal(reason.to_string()));
+                    }
+                    return Err(error);
+                }
+                Box::new(Plain::new(socket))
+            }
+            Self::Insecure => Box::new(Plain::new(socket)),
         })
     }
 
@@ -87,7 +101,8 @@ impl Security {
     pub(crate) fn dialled(&self, socket: TcpStream, dial: &Dial) -> io::Result<Box<dyn Stream>> {
         Ok(match self {
             Self::Mutual(credentials) => Box::new(Tls::dial(socket, credentials, &dial.address, dial.peer)?),
-            _ => Box::new(socket),
+            Self::Loopback => Box::new(Dialled::new(socket)),
+            Self::Insecure => Box::new(socket),
         })
     }
 
@@ -95,9 +110,12 @@ impl Security {
     /// `needed`. For a server with a thread for each caller.
     pub fn accepted_blocking(
         &self,
-        socket: impl Duplex + 'static,
+        socket: impl Duplex + AsFd + 'static,
         needed: Permission,
     ) -> io::Result<Box<dyn Duplex>> {
+        if let Self::Loopback = self {
+            same_user::check_caller(&socket)?;
+        }
         let Self::Mutual(credentials) = self else { return Ok(Box::new(socket)) };
         let mut tls = Tls::accept(socket, credentials)?;
         tls.shake_hands()?;
@@ -111,6 +129,9 @@ impl Security {
         address: &str,
         peer: Role,
     ) -> io::Result<Box<dyn Duplex>> {
+        if let Self::Loopback = self {
+            same_user::check_dialled(&socket)?;
+        }
         let Self::Mutual(credentials) = self else { return Ok(Box::new(socket)) };
         let mut tls = Tls::dial(socket, credentials, address, peer)?;
         tls.shake_hands()?;

@@ -1,16 +1,18 @@
-//! A socket that a node without credentials has accepted. It answers a TLS handshake with an alert.
-//!
-//! The start of a handshake reads as the length of a long message, so otherwise both ends would wait for ever.
+//! The sockets of a node without credentials.
 
 use std::io::{self, IoSlice, Read, Write};
 
 use mio::{event::Source, net::TcpStream};
 
+use super::same_user;
 use crate::stream::Stream;
 
 /// A fatal `protocol_version` alert, which a node with credentials never sends to another.
 const NO_TLS_HERE: [u8; 7] = [21, 3, 3, 0, 2, 2, 70];
 
+/// A socket that was accepted. It answers a TLS handshake with an alert.
+///
+/// The start of a handshake reads as the length of a long message, so otherwise both ends would wait for ever.
 pub struct Plain {
     socket: TcpStream,
     has_been_read: bool,
@@ -54,6 +56,72 @@ impl Write for Plain {
 }
 
 impl Stream for Plain {
+    fn source(&mut self) -> &mut dyn Source {
+        &mut self.socket
+    }
+
+    fn wake_after(&mut self, bytes: usize) -> io::Result<()> {
+        self.socket.wake_after(bytes)
+    }
+}
+
+/// A socket that was dialled on loopback. No byte passes until the other end is known to be our own user's.
+pub struct Dialled {
+    socket: TcpStream,
+    peer: Peer,
+}
+
+enum Peer {
+    Unknown,
+    Ours,
+    /// Remembered, since the poll will not tell of it twice.
+    Gone,
+}
+
+impl Dialled {
+    pub fn new(socket: TcpStream) -> Self {
+        Self { socket, peer: Peer::Unknown }
+    }
+
+    fn checked(&mut self) -> io::Result<&mut TcpStream> {
+        match self.peer {
+            Peer::Ours => {}
+            Peer::Gone => return Err(io::ErrorKind::ConnectionReset.into()),
+            Peer::Unknown => {
+                if self.socket.peer_addr().is_err() {
+                    // Tells a connect that is under way from one that has failed.
+                    self.socket.peek(&mut [0])?;
+                }
+                self.peer = Peer::Gone;
+                same_user::check_dialled(&self.socket)?;
+                self.peer = Peer::Ours;
+            }
+        }
+        Ok(&mut self.socket)
+    }
+}
+
+impl Read for Dialled {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.checked()?.read(into)
+    }
+}
+
+impl Write for Dialled {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.checked()?.write(bytes)
+    }
+
+    fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        self.checked()?.write_vectored(pieces)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Stream for Dialled {
     fn source(&mut self) -> &mut dyn Source {
         &mut self.socket
     }
