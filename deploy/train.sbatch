@@ -24,7 +24,11 @@ task=()
 if [ -z "${RESHUFFLE_DIR:-}" ]; then
     export RESHUFFLE_DIR=${LOCAL_DISK:-/tmp}/reshuffle-job-$SLURM_JOB_ID
     # shellcheck disable=SC2016
-    task=(bash -c 'trap : TERM; trap "rm -rf \"\$RESHUFFLE_DIR\"" EXIT; "$@"' task)
+    task=(bash -c '
+        # A job that was requeued finds its samples under this name. If another user has taken it, any other will do.
+        mkdir -p -m 700 "$RESHUFFLE_DIR" 2>/dev/null
+        [ ! -L "$RESHUFFLE_DIR" ] && [ -O "$RESHUFFLE_DIR" ] || RESHUFFLE_DIR=$(mktemp -d "$RESHUFFLE_DIR.XXXXXX") || exit
+        trap : TERM; trap "rm -rf \"\$RESHUFFLE_DIR\"" EXIT; "$@"' task)
 fi
 
 srun --label --kill-on-bad-exit "${task[@]}" \

@@ -119,6 +119,10 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 ### Security
 
+- [Any user of the machine could join a job](bug-other-users-on-loopback.md)
+- [Writes followed another user's links](bug-planted-folders.md)
+- [A staged corpus was open to all](bug-staged-corpus-was-public.md)
+
 ### `reshuffle run`
 
 ### A worker and its disk

@@ -10,6 +10,8 @@ use std::{
     time::Instant,
 };
 
+use reshuffle_folder::{create_parents, no_follow};
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum IndexStage {
     /// Another process is indexing or staging to the same path.
@@ -92,8 +94,8 @@ impl<'a> ProgressMeter<'a> {
 
     /// Takes the lock on this file, and reports if that means waiting. It is held until dropped.
     pub fn lock(&self, path: &Path) -> io::Result<fs::File> {
-        fs::create_dir_all(path.parent().unwrap_or(path))?;
-        let file = fs::File::create(path)?;
+        create_parents(path)?;
+        let file = no_follow().write(true).create(true).truncate(false).open(path)?;
         if file.try_lock().is_err() {
             self.begin(IndexStage::Waiting, 0, 0);
             file.lock()?;

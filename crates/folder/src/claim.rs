@@ -8,7 +8,10 @@ use std::{
     path::Path,
 };
 
-use crate::handle::Folder;
+use crate::{
+    handle::Folder,
+    owner::{PROBE, WRITABLE_BY_ALL, create_folder, refuse_intruder, withhold},
+};
 
 #[derive(Debug)]
 pub enum ClaimError {
@@ -25,8 +28,8 @@ impl From<io::Error> for ClaimError {
 }
 
 impl Folder {
-    /// Locks the folder, and creates it if need be. Refuses, touching nothing, one that is in use or holds
-    /// someone's files.
+    /// Locks the folder, and creates it if need be. Refuses, touching nothing, one that is in use, is
+    /// another user's or holds someone's files.
     ///
     /// The lock is on the folder itself: it needs no file, and the kernel frees it however we die.
     pub fn claim(path: &Path, is_ours: impl Fn(&DirEntry) -> bool) -> Result<Self, ClaimError> {
@@ -46,14 +49,27 @@ impl Folder {
             TryLockError::WouldBlock => ClaimError::InUse,
             TryLockError::Error(error) => error.into(),
         })?;
-        for entry in fs::read_dir(path)? {
-            let entry = entry?;
-            if entry.file_name() != "lost+found" && !is_ours(&entry) {
-                return Err(ClaimError::Foreign(entry.file_name()));
-            }
+        check_entries(path, &is_ours)?;
+        // Until it is closed, anybody can still add to it. A volume of root's cannot be closed.
+        if folder.handle.metadata()?.mode() & WRITABLE_BY_ALL != 0 && withhold(path, WRITABLE_BY_ALL).is_ok()
+        {
+            check_entries(path, &is_ours)?;
         }
         Ok((folder, parents))
     }
+}
+
+fn check_entries(dir: &Path, is_ours: impl Fn(&DirEntry) -> bool) -> Result<(), ClaimError> {
+    for entry in fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()? {
+        if entry.file_name() == "lost+found" || entry.file_name().to_string_lossy().starts_with(PROBE) {
+            continue;
+        }
+        if !is_ours(&entry) {
+            return Err(ClaimError::Foreign(entry.file_name()));
+        }
+        refuse_intruder(&entry.path())?;
+    }
+    Ok(())
 }
 
 /// The folders above a claimed one. A new folder outlives a power cut only once these have been synced.
@@ -72,7 +88,7 @@ impl Parents {
 /// Creates `dir` if need be, and opens the parents that have yet to be synced.
 fn create(dir: &Path) -> io::Result<Parents> {
     let missing = dir.ancestors().take_while(|path| !path.exists()).count();
-    fs::create_dir_all(dir)?;
+    create_folder(dir, 0o755)?;
     let parents = dir.ancestors().skip(1).map(Folder::open);
     if missing > 0 {
         return parents.take(missing).collect::<io::Result<_>>().map(Parents);

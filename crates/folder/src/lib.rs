@@ -2,10 +2,15 @@
 
 mod claim;
 mod handle;
+mod owner;
 mod swap;
 
 pub use self::{
     claim::{ClaimError, Parents},
     handle::Folder,
+    owner::{
+        belongs_to_another_user, copy, create_anew, create_folder, create_parents, no_follow, refuse_planted,
+        withhold,
+    },
     swap::overwrite,
 };

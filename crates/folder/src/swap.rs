@@ -10,7 +10,10 @@ use std::{
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use crate::handle::Folder;
+use crate::{
+    handle::Folder,
+    owner::{no_follow, refuse_intruder},
+};
 
 impl Folder {
     /// Replaces `current` with what `write_spare` leaves in `spare`, which must be durable. The old file
@@ -44,7 +47,9 @@ impl Folder {
 /// Writes `bytes` over the file, without syncing. That keeps its blocks, where truncating it first would let
 /// a neighbour take them.
 pub fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<File> {
-    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    let file = no_follow().write(true).create(true).truncate(false).open(path)?;
+    // In a volume that all can write to, somebody else may have made it since the claim.
+    refuse_intruder(path)?;
     file.write_all_at(bytes, 0)?;
     if file.metadata()?.len() > bytes.len() as u64 {
         file.set_len(bytes.len() as u64)?;

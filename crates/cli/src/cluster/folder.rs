@@ -5,13 +5,13 @@
 //! ```
 
 use std::{
-    fs::{self, File},
+    fs,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, anyhow, bail};
 use reshuffle_corpus::{CorpusError, Location, Manifest, default_staging_root};
-use reshuffle_folder::{ClaimError, Folder};
+use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_plan::SchemeKind;
 use reshuffle_shell::ledger::FileLedger;
 
@@ -67,15 +67,15 @@ impl RunFolder {
         }
         let first_corpus = fs::read_to_string(self.path.join(MARKER)).ok().filter(|_| own.exists());
         let Some(first_corpus) = first_corpus else {
-            fs::write(self.path.join(MARKER), corpus.to_string())
+            overwrite(&self.path.join(MARKER), corpus.to_string().as_bytes())
                 .context("cannot write in the job's folder")?;
             if !ahead_of_time.exists() {
                 return Ok(indexing::index(corpus, &own, &options)?);
             }
             indexing::index(corpus, &ahead_of_time, &options)?;
             let copy = own.with_extension("copy");
-            fs::copy(&ahead_of_time, &copy)
-                .and_then(|_| File::open(&copy)?.sync_all())
+            reshuffle_folder::copy(&ahead_of_time, &copy)
+                .and_then(|file| file.sync_all())
                 .and_then(|()| fs::rename(&copy, &own))
                 .context("cannot copy the manifest into the job's folder")?;
             return Ok(Manifest::open(&own)?);
@@ -98,7 +98,7 @@ impl RunFolder {
             return Ok(name);
         }
         let name = format!("up-{:016x}", host::random());
-        fs::write(&path, &name).with_context(|| format!("cannot write {}", path.display()))?;
+        overwrite(&path, name.as_bytes()).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(name)
     }
 

@@ -20,6 +20,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::Manifest;
+use reshuffle_folder::overwrite;
 use reshuffle_forecast::{KeyBytes, warnings};
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_store::FolderDisk;
@@ -134,7 +135,7 @@ impl Cluster {
         // The master goes first, so that a job that it refuses has touched no worker's folder.
         let spec = job.spec(&self.manifest);
         self.await_status(|status| status.spec == spec).inspect_err(|_| {
-            _ = description_before.and_then(|before| fs::write(self.folder.description(), before));
+            _ = description_before.and_then(|before| overwrite(&self.folder.description(), &before));
         })?;
         for number in 1..self.masters.len() {
             launch_master(self, number)?;
@@ -244,8 +245,8 @@ impl Cluster {
         let description =
             serde_json::json!({ "version": DESCRIPTION_VERSION, "nodes": self.nodes().collect::<Vec<_>>() });
         let (path, next) = (self.folder.description(), self.folder.description().with_extension("next"));
-        fs::write(&next, serde_json::to_vec_pretty(&description)?)
-            .and_then(|()| fs::rename(&next, &path))
+        overwrite(&next, &serde_json::to_vec_pretty(&description)?)
+            .and_then(|_| fs::rename(&next, &path))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -1,13 +1,14 @@
 //! One node as a child process that cannot outlive us.
 
 use std::{
-    fs::{self, File},
+    fs,
     os::unix::process::CommandExt,
     path::PathBuf,
     process::{Child, Command, Stdio},
 };
 
 use anyhow::{Context, Result, bail};
+use reshuffle_folder::{create_folder, no_follow};
 use serde::Serialize;
 
 use crate::{REFUSED, host, logging};
@@ -39,8 +40,8 @@ impl Process {
     /// made it.
     pub fn start(mut description: NodeEntry) -> Result<Self> {
         let NodeEntry { name, argv, log, .. } = &description;
-        let log = fs::create_dir_all(log.parent().unwrap_or(log))
-            .and_then(|()| File::options().create(true).append(true).open(log))
+        let log = create_folder(log.parent().unwrap_or(log), 0o755)
+            .and_then(|()| no_follow().create(true).append(true).open(log))
             .with_context(|| format!("cannot write {}", log.display()))?;
         let mut command = Command::new(&argv[0]);
         // In a group of its own, so that Ctrl-C reaches us alone and the nodes are stopped in good order.

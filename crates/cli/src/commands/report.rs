@@ -5,6 +5,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
+use reshuffle_folder::refuse_planted;
 
 use crate::{report, run_argument::RunArgument};
 
@@ -26,6 +27,8 @@ pub fn run(Args { run, output }: Args) -> Result<()> {
 }
 
 pub fn write(run: &RunArgument, output: &Path) -> Result<()> {
-    fs::write(output, report::render(&run.status()?)?)
+    let page = report::render(&run.status()?)?;
+    refuse_planted(output)
+        .and_then(|()| fs::write(output, page))
         .map_err(|error| anyhow!("cannot write {}: {error}; give another --output", output.display()))
 }

@@ -1,5 +1,5 @@
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, Permissions},
     io,
     os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use reshuffle_folder::no_follow;
 use reshuffle_node::worker::{TrainerFiles, Worker, WorkerConfig};
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
 use reshuffle_store::{FolderDisk, OpenError};
@@ -67,7 +68,8 @@ pub fn run(args: Args) -> Result<()> {
     })?;
 
     let lease = retry_while_disk_is_full(|| {
-        File::create(&lease_file).with_context(|| format!("cannot write {}", lease_file.display()))
+        let lease = no_follow().write(true).create(true).truncate(true).open(&lease_file);
+        lease.with_context(|| format!("cannot write {}", lease_file.display()))
     })?;
     // If this fails, trainers find no lease and ask the worker at each read: slower, and still right.
     let write_lease =

@@ -8,14 +8,13 @@
 
 use std::{
     env,
-    fs::{self, DirBuilder, File, TryLockError},
+    fs::{self, File, TryLockError},
     io::{self, ErrorKind},
-    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use reshuffle_folder::{ClaimError, Folder, overwrite};
+use anyhow::{Context, Result, anyhow, bail};
+use reshuffle_folder::{ClaimError, Folder, belongs_to_another_user, copy, create_folder, overwrite};
 use reshuffle_wire::access::Role;
 
 use super::rendezvous::protocol::LastLaunch;
@@ -38,8 +37,13 @@ impl MachineFolder {
     /// Takes the first folder under `root` that neither another `run` nor any node holds. Of several, it prefers
     /// the one that this rank had last.
     pub fn claim(root: Option<&Path>, rank: Option<u32>) -> Result<Self> {
-        let root = root.map_or_else(default_root, |root| Ok(std::path::absolute(root)?))?;
-        let paths = || (0..).map(|number| root.join(format!("run-{number}")));
+        let mode = if root.is_some() { 0o755 } else { 0o700 };
+        let root = std::path::absolute(root.map_or_else(default_root, Path::to_owned))?;
+        create_folder(&root, mode).map_err(|error| {
+            anyhow!("cannot use {}: {error}; give --dir a folder that you can write to", root.display())
+        })?;
+        let numbered = |number| root.join(format!("run-{number}"));
+        let paths = || (0..).map(numbered).filter(|path| !belongs_to_another_user(path));
         let was_ours = |path: &PathBuf| read_last_launch(path).is_some_and(|last| last.rank == rank);
         let mut held: Option<PathBuf> = None;
         for path in paths().take_while(|path| path.exists()).filter(was_ours).chain(paths()) {
@@ -110,7 +114,7 @@ impl MachineFolder {
     pub fn restore_marks(&self, launch: &LastLaunch) -> io::Result<()> {
         let (lock, last_launch) = (self.path.join(LOCK), self.path.join(LAST_LAUNCH));
         if !lock.exists() || !last_launch.exists() {
-            DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+            create_folder(&self.path, 0o700)?;
             overwrite(&lock, &[])?;
             overwrite(&last_launch, &serde_json::to_vec(launch)?)?;
         }
@@ -138,9 +142,7 @@ impl MachineFolder {
     pub fn keep_manifest(&self, from: &Path) -> Result<()> {
         let own = self.manifest();
         unless_missing(fs::remove_file(&own))
-            .and_then(|()| {
-                fs::hard_link(from.canonicalize()?, &own).or_else(|_| fs::copy(from, &own).map(drop))
-            })
+            .and_then(|()| fs::hard_link(from.canonicalize()?, &own).or_else(|_| copy(from, &own).map(drop)))
             .with_context(|| format!("cannot copy the manifest to {}", own.display()))
     }
 
@@ -174,13 +176,6 @@ fn unless_missing(removal: io::Result<()>) -> io::Result<()> {
     removal.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
-/// Anybody can make a folder of that name, so it is checked to be ours.
-fn default_root() -> Result<PathBuf> {
-    let user = rustix::process::geteuid().as_raw();
-    let root = std::path::absolute(env::temp_dir().join(format!("reshuffle-{user}")))?;
-    let made =
-        DirBuilder::new().recursive(true).mode(0o700).create(&root).and_then(|()| root.symlink_metadata());
-    let owner = made.map_err(|error| anyhow!("cannot use {}: {error}; give --dir", root.display()))?.uid();
-    ensure!(owner == user, "{} belongs to another user; give --dir", root.display());
-    Ok(root)
+fn default_root() -> PathBuf {
+    env::temp_dir().join(format!("reshuffle-{}", rustix::process::geteuid().as_raw()))
 }

@@ -9,6 +9,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use reshuffle_folder::{no_follow, refuse_planted};
+
 use super::indexed_file::IndexedFile;
 use crate::{
     CorpusError, Selection,
@@ -35,7 +37,8 @@ impl Checkpoint {
         let settings = (selection.within_a_file(), reshuffle_compression::compressor());
         let seed = twox_hash::XxHash3_64::oneshot(&seal(&settings, 0));
         let path = beside(manifest_path, ".checkpoint");
-        let file = fs::File::options().read(true).append(true).create(true).open(&path);
+        let file =
+            refuse_planted(&path).and_then(|()| no_follow().read(true).append(true).create(true).open(&path));
         let file = file.map_err(CorpusError::writing(&path))?;
         let mut reader = BufReader::new(&file);
         match read_version(&mut reader) {

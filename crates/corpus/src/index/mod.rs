@@ -14,6 +14,7 @@ mod validation;
 use std::path::Path;
 
 pub use options::IndexOptions;
+use reshuffle_folder::refuse_planted;
 
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, Selection,
@@ -39,6 +40,7 @@ pub fn index(
     options.check(location)?;
     let meter = ProgressMeter::new(progress);
     let is_current = |manifest: &Manifest| is_current(&storage, manifest, &options.selection, &meter);
+    refuse_planted(manifest_path).map_err(CorpusError::writing(manifest_path))?;
     // The usual case takes no lock, so that nodes start side by side and a manifest may be read-only.
     if !options.refresh
         && let Some(manifest) = existing(manifest_path)?

@@ -8,6 +8,7 @@ use std::{
 };
 
 use rayon::prelude::*;
+use reshuffle_folder::create_anew;
 use reshuffle_plan::{SampleId, SizeProfile};
 
 use super::{
@@ -53,7 +54,7 @@ impl Draft<'_> {
         let samples = self.sizes.all_samples();
         let slot_bytes = self.slot_bytes.clamp(MIN_SLOT_BYTES, MAX_ENTRY_BYTES);
         let table = Table {
-            file: fs::File::create(path)?,
+            file: create_anew(path, 0o664)?,
             slot_bytes,
             salt: twox_hash::XxHash3_64::oneshot(&seal(&self.origin, 0)),
             end: slot_offset(samples, slot_bytes).into(),

@@ -8,6 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use reshuffle_folder::{belongs_to_another_user, create_folder, create_parents, refuse_planted, withhold};
 use rustc_hash::FxHashSet;
 
 use crate::{
@@ -43,9 +44,22 @@ impl StagingFolder {
         fs::metadata(self.path_of(copy)).is_ok_and(|metadata| metadata.len() == copy.bytes)
     }
 
+    /// Keeps other users from the samples, which earlier versions left open to them.
+    pub fn close(&self) {
+        // It may be missing, or lie on a disk that is only read.
+        if refuse_planted(&self.0).is_ok() && !belongs_to_another_user(&self.0) {
+            _ = withhold(&self.0, 0o077);
+        }
+    }
+
     /// Waits for whoever else is staging here, and clears away what a process that died left unfinished.
     pub fn lock(&self, corpus: &Location, meter: &ProgressMeter) -> Result<LockedFolder<'_>, CorpusError> {
         corpus.refuse_path_inside("the staging folder", &self.0)?;
+        // Other users may keep their own folders beside this one.
+        create_parents(&self.0)
+            .and_then(|()| create_folder(&self.0, 0o700))
+            .map_err(CorpusError::writing(&self.0))?;
+        self.close();
         let lock = meter.lock(&self.0.join("lock")).map_err(CorpusError::writing(&self.0))?;
         let locked = LockedFolder { folder: self, lock };
         locked.remove_files(UNFINISHED_EXTENSION, |_| true);

@@ -43,6 +43,7 @@ pub fn restore(
     folder: &StagingFolder,
     meter: &ProgressMeter,
 ) -> Result<(), CorpusError> {
+    folder.close();
     let missing = || wanted.iter().filter(|staged| !folder.holds(&staged.copy)).collect::<Vec<_>>();
     if missing().is_empty() {
         return Ok(());

@@ -8,6 +8,7 @@ use std::{
 
 use rayon::prelude::*;
 use reshuffle_compression::{MAX_SAMPLE_BYTES, compress};
+use reshuffle_folder::create_anew;
 
 use super::folder::LockedFolder;
 use crate::{
@@ -40,7 +41,7 @@ pub fn stage_file(
     let (name, unfinished) = (input.source.name(&input.file.path), folder.unfinished_path(input.file));
     let failed = |cause: io::Error| folder.write_error(&name, cause);
     let write_and_rename = || {
-        let mut file = BufWriter::with_capacity(1 << 20, fs::File::create(&unfinished).map_err(failed)?);
+        let mut file = BufWriter::with_capacity(1 << 20, create_anew(&unfinished, 0o600).map_err(failed)?);
         let staged = write_copy(input, selection, &mut |bytes| file.write_all(bytes).map_err(failed))?;
         file.flush()
             .and_then(|()| fs::rename(&unfinished, folder.folder.path_of(&staged.copy)))

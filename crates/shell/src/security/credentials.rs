@@ -5,9 +5,9 @@
 
 use std::{
     error::Error,
-    fs::{self, DirBuilder, File},
+    fs::{self, File},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -16,6 +16,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
     KeyUsagePurpose,
 };
+use reshuffle_folder::create_folder;
 use reshuffle_wire::access::Role;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
@@ -162,7 +163,7 @@ fn read<T: PemObject>(part: &Path, name: &str) -> Result<T, String> {
 }
 
 fn write_part(part: &Path, files: &PartFiles) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(part)?;
+    create_folder(part, 0o700)?;
     for (name, pem) in files {
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(part.join(name))?;
         file.write_all(pem.as_bytes())?;

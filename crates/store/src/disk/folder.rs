@@ -12,7 +12,7 @@ use std::{
     },
 };
 
-use reshuffle_folder::{ClaimError, Folder, Parents, overwrite};
+use reshuffle_folder::{ClaimError, Folder, Parents, no_follow, overwrite};
 
 use super::{
     hints,
@@ -50,7 +50,7 @@ struct OpenFile {
 
 impl OpenFile {
     fn open(path: &Path) -> io::Result<Self> {
-        let handle = fs::File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let handle = no_follow().read(true).write(true).create(true).truncate(false).open(path)?;
         // A worker that was killed may have left unsynced writes in the page cache.
         Ok(Self { handle, is_dirty: AtomicBool::new(true) })
     }
@@ -190,6 +190,6 @@ impl Disk for FolderDisk {
 fn is_a_workers(entry: &DirEntry) -> bool {
     let among = |names: &[&str]| names.iter().any(|known| entry.file_name() == *known);
     // A link under one of our names would lead our writes into somebody's file.
-    among(&[FolderDisk::SOCKET, FolderDisk::LEASE])
-        || (among(&OWN_FILES) && entry.file_type().is_ok_and(|kind| kind.is_file()))
+    let is_file = entry.file_type().is_ok_and(|kind| kind.is_file());
+    among(&[FolderDisk::SOCKET]) || (is_file && (among(&OWN_FILES) || among(&[FolderDisk::LEASE])))
 }

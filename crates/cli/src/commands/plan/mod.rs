@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Location;
+use reshuffle_folder::refuse_planted;
 use reshuffle_forecast::{
     Forecast, Idle, Job, KeyBytes, Rates, Training, caveat, forecast, idle_times, least_passes, least_spare,
     usual_epochs, warnings,
@@ -131,7 +132,9 @@ pub fn run(args: Args) -> Result<()> {
     // A path that cannot be written should fail now, not after minutes of planning.
     let unwritable = |path: &PathBuf| format!("cannot write {}; choose another --svg", path.display());
     if let Some(path) = &args.svg {
-        fs::File::options().append(true).create(true).open(path).with_context(|| unwritable(path))?;
+        refuse_planted(path)
+            .and_then(|()| fs::File::options().append(true).create(true).open(path))
+            .with_context(|| unwritable(path))?;
     }
 
     let plan = |scheme| {

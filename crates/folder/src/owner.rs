@@ -1,0 +1,135 @@
+//! Creating folders and files where other users can write too, such as under /tmp.
+//!
+//! Whoever owns a folder decides what its names lead to. So we work only in folders that are ours or root's, and
+//! reach them by no name that just anybody could have put there.
+
+use std::{
+    fs::{self, DirBuilder, File, Metadata, OpenOptions, Permissions},
+    io::{self, ErrorKind},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
+    path::{Path, PathBuf},
+    time::UNIX_EPOCH,
+};
+
+use rustix::{
+    fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags, statx},
+    io::Errno,
+    process::geteuid,
+};
+
+pub(crate) const WRITABLE_BY_ALL: u32 = 0o002;
+/// Begins the name of a file that lives for a moment, unless its process dies just then.
+pub(crate) const PROBE: &str = ".reshuffle-probe-";
+/// As many as the kernel follows in one path.
+const MAX_LINKS: u32 = 40;
+
+/// Creates the folder and its missing parents with this mode, less the umask. Refuses another user's folder, and
+/// a path that [`refuse_planted`] refuses.
+pub fn create_folder(path: &Path, mode: u32) -> io::Result<()> {
+    create_on_the_way_to(path, path, mode)?;
+    let folder = path.canonicalize()?;
+    if belongs_to_another_user(&folder) { Err(not_ours(&folder)) } else { Ok(()) }
+}
+
+/// Creates the missing folders above `path`, which a team may share. Refuses what [`refuse_planted`] does.
+pub fn create_parents(path: &Path) -> io::Result<()> {
+    create_on_the_way_to(path, path.parent().unwrap_or(path), 0o775)
+}
+
+fn create_on_the_way_to(path: &Path, folder: &Path, mode: u32) -> io::Result<()> {
+    refuse_planted(path)?;
+    DirBuilder::new().recursive(true).mode(mode).create(folder)?;
+    // Somebody may have been quicker.
+    refuse_planted(path)
+}
+
+/// Refuses a path that leads through something of another user's in a folder where anybody can write, or that ends
+/// in another user's link. The path need not exist.
+///
+/// Any other folder on the way may be somebody else's, as a team's often is: an administrator has put it there.
+pub fn refuse_planted(path: &Path) -> io::Result<()> {
+    let (mut paths, mut links) = (vec![std::path::absolute(path)?.components().collect::<PathBuf>()], 0);
+    while let Some(path) = paths.pop() {
+        for step in path.ancestors().filter(|step| step.file_name().is_some()) {
+            let (Ok(found), Some(parent)) = (step.symlink_metadata(), step.parent()) else { continue };
+            let is_exposed =
+                fs::metadata(parent)?.mode() & WRITABLE_BY_ALL != 0 || (found.is_symlink() && step == path);
+            if is_exposed && !is_ours(step, &found) {
+                return Err(not_ours(step));
+            }
+            if found.is_symlink() {
+                paths.push(parent.canonicalize()?.join(fs::read_link(step)?).components().collect());
+                links += 1;
+            }
+        }
+        if links > MAX_LINKS {
+            return Err(Errno::LOOP.into());
+        }
+    }
+    Ok(())
+}
+
+/// Whether the name itself, and not what it may link to, exists and is another user's.
+pub fn belongs_to_another_user(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|found| !is_ours(path, &found))
+}
+
+/// Fails if an entry of a folder that we work in is neither ours nor that folder's owner's.
+pub(crate) fn refuse_intruder(path: &Path) -> io::Result<()> {
+    let owner_of = |path: &Path| path.symlink_metadata().map(|found| found.uid()).ok();
+    let is_intruder = owner_of(path) != owner_of(&path.with_file_name(".")) && belongs_to_another_user(path);
+    if is_intruder { Err(not_ours(path)) } else { Ok(()) }
+}
+
+/// Takes these permissions from the file or folder, if it has any of them.
+pub fn withhold(path: &Path, permissions: u32) -> io::Result<()> {
+    match fs::metadata(path)?.mode() {
+        mode if mode & permissions == 0 => Ok(()),
+        mode => fs::set_permissions(path, Permissions::from_mode(mode & !permissions)),
+    }
+}
+
+/// Options that refuse to open a link, which would lead our writes into somebody's file.
+pub fn no_follow() -> OpenOptions {
+    let mut options = File::options();
+    options.custom_flags(OFlags::NOFOLLOW.bits() as i32);
+    options
+}
+
+/// Creates a file with this mode, less the umask, in place of whatever had its name. Nobody else has it open.
+pub fn create_anew(path: &Path, mode: u32) -> io::Result<File> {
+    _ = fs::remove_file(path);
+    File::options().write(true).create_new(true).mode(mode).open(path)
+}
+
+/// Copies a file into a new one, without syncing.
+pub fn copy(from: &Path, to: &Path) -> io::Result<File> {
+    let mut copy = create_anew(to, 0o644)?;
+    io::copy(&mut File::open(from)?, &mut copy)?;
+    Ok(copy)
+}
+
+fn not_ours(path: &Path) -> io::Error {
+    io::Error::new(ErrorKind::PermissionDenied, format!("{} belongs to another user", path.display()))
+}
+
+/// Root's counts as ours, and so does a volume that root has mounted, whoever owns it outside the container.
+fn is_ours(path: &Path, found: &Metadata) -> bool {
+    let folder = if found.is_dir() { Some(path) } else { path.parent() };
+    [0, geteuid().as_raw()].contains(&found.uid())
+        || is_mount_point(path)
+        || folder.and_then(owner_of_new_files) == Some(found.uid())
+}
+
+fn is_mount_point(path: &Path) -> bool {
+    statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::empty())
+        .is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
+/// Whom the file system takes us for. NFS may turn root into nobody, and SMB gives all files one owner.
+fn owner_of_new_files(folder: &Path) -> Option<u32> {
+    let probe = folder.join(format!("{PROBE}{}", UNIX_EPOCH.elapsed().ok()?.as_nanos()));
+    let owner = File::create_new(&probe).ok()?.metadata().map(|file| file.uid());
+    _ = fs::remove_file(probe);
+    owner.ok()
+}

@@ -1,0 +1,21 @@
+# Writes followed another user's links
+
+**How it showed.** Another user made `/tmp/reshuffle-job-4711/run-0` beforehand, with `launch.lock` as a link to the victim's checkpoint, and `run` emptied
+that. A worker did the same through a link named `lease`.
+
+**Cause.** Only the default `--dir` had its owner checked, and files were opened by path, following links.
+
+**Fix.** `crates/folder/src/owner.rs`. A claimed folder and its entries must be ours or root's, and it is closed to other writers if it can be.
+No name on the way to it may be another user's in a folder where anybody can write. Files are opened with `O_NOFOLLOW`, or unlinked and created anew.
+Manifests, staging, credentials, reports and charts get the check of their path too. `deploy/train.sbatch` takes another name if its own is taken.
+
+Three right uses would have been refused by a plain comparison of owners, and work: a team's folder above ours; a volume that is mounted into a
+container with the host's owner; and a file system that gives our files to somebody else, which a short-lived file finds out.
+
+**Cost.** A colleague's folder directly under a place like `/tmp` is refused, since it cannot be told from a planted one. Whoever may rename things in a
+folder above ours is still trusted.
+
+**Tests.** `test_no_command_works_in_what_another_user_has_planted`, `test_no_output_follows_another_users_link` and
+`test_a_worker_follows_no_link_named_as_its_lease` in `tests/test_other_users.py`.
+
+**Cases.** `security/planted_dir_destroys_files`, `launch/foreign_dir_truncates_files`, `disk/lease_is_a_link`.

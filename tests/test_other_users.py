@@ -1,0 +1,185 @@
+"""What another user of the same machine cannot do to a job, even to one without credentials."""
+
+import contextlib
+import os
+import socket
+import struct
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster import PATIENCE_S, assert_whole, free_port, wait_until
+from test_security import mode, refusal, reshuffle, running
+
+OTHER_USER = 65534
+PRECIOUS = b"a month of training"
+
+
+def socket_of_another_user():
+    """The kernel takes a socket for the user's who made it."""
+    os.seteuid(OTHER_USER)
+    try:
+        link = socket.socket()
+    finally:
+        os.seteuid(0)
+    link.settimeout(PATIENCE_S)
+    return link
+
+
+def listening_ports(pid):
+    sockets = set()
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            sockets.add(os.readlink(descriptor))
+    rows = [row.split() for row in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return {int(row[1][-4:], 16) for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in sockets}
+
+
+def give_away(*paths):
+    for path in paths:
+        os.lchown(path, OTHER_USER, OTHER_USER)
+
+
+@pytest.fixture
+def public(tmp_path):
+    """A folder like /tmp."""
+    (tmp_path / "public").mkdir()
+    (tmp_path / "public").chmod(0o1777)
+    return tmp_path / "public"
+
+
+@pytest.fixture
+def precious(tmp_path):
+    """A file of the job's user, which must be whole at the end."""
+    (tmp_path / "model.pt").write_bytes(PRECIOUS)
+    yield tmp_path / "model.pt"
+    assert (tmp_path / "model.pt").read_bytes() == PRECIOUS
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("transport", ["relay", "peers", "multicast"])
+def test_every_port_but_that_of_the_metrics_refuses_another_user(up, corpus, transport):
+    cluster = up(2, "--transport", transport)
+    assert_whole(cluster.epoch(0), corpus)
+    ports = {port for node in cluster.nodes.values() for port in listening_ports(node["pid"])}
+    metrics = int(cluster.nodes["m0"]["metrics"].rpartition(":")[2])
+    assert len(ports) >= 3
+    for port in ports:
+        with socket_of_another_user() as link:
+            link.connect(("127.0.0.1", port))
+            link.sendall(b"GET /health HTTP/1.1\r\n\r\n" if port == metrics else struct.pack("<IB", 1, 0))
+            assert (b"HTTP/1.1 " if port == metrics else b"refused a caller of another user") in link.recv(
+                1000
+            )
+    assert_whole(cluster.epoch(1), corpus)
+
+
+@pytest.mark.root
+def test_nothing_is_said_to_another_user_on_a_dead_masters_port(up, corpus):
+    cluster = up(2)
+    assert_whole(cluster.epoch(0), corpus)
+    cluster.kill("m0")
+    master = cluster.nodes["m0"]["address"]
+    logs = [cluster.run / "logs" / f"{name}.log" for name in ("r0", "s0", "w0", "w1")]
+    with socket_of_another_user() as impostor:
+        impostor.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        impostor.bind(("127.0.0.1", int(master.rpartition(":")[2])))
+        impostor.listen()
+
+        def all_have_warned():
+            with impostor.accept()[0] as link:
+                assert link.recv(1000) == b""
+            return all("another user's process listens" in log.read_text() for log in logs)
+
+        wait_until(all_have_warned, "every node has met the impostor")
+        assert "another user's process listens" in refusal("members", master, "remove", "w1")
+    cluster.restart("m0")
+    assert_whole(cluster.epoch(1), corpus)
+
+
+@pytest.mark.root
+def test_a_launch_does_not_follow_another_users_head(corpus, tmp_path):
+    with socket_of_another_user() as impostor:
+        impostor.bind(("127.0.0.1", port := free_port()))
+        impostor.listen()
+        place = ("--machines", 2, "--machine-rank", 1, "--head", "127.0.0.1", "--port", port + 1)
+        job = ("--corpus", tmp_path / "corpus", "--dir", tmp_path / "disk", "--launch-timeout", "20s")
+        assert "another user's process listens" in reshuffle("run", *job, *place, "--", "true").stderr
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("planted", ["the folder", "its parent", "a link to ours", "a file in ours"])
+def test_no_command_works_in_what_another_user_has_planted(corpus, tmp_path, public, precious, planted):
+    job = ("--corpus", tmp_path / "corpus")
+    for name, command in {
+        "launch.lock": ("run", *job, "--port", free_port()),
+        "reshuffle.run": ("up", *job, "--workers", 1),
+        "master.address": ("master", *job, "--workers", 1, "--listen", "127.0.0.1:0"),
+        "lease": ("worker", "--name", "w0", "--master", "127.0.0.1:1"),
+    }.items():
+        theirs = folder = public / command[0]
+        if planted == "a link to ours":
+            (tmp_path / name).mkdir()
+            theirs.symlink_to(tmp_path / name)
+        else:
+            folder = theirs / "job" if planted == "its parent" else theirs
+            inner = folder / "run-0" if command[0] == "run" else folder
+            inner.mkdir(parents=True)
+            if planted == "a file in ours":
+                (theirs := inner / name).touch()
+            else:
+                (inner / name).symlink_to(precious)
+        give_away(theirs)
+        line = refusal(*command, "--dir", folder, *(["--", "true"] if command[0] == "run" else []))
+        assert f"{theirs} belongs to another user" in line
+
+
+@pytest.mark.root
+def test_no_output_follows_another_users_link(up, tmp_path, public, precious):
+    for name in ("page.html", "chart.svg", "manifest.lock"):
+        (public / name).symlink_to(precious)
+        give_away(public / name)
+    job = ("--corpus", tmp_path / "corpus", "--workers", 2)
+    master = ("master", *job, "--dir", tmp_path / "m0", "--listen", "127.0.0.1:0")
+    for command in [
+        ("report", up(1).run, "--output", public / "page.html"),
+        ("plan", *job, "--svg", public / "chart.svg"),
+        (*master, "--manifest", public / "manifest"),
+    ]:
+        done = reshuffle(*command)
+        assert (done.returncode, "belongs to another user" in done.stderr) == (2, True), done.stderr
+
+
+@pytest.mark.root
+def test_a_teams_folder_a_shared_one_and_a_mounted_volume_can_be_used(corpus, tmp_path, public):
+    for theirs in (team := tmp_path / "team", public / "run-0", volume := tmp_path / "volume"):
+        theirs.mkdir()
+        give_away(theirs)
+    mounted = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$0" && exec "$@"', volume]
+    for prefix, folder in [([], team / "mine"), ([], public), (mounted, volume)]:
+        job = ["--corpus", tmp_path / "corpus", "--dir", folder, "--port", str(free_port())]
+        subprocess.run([*prefix, "reshuffle", "run", *job, "--", "true"], check=True, timeout=PATIENCE_S)
+    assert list((public / "run-0").iterdir()) == []
+
+
+def test_a_worker_follows_no_link_named_as_its_lease(tmp_path, precious):
+    (tmp_path / "w0").mkdir()
+    (tmp_path / "w0/lease").symlink_to(precious)
+    with running("worker", "--name", "w0", "--master", "127.0.0.1:1", "--dir", tmp_path / "w0") as worker:
+        wait_until(
+            lambda: worker.poll() or precious.read_bytes() != PRECIOUS, "the worker has got to its lease"
+        )
+        assert worker.poll() == 2
+        assert "lease" in worker.stderr.read()
+
+
+def test_a_staged_corpus_is_closed_to_other_users_even_if_it_was_open(folder, tmp_path):
+    (folder / "rows.jsonl").write_text("".join(f'{{"row": {row}}}\n' for row in range(20)))
+    index = ("index", folder, "--staging", tmp_path / "staged")
+    assert reshuffle(*index).returncode == 0
+    (copy,) = (tmp_path / "staged").glob("*/*.samples")
+    assert (mode(copy.parent), mode(copy)) == (0o700, 0o600)
+    copy.parent.chmod(0o755)
+    assert reshuffle(*index).returncode == 0
+    assert mode(copy.parent) == 0o700
