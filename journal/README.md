@@ -123,6 +123,8 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 ### A worker and its disk
 
+- [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
+
 ### Senders and transports
 
 ### Bytes and forecasts

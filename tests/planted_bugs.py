@@ -233,7 +233,7 @@ BUGS = {
     ],
     "forget the key of a sample that was discarded": [
         (
-            "node/src/worker/trainers/lookup.rs",
+            "node/src/worker/trainers/listing.rs",
             "entry.extents.is_some() || is_discarded)",
             "entry.extents.is_some() && !is_discarded)",
         ),
@@ -243,7 +243,6 @@ BUGS = {
         (
             "node/src/worker/needs.rs",
             "impl NeedsReporter",
-            "use reshuffle_plan::Needs;"
             "fn resent(needs: Needs) -> Needs { Needs { lacks: needs.lacks, ..Needs::NO_EXCEPTIONS } }"
             "impl NeedsReporter",
         ),

@@ -40,6 +40,18 @@ def test_slices_are_the_corpus_in_the_order_that_the_program_prints(up, corpus):
             assert part.keys == [json.loads(line) for line in printed.splitlines()]
 
 
+def test_a_slice_whose_keys_take_hundreds_of_megabytes_arrives(up, tmp_path):
+    shard, samples = tmp_path.joinpath("long", *["d" * 250] * 15, "tokens.bin"), 75_000
+    shard.parent.mkdir(parents=True)
+    shard.write_bytes(b"".join(number.to_bytes(4, "little") for number in range(samples)))
+    tokens = ["--format", "tokens", "--window", 2, "--token-bytes", 2]
+    cluster = up(1, *tokens, corpus=tmp_path / "long")
+    part = cluster.epoch(0)["w0"]
+    assert sorted(int.from_bytes(sample, "little") for sample in part) == list(range(samples))
+    cluster.stop()
+    shutil.rmtree(cluster.run)
+
+
 def test_a_slice_indexes_as_a_list_does(up):
     part = up(1).epoch(0)["w0"]
     for sequence in part, part.keys:

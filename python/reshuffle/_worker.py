@@ -66,7 +66,8 @@ class Worker:
 
         Args:
             timeout: Seconds after which to raise `Timeout`, which names whom the epoch waits for.
-                Finding that out can stretch a very short timeout to a second and a half.
+                Finding that out can stretch a very short timeout to a second and a half. Once the
+                slice is there, it does not cut short the seconds that listing millions of samples takes.
             members: Redoes the epoch under this membership. Every one of them must ask the same.
             checkpoint: Asks only for the samples that are left after this `reshuffle.checkpoint`, divided
                 among the members. Every one of them must ask the same.

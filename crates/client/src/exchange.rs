@@ -23,6 +23,10 @@ const TICK: Duration = Duration::from_millis(50);
 /// to learn that from the master.
 const EXPLAIN_WITHIN: Duration = Duration::from_millis(1500);
 
+/// For each sample of its slice, a worker that is listing it may fall silent for this much longer: it passes over
+/// all of them now and then.
+const SILENCE_PER_SAMPLE: Duration = Duration::from_micros(1);
+
 pub enum Answer {
     Slice(SliceHeader, Vec<Option<Entry>>),
     Other(Response),
@@ -50,6 +54,9 @@ pub struct Exchange<'a> {
     progress: Progress,
     /// Whether `progress` names the real obstacle.
     knows_cause: bool,
+    /// While a slice is being listed, only silence ends the wait. Otherwise one that takes longer to list than the
+    /// timeout would never come, however often it was asked for.
+    listing_until: Option<Instant>,
     on_wait: OnWait<'a>,
 }
 
@@ -57,7 +64,8 @@ impl<'a> Exchange<'a> {
     pub fn new(socket: &'a Path, goal: String, timeout: Option<Duration>, on_wait: OnWait<'a>) -> Self {
         let waiting_for = format!("the worker at {} to answer", socket.display());
         let progress = Progress { waiting_for, ..Progress::default() };
-        Self { socket, goal, started: Instant::now(), timeout, progress, knows_cause: false, on_wait }
+        let started = Instant::now();
+        Self { socket, goal, started, timeout, progress, knows_cause: false, listing_until: None, on_wait }
     }
 
     /// Returns once something listens on the socket.
@@ -114,6 +122,10 @@ impl<'a> Exchange<'a> {
 
     fn send(&mut self, request: &Request) -> Result<Socket, Failure> {
         let stream = connect_to(self.socket).map_err(Failure::Lost)?;
+        self.send_on(&stream, request).map(|()| stream)
+    }
+
+    fn send_on(&mut self, stream: &Socket, request: &Request) -> Result<(), Failure> {
         let mut rest = &message::encode(request)[..];
         while !rest.is_empty() {
             match stream.send(rest) {
@@ -122,7 +134,7 @@ impl<'a> Exchange<'a> {
                 Err(error) => return Err(Failure::Lost(error)),
             }
         }
-        Ok(stream)
+        Ok(())
     }
 
     fn receive_answer(&mut self, stream: &Socket) -> Result<Answer, Failure> {
@@ -138,17 +150,25 @@ impl<'a> Exchange<'a> {
                 }
                 Response::Refused(refusal) => return Err(ClientError::Refused(refusal).into()),
                 Response::Slice(header) => {
-                    let entries = self.receive_entries(stream, header.count as usize)?;
-                    return Ok(Answer::Slice(header, entries));
+                    let entries = self.receive_entries(stream, header.count);
+                    self.listing_until = None;
+                    return Ok(Answer::Slice(header, entries?));
                 }
                 other => return Ok(Answer::Other(other)),
             }
         }
     }
 
-    fn receive_entries(&mut self, stream: &Socket, count: usize) -> Result<Vec<Option<Entry>>, Failure> {
-        let mut entries = Vec::new();
+    fn receive_entries(&mut self, stream: &Socket, count: u32) -> Result<Vec<Option<Entry>>, Failure> {
+        let longest_silence = EXPLAIN_WITHIN + SILENCE_PER_SAMPLE * count;
+        let (mut entries, count) = (Vec::new(), count as usize);
+        self.progress.waiting_for = format!("the worker at {} to list the slice", self.socket.display());
         while entries.len() < count {
+            self.listing_until = Some(Instant::now() + longest_silence);
+            if !entries.is_empty() {
+                self.send_on(stream, &Request::NextPage)?;
+                self.report()?;
+            }
             match self.receive(stream)? {
                 Response::Entries(more) if more.len() <= count - entries.len() => entries.extend(more),
                 Response::Refused(refusal) => return Err(ClientError::Refused(refusal).into()),
@@ -203,6 +223,7 @@ impl<'a> Exchange<'a> {
     fn is_overdue(&self) -> bool {
         let least = if self.knows_cause { Duration::ZERO } else { EXPLAIN_WITHIN };
         self.timeout.is_some_and(|timeout| self.started.elapsed() >= timeout.max(least))
+            && self.listing_until.is_none_or(|until| Instant::now() >= until)
     }
 }
 

@@ -201,3 +201,20 @@ fn a_socket_may_be_late_and_lie_deeper_than_an_address_can_say() {
     });
     connected.unwrap();
 }
+
+#[test]
+fn a_listing_that_gets_on_outlasts_the_timeout() {
+    let machine = Machine::new();
+    let [Response::Slice(header), page] = &machine.listing(good())[..] else { unreachable!() };
+    let (header, page) = (Response::Slice(SliceHeader { count: 20, ..header.clone() }), page.clone());
+    let listener = UnixListener::bind(machine.path("socket")).unwrap();
+    thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        stream.write_all(&message::encode(&header)).unwrap();
+        while stream.read(&mut [0; 100]).is_ok_and(|bytes| bytes > 0) {
+            thread::sleep(Duration::from_millis(100));
+            stream.write_all(&message::encode(&page)).unwrap();
+        }
+    });
+    assert_eq!(machine.worker().epoch(3, None, Some(Duration::ZERO), &mut keep_waiting).unwrap().len(), 20);
+}

@@ -7,6 +7,7 @@ pub mod master;
 mod master_link;
 mod memory;
 mod names;
+mod needs_pages;
 mod pacer;
 pub mod relay;
 mod relay_links;

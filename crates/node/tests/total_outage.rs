@@ -1,4 +1,4 @@
-//! What senders are told when all workers fall silent in the middle of a stream.
+//! What senders are told when all workers fall silent in the middle of a stream, and when they come back to one.
 
 mod common;
 
@@ -74,4 +74,26 @@ fn the_stream_goes_on_while_one_is_left() {
     let mut stage = stream_under_way();
     (0..100).for_each(|_| report(&mut stage, WORKERS[0]));
     assert_eq!(senders_work(&stage), (1, true));
+}
+
+#[test]
+fn a_new_sender_gets_long_needs_at_its_own_pace_and_no_work_before_it_has_them_all() {
+    let mut stage = stream_under_way();
+    let needs = Needs { lacks: (0..300_000).collect(), ..Needs::NO_EXCEPTIONS };
+    for worker in WORKERS {
+        stage.say(worker, &ToMaster::Needs { goal: 1, needs: needs.clone() });
+    }
+    stage.say(SENDER, &ToMaster::Sender(SenderReport::default()));
+    let new = LinkId(10);
+    stage.greet(new, "s1", RoleInfo::Sender { corpus: [0; 32] });
+    for (listed, has_work) in [(1 << 18, false), (1 << 19, false), (600_000, true)] {
+        stage.say(new, &ToMaster::Sender(SenderReport { reaches_a_relay: true, ..SenderReport::default() }));
+        let told = stage.orders_to(new).fold((0, false), |(listed, has_work), order| match order {
+            Order::WorkerNeeds { needs, .. } => (listed + needs.lacks.len(), has_work),
+            Order::NeedsPage { page, .. } => (listed + page.needs.lacks.len(), has_work),
+            order => (listed, has_work || matches!(order, Order::SendSegments { .. })),
+        });
+        assert_eq!(told, (listed, has_work));
+        stage.say(new, &ToMaster::NextPage);
+    }
 }

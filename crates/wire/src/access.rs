@@ -108,10 +108,13 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         ToMaster::Worker(_)
         | ToMaster::Checkpoint(_)
         | ToMaster::Needs { .. }
+        | ToMaster::NeedsPage { .. }
         | ToMaster::Pong { .. }
         | ToMaster::Vote { .. } => ACT_AS_WORKER,
         ToMaster::AskStanding | ToMaster::Leaving { .. } => CHOOSE_MASTER,
-        ToMaster::Sender(_) | ToMaster::Sent { .. } | ToMaster::SenderTallies(_) => ACT_AS_SENDER,
+        ToMaster::Sender(_) | ToMaster::Sent { .. } | ToMaster::SenderTallies(_) | ToMaster::NextPage => {
+            ACT_AS_SENDER
+        }
         ToMaster::Tallies(_) | ToMaster::CannotUseRate => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,
         ToMaster::ChangeMembers { .. } => CHANGE_MEMBERS,

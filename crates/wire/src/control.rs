@@ -76,6 +76,10 @@ pub enum ToMaster {
     Worker(WorkerReport),
     /// How a worker's disk departs from the layout. It counts only what is durable.
     Needs { goal: GoalId, needs: Needs },
+    /// Needs that are too long for one message. Each page but the last is answered by `NextPage`.
+    NeedsPage { goal: GoalId, page: NeedsPage },
+    /// A sender's answer to a `NeedsPage`.
+    NextPage,
     /// A sender's heartbeat.
     Sender(SenderReport),
     /// From a sender: these segments have crossed the link.
@@ -101,6 +105,15 @@ pub enum ToMaster {
     SenderTallies([(u64, Tally); 2]),
     /// From a worker, before the first report on this link that [names it](WorkerReport::resuming).
     Checkpoint(Checkpoint),
+}
+
+/// Some of one worker's needs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NeedsPage {
+    /// How many samples the earlier pages listed. The lists of this one go behind theirs.
+    pub first: u64,
+    pub needs: Needs,
+    pub is_last: bool,
 }
 
 /// A node's role, with what the master needs to know of a node in that role.
@@ -241,6 +254,10 @@ pub enum Order {
     },
     /// To a sender: one worker's needs for the goal.
     WorkerNeeds { worker: WorkerIx, needs: Needs },
+    /// To a sender: the same in pages. Each but the last is answered by `NextPage`.
+    NeedsPage { worker: WorkerIx, page: NeedsPage },
+    /// To a worker: the answer to its `NeedsPage`.
+    NextPage,
     /// To a sender: send these segments of the goal's stream. Answered by `Sent`.
     SendSegments {
         segments: Range<u32>,

@@ -53,6 +53,9 @@ pub enum Request {
     Await { lease: Lease, position: u32 },
     /// This has no bearing on the barrier or on the released slice.
     Validation(ValidationRequest),
+    /// Asks for the next `Entries` of the `Slice` that this connection has brought. If that is out of date, the
+    /// worker hangs up.
+    NextPage,
 }
 
 /// For the worker's part of the validation split. Answered by `Refused`, or as follows; by `Waiting` meanwhile.
@@ -74,7 +77,7 @@ pub struct LocalRank {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
     Waiting(Progress),
-    /// Followed by `Entries` until `count` have come, in training order.
+    /// Followed by the first `Entries`, unless it is empty. `NextPage` brings more, in training order, up to `count`.
     Slice(SliceHeader),
     /// An entry is absent while its sample has yet to arrive, since a key comes only with its bytes.
     Entries(Vec<Option<Entry>>),

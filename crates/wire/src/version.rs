@@ -16,11 +16,11 @@ pub struct Protocol {
 ///
 /// A new field of a control message needs no new version if both ends can do without it: see
 /// [`crate::control`]. Any other change to a message or its meaning does.
-pub const NODES: Protocol = Protocol { name: "the nodes' protocol", version: 17 };
+pub const NODES: Protocol = Protocol { name: "the nodes' protocol", version: 18 };
 
 /// Between trainers and their worker. It has its own version, since the Python package is often installed
 /// apart from the nodes.
-pub const TRAINERS: Protocol = Protocol { name: "the trainers' protocol", version: 3 };
+pub const TRAINERS: Protocol = Protocol { name: "the trainers' protocol", version: 4 };
 
 /// Frames, and the blocks in them. Each frame names it, since a frame needs no link.
 pub const FRAMES: Protocol = Protocol { name: "the frame format", version: 1 };

@@ -1,6 +1,6 @@
 //! What the master knows of each node.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use reshuffle_plan::{Checkpoint, DiskLimit, Needs, WorkerIx};
 use reshuffle_wire::{
@@ -10,7 +10,11 @@ use reshuffle_wire::{
     status::Presence,
 };
 
-use crate::{LinkId, Time, machine::ms};
+use crate::{
+    LinkId, Time,
+    machine::ms,
+    needs_pages::{NeedsQueue, PartialNeeds},
+};
 
 /// Five missed heartbeats.
 pub const SILENT_AFTER: Duration = ms(1000);
@@ -56,7 +60,7 @@ pub struct WorkerSlot {
     /// These last no longer than the link. So nothing is ever coded against a disk but on the word
     /// of the process that has it open, which has hashed what it reports.
     pub report: Option<WorkerReport>,
-    pub needs: Option<Needs>,
+    pub needs: Option<Arc<Needs>>,
     /// The last that its trainers asked to resume from.
     pub checkpoint: Option<Checkpoint>,
     pub told: Told,
@@ -109,6 +113,10 @@ pub struct Told {
     pub crossed: Range<u32>,
     pub assignment: Option<RelayAssignment>,
     pub waiting_for: String,
+    /// To a sender: the needs for its goal that are still to go.
+    pub unsent_needs: NeedsQueue<WorkerIx>,
+    /// From a worker.
+    pub partial_needs: PartialNeeds,
     /// Alternates, so that a quiet link carries a word every other time that the master speaks.
     pub is_heartbeat_due: bool,
 }

@@ -86,8 +86,8 @@ impl Master {
             return self.take_work_back(|_| true);
         }
         let segment_limit = self.segment_limit(now, goal.id);
-        let nothing_is_wanted =
-            goal.stream == Stream::Rest || self.members().all(|(_, slot)| slot.needs == Some(Needs::NOTHING));
+        let nothing_is_wanted = goal.stream == Stream::Rest
+            || self.members().all(|(_, slot)| slot.needs.as_deref() == Some(&Needs::NOTHING));
         let Some(delivery) = self.delivery.as_mut().filter(|delivery| delivery.over_at.is_none()) else {
             return;
         };
@@ -111,6 +111,8 @@ impl Master {
         }
         // Only where another can do better is a struggling sender's work taken away.
         self.take_work_back(|link| !able.is_empty() && !able.contains(link));
+        // A sender that has yet to hear a worker's needs would leave that worker out.
+        able.retain(|link| self.nodes[link].told.unsent_needs.is_empty());
         let Some(delivery) = &mut self.delivery else { return };
         for (link, segments) in delivery.segments.hand_out(&able, segment_limit) {
             let is_urgent = awaited.iter().any(|segment| segments.contains(segment));

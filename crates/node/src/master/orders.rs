@@ -6,7 +6,10 @@ use super::{
     Master,
     callers::{DirectiveKey, NodeKind, Told},
 };
-use crate::{LinkId, Outbox, Time};
+use crate::{
+    LinkId, Outbox, Time,
+    needs_pages::{NeedsQueue, Piece},
+};
 
 impl Master {
     /// Every node's link, with what it has carried.
@@ -92,8 +95,13 @@ impl Master {
             if let Some(goal) = goal.filter(|goal| is_sender && !told.has_goal(goal.id)) {
                 told.directive = Some(key);
                 orders.push((link, Order::StartGoal { goal, members: state.roster.members.clone(), serial }));
-                let map = self.workers.values().filter_map(|slot| slot.index.zip(slot.needs.clone()));
-                orders.extend(map.map(|(worker, needs)| (link, Order::WorkerNeeds { worker, needs })));
+                told.unsent_needs = NeedsQueue::default();
+                for (worker, needs) in
+                    self.workers.values().filter_map(|slot| slot.index.zip(slot.needs.clone()))
+                {
+                    told.unsent_needs.push(worker, needs);
+                }
+                orders.extend(needs_to_send(link, told));
             }
         }
         // Relays first, so that none of a jump's bytes counts as abandoned.
@@ -137,6 +145,14 @@ impl Master {
         }
         self.send_orders(orders, out);
     }
+}
+
+/// As much of the workers' needs as a sender's link may carry now.
+pub(super) fn needs_to_send(link: LinkId, told: &mut Told) -> impl Iterator<Item = (LinkId, Order)> {
+    std::iter::from_fn(|| told.unsent_needs.pop()).map(move |(worker, piece)| match piece {
+        Piece::Whole(needs) => (link, Order::WorkerNeeds { worker, needs }),
+        Piece::Page(page) => (link, Order::NeedsPage { worker, page }),
+    })
 }
 
 /// The list of relays, if it has changed. An empty list is no news at first.

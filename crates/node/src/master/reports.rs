@@ -1,16 +1,17 @@
 //! Taking in what connected nodes report, and noticing when they fall silent or leave.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use reshuffle_plan::Portion;
+use reshuffle_plan::{Needs, Portion};
 use reshuffle_wire::{
-    control::{Order, SenderReport, ToMaster, WorkerReport},
+    control::{GoalId, Order, SenderReport, ToMaster, WorkerReport},
     status::EventKind,
 };
 
 use super::{
     Master,
     callers::{Caller, NODE_GONE_AFTER, NodeKind, Votes, WorkerSlot, clipped},
+    orders::needs_to_send,
 };
 use crate::{LinkId, Outbox, Time};
 
@@ -48,19 +49,30 @@ impl Master {
             ToMaster::Vote { round } => slot.votes.answer(round),
             ToMaster::Leaving { term } => self.observe_term(now, term),
             ToMaster::Pong { number } => self.refuse_challenger(now, LinkId(number), name, out),
-            ToMaster::Needs { goal, needs }
-                if self.delivery.as_ref().is_some_and(|delivery| delivery.goal.id == goal) =>
-            {
-                if let Some(worker) = slot.index {
-                    slot.needs = Some(needs.clone());
-                    let senders = self.nodes.iter().filter(|(_, node)| node.told.has_goal(goal));
-                    for link in senders.map(|(&link, _)| link).collect::<Vec<_>>() {
-                        self.order(link, Order::WorkerNeeds { worker, needs: needs.clone() }, out);
-                    }
+            ToMaster::Needs { goal, needs } => self.take_needs(name, goal, needs, out),
+            ToMaster::NeedsPage { goal, page } => {
+                let asker = slot.link.filter(|_| !page.is_last);
+                let most_samples = 2 * u64::from(self.record.state.spec.sizes.samples());
+                if let Some(needs) = slot.told.partial_needs.add(page, most_samples) {
+                    self.take_needs(name, goal, needs, out);
                 }
+                self.send_orders(asker.map(|link| (link, Order::NextPage)), out);
             }
             _ => {}
         }
+    }
+
+    /// Keeps a member's needs, and passes them on to the senders, if they are for the goal.
+    fn take_needs(&mut self, name: &str, goal: GoalId, needs: Needs, out: &mut Outbox) {
+        let is_current = self.delivery.as_ref().is_some_and(|delivery| delivery.goal.id == goal);
+        let Some(slot) = self.workers.get_mut(name).filter(|_| is_current) else { return };
+        let Some(worker) = slot.index else { return };
+        let (needs, mut orders) = (slot.needs.insert(Arc::new(needs)), Vec::new());
+        for (&link, node) in self.nodes.iter_mut().filter(|(_, node)| node.told.has_goal(goal)) {
+            node.told.unsent_needs.push(worker, needs.clone());
+            orders.extend(needs_to_send(link, &mut node.told));
+        }
+        self.send_orders(orders, out);
     }
 
     /// Keeps the report, and notes in the record what has changed since the last.
@@ -114,6 +126,11 @@ impl Master {
                         .count_bytes(link, report.stream_bytes.saturating_sub(last.stream_bytes));
                 }
                 *last = SenderReport { problem, address: report.address.map(clipped), ..report };
+            }
+            (ToMaster::NextPage, NodeKind::Sender(_)) => {
+                node.told.unsent_needs.page_was_taken();
+                let orders = Vec::from_iter(needs_to_send(link, &mut node.told));
+                self.send_orders(orders, out);
             }
             (ToMaster::Sent { goal, segments }, NodeKind::Sender(_)) => {
                 if let Some(delivery) = self.delivery.as_mut().filter(|delivery| delivery.goal.id == goal) {

@@ -53,7 +53,10 @@ pub use self::{
     planner::PlanTask,
     pool::{Task, TaskPool},
 };
-use crate::{Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
+use crate::{
+    Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
+    needs_pages::PartialNeeds,
+};
 
 /// While both want the link, fetches get one byte for this many of the stream's. So a worker that is
 /// catching up hardly delays the rest, and a trainer's repair does not wait for the stream to end.
@@ -82,6 +85,7 @@ pub struct Sender {
     transport_kind: TransportKind,
     pool: Box<dyn TaskPool>,
     stream: StreamSender,
+    partial_needs: PartialNeeds,
     fetches: FetchServer,
     fingerprints: FingerprintServer,
     repairs: RepairCache,
@@ -105,6 +109,7 @@ impl Sender {
             spec: None,
             pool,
             stream: StreamSender::new(config.memory.bytes / 2),
+            partial_needs: PartialNeeds::default(),
             fetches: FetchServer::new(),
             fingerprints: FingerprintServer::default(),
             repairs: RepairCache::default(),
@@ -171,6 +176,14 @@ impl Sender {
                 self.stream.begin_goal(goal, serial, spec, members, &mut *self.transport, out);
             }
             Order::WorkerNeeds { worker, needs } => self.stream.set_needs(worker, needs),
+            Order::NeedsPage { worker, page } => {
+                if !page.is_last {
+                    self.master.send(&ToMaster::NextPage, out);
+                }
+                if let Some(needs) = self.partial_needs.add(page, 2 * u64::from(self.sizes.samples())) {
+                    self.stream.set_needs(worker, needs);
+                }
+            }
             Order::SendSegments { segments, is_urgent } => self.stream.assign(segments, is_urgent),
             other => self.transport.obey(other, out),
         }

@@ -111,6 +111,7 @@ impl Worker {
                     cache.stop_owing();
                 }
             }
+            Order::NextPage => self.needs.page_was_taken(),
             Order::WaitingFor(line) => self.waiting_for = line,
             _ => {}
         }
@@ -171,16 +172,29 @@ impl Worker {
                     self.trainers.discard(lease, &positions, state, cache);
                 }
             }
+            Ok(Request::NextPage) => {
+                let is_sent = self.storage.cache().is_some_and(|cache| {
+                    self.trainers.send_next_page(link, cache, out)
+                        || self.validation.send_next_page(link, cache, out)
+                });
+                if !is_sent {
+                    self.hang_up_on_trainer(link, out);
+                }
+            }
             Ok(Request::Validation(request)) => self.validation.take(now, link, request),
             Ok(request) => self.trainers.take(now, link, request, out),
             Err(error) => {
                 // A trainer of another version reads ours from any answer.
                 out.send(link, &Response::Refused(Refusal::Invalid(error.to_string())));
-                out.close(link);
-                self.trainers.hung_up(link);
-                self.validation.hung_up(link);
+                self.hang_up_on_trainer(link, out);
             }
         }
+    }
+
+    fn hang_up_on_trainer(&mut self, link: LinkId, out: &mut Outbox) {
+        out.close(link);
+        self.trainers.hung_up(link);
+        self.validation.hung_up(link);
     }
 
     fn finish_task(&mut self, now: Time, done: Done, out: &mut Outbox) {

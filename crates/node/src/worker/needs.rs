@@ -1,16 +1,20 @@
 //! Telling the master what this worker can take from the stream: its *needs*, which are its exceptions to the
 //! layout, and its *segment limit*, the first segment that should not be sent yet.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use reshuffle_plan::{Pace, SEGMENTS};
+use reshuffle_plan::{Needs, Pace, SEGMENTS};
 use reshuffle_wire::control::{GoalId, ToMaster};
 
 use super::{
     cache::{Mark, SampleCache},
     throttle::Throttle,
 };
-use crate::{Time, machine::ms};
+use crate::{
+    Time,
+    machine::ms,
+    needs_pages::{NeedsQueue, Piece},
+};
 
 /// Frames sent before a relay knows us would be missed, and those that it still holds would be sent twice. So
 /// needs wait for the relays, but not for ever.
@@ -22,6 +26,7 @@ pub struct NeedsReporter {
     /// The first segment that the disk has no room for.
     room_until: u32,
     room_throttle: Throttle,
+    unsent: NeedsQueue<GoalId>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -63,12 +68,18 @@ impl NeedsReporter {
     /// It stops short of unverified side information, or senders would make up for that with plain packets.
     pub fn segment_limit(&self) -> u32 {
         match self.phase {
-            Phase::Sent { verified_until, .. } => self.room_until.min(verified_until),
+            Phase::Sent { verified_until, .. } if self.unsent.is_empty() => {
+                self.room_until.min(verified_until)
+            }
             _ => 0,
         }
     }
 
-    /// The cache must follow the plan for the goal. Returns the needs, if they are to be sent now.
+    pub fn page_was_taken(&mut self) {
+        self.unsent.page_was_taken();
+    }
+
+    /// The cache must follow the plan for the goal. Returns the needs, or their next page, if that is to be sent now.
     pub fn poll(
         &mut self,
         now: Time,
@@ -77,6 +88,23 @@ impl NeedsReporter {
         cache: &mut SampleCache,
     ) -> Option<ToMaster> {
         self.move_segment_limit(now, pace, cache);
+        if self.unsent.is_empty()
+            && let Some((goal, needs)) = self.needs_if_due(now, hears_relays, cache)
+        {
+            self.unsent.push(goal, Arc::new(needs));
+        }
+        Some(match self.unsent.pop()? {
+            (goal, Piece::Whole(needs)) => ToMaster::Needs { goal, needs },
+            (goal, Piece::Page(page)) => ToMaster::NeedsPage { goal, page },
+        })
+    }
+
+    fn needs_if_due(
+        &mut self,
+        now: Time,
+        hears_relays: bool,
+        cache: &mut SampleCache,
+    ) -> Option<(GoalId, Needs)> {
         if let Phase::AwaitingRelays { goal, until } = self.phase
             && (hears_relays || now >= until)
         {
@@ -100,13 +128,15 @@ impl NeedsReporter {
         }
         let needs = cache.needs();
         tracing::debug!(goal, lacks = needs.lacks.len(), verified_until, "sending needs");
-        Some(ToMaster::Needs { goal, needs })
+        Some((goal, needs))
     }
 
     /// When something may be due though nothing has happened.
     pub fn wake_at(&self, cache: &SampleCache) -> Option<Time> {
         let update_at = match self.phase {
-            Phase::Sent { verified_until: ..SEGMENTS, update_at, .. } => Some(update_at),
+            Phase::Sent { verified_until: ..SEGMENTS, update_at, .. } if self.unsent.is_empty() => {
+                Some(update_at)
+            }
             _ => None,
         };
         let move_at = self.room_throttle.due_at(cache.changes()).filter(|_| !cache.is_moving());

@@ -75,7 +75,7 @@ impl Stage {
             identity: Identity { name: "w0".into(), incarnation: 1 },
             masters: vec!["m0".into()],
             disk: Default::default(),
-            memory: Memory { bytes: 1 << 30 },
+            memory: Memory { bytes: 1 << 33 },
             fresh_store_identity: 7,
             trainer_files: TrainerFiles { data, lease, write_lease: Arc::new(drop) },
             age_of: |_| Time::ZERO,
@@ -351,4 +351,41 @@ fn fetches_stay_small_in_an_early_start_while_a_new_master_has_named_no_goal() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(fetches), [1; SAMPLES as usize]);
+}
+
+#[test]
+fn a_trainer_that_keeps_giving_up_does_not_begin_its_listing_anew() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |task| matches!(task, Task::List(..))).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    // Each read of the index outlasts a request.
+    let is_listed = (0..5).any(|_| {
+        stage.ask_for(7);
+        stage.worker.closed(stage.now, TRAINER, &mut stage.out);
+        let (tasks, finished) = &mut *stage.pool.0.borrow_mut();
+        finished.extend(tasks.drain(..).map(|task| task.run(&stage.disk)));
+        stage.sent_on(TRAINER).any(|body| matches!(message::decode(body), Ok(Response::Slice(_))))
+    });
+    assert!(is_listed);
+}
+
+#[test]
+fn long_needs_go_to_the_master_a_page_at_a_time() {
+    let mut stage = Stage::start(&MemoryDisk::new(), |_| false).unwrap();
+    let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(3_000_000, |_| 1));
+    stage.order(Order::Welcome { spec: Box::new(spec), link: Default::default() });
+    let (roster, release) =
+        (Some(Roster::first(Membership::numbered(4).unwrap())), Some((1, 7.into(), None)));
+    stage.order(Order::Direct(Box::new(Directive { roster, release, goal: to_epoch_8(), checkpoint: None })));
+    stage.wait(1000);
+    assert!(stage.sent_on(stage.master()).all(|body| body.len() < 1_400_000));
+
+    let pages = |stage: &Stage| {
+        let page = |it| if let ToMaster::NeedsPage { page, .. } = it { Some(page.is_last) } else { None };
+        Vec::from_iter(stage.told_master().into_iter().filter_map(page))
+    };
+    assert_eq!(pages(&stage), [false]);
+    assert_eq!(stage.last_report().progress.unwrap().segment_limit, 0);
+    (0..5).for_each(|_| stage.order(Order::NextPage));
+    assert_eq!(pages(&stage).last(), Some(&true));
 }

@@ -71,6 +71,13 @@ impl Listing {
             extents: cache.store().extents_of(sample).filter(|_| is_servable(sample, cache)),
         })
     }
+
+    /// The entry of a sample that may be read now, or that was discarded. A trainer keeps an entry for good, so
+    /// one without its place would send every read of it to the worker.
+    pub fn settled_entry(&self, sample: SampleId, cache: &SampleCache) -> Option<Entry> {
+        let is_discarded = !cache.plan().is_pinned(sample) && !cache.plan().is_on_its_way(sample);
+        self.entry(sample, cache).filter(|entry| entry.extents.is_some() || is_discarded)
+    }
 }
 
 /// Whether the sample is durable, and nothing speaks against it. After a restart that holds before it has been

@@ -8,6 +8,7 @@ use reshuffle_wire::local::Entry;
 use super::{
     discards::Discards,
     listing::{Listing, Scope, is_servable},
+    pages::{Sent, one_page},
 };
 use crate::worker::cache::SampleCache;
 
@@ -23,17 +24,39 @@ pub struct Lookup<'a> {
     pub cache: &'a mut SampleCache,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub enum LookupPhase {
+    #[default]
     New,
     /// For one sample: the copy that the trainer could not read is being hashed.
-    Checking {
-        was_held: bool,
-    },
+    Checking { was_held: bool },
     /// The samples before this position have been seen on the disk.
     Fetching(usize),
     /// All have been, and those before this position are fit to be listed.
     Finishing(usize),
+    /// The whole slice is fit to be listed.
+    Found,
+}
+
+/// The lookup of all that a slice holds, which for millions of samples takes seconds. All requests share it, and it
+/// outlasts them, so that a trainer that asks with a short timeout, again and again, finds it further each time.
+#[derive(Default)]
+pub struct SharedLookup {
+    pub phase: LookupPhase,
+    is_delivered: bool,
+}
+
+impl SharedLookup {
+    pub fn note(&mut self, sent: Sent) {
+        self.is_delivered |= sent == Sent::LastPage && self.phase == LookupPhase::Found;
+    }
+
+    /// All who were waiting have been answered. Once one has had it all, whoever asks next gets a new look.
+    pub fn end_turn(&mut self) {
+        if self.is_delivered {
+            *self = Self::default();
+        }
+    }
 }
 
 /// What a listing of the whole slice must contain. It never waits for a sample that was discarded, even if a
@@ -47,12 +70,11 @@ pub enum Completeness {
 }
 
 impl Lookup<'_> {
-    /// Absent if the trainer has to wait on.
-    pub fn whole_slice(
-        &mut self,
-        wanted: Completeness,
-        phase: &mut LookupPhase,
-    ) -> Option<Vec<Option<Entry>>> {
+    /// Whether the slice is fit to be listed. If not, the trainer has to wait on.
+    pub fn whole_slice(&mut self, wanted: Completeness, phase: &mut LookupPhase) -> bool {
+        if *phase == LookupPhase::Found {
+            return true;
+        }
         let slice = self.slice;
         let needs_bytes = |this: &Self, position: usize| {
             !this.discards.contains(position)
@@ -75,7 +97,7 @@ impl Lookup<'_> {
                 .count();
             if let Some(&missing) = slice.get(*position) {
                 self.cache.pin(missing);
-                return None;
+                return false;
             }
             *phase = LookupPhase::Finishing(0);
         }
@@ -88,11 +110,14 @@ impl Lookup<'_> {
             // A sample may have been lost since it was counted.
             *position = (0..slice.len()).take_while(is_fit).count();
             if *position == slice.len() {
-                return Some(self.slice_so_far());
+                *phase = LookupPhase::Found;
+                return true;
             }
         }
-        self.make_fit(*slice.get(*position)?);
-        None
+        if let Some(&unfit) = slice.get(*position) {
+            self.make_fit(unfit);
+        }
+        false
     }
 
     /// Whether some key cannot be known yet, since its sample has never been here.
@@ -100,20 +125,11 @@ impl Lookup<'_> {
         self.slice.iter().any(|&sample| !self.listing.has(sample) && !self.is_held(sample))
     }
 
-    /// What there is of the slice now. It waits for nothing.
-    pub fn slice_so_far(&self) -> Vec<Option<Entry>> {
-        self.slice.iter().map(|&sample| self.settled_entry(sample)).collect()
-    }
-
     /// The entry at this position, and those of the next that are ready. Absent if the trainer has to wait on.
-    pub fn page_from(
-        &mut self,
-        position: usize,
-        most: usize,
-        phase: &mut LookupPhase,
-    ) -> Option<Vec<Option<Entry>>> {
-        let (sample, rest) = (self.slice[position], self.slice[position..].iter().take(most));
-        let page: Vec<_> = rest.map_while(|&sample| self.settled_entry(sample)).map(Some).collect();
+    pub fn page_from(&mut self, position: usize, phase: &mut LookupPhase) -> Option<Vec<Option<Entry>>> {
+        let (sample, rest) = (self.slice[position], self.slice[position..].iter());
+        let page =
+            one_page(rest.map_while(|&sample| self.listing.settled_entry(sample, self.cache)).map(Some));
         if !page.is_empty() {
             return Some(page);
         }
@@ -126,13 +142,6 @@ impl Lookup<'_> {
         }
         self.make_fit(sample);
         None
-    }
-
-    /// The entry of a sample that may be read now, or that was discarded. A trainer keeps an entry for good, so
-    /// one without its place would send every read of it to the worker.
-    fn settled_entry(&self, sample: SampleId) -> Option<Entry> {
-        let is_discarded = !self.cache.plan().is_pinned(sample) && !self.cache.plan().is_on_its_way(sample);
-        self.listing.entry(sample, self.cache).filter(|entry| entry.extents.is_some() || is_discarded)
     }
 
     /// A good copy of the sample that the trainer could not read. Absent if the trainer has to wait on.

@@ -10,6 +10,7 @@
 //! | `lease` | the file that says whether the released slice may still be read |
 //! | `listing` | the keys and hashes of that slice |
 //! | `lookup` | how to get its samples ready for a trainer |
+//! | `pages` | how much of a listing each trainer has been sent |
 //! | `read_wait` | how long they have waited for those |
 //! | `validation` | the requests for the validation split, which touch none of the above |
 
@@ -19,6 +20,7 @@ mod discards;
 mod lease;
 mod listing;
 mod lookup;
+mod pages;
 mod read_wait;
 mod validation;
 
@@ -36,7 +38,8 @@ use self::{
     discards::Discards,
     lease::LeaseFile,
     listing::{Listing, Scope},
-    lookup::LookupPhase,
+    lookup::{LookupPhase, SharedLookup},
+    pages::{Answer, Pages, Sent},
     read_wait::ReadWait,
 };
 pub use self::{discards::SavedDiscards, validation::ValidationSessions};
@@ -44,7 +47,7 @@ use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::
 use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
 
 const REASSURE_EVERY: Duration = ms(250);
-/// After listing so many, the loop attends to others before it answers the next loader.
+/// After going through so many, the loop attends to others before it answers the next loader.
 const ENTRIES_A_TURN: usize = 50_000;
 
 pub struct TrainerSessions {
@@ -54,6 +57,8 @@ pub struct TrainerSessions {
     barrier: Barrier,
     lease_file: LeaseFile,
     listing: Listing,
+    whole_slice: SharedLookup,
+    pages: Pages,
     pub discards: Discards,
     read_wait: ReadWait,
     waiters: BTreeMap<LinkId, Waiter>,
@@ -94,6 +99,8 @@ impl TrainerSessions {
             age_of,
             barrier: Barrier::default(),
             listing: Listing::default(),
+            whole_slice: SharedLookup::default(),
+            pages: Pages::default(),
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
             waiters: BTreeMap::new(),
@@ -129,6 +136,14 @@ impl TrainerSessions {
 
     pub fn hung_up(&mut self, link: LinkId) {
         self.waiters.remove(&link);
+        self.pages.hung_up(link);
+    }
+
+    /// Returns whether a slice was being listed on the link.
+    pub fn send_next_page(&mut self, link: LinkId, cache: &SampleCache, out: &mut Outbox) -> bool {
+        let sent = self.pages.send_next(link, |sample| self.listing.settled_entry(sample, cache), out);
+        self.whole_slice.note(sent);
+        sent != Sent::Nothing
     }
 
     pub fn has_waiters(&self) -> bool {
@@ -224,13 +239,16 @@ impl TrainerSessions {
                 return true;
             }
             let Some(answer) = self.answer(waiter, state, cache) else { return true };
-            for response in &answer {
-                entries += if let Response::Entries(page) = response { page.len() } else { 0 };
-                out.send(link, response);
-            }
+            entries += if let Answer::Slice(_, samples) = &answer { samples.len() } else { 0 };
+            let sent =
+                self.pages.answer(link, answer, |sample| self.listing.settled_entry(sample, cache), out);
+            self.whole_slice.note(sent);
             false
         });
         self.waiters = waiters;
+        if entries < ENTRIES_A_TURN {
+            self.whole_slice.end_turn();
+        }
         if let Some(slice) = state.released_samples() {
             self.listing.begin_read_if_due(slice, cache, pool);
         }
@@ -279,6 +297,7 @@ impl TrainerSessions {
         if mem::replace(&mut self.known_lease, leased.map(|(_, lease)| lease)) != self.known_lease {
             self.slice_use = SliceUse::NotBegun;
             self.listing.clear();
+            (self.whole_slice, self.pages) = Default::default();
             for (&link, waiter) in &mut self.waiters {
                 waiter.phase = LookupPhase::New;
                 // It may have been waiting for the slice before this one, which now takes a release of its own.
@@ -292,6 +311,9 @@ impl TrainerSessions {
         let launch = state.job.roster.launch;
         let is_met = |ask: &Ask| leased.is_some_and(|(release, _)| ask.is_met_by(release, launch));
         self.barrier.withdraw(|ask| is_removed || is_met(ask));
+        if self.barrier.all_have_asked() {
+            self.whole_slice = SharedLookup::default();
+        }
         self.lease_file.set(self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
     }
 

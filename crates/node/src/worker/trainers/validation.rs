@@ -5,16 +5,16 @@
 
 use std::{collections::BTreeMap, mem, path::PathBuf, time::Duration};
 
-use reshuffle_plan::SampleId;
+use reshuffle_plan::{Membership, SampleId};
 use reshuffle_store::tasks::Listed;
 use reshuffle_wire::local::{NO_LEASE, Progress, Refusal, Response, SliceHeader, ValidationRequest};
 
 use super::{
     REASSURE_EVERY,
-    answers::in_pages,
     discards::{Discards, SavedDiscards},
     listing::Listing,
-    lookup::{Completeness, Lookup, LookupPhase},
+    lookup::{Completeness, Lookup, LookupPhase, SharedLookup},
+    pages::{Answer, Pages, Sent},
 };
 use crate::{
     LinkId, Outbox, Time,
@@ -35,13 +35,16 @@ pub struct ValidationSessions {
     data_file: PathBuf,
     lease_file: PathBuf,
     listing: Listing,
+    /// For the part under each membership.
+    whole_parts: Vec<(Membership, SharedLookup)>,
+    pages: Pages,
     waiters: BTreeMap<LinkId, Waiter>,
 }
 
 struct Waiter {
     request: ValidationRequest,
-    /// How far the lookup has got, and in which part.
-    lookup: Option<(ValidationPart, LookupPhase)>,
+    /// How far the lookup of one sample has got, and in whose part.
+    lookup: Option<(Membership, LookupPhase)>,
     /// Since when the request has named a membership that we do not know.
     mismatched_at: Option<Time>,
     reassure_at: Time,
@@ -50,7 +53,8 @@ struct Waiter {
 impl ValidationSessions {
     pub fn new(name: String, files: &super::TrainerFiles) -> Self {
         let (data_file, lease_file) = (files.data.clone(), files.lease.clone());
-        Self { name, data_file, lease_file, listing: Listing::of_validation(), waiters: BTreeMap::new() }
+        let (whole_parts, pages, waiters) = Default::default();
+        Self { name, data_file, lease_file, listing: Listing::of_validation(), whole_parts, pages, waiters }
     }
 
     pub fn take(&mut self, now: Time, link: LinkId, request: ValidationRequest) {
@@ -60,6 +64,20 @@ impl ValidationSessions {
 
     pub fn hung_up(&mut self, link: LinkId) {
         self.waiters.remove(&link);
+        self.pages.hung_up(link);
+    }
+
+    /// Returns whether a part was being listed on the link.
+    pub fn send_next_page(&mut self, link: LinkId, cache: &SampleCache, out: &mut Outbox) -> bool {
+        let sent = self.pages.send_next(link, |sample| self.listing.entry(sample, cache), out);
+        self.note(sent);
+        sent != Sent::Nothing
+    }
+
+    fn note(&mut self, sent: Sent) {
+        for (_, lookup) in &mut self.whole_parts {
+            lookup.note(sent);
+        }
     }
 
     pub fn finish_list(&mut self, listed: Listed, cache: &mut SampleCache) {
@@ -78,13 +96,16 @@ impl ValidationSessions {
         let Some(parts) = state.validation() else { return };
         let mut waiters = mem::take(&mut self.waiters);
         waiters.retain(|&link, waiter| {
-            let answer = self.answer(now, waiter, parts, state, cache);
-            for response in answer.iter().flatten() {
-                out.send(link, response);
-            }
-            answer.is_none()
+            let Some(answer) = self.answer(now, waiter, parts, state, cache) else { return true };
+            let sent = self.pages.answer(link, answer, |sample| self.listing.entry(sample, cache), out);
+            self.note(sent);
+            false
         });
         self.waiters = waiters;
+        self.whole_parts.retain_mut(|(members, lookup)| {
+            lookup.end_turn();
+            parts.iter().any(|part| part.members == *members)
+        });
         self.make_room(state, cache);
         if self.listing.is_busy() {
             let samples: Vec<SampleId> = parts.iter().flat_map(|part| part.samples.iter().copied()).collect();
@@ -114,7 +135,7 @@ impl ValidationSessions {
         }
     }
 
-    /// The messages that answer the waiter's request. Absent if it has to wait on.
+    /// Absent if the waiter has to wait on.
     fn answer(
         &mut self,
         now: Time,
@@ -122,8 +143,8 @@ impl ValidationSessions {
         parts: &[ValidationPart],
         state: &EpochState,
         cache: &mut SampleCache,
-    ) -> Option<Vec<Response>> {
-        let (job, refuse) = (&state.job, |refusal| Some(vec![Response::Refused(refusal)]));
+    ) -> Option<Answer> {
+        let (job, refuse) = (&state.job, |refusal| Some(Answer::Message(Response::Refused(refusal))));
         if job.spec.sizes.validation_ids().is_empty() {
             let line = "this job has no validation split; start it with --validation GLOB";
             return refuse(Refusal::Invalid(line.into()));
@@ -135,29 +156,35 @@ impl ValidationSessions {
             let has_waited = now >= *waiter.mismatched_at.get_or_insert(now) + MEMBERSHIP_MAY_LAG;
             return refuse(Refusal::OtherMembers(some_of(current.names().iter()))).filter(|_| has_waited);
         };
-        waiter.lookup.take_if(|(begun_in, _)| begun_in.members != part.members);
-        let (_, phase) = waiter.lookup.get_or_insert_with(|| (part.clone(), LookupPhase::New));
         let discards = &mut Discards::restored(SavedDiscards::default());
         let mut lookup = Lookup { slice: &part.samples, listing: &mut self.listing, discards, cache };
         if let Some(position) = waiter.request.position {
             if position as usize >= part.samples.len() {
                 return refuse(Refusal::Invalid(format!("the validation part has no position {position}")));
             }
-            return Some(vec![Response::Located(lookup.one_sample(position as usize, phase)?)]);
+            waiter.lookup.take_if(|(begun_in, _)| begun_in != members);
+            let (_, phase) = waiter.lookup.get_or_insert_with(|| (members.clone(), LookupPhase::New));
+            return Some(Answer::Message(Response::Located(lookup.one_sample(position as usize, phase)?)));
         }
-        let entries = lookup.whole_slice(Completeness::AllSamples, phase)?;
+        if !self.whole_parts.iter().any(|(of, _)| of == members) {
+            self.whole_parts.push((members.clone(), SharedLookup::default()));
+        }
+        let (_, whole) = self.whole_parts.iter_mut().find(|(of, _)| of == members)?;
+        if !lookup.whole_slice(Completeness::AllSamples, &mut whole.phase) {
+            return None;
+        }
         let header = SliceHeader {
             lease: NO_LEASE,
             job: job.spec.id(),
             epoch: 0,
             members: part.members.clone(),
             worker: self.name.clone(),
-            count: entries.len() as u32,
+            count: part.samples.len() as u32,
             corpus_samples: job.spec.sizes.validation_ids().len() as u32,
             rest: None,
             data_file: self.data_file.clone(),
             lease_file: self.lease_file.clone(),
         };
-        Some(in_pages(header, entries))
+        Some(Answer::Slice(header, part.samples.clone()))
     }
 }
