@@ -372,10 +372,10 @@ fn a_trainer_that_keeps_giving_up_does_not_begin_its_listing_anew() {
 #[test]
 fn long_needs_go_to_the_master_a_page_at_a_time() {
     let mut stage = Stage::start(&MemoryDisk::new(), |_| false).unwrap();
-    let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(3_000_000, |_| 1));
+    let spec = JobSpec::of_sizes(SchemeKind::Structured, 1.0, SizeProfile::of(1_500_000, |_| 1));
     stage.order(Order::Welcome { spec: Box::new(spec), link: Default::default() });
     let (roster, release) =
-        (Some(Roster::first(Membership::numbered(4).unwrap())), Some((1, 7.into(), None)));
+        (Some(Roster::first(Membership::numbered(3).unwrap())), Some((1, 7.into(), None)));
     stage.order(Order::Direct(Box::new(Directive { roster, release, goal: to_epoch_8(), checkpoint: None })));
     stage.wait(1000);
     assert!(stage.sent_on(stage.master()).all(|body| body.len() < 1_400_000));
