@@ -112,7 +112,7 @@ impl Operator {
 
     fn look(&mut self, roll: &Roll) -> Option<Status> {
         let status = self.launch.ask_leader(&self.security, &ToMaster::AskStatus)?;
-        let add = self.to_add(&status, roll);
+        let add = self.newcomers(&status, roll);
         if add.is_empty() {
             return Some(status);
         }
@@ -122,7 +122,7 @@ impl Operator {
     }
 
     /// Each machine that has joined, once. And where the launcher takes a machine back that was evicted, so does the job.
-    fn to_add(&mut self, status: &Status, roll: &Roll) -> Vec<String> {
+    fn newcomers(&mut self, status: &Status, roll: &Roll) -> Vec<String> {
         let live = status.workers.iter().filter(|worker| worker.presence == Presence::Live);
         let live: BTreeSet<_> = live.map(|worker| &worker.name).collect();
         let members = status.members.names().iter().map(|name| (name.clone(), live.contains(name))).collect();

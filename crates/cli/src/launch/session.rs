@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use reshuffle_folder::refuse_planted;
 use reshuffle_node::Time;
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
@@ -143,7 +144,7 @@ impl<'a> Session<'a> {
         self.take_status(recorded.map(|record| record.status()));
         self.ask_for_status();
         let page = report::render(self.status.as_ref().context("no master has answered")?)?;
-        fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))
+        refuse_planted(path).and_then(|()| fs::write(path, page)).with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn variables(&self) -> Result<Vec<(&'static str, String)>> {
