@@ -28,7 +28,7 @@ if [ -z "${RESHUFFLE_DIR:-}" ]; then
         # A job that was requeued finds its samples under this name. If another user has taken it, any other will do.
         mkdir -p -m 700 "$RESHUFFLE_DIR" 2>/dev/null
         [ ! -L "$RESHUFFLE_DIR" ] && [ -O "$RESHUFFLE_DIR" ] || RESHUFFLE_DIR=$(mktemp -d "$RESHUFFLE_DIR.XXXXXX") || exit
-        trap : TERM; trap "rm -rf \"\$RESHUFFLE_DIR\"" EXIT; "$@"' task)
+        trap : TERM USR1 USR2; trap "rm -rf \"\$RESHUFFLE_DIR\"" EXIT; "$@"' task)
 fi
 
 srun --label --kill-on-bad-exit "${task[@]}" \

@@ -10,7 +10,7 @@ import pytest
 import open_bugs
 from cluster import Cluster, write_corpus
 from faults.power import Disks
-from launches import Site
+from launches import Network, Site
 
 
 @pytest.hookimpl(optionalhook=True)
@@ -95,3 +95,11 @@ def site(tmp_path):
     site = Site(tmp_path)
     yield site
     site.close()
+
+
+@pytest.fixture
+def network(site):
+    """As `site`, with a network namespace for each machine."""
+    network = Network(site)
+    yield network
+    network.close()

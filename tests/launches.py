@@ -128,6 +128,70 @@ class Site:
             print(f"--- {machine.log.name}\n{machine.log.read_text()[-3000:]}")
 
 
+class Network:
+    """Hosts on one bridge, each with an address, a name and ports of its own. Nothing leads out of it."""
+
+    HOSTS = "abcdef"
+
+    def __init__(self, site):
+        self.site = site
+        self.holders = {}
+        self.switch = self._hold(["unshare", "--map-root-user", "--net"])
+        self.sh(None, "ip link add br0 up type bridge")
+        subprocess.run(["reshuffle", "credentials", site.folder / "credentials"], check=True)
+
+    def _hold(self, argv):
+        holder = subprocess.Popen(
+            [*argv, "sh", "-c", "echo; read _"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
+        assert holder.stdout.readline()
+        return holder
+
+    def prefix(self, host):
+        """Runs a command on the host, or with None on the bridge."""
+        enter = ["nsenter", "--preserve-credentials", "--user", "--net", "--target"]
+        if host is None:
+            return [*enter, str(self.switch.pid)]
+        if host not in self.holders:
+            self.set_names(host)
+            self.holders[host] = self._hold([*self.prefix(None), "unshare", "--net", "--uts", "--mount"])
+            self.sh(None, f"ip link add to-{host} type veth peer eth0 netns {self.holders[host].pid}")
+            self.sh(None, f"ip link set to-{host} master br0 up")
+            self.sh(host, f"hostname {host}; mount --bind hosts-{host} /etc/hosts; ip link set lo up")
+            self.sh(host, f"ip addr add {self.address(host)}/24 dev eth0; ip link set eth0 up")
+        return [*enter, str(self.holders[host].pid), "--uts", "--mount", f"--wd={self.site.folder}"]
+
+    def sh(self, host, line):
+        subprocess.run([*self.prefix(host), "sh", "-ec", f"PATH=$PATH:/usr/sbin:/sbin; {line}"], check=True)
+
+    def address(self, host):
+        return f"10.9.0.{self.HOSTS.index(host) + 1}"
+
+    def set_names(self, host, **addresses):
+        """What the host finds under each name, where that is not the truth."""
+        known = {"localhost": "127.0.0.1"} | {name: self.address(name) for name in self.HOSTS} | addresses
+        (self.site.folder / f"hosts-{host}").write_text("".join(f"{known[name]} {name}\n" for name in known))
+
+    def start(self, host, *flags, **options):
+        options = {"RESHUFFLE_CREDENTIALS": "credentials", "GLOO_SOCKET_IFNAME": "eth0"} | options
+        return self.site.start(host, *flags, prefix=self.prefix(host), **options)
+
+    def launch(self, hosts, *flags, **options):
+        place = {"NNODES": len(hosts), "MASTER_ADDR": hosts[0]}
+        return [
+            self.start(host, *flags, NODE_RANK=rank, **place, **options) for rank, host in enumerate(hosts)
+        ]
+
+    def lose(self, machine):
+        """Nobody is told, not even by a closed connection."""
+        self.sh(None, f"ip link set to-{machine.dir.name} nomaster")
+        machine.cut_power()
+
+    def close(self):
+        for holder in [*self.holders.values(), self.switch]:
+            holder.communicate()
+
+
 def await_end(pids):
     wait_until(lambda: not any(map(is_running, pids)), "the processes have ended")
 
@@ -142,6 +206,12 @@ def train(machines, epoch, corpus):
     samples = [(key, bytes.fromhex(sample)) for part in parts for key, sample in part["samples"]]
     assert sorted(samples) == sorted(corpus.items())
     return names
+
+
+def assert_refused_by_all(machines, text):
+    for machine in machines:
+        assert machine.exit_code() == 2
+        assert text in machine.log.read_text()
 
 
 def finish(machines):

@@ -274,3 +274,20 @@ def test_a_rank_that_has_run_out_still_counts_the_steps_of_the_others(up, tmp_pa
     cluster = up(2)
     sockets = [cluster.socket(name) for name in ("w0", "w1", "w0")]
     run_group(tmp_path, resume_twice_from_a_rank_that_has_run_out, sockets)
+
+
+def test_a_checkpoint_is_refused_by_a_job_that_shuffles_differently(up):
+    ours, other = up(1), up(1, "--seed", 1)
+    part = ours.epoch(0)["w0"]
+    rest = list(part.keys)[20:]
+    for saved in reshuffle.checkpoint(part.members, 20), reshuffle.checkpoint(["w0"], 20, job=part.job):
+        with pytest.raises(reshuffle.StateMismatch, match=part.job):
+            other.epoch(0, checkpoint=saved)
+        resumed = ours.epoch(0, checkpoint=saved)["w0"]
+        assert (list(resumed.keys), resumed.checkpoint) == (rest, saved)
+    with pytest.raises(reshuffle.StateMismatch):
+        other.epoch(0, checkpoint=reshuffle.checkpoint(["w0"], 5, after=saved))
+    asked = ["--epoch", "0", "--worker", "w0", "--checkpoint", saved]
+    assert len(ours.command("slice", *asked).splitlines()) == len(rest)
+    with pytest.raises(AssertionError, match="of another job"):
+        other.command("slice", *asked)

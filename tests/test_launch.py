@@ -1,5 +1,6 @@
 """A launch by `reshuffle run` is the operator's act: its machines are the membership, whatever was before."""
 
+import json
 import re
 import shutil
 import signal
@@ -12,7 +13,7 @@ import pytest
 import record_elastic
 from cluster import free_port, wait_until
 from etcd_server import Etcd
-from launches import finish, train
+from launches import assert_refused_by_all, finish, train
 from training_record import assert_each_once
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
@@ -176,3 +177,93 @@ def test_elastic_torchrun_starts_short_of_machines_and_takes_in_one_that_comes_l
             lambda: any(f" on {members}" in machine.log.read_text() for machine in machines),  # noqa: B023
             f"an epoch begins on {members}",
         )
+
+
+def run_an_epoch(site, corpus, hosts, *flags):
+    """Returns the workers' names, and the job's scheme."""
+    machines = site.launch(hosts, *flags)
+    names = train(machines, 0, corpus)
+    finish(machines)
+    return names, machines[0].status()["spec"]["scheme"]
+
+
+def test_a_replacement_that_once_ran_with_other_flags_does_not_change_the_shuffle(site, corpus):
+    before = run_an_epoch(site, corpus, "abc")
+    assert run_an_epoch(site, corpus, "d", "--transport", "relay")[1] != before[1]
+    assert_refused_by_all(site.launch("ad", command=["true"]), "give the --scheme")
+    assert run_an_epoch(site, corpus, "abd") == before
+
+
+def test_a_replacement_that_holds_an_older_launch_takes_the_lost_machines_name(site, corpus):
+    for hosts in ["abc", "ab"]:
+        run_an_epoch(site, corpus, hosts)
+    assert run_an_epoch(site, corpus, "ac")[0] == ["w0", "w1"]
+
+
+def test_a_tie_between_two_memberships_is_refused(site, corpus):
+    for hosts in ["abcd", "ab", "cd"]:
+        run_an_epoch(site, corpus, hosts)
+    assert_refused_by_all(site.launch("ac", command=["true"]), "remember different launches")
+
+
+def test_a_machine_that_was_tested_alone_meanwhile_takes_its_place_back(site, corpus):
+    *others, tested = machines = site.launch("abc")
+    train(machines, 0, corpus)
+    tested.cut_power()
+    run_an_epoch(site, corpus, "c")
+    again = site.start("c", "--launch-timeout", "60s", NNODES=3, NODE_RANK=2)
+    assert train([*others, again], 1, corpus) == ["w0", "w1", "w2"]
+
+
+@pytest.mark.parametrize("launch_id", [2**59, 2**63 - 2, 2**64 - 1])
+def test_one_machines_wild_id_does_not_keep_later_launches_from_taking_effect(site, corpus, launch_id):
+    run_an_epoch(site, corpus, "ab")
+    note = site.folder / "b/run-0/launch.json"
+    note.write_text(json.dumps(json.loads(note.read_text()) | {"id": launch_id}))
+    run_an_epoch(site, corpus, "ab")
+    assert json.loads(note.read_text())["id"] < 2**50
+    run_an_epoch(site, corpus, "a")
+
+
+def test_an_earlier_launch_that_could_go_on_is_waited_for_and_stopped_only_on_the_users_word(site, corpus):
+    first = [site.start(host, "--machines", "2:3", "--machine-rank", rank) for rank, host in enumerate("abc")]
+    train(first, 0, corpus)
+    first.pop().cut_power()
+    site.new_port()
+    for machine in (trial := site.launch("cd", "--launch-timeout", "5s", command=["true"])):
+        assert machine.exit_code() == 2
+    assert "an earlier launch of this job to end" in trial[0].log.read_text()
+    assert [machine.process.poll() for machine in first] == [None, None]
+
+    train(site.launch("cd", "--replace"), 1, corpus)
+    assert_refused_by_all(first, "a later launch of this job has replaced this one")
+
+
+def test_an_earlier_launch_of_a_fixed_size_ends_without_a_machine_even_behind_a_cut(network, corpus):
+    *left, moved = first = network.launch("abc", "--evict-after", "5s")
+    train(first, 0, corpus)
+    network.sh("c", "ip route add blackhole 10.9.0.0/30; ip route add blackhole 10.9.0.1")
+    moved.cut_power()
+    for machine in left:
+        machine.tell(1)
+    train(network.launch("cd"), 1, corpus)
+    assert_refused_by_all(left, "the machine of w2 is lost")
+    assert left[0].status()["epoch"] == 0
+
+
+@pytest.mark.parametrize(
+    ("ours", "theirs"),
+    [
+        ({"MASTER_PORT": 29500}, {"MASTER_PORT": 29400}),
+        ({"MASTER_PORT": 20001}, {"MASTER_PORT": 29001}),
+        ({"PET_RDZV_BACKEND": "c10d", "PET_RDZV_ID": 1}, {"PET_RDZV_BACKEND": "c10d", "PET_RDZV_ID": 2}),
+    ],
+)
+def test_jobs_that_meet_at_one_port_do_not_mix_their_machines(network, corpus, ours, theirs):
+    def start(host, rank, job):
+        return network.start(host, NNODES=2, NODE_RANK=rank, MASTER_ADDR="a", RESHUFFLE_PORT="", **job)
+
+    head, stranger = start("a", 0, ours), start("c", 1, theirs)
+    wait_until(lambda: re.search("settings|this machine is", stranger.log.read_text()), "it has an answer")
+    assert "a head with this machine's settings" in stranger.log.read_text()
+    train([head, start("b", 1, ours)], 0, corpus)

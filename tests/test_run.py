@@ -11,8 +11,9 @@ from pathlib import Path
 
 import pytest
 
+import reshuffle
 from cluster import free_port, is_running, wait_until, write_corpus
-from launches import await_end, family, finish, train
+from launches import assert_refused_by_all, await_end, family, finish, train
 from test_bad_input import assert_refused
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
@@ -246,7 +247,11 @@ def test_a_machine_with_other_settings_does_not_count(site, corpus):
     assert "1 of 2 have" in head.log.read_text()
 
 
-def test_ranks_are_told_if_each_machine_took_itself_for_the_only_one(site, corpus, tmp_path):
+@pytest.mark.parametrize("were_together", [False, True])
+def test_ranks_are_told_if_each_machine_took_itself_for_the_only_one(site, corpus, tmp_path, were_together):
+    if were_together:
+        train(machines := site.launch("ab"), 0, corpus)
+        finish(machines)
     script = """
 import sys, torch.distributed, reshuffle.torch
 torch.distributed.init_process_group("gloo", sys.argv[1], rank=int(sys.argv[2]), world_size=2)
@@ -278,9 +283,37 @@ def test_the_next_experiment_replaces_the_data_unless_a_live_node_holds_it(site,
     train(first, 1, corpus)
     finish(first)
 
-    changed = run("--seed", "1", corpus=corpus | write_corpus(tmp_path / "corpus", samples=120))
+    changed = run("--seed", "1", "--new-job", corpus=corpus | write_corpus(tmp_path / "corpus", samples=120))
     finish(changed)
-    assert "so this is a new job" in changed[0].log.read_text()
+    assert "replacing the data of an earlier job" in changed[0].log.read_text()
+
+
+def test_a_job_whose_corpus_has_changed_is_kept_until_the_user_says_otherwise(site, corpus, tmp_path):
+    machines = site.launch("ab")
+    train(machines, 0, corpus)
+    finish(machines)
+    key = min(corpus)
+    (tmp_path / "corpus" / key).unlink()
+    assert_refused_by_all(site.launch("ab", command=["true"]), key)
+    # Machines with no manifest see only other samples, as they would under other rules of indexing.
+    shutil.rmtree(tmp_path / "cache")
+    for hosts in ["ab", "cb"]:
+        assert_refused_by_all(site.launch(hosts, command=["true"]), "--new-job")
+
+    (tmp_path / "corpus" / key).write_bytes(corpus[key])
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    train(site.launch("ab", "--senders", 0, "--manifest", "manifest"), 0, corpus)
+
+
+@pytest.mark.parametrize("text", ["", "{", None])
+def test_a_damaged_note_of_the_last_launch_costs_no_samples_and_no_names(site, corpus, tmp_path, text):
+    machines = site.launch("ab")
+    train(machines, 0, corpus)
+    finish(machines)
+    for note in (machine.dir / "run-0/launch.json" for machine in machines):
+        note.unlink() if text is None else note.write_text(text)
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    assert train(site.launch("ba", "--senders", 0, "--manifest", "manifest"), 0, corpus) == ["w1", "w0"]
 
 
 def test_a_folder_that_is_deleted_under_a_launch_serves_it_and_the_next(site, corpus):
@@ -294,3 +327,83 @@ def test_a_folder_that_is_deleted_under_a_launch_serves_it_and_the_next(site, co
     train(machines, 1, corpus)
     finish(machines)
     assert train(site.launch("ba"), 2, corpus) == ["w1", "w0"]
+
+
+@pytest.mark.usefixtures("corpus")
+@pytest.mark.parametrize("command", ["echo loss", "echo loss; kill -KILL $PPID"])
+def test_what_a_script_started_before_it_became_run_is_left_alone(site, tmp_path, command):
+    script = 'exec "$@" > >(cat > part; sleep 1; mv part log)'
+    machine = site.start("a", prefix=["bash", "-c", script, "script"], command=["sh", "-c", command])
+    assert machine.exit_code() == (137 if "kill" in command else 0)
+    wait_until((tmp_path / "log").exists, "the script's own process has finished")
+    assert (tmp_path / "log").read_text() == "loss\n"
+
+
+@pytest.mark.usefixtures("corpus")
+def test_killing_the_program_by_its_name_leaves_nothing(site):
+    machine = site.start("a", command=[sys.executable, "-c", LEAVES_AN_ORPHAN])
+    machine.await_line("ready")
+    processes = family(machine.process.pid)
+    named = [pid for pid in processes if Path(f"/proc/{pid}/comm").read_text() == "reshuffle\n"]
+    for pid in named:
+        os.kill(pid, signal.SIGSTOP)
+    for pid in reversed(named):
+        os.kill(pid, signal.SIGKILL)
+    await_end(processes)
+
+
+def test_trainers_that_a_launch_left_behind_cannot_reach_the_next_ones_worker(site, corpus):
+    first = site.start("a", command=["sh", "-c", 'echo "$RESHUFFLE_SOCKET"'])
+    assert first.exit_code() == 0
+    train([site.start("a")], 0, corpus)
+    with pytest.raises(reshuffle.Unreachable):
+        reshuffle.connect(first.log.read_text().splitlines()[-1], timeout=0.5)
+
+
+@pytest.mark.usefixtures("corpus")
+def test_a_signal_that_a_slow_keeper_is_sent_too_still_reaches_the_command(site):
+    machine = site.start("a", command=[sys.executable, "-c", COUNTS_SIGNALS])
+    machine.await_line("ready")
+    keeper = machine.nodes()["keep-command"]
+    os.kill(keeper, signal.SIGSTOP)
+    for pid in (keeper, machine.process.pid):
+        os.kill(pid, signal.SIGUSR1)
+    time.sleep(0.5)
+    os.kill(keeper, signal.SIGCONT)
+    machine.await_line("got SIGUSR1")
+
+
+@pytest.mark.usefixtures("corpus")
+def test_a_parent_that_ignores_its_childrens_ends_does_not_hide_the_commands(site):
+    ignores = "import os, signal as s, sys; s.signal(s.SIGCHLD, s.SIG_IGN); os.execvp(sys.argv[1], sys.argv[1:])"
+    machine = site.start("a", prefix=[sys.executable, "-c", ignores], command=["sh", "-c", "exit 7"])
+    assert machine.exit_code() == 7
+
+
+def test_a_containers_first_process_obeys_a_signal_while_it_waits_for_the_others(site):
+    container = ["unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
+    machine = site.start("a", prefix=container, NNODES=2, NODE_RANK=0)
+    machine.await_line("waiting for")
+    os.kill(family(machine.process.pid)[1], signal.SIGTERM)
+    assert machine.exit_code() == 143
+
+
+@pytest.mark.usefixtures("corpus")
+def test_machines_that_share_a_folder_which_locks_do_not_guard_are_told(site, tmp_path):
+    source = "int flock(int file, int how) { return 0; }"
+    compiler = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "no_locks.so"]
+    subprocess.run(compiler, input=source, text=True, check=True)
+    options = {"NNODES": 2, "LD_PRELOAD": tmp_path / "no_locks.so"}
+    machines = [site.start("a", NODE_RANK=rank, **options) for rank in range(2)]
+    assert_refused_by_all(machines, "give --dir a folder on a local disk")
+
+
+def test_the_report_is_of_whichever_master_led(site, corpus, tmp_path):
+    machines = site.launch("abc", "--masters", 2, "--report", "report.html")
+    first = wait_until(lambda: machines[0].nodes().get("master"), "the first master runs")
+    os.kill(first, signal.SIGSTOP)
+    train(machines, 0, corpus)
+    os.kill(first, signal.SIGCONT)
+    train(machines, 1, corpus)
+    finish(machines)
+    assert "No epoch has been released" not in (tmp_path / "report.html").read_text()

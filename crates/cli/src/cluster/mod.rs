@@ -22,8 +22,9 @@ use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_folder::overwrite;
 use reshuffle_forecast::{KeyBytes, warnings};
+use reshuffle_plan::JobId;
 use reshuffle_shell::{operator, security::Security};
-use reshuffle_store::FolderDisk;
+use reshuffle_store::{FolderDisk, Header};
 use reshuffle_wire::{
     access::Role,
     control::ToMaster,
@@ -77,6 +78,10 @@ impl Cluster {
         let manifest = folder.index(corpus)?;
         indexing::stage(corpus, &manifest)?;
         check_disk(&manifest, nodes)?;
+        // A master that has a record holds the settings to that. Without one it would begin another job.
+        if folder.recorded_scheme().is_none() {
+            check_workers_folders(&folder, job.spec(&manifest).id(), nodes)?;
+        }
         let key_bytes = KeyBytes::of(&manifest.some_keys()?);
         let masters = masters::addresses(nodes)?;
         let mut cluster = Self {
@@ -98,6 +103,7 @@ impl Cluster {
         let corpus_args =
             [corpus.to_args()?, vec!["--manifest".into(), path_text(&cluster.folder.manifest())?]].concat();
         cluster.start_masters(&corpus_args, job, nodes)?;
+        check_workers_folders(&cluster.folder, job.spec(&cluster.manifest).id(), nodes)?;
         let (spec, transport) = (job.spec(&cluster.manifest), job.transport_to_forecast()?);
         for warning in warnings(&spec, key_bytes, &nodes.workers, nodes.disk, transport) {
             logging::warning(&warning.to_string());
@@ -296,6 +302,20 @@ impl Drop for Cluster {
             process.kill();
         }
     }
+}
+
+/// A worker with another job's folder would wait for that job's master, and say so only in its log.
+fn check_workers_folders(folder: &RunFolder, job: JobId, nodes: &NodeFlags) -> Result<()> {
+    let dirs = nodes.workers.names().iter().map(|name| folder.node_dir("worker", name));
+    for dir in dirs.filter(|dir| dir.exists()) {
+        let header = FolderDisk::open(&dir).ok().and_then(|disk| Header::read(&disk).ok()?);
+        ensure!(
+            header.is_none_or(|header| header.job == job),
+            "{} belongs to another job; give that job's corpus and settings, or a new --dir",
+            dir.display()
+        );
+    }
+    Ok(())
 }
 
 fn check_disk(manifest: &Manifest, nodes: &NodeFlags) -> Result<()> {

@@ -22,9 +22,7 @@ use std::{
 use anyhow::{Context, Result};
 use rustix::{
     io::{FdFlags, fcntl_setfd, ioctl_fionbio},
-    process::{
-        Pid, Signal, WaitOptions, getpgid, getpid, getppid, kill_process, set_child_subreaper, wait, waitpid,
-    },
+    process::{Pid, Signal, WaitOptions, getpid, getppid, kill_process, set_child_subreaper, wait, waitpid},
 };
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
@@ -89,13 +87,13 @@ pub struct Keeper {
     /// The variable, with its value, that the command's processes inherit.
     mark: String,
     /// The process groups of `run`, and of the children that its process had before it was `run`.
-    scripts_groups: Vec<Pid>,
+    scripts_groups: Vec<Option<Pid>>,
 }
 
 impl Keeper {
     pub fn start(command: &[OsString], variables: Vec<(&str, String)>) -> Result<Self> {
         let id = host::random().to_string();
-        let scripts_groups = children().map(Some).chain([None]).filter_map(|pid| getpgid(pid).ok()).collect();
+        let scripts_groups = children().chain([getpid()]).map(group_of).collect();
         set_child_subreaper(Some(getpid()))?;
         let mut keeper = Command::new(std::env::current_exe()?);
         keeper.args([SUBCOMMAND, settings::FLAGS_ONLY, "--parent", &std::process::id().to_string()]);
@@ -133,7 +131,7 @@ impl Keeper {
     fn is_the_commands(&self, child: Pid) -> bool {
         let variables = fs::read(format!("/proc/{}/environ", child.as_raw_pid())).unwrap_or_default();
         variables.split(|&byte| byte == 0).any(|variable| variable == self.mark.as_bytes())
-            || getpgid(Some(child)).is_ok_and(|group| !self.scripts_groups.contains(&group))
+            || !self.scripts_groups.contains(&group_of(child))
     }
 }
 
@@ -165,7 +163,7 @@ pub fn run(Args { parent, signals, command: argv }: Args) -> Result<u8> {
     set_child_subreaper(Some(getpid()))?;
     let mut command = Command::new(&argv[0]);
     host::die_with_this_thread(command.args(&argv[1..]));
-    let shared_group = shares_the_terminal().then(|| getpgid(parent)).transpose()?;
+    let shared_group = parent.filter(|_| shares_the_terminal()).and_then(group_of);
     if let Some(group) = shared_group {
         command.process_group(group.as_raw_pid());
     }
@@ -227,6 +225,12 @@ fn end_children(grace: Duration, is_to_end: impl Fn(Pid) -> bool) {
         }
         thread::sleep(LOOK_EVERY);
     }
+}
+
+/// Absent if the group was made outside our container.
+fn group_of(process: Pid) -> Option<Pid> {
+    // SAFETY: the call only reads a number.
+    Pid::from_raw(unsafe { libc::getpgid(process.as_raw_pid()) }.max(0))
 }
 
 fn children() -> impl Iterator<Item = Pid> {

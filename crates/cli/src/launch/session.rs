@@ -144,7 +144,9 @@ impl<'a> Session<'a> {
         self.take_status(recorded.map(|record| record.status()));
         self.ask_for_status();
         let page = report::render(self.status.as_ref().context("no master has answered")?)?;
-        refuse_planted(path).and_then(|()| fs::write(path, page)).with_context(|| format!("cannot write {}", path.display()))
+        refuse_planted(path)
+            .and_then(|()| fs::write(path, page))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn variables(&self) -> Result<Vec<(&'static str, String)>> {

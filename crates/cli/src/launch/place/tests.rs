@@ -69,3 +69,11 @@ fn a_mistake_is_traced_to_its_source() {
     assert!(error("", "torchrun --nnodes 4:2 t.py").starts_with("torchrun's --nnodes"));
     assert!(error("NNODES=2 NODE_RANK=2", "t").contains("count ranks from 0"));
 }
+
+#[test]
+fn the_ports_that_follow_from_torchruns_are_never_that_one() {
+    for port in 1..=u16::MAX {
+        let master = master_port_beside(Some(port));
+        assert!(port != master && port != master - 1, "{port}");
+    }
+}

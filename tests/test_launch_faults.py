@@ -1,0 +1,270 @@
+"""Whatever befalls a launch, each `reshuffle run` goes on, or ends with a reason."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+
+from cluster import wait_until
+from launches import assert_refused_by_all, finish, train
+
+SOON = {"PET_RDZV_CONF": "last_call_timeout=1"}
+# Each rank trains until the file `stop` is there, and leaves a file for each stage that it reaches.
+TORCH_SCRIPT = """
+import datetime, os, pathlib, socket, time, torch, torch.distributed as dist, reshuffle.torch
+dist.init_process_group("gloo", timeout=datetime.timedelta(seconds=20))
+dataset = reshuffle.torch.Dataset(tail="pad", elastic=True)
+epochs = torch.tensor([len(os.listdir("epochs"))])
+dist.broadcast(epochs, 0)
+for epoch in range(int(epochs), 10**6):
+    dataset.set_epoch(epoch)
+    for _ in torch.utils.data.DataLoader(dataset, 8):
+        dist.all_reduce(torch.ones(1))
+        time.sleep(0.02)
+    pathlib.Path(f"epochs/{epoch}-of-{dist.get_world_size()}").touch()
+    is_over = torch.tensor([float(os.path.exists("stop"))])
+    dist.all_reduce(is_over)
+    if is_over:
+        break
+dist.destroy_process_group()
+"""
+
+
+def members(machine):
+    return machine.status()["members"]
+
+
+def test_a_command_that_fails_at_once_leaves_nobody_waiting(site, corpus):
+    def start(host, rank, **options):
+        return site.start(host, NNODES=3, NODE_RANK=rank, **options)
+
+    # The master is slow, so that the command would fail before its worker has been seen.
+    others = [start("a", 0), start("b", 1)]
+    failing = start("c", 2, command=["./no-such-script"])
+    master = wait_until(lambda: others[0].nodes().get("master"), "the master runs")
+    os.kill(master, signal.SIGSTOP)
+    time.sleep(1)
+    os.kill(master, signal.SIGCONT)
+    assert failing.exit_code() == 127
+    for machine in others:
+        machine.tell(0)
+    assert_refused_by_all(others, "the command on the machine of w2 has ended")
+
+
+def test_a_machine_that_cannot_begin_ends_an_elastic_launch_with_the_cause(site, corpus):
+    train(first := site.launch("abc"), 0, corpus)
+    finish(first)
+    (first[2].dir / "run-0/worker/core.1234").write_text("a crash left this")
+    machines = [site.start(host, "--machines", "2:3", "--machine-rank", at) for at, host in enumerate("abc")]
+    assert_refused_by_all(machines, "core.1234")
+
+
+@pytest.mark.parametrize("ending", ["fails", "is killed"])
+def test_a_machine_that_is_started_again_at_once_has_its_old_name(site, corpus, ending):
+    def start(host):
+        return site.start(host, "--machines", "2:4", "--machine-rank", "ab".index(host), **SOON)
+
+    head, other = start("a"), start("b")
+    train([head, other], 0, corpus)
+    if ending == "fails":
+        other.tell("exit 1")
+        assert other.exit_code() == 1
+    other.cut_power()
+    other = start("b")
+    other.await_line("this machine is")
+    assert "this machine is w1" in other.log.read_text()
+    train([head, other], 1, corpus)
+
+
+def elastic_launch(site, corpus, hosts):
+    def start(host):
+        count = f"{len(hosts) // 2 + 1}:{len(hosts)}"
+        return site.start(host, "--machines", count, "--machine-rank", hosts.index(host), "--evict-after", "5s")
+
+    machines = [start(host) for host in hosts]
+    train(machines, 0, corpus)
+    return machines, start
+
+
+def test_a_machine_that_wakes_after_its_eviction_is_a_member_again(site, corpus):
+    (head, other, paused), _ = elastic_launch(site, corpus, "abc")
+    paused.signal_all(signal.SIGSTOP)
+    wait_until(lambda: members(head) == ["w0", "w1"], "it is evicted")
+    train([head, other], 1, corpus)
+    paused.signal_all(signal.SIGCONT)
+    wait_until(lambda: members(head) == ["w0", "w1", "w2"], "it is a member again")
+
+    # One that the operator removes stays out.
+    subprocess.run(["reshuffle", "members", head.dir, "remove", "w1"], check=True)
+    time.sleep(3)
+    assert members(head) == ["w0", "w2"]
+
+
+def test_the_command_of_a_machine_that_comes_back_starts_once_that_is_a_member(site, corpus):
+    machines, _ = elastic_launch(site, corpus, "abc")
+    machines.pop().cut_power()
+    wait_until(lambda: members(machines[0]) == ["w0", "w1"], "it is evicted")
+    flags = ["--machines", "2:3", "--machine-rank", 2, "--evict-after", "5s"]
+    again = site.start("c", *flags, command=["sh", "-c", 'reshuffle status a --json > seen; mv seen status'])
+    wait_until((site.folder / "status").exists, "the command has run")
+    assert json.loads((site.folder / "status").read_text())["members"] == ["w0", "w1", "w2"], again.log
+
+
+def test_an_elastic_launch_that_has_lost_its_majority_ends(site, corpus):
+    flags = ["--machines", "1:2", "--evict-after", "1s", "--launch-timeout", "15s"]
+    head, other = machines = [site.start(host, *flags, "--machine-rank", at) for at, host in enumerate("ab")]
+    train(machines, 0, corpus)
+    other.cut_power()
+    head.tell(1)
+    assert_refused_by_all([head], "trainers wait for epoch 1, but")
+
+
+def without_the_head(site, corpus, masters):
+    flags = ["--masters", masters, "--senders", masters, "--evict-after", "5s", "--launch-timeout", "20s"]
+    head, *others = machines = site.launch("abcd", *flags)
+    train(machines, 0, corpus)
+    train(machines, 1, corpus)
+    head.cut_power()
+    train(others, 2, corpus)
+    return others
+
+
+def test_with_no_head_machines_still_serve_those_whose_commands_run(site, corpus):
+    *early, late = machines = without_the_head(site, corpus, 3)
+    for machine in early:
+        machine.tell("exit 0")
+    time.sleep(8)
+    assert [machine.process.poll() for machine in early] == [None, None]
+    (late.dir / "run-0/worker/reshuffle.data").unlink()
+    time.sleep(2)
+    late.tell(2)
+    assert all(corpus[key].hex() == sample for key, sample in late.answer()["samples"])
+    late.tell("exit 0")
+    assert [machine.exit_code() for machine in machines] == [0, 0, 0]
+
+
+@pytest.mark.parametrize("code", [0, 1])
+def test_with_no_head_nobody_waits_for_ever_for_the_last_masters_command(site, corpus, code):
+    last_master, *others = without_the_head(site, corpus, 2)
+    last_master.tell(f"exit {code}")
+    for machine in others:
+        machine.tell(3)
+    assert last_master.exit_code() == code
+    assert_refused_by_all(others, "no master of the launch has answered")
+
+
+def test_a_launch_that_is_typed_while_the_last_one_stops_gets_a_head(site, corpus):
+    def launch(hosts):
+        return [site.start(host, NNODES=2, PET_RDZV_BACKEND="c10d") for host in hosts]
+
+    train(first := launch("ab"), 0, corpus)
+    second = launch("cd")
+    second[0].await_line("the launch that is running at the head to end")
+    finish(first)
+    train(second, 0, corpus)
+
+
+def test_a_short_silence_of_the_head_does_not_cut_a_long_indexing_short(site, corpus, tmp_path):
+    # The head waits for another process that is indexing, and that is stopped.
+    with (tmp_path / "corpus/huge").open("wb") as file:
+        file.truncate(64 << 30)
+    variables = os.environ | {"XDG_CACHE_HOME": str(tmp_path / "cache")}
+    with subprocess.Popen(["reshuffle", "index", tmp_path / "corpus"], env=variables) as indexer:
+        try:
+            wait_until(lambda: any((tmp_path / "cache").rglob("*.*")), "indexing has begun")
+            indexer.send_signal(signal.SIGSTOP)
+            head, other = machines = site.launch("ab", "--launch-timeout", "10s")
+            head.await_line("waiting for another process")
+            head.process.send_signal(signal.SIGSTOP)
+            other.await_line("the head to answer")
+            head.process.send_signal(signal.SIGCONT)
+            time.sleep(11)
+            assert [machine.process.poll() for machine in machines] == [None, None]
+        finally:
+            indexer.kill()
+            (tmp_path / "corpus/huge").unlink()
+
+
+@pytest.mark.parametrize("transport", ["peers", "relay"])
+def test_a_head_that_knows_its_name_as_loopback_and_begins_alone_can_be_joined(network, corpus, transport):
+    def start(host):
+        return network.start(host, "--machines", "1:2", "--head", "a", "--transport", transport, **SOON)
+
+    network.prefix("a")
+    network.set_names("a", a="127.0.1.1")
+    train([head := start("a")], 0, corpus)
+    other = start("b")
+    wait_until(lambda: "keep-command" in other.nodes(), "the command of the second machine runs")
+    train([head, other], 1, corpus)
+
+
+def test_a_head_that_is_told_to_be_localhost_can_be_reached(network, corpus):
+    heads = enumerate([("a", "localhost"), ("b", "a")])
+    train([network.start(host, NNODES=2, NODE_RANK=at, MASTER_ADDR=head) for at, (host, head) in heads], 0, corpus)
+
+
+def test_a_head_whose_name_has_moved_is_found(network, corpus):
+    network.prefix("b")
+    network.set_names("b", a="10.9.0.77")
+    other = network.start("b", NNODES=2, NODE_RANK=1, MASTER_ADDR="a")
+    other.await_line("the head to answer")
+    network.set_names("b")
+    train([network.start("a", NNODES=2, NODE_RANK=0, MASTER_ADDR="a"), other], 0, corpus)
+
+
+def losses():
+    for kind in ["static", "elastic"]:
+        for stage in ["gathering", "starting", "rendezvous", "training", "ending"]:
+            for lost in "ac":
+                is_quick = (stage, lost) == ("training", "c")
+                yield pytest.param(kind, stage, lost, marks=[] if is_quick else pytest.mark.slow)
+
+
+@pytest.mark.parametrize(("kind", "stage", "lost"), losses())
+@pytest.mark.usefixtures("corpus")
+def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(network, tmp_path, kind, stage, lost):
+    (tmp_path / "train.py").write_text(TORCH_SCRIPT)
+    (epochs := tmp_path / "epochs").mkdir()
+
+    def start(host):
+        place = {
+            "static": f"--nnodes 3 --node-rank {'abc'.index(host)} --master-addr a --rdzv-conf timeout=40",
+            "elastic": "--nnodes 2:3 --max-restarts 5 --rdzv-backend c10d --rdzv-endpoint a:29400 --rdzv-conf "
+            "last_call_timeout=10,join_timeout=40,read_timeout=20,keep_alive_interval=2",
+        }[kind]
+        torchrun = [sys.executable, "-m", "torch.distributed.run", *place.split(), "train.py"]
+        # The machine that is lost at the end lingers there.
+        lingers = ["sh", "-c", '"$@" && touch lingers && sleep 600', "sh"] if host == lost else []
+        flags = ["--evict-after", "8s", "--launch-timeout", "25s"]
+        return network.start(host, *flags, command=[*lingers, *torchrun])
+
+    machines = {host: start(host) for host in ("ac" if stage == "gathering" else "abc")}
+    victim = machines.pop(lost)
+    if stage == "ending":
+        (tmp_path / "stop").touch()
+    has_come = {
+        "gathering": lambda: "2 of" in victim.log.read_text(),
+        "starting": lambda: "this machine is" in victim.log.read_text(),
+        "rendezvous": lambda: "keep-command" in victim.nodes(),
+        "training": lambda: any(epochs.glob("*-of-3")),
+        "ending": (tmp_path / "lingers").exists,
+    }
+    wait_until(has_come[stage], f"the launch is {stage}")
+    network.lose(victim)
+    if stage == "gathering":
+        machines["b"] = start("b")
+
+    def have_ended():
+        return all(machine.process.poll() is not None for machine in machines.values())
+
+    wait_until(lambda: have_ended() or any(epochs.glob("*-of-2")), "the others have ended, or train on")
+    (tmp_path / "stop").touch()
+    codes = [machine.exit_code() for machine in machines.values()]
+    if stage == "ending" or (kind, lost) == ("elastic", "c") and stage in ("gathering", "training"):
+        assert codes == [0, 0]
+    elif not any(epochs.glob("*-of-2")):
+        assert all(codes)

@@ -1,0 +1,75 @@
+"""The head of a launch needs only a worker's credentials, so no machine writes or deletes on its word."""
+
+import socket
+import struct
+import time
+
+import msgpack
+import pytest
+
+from cluster import PATIENCE_S
+from launches import finish, train
+
+LOOPBACK = [127, 0, 0, 1]
+
+
+def lead(site, host, roles, lie):
+    """Plays the head for one real machine, until that has refused or has had time to act. Returns the machine."""
+    with socket.create_server(("127.0.0.1", site.port - 1)) as listener:
+        machine = site.start(host, NNODES=2, NODE_RANK=1)
+        listener.settimeout(PATIENCE_S)
+        link = listener.accept()[0]
+    with link, link.makefile("rb") as incoming:
+
+        def receive():
+            body = incoming.read(struct.unpack("<I", incoming.read(4))[0])
+            return body[:2], msgpack.unpackb(body[2:])
+
+        version, arrival = receive()
+
+        def send(message):
+            body = version + msgpack.packb(message)
+            link.sendall(struct.pack("<I", len(body)) + body)
+
+        last = arrival["Arrive"][0]["last"]
+        send({"Prepare": {"roles": roles, "earlier_jobs": []}})
+        while roles and "Prepared" not in (stage := receive()[1]["Report"]):
+            send("Alive")
+        port = stage["Prepared"]["master_port"] if roles else site.port
+        start = {
+            **{name: last[name] for name in ("job", "members", "worker")},
+            "launch": last["id"] + 1,
+            "roles": roles,
+            "masters": [{"V4": [LOOPBACK, port]}],
+            "needs_the_head": False,
+            "address": {"V4": LOOPBACK},
+        }
+        send({"Start": start | lie(start)})
+        time.sleep(1)
+        send({"Abort": "\x1b[2Jthe head has gone"})
+        assert machine.exit_code() == 2
+    return machine
+
+
+def files_in(folder):
+    return {path for path in folder.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("roles", [[["Master", 0], ["Sender", 0]], []], ids=["the master's", "a worker's"])
+@pytest.mark.parametrize("lie", ["job", "early launch", "late launch", "name"])
+def test_a_machine_keeps_its_data_and_writes_nothing_elsewhere(site, corpus, tmp_path, roles, lie):
+    train(machines := site.launch("ab"), 0, corpus)
+    finish(machines)
+    folder = tmp_path / "a/run-0"
+    before = {path: path.read_bytes() for path in [folder / "launch.json", *files_in(folder / "worker")]}
+    lies = {
+        "job": lambda start: {"job": start["job"] | {"id": [7] * 16}},
+        "early launch": lambda _: {"launch": 1},
+        "late launch": lambda _: {"launch": 2**64 - 1},
+        "name": lambda _: {"worker": str(tmp_path / "home/.bashrc.d/chosen")},
+    }
+    machine = lead(site, "a", roles, lies[lie])
+    assert not (tmp_path / "home").exists()
+    assert machine.status()["epoch"] == 0
+    assert {path: path.read_bytes() for path in before} == before
+    assert "\x1b" not in machine.log.read_text()
