@@ -114,6 +114,14 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 ### Trainers
 
+- [A saved position counted batches that had not reached the weights](bug-position-counted-batches-handed-out.md)
+- [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
+- [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
+- [Short passes trained on the same batches](bug-short-passes-repeated.md)
+- [The Trainer's `eval_loss` was too high](bug-eval-loss-weighed-twice.md)
+- [The validation split was divided again behind a wrapper](bug-validation-divided-behind-a-wrapper.md)
+- [Spawned ranks shared one dataset's memory](bug-spawned-ranks-shared-a-cursor.md)
+
 ### The corpus
 
 ### Masters

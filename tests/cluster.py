@@ -7,6 +7,7 @@ import random
 import signal
 import socket
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -42,6 +43,18 @@ def free_port():
             socket.create_server(("127.0.0.1", port)).close()
             claim.detach()  # held until this process ends
             return port
+
+
+def torchrun(ranks, script, *arguments, timeout=3 * PATIENCE_S):
+    """Runs a script of this folder on so many ranks, all of which must succeed."""
+    launcher = f"-m torch.distributed.run --nproc-per-node {ranks} --master-port {free_port()}".split()
+    argv = [sys.executable, *launcher, Path(__file__).with_name(script), *map(str, arguments)]
+    variables = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
+    with subprocess.Popen(argv, env=variables) as agent:
+        try:
+            assert agent.wait(timeout) == 0
+        finally:
+            agent.terminate()  # a kill would leave its ranks running
 
 
 def write_corpus(folder, samples, sample_bytes=2000):

@@ -13,7 +13,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, in_parallel, write_corpus
-from reshuffle.torch import Dataset
+from reshuffle.torch import Dataset, load_loader_state
 
 BATCH = 8
 
@@ -138,6 +138,32 @@ def test_a_state_from_another_job_is_refused(up):
         second.set_epoch(0)
 
 
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("processes", [None, 0, 2], ids=["dataset", "loader", "loader-processes"])
+def test_a_state_resumes_through_a_distributed_checkpoint(up, tmp_path, processes):
+    """That loads only the keys which the state of a new dataset has."""
+    import torch.distributed.checkpoint as dcp
+
+    def state_of(loader, consumed):
+        return {"data": loader.dataset.state_dict(consumed) if processes is None else loader.state_dict()}
+
+    cluster = up(1)
+    datasets = [dataset_on(cluster, tail="pad") for _ in range(2)]
+    saver, loader = (StatefulDataLoader(it, BATCH, num_workers=processes or 0) for it in datasets)
+    saver.dataset.set_epoch(0)
+    keys = keys_of(itertools.islice(saver, 5))
+    dcp.save(state_of(saver, len(keys)), checkpoint_id=tmp_path / "saved")
+
+    state = state_of(loader, 0)
+    dcp.load(state, checkpoint_id=tmp_path / "saved")
+    if processes is None:
+        loader.dataset.load_state_dict(state["data"])
+    else:
+        load_loader_state(loader, state["data"])
+    loader.dataset.set_epoch(0)
+    assert keys + keys_of(loader) == saver.dataset.part.keys
+
+
 def test_a_state_of_an_unknown_version_is_refused(up):
     dataset = dataset_on(up(1))
     dataset.set_epoch(0)
@@ -194,6 +220,23 @@ def expect_equal_steps(rank, socket):
 def test_the_process_group_tells_which_ranks_share_a_worker(up, tmp_path):
     cluster = up(2)
     run_group(tmp_path, expect_equal_steps, [cluster.socket(name) for name in ("w0", "w1", "w0")])
+
+
+def read_as_one_of_two(rank, rendezvous, dataset):
+    dist.init_process_group("gloo", rendezvous, rank=rank, world_size=2)
+    for epoch in range(2):
+        dataset.set_epoch(epoch)
+        for turn in range(2):
+            dist.barrier()
+            if turn == rank:
+                assert keys_of(DataLoader(dataset, BATCH)) == dataset.part.keys[rank::2]
+    dist.barrier()
+    dist.destroy_process_group()
+
+
+def test_ranks_that_are_spawned_with_one_dataset_do_not_count_each_others_reads(up, tmp_path):
+    arguments = f"file://{tmp_path}/rendezvous", dataset_on(up(1))
+    torch.multiprocessing.spawn(read_as_one_of_two, arguments, nprocs=2)
 
 
 def expect_mismatch(_rank, socket):

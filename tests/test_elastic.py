@@ -13,7 +13,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, assert_whole, in_parallel, wait_until, write_corpus
-from reshuffle.torch import Dataset, load_loader_state
+from reshuffle.torch import Dataset, EpochLoader, load_loader_state
 from test_dataset import keys_of, run_group
 
 
@@ -233,6 +233,32 @@ def test_a_state_may_be_loaded_after_set_epoch(up):
     datasets = resume(cluster, {}, 0, ["w0"], 2, "drop")
     in_parallel(lambda dataset: dataset.load_state_dict(state), datasets)
     assert [[key for key, _ in dataset] for dataset in datasets] == [whole[41::2], whole[42::2]]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_state_outlasts_a_peek_and_a_second_set_epoch(up, ranks):
+    cluster = up(1)
+    (saver,) = resume(cluster, {}, 0, ["w0"], 1, "drop")
+    loader = EpochLoader(DataLoader(saver, 1))
+    trained = keys_of(itertools.islice(loader, 41))
+    rest = list(saver.part.keys)[len(trained) :]
+
+    def with_a_loader(dataset):
+        resumed = EpochLoader(DataLoader(dataset, 1))
+        resumed.load_state_dict(loader_state)
+        return resumed.next_pass_length()
+
+    def with_the_dataset(dataset):
+        dataset.load_state_dict(state)
+        for _ in range(2):
+            dataset.set_epoch(0)
+            assert dataset[0][0] in rest
+        return len(dataset)
+
+    state, loader_state = saver.state_dict(41), loader.state_dict()
+    for load in (with_a_loader, with_the_dataset):
+        datasets = resume(cluster, {}, 0, ["w0"], ranks, "drop")
+        assert in_parallel(load, datasets) == [len(rest) // ranks] * ranks
 
 
 def resume_unequal_ranks(rank, socket):

@@ -4,6 +4,8 @@ Another batch size stands in for another number of machines: both change how man
 """
 
 import json
+from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -208,3 +210,233 @@ def test_the_hugging_face_trainer_resumes_from_every_checkpoint(open_dataset, or
     assert train(20, True, restore_callback_states_from_checkpoint=True) == []
     # Four steps were taken, and an epoch now has eight, so counting from the steps would end too soon.
     assert len(train(7, tmp_path / "checkpoint-4", max_steps=11)) == 61 + 2 * 14
+
+
+def stepper():
+    """A function that takes a step with a new optimizer."""
+    return torch.optim.SGD(Model().parameters()).step
+
+
+def rest_after(state, open_dataset):
+    loader = EpochLoader(DataLoader(open_dataset(), 7))
+    loader.load_state_dict(state)
+    return [number for _ in range(loader.next_epoch, EPOCHS) for number in numbers_in(loader)]
+
+
+@pytest.mark.parametrize("steps", [False, True])
+@pytest.mark.parametrize("processes", [{}, {"num_workers": 1, "persistent_workers": True}], ids=str)
+def test_a_peek_moves_neither_the_pass_nor_the_position(open_dataset, order, steps, processes):
+    loader, step = EpochLoader(DataLoader(open_dataset(), 20, **processes)), stepper()
+    trained, saved = [], []
+    for batch in loader:
+        trained += numbers_in([batch])
+        if steps:
+            step()
+        next(iter(loader))
+        saved.append((len(trained), loader.state_dict()))
+    assert trained == order[:101]
+    for count, state in saved:
+        assert rest_after(state, open_dataset) == order[count:]
+
+
+def test_a_peek_at_the_last_batch_of_a_resumed_epoch_does_not_use_it_up(open_dataset, order):
+    loader = EpochLoader(DataLoader(open_dataset(), 20))
+    list(islice(loader, 5))
+    loader.load_state_dict(loader.state_dict())
+    next(iter(loader))
+    assert numbers_in(loader) == order[100:101]
+
+
+def test_a_position_leaves_out_the_batches_since_the_last_step(open_dataset, order):
+    loader, step = EpochLoader(DataLoader(open_dataset(), 8)), stepper()
+    for number, _ in enumerate(islice(loader, 3), 1):
+        if number == 2:
+            step()
+    assert rest_after(loader.state_dict(), open_dataset) == order[16:]
+
+
+@pytest.mark.parametrize("steps", [False, True])
+@pytest.mark.parametrize("wrap", [EpochLoader, lambda loader: loader], ids=["ours", "stock"])
+def test_short_passes_over_the_same_batches_raise_but_one_may_precede_training(open_dataset, wrap, steps):
+    dataset, step = open_dataset(), stepper() if steps else lambda: None
+    loader = wrap(DataLoader(dataset, 1))
+
+    def short_passes(count):
+        for _ in range(count):
+            for _ in islice(loader, 10):
+                step()
+
+    dataset.set_epoch(0)
+    list(islice(loader, 10))
+    short_passes(1)
+    dataset.set_epoch(1)
+    with pytest.raises(reshuffle.EpochRepeated):
+        short_passes(3)
+
+
+def prepared_by_accelerate(loader):
+    from accelerate import Accelerator
+
+    return Accelerator(cpu=True).prepare(loader)
+
+
+@pytest.mark.parametrize("wrap", [EpochLoader, prepared_by_accelerate])
+@pytest.mark.parametrize("is_made_anew", [False, True])
+def test_a_loader_with_a_count_of_its_own_follows_the_dataset(open_dataset, wrap, is_made_anew):
+    dataset, loader = open_dataset(), None
+    for epoch in (3, 4, 4, 7):
+        if is_made_anew or loader is None:
+            loader = wrap(DataLoader(dataset, 8))
+        dataset.set_epoch(epoch)
+        assert {dataset.part.epoch for _ in loader} == {epoch}
+    assert {dataset.part.epoch for _ in loader} == {8}
+
+
+@pytest.mark.parametrize("wrap", [EpochLoader, prepared_by_accelerate])
+def test_a_loader_with_a_count_of_its_own_follows_the_datasets_state(open_dataset, order, wrap):
+    saver, dataset = open_dataset(), open_dataset()
+    saver.set_epoch(1)
+    dataset.load_state_dict(saver.state_dict(consumed=30))
+    assert numbers_in(wrap(DataLoader(dataset, 8))) == order[131:]
+
+
+def test_a_loader_that_is_made_in_a_resumed_epoch_has_the_whole_length(open_dataset):
+    dataset = open_dataset()
+    dataset.set_epoch(0)
+    dataset.load_state_dict(dataset.state_dict(consumed=90))
+    assert [len(EpochLoader(DataLoader(dataset, 8, drop_last=drops))) for drops in (False, True)] == [13, 12]
+
+
+def test_a_state_from_between_the_epochs_of_another_job_is_refused(open_dataset, up):
+    loader = EpochLoader(DataLoader(open_dataset(), 8))
+    list(loader)
+    other = Dataset(up(1, "--seed", 1).socket("w0"), tail="pad")
+    with pytest.raises(reshuffle.StateMismatch, match="saved with job"):
+        EpochLoader(DataLoader(other, 8)).load_state_dict(loader.state_dict())
+    other.load_state_dict(loader.dataset.state_dict(consumed=101))
+    with pytest.raises(reshuffle.StateMismatch, match="saved with job"):
+        other.set_epoch(1)
+
+
+@pytest.fixture
+def lightning_parts(open_dataset):
+    """Makers of a Trainer, of a module whose `model` records what it trains on, and of a data module."""
+    import lightning
+
+    from reshuffle.lightning import DataModule
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.model, self.lr = Model(), 0.01
+
+        def training_step(self, batch):
+            return self.model(**batch)
+
+        def validation_step(self, batch):
+            pass
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), self.lr)
+
+    class Data(DataModule):
+        def val_dataloader(self):
+            return [0]
+
+    def trainer(**options):
+        return lightning.Trainer(accelerator="cpu", barebones=True, **{"max_epochs": EPOCHS} | options)
+
+    return trainer, Module, lambda: Data(DataLoader(open_dataset(), 8))
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("steps", [3, 13, 20])
+def test_lightning_goes_on_with_an_epoch_that_a_stop_cut_short(lightning_parts, order, tmp_path, steps):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, resumed, data = make_trainer(max_steps=steps), make_module(), make_module(), make_data()
+    trainer.fit(module, data)
+    trainer.save_checkpoint(tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, make_data(), ckpt_path=tmp_path / "last.ckpt")
+    assert module.model.trained_on + resumed.model.trained_on == order
+
+    trainer.fit_loop.epoch_loop.max_steps = -1
+    trainer.fit(module, data)
+    assert module.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_may_stop_before_the_first_step_of_a_resumed_epoch(lightning_parts, order, tmp_path):
+    import lightning
+
+    class StopAtOnce(lightning.Callback):
+        def on_train_batch_end(self, trainer, *_):
+            trainer.should_stop = True
+
+    make_trainer, make_module, make_data = lightning_parts
+    module, path = make_module(), tmp_path / "last.ckpt"
+    for options in ({"max_epochs": 1}, {"callbacks": StopAtOnce(), "accumulate_grad_batches": 2}, {}):
+        module.model.trained_on.clear()
+        trainer = make_trainer(**options)
+        trainer.fit(module, make_data(), ckpt_path=path if path.exists() else None)
+        trainer.save_checkpoint(path)
+    assert module.model.trained_on == order[101:]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_resumes_again_and_again_under_limit_train_batches(lightning_parts, order, tmp_path):
+    import lightning
+
+    class SaveAndDie(lightning.Callback):
+        def on_train_batch_end(self, trainer, *_):
+            trainer.save_checkpoint(path)
+            raise ZeroDivisionError
+
+    make_trainer, make_module, make_data = lightning_parts
+    module, path = make_module(), tmp_path / "last.ckpt"
+    for _ in range(3 * EPOCHS + 1):
+        trainer = make_trainer(limit_train_batches=3, callbacks=SaveAndDie())
+        with suppress(ZeroDivisionError):
+            trainer.fit(module, make_data(), ckpt_path=path if path.exists() else None)
+    assert module.model.trained_on == order[:24] + order[101:125]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("first", ["validate", "lr_find"])
+def test_a_fit_with_no_checkpoint_starts_at_the_start(lightning_parts, order, tmp_path, first):
+    from lightning.pytorch.tuner import Tuner
+
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, data = make_trainer(default_root_dir=tmp_path), make_module(), make_data()
+    if first == "validate":
+        earlier = make_trainer(max_epochs=1)
+        earlier.fit(module, make_data())
+        earlier.save_checkpoint(tmp_path / "last.ckpt")
+        trainer.validate(module, datamodule=data, ckpt_path=tmp_path / "last.ckpt")
+    else:
+        Tuner(trainer).lr_find(module, datamodule=data, num_training=5, update_attr=False)
+    module.model.trained_on.clear()
+    trainer.fit(module, data)
+    assert module.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_the_hugging_face_trainer_trains_whole_epochs_after_a_short_rest(open_dataset, order, tmp_path):
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    def train(batch_size, checkpoint=None, largest_batch=100, **options):
+        def refuse_large_batches(_model, _arguments, batch):
+            if len(batch["x"]) > largest_batch:
+                raise RuntimeError("CUDA out of memory.")
+
+        model = Model()
+        model.register_forward_pre_hook(refuse_large_batches, with_kwargs=True)
+        options |= {"use_cpu": True, "num_train_epochs": EPOCHS, "per_device_train_batch_size": batch_size}
+        Trainer(model, TrainingArguments(tmp_path, **options), train_dataset=open_dataset()).train(checkpoint)
+        return model.trained_on
+
+    train(10, max_steps=9)
+    saved = {"checkpoint": tmp_path / "checkpoint-9", "save_strategy": "no"}
+    assert train(10, largest_batch=9, auto_find_batch_size=True, **saved) == order[90:]
+    assert train(20, dataloader_drop_last=True, ignore_data_skip=True, **saved) == order[101:201]

@@ -1,12 +1,10 @@
 """A validation split comes from the same job, each sample once, and crosses the link once."""
 
 import json
-import os
 import pickle
 import shutil
 import statistics
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
@@ -14,7 +12,7 @@ import torchvision
 from torch.utils.data import DataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, assert_whole, free_port, in_parallel, wait_until, write_corpus
+from cluster import PATIENCE_S, assert_whole, in_parallel, torchrun, wait_until, write_corpus
 from reshuffle.torch import ImageFolder, ValidationImageFolder
 from test_image_folder import write_images
 
@@ -154,14 +152,7 @@ def test_frameworks_count_each_sample_once(up, corpus, tmp_path):
     """One of the four ranks has a sample more than the others, which alone would take another step."""
     numbers = list(range(len(write_split(tmp_path / "corpus", 33))))
     cluster = up(2, "--validation", "val")
-    torchrun = f"-m torch.distributed.run --nproc-per-node 4 --master-port {free_port()}".split()
-    script = [Path(__file__).with_name("validate_with.py"), tmp_path, *map(cluster.socket, cluster.workers)]
-    variables = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
-    with subprocess.Popen([sys.executable, *torchrun, *script], env=variables) as agent:
-        try:
-            assert agent.wait(3 * PATIENCE_S) == 0
-        finally:
-            agent.terminate()  # a kill would leave its ranks running
+    torchrun(4, "validate_with.py", tmp_path, *map(cluster.socket, cluster.workers))
     for rank in range(4):
         results = json.loads((tmp_path / f"rank{rank}.json").read_text())
         for name in ("with_pytorch", "with_replicas", "with_accelerate", "with_transformers"):

@@ -6,6 +6,7 @@ The model's loss is the mean of its samples' numbers, so a metric shows whether 
 import json
 import os
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 
 import lightning
@@ -15,7 +16,7 @@ import torch.distributed as dist
 import torchmetrics
 import transformers
 from accelerate import Accelerator
-from torch.utils.data import DataLoader, DistributedSampler
+from torch.utils.data import ConcatDataset, DataLoader, DistributedSampler
 
 import reshuffle.accelerate
 import reshuffle.lightning
@@ -77,6 +78,14 @@ def with_pytorch():
     _, dataset = datasets()
     with pytest.raises(reshuffle.DividedTwice, match="DistributedSampler"):
         list(DataLoader(dataset, BATCH, sampler=DistributedSampler(dataset)))
+    wrapped = ConcatDataset([dataset])
+    with pytest.raises(reshuffle.DividedTwice, match="DistributedSampler"):
+        list(DataLoader(wrapped, BATCH, sampler=DistributedSampler(wrapped)))
+    # This machine's two ranks take turns by hand.
+    by_hand = DataLoader(wrapped, BATCH, sampler=range(RANK % 2, len(wrapped), 2))
+    with pytest.raises(reshuffle.DividedTwice, match="every 2") if RANK % 2 else nullcontext():
+        list(by_hand)
+    assert len(list(DataLoader(wrapped, sampler=range(4, 8)))) == 4
     own = [
         number for batch in DataLoader(dataset, BATCH, num_workers=1) for number in batch["labels"].tolist()
     ]
@@ -126,9 +135,37 @@ def with_transformers():
     return {"loss": trainer.evaluate()["eval_loss"], "numbers": predicted.label_ids.tolist()}
 
 
+def with_a_language_model():
+    """Its loss is a mean over tokens, of which samples have different numbers."""
+
+    def tokenize(key, _sample=None):
+        number = int(Path(key).stem)
+        tokens = torch.randint(50, (8,), generator=torch.Generator().manual_seed(number))
+        return {"input_ids": tokens, "labels": tokens.where(torch.arange(8) < 2 + number % 7, -100)}
+
+    torch.manual_seed(0)
+    sizes = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 1}
+    model = transformers.LlamaForCausalLM(transformers.LlamaConfig(vocab_size=50, **sizes)).eval()
+    split = reshuffle.torch.ValidationDataset(SOCKET, transform=tokenize)
+    whole = torch.utils.data.default_collate([tokenize(str(it)) for it in range(split.part.split_samples)])
+    for averages in (True, False):
+        arguments = transformers.TrainingArguments(
+            FOLDER, use_cpu=True, per_device_eval_batch_size=2, average_tokens_across_devices=averages
+        )
+        loss = reshuffle.transformers.Trainer(model, arguments, eval_dataset=split).evaluate()["eval_loss"]
+        assert loss == pytest.approx(model(**whole).loss.item(), rel=1e-5)
+
+
 if __name__ == "__main__":
     # Lightning comes first, since it makes the process group after its datasets.
-    runs = [with_lightning, with_pytorch, with_replicas, with_accelerate, with_transformers]
+    runs = [
+        with_lightning,
+        with_pytorch,
+        with_replicas,
+        with_accelerate,
+        with_transformers,
+        with_a_language_model,
+    ]
     (FOLDER / f"rank{RANK}.json").write_text(json.dumps({run.__name__: run() for run in runs}))
     dist.barrier()
     dist.destroy_process_group()

@@ -1,10 +1,10 @@
 """Training with Accelerate: see docs/accelerate.md. Needs the `accelerate` extra."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import torch
-from accelerate import Accelerator
+from accelerate import Accelerator, DistributedType
 from accelerate.data_loader import DataLoaderStateMixin
 from accelerate.utils import recursively_apply, send_to_device
 from torch.utils.data import DataLoader
@@ -12,6 +12,9 @@ from torch.utils.data import DataLoader
 from reshuffle.torch import EpochLoader, ValidationLoader
 
 __all__ = ["data_parallel_rank", "gather_uneven", "prepare", "prepare_validation"]
+
+# These may change the weights with no step of a PyTorch optimizer.
+OWN_OPTIMIZERS = (DistributedType.DEEPSPEED, DistributedType.MEGATRON_LM)
 
 
 def prepare(accelerator: Accelerator, loader: DataLoader[Any]) -> EpochLoader:
@@ -61,40 +64,56 @@ def data_parallel_rank(accelerator: Accelerator) -> int:
     return int(getattr(probe.batch_sampler, "process_index", 0))
 
 
-class _OnDevice(DataLoaderStateMixin):  # type: ignore[misc]
-    """Moves a loader's batches to the device, and tells Accelerate which is the last."""
+class _PassState(DataLoaderStateMixin):  # type: ignore[misc]
+    """Tells Accelerate which batch is the last. Each iterator has its own, so that a peek changes none."""
 
     # Keeps the mixin from counting padding that `gather_for_metrics` would cut off: there is none.
     _drop_last = True
 
-    def _attach(self, accelerator: Accelerator) -> None:
+    def __init__(self, accelerator: Accelerator) -> None:
         self.gradient_state = accelerator.gradient_state
-        self._device = accelerator.device if accelerator.device_placement else None
-        self._non_blocking = accelerator.non_blocking
-
-    def _on_device(self, batches: Iterator[Any], length: int) -> Iterator[Any]:
-        self.begin()
-        try:
-            for number, batch in enumerate(batches, 1):
-                self.end_of_dataloader = number == length
-                yield send_to_device(batch, self._device, self._non_blocking) if self._device else batch
-        finally:
-            self.end()
 
 
-class _PreparedLoader(EpochLoader, _OnDevice):
+def _on_device(accelerator: Accelerator, batches: Iterator[Any], length: int) -> Iterator[Any]:
+    state = _PassState(accelerator)
+    try:
+        for number, batch in enumerate(batches, 1):
+            # Accelerate asks the iterator that began last, which may be a peek's that is still open.
+            state.end()
+            state.begin()
+            state.end_of_dataloader = number == length
+            if accelerator.device_placement:
+                batch = send_to_device(batch, accelerator.device, accelerator.non_blocking)
+            yield batch
+    finally:
+        state.end()
+
+
+class _PreparedLoader(EpochLoader):
     def __init__(self, loader: DataLoader[Any], accelerator: Accelerator) -> None:
         super().__init__(loader, dp_rank=data_parallel_rank(accelerator))
-        self._attach(accelerator)
+        self._accelerator = accelerator
 
     def __iter__(self) -> Iterator[Any]:
-        yield from self._on_device(super().__iter__(), self.next_pass_length())
+        accelerator = self._accelerator
+        steps_by_itself = accelerator.distributed_type in OWN_OPTIMIZERS or accelerator.has_lomo_optimizer
+        if accelerator._optimizers and not steps_by_itself:
+            self._readers.expect_steps()
+        yield from _on_device(accelerator, super().__iter__(), self.next_pass_length())
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        super().load_state_dict(state)
+        # Accelerate has restored its count of the accumulated batches, but their gradients are gone.
+        self._accelerator.step -= self._accumulating()
+
+    def _accumulating(self) -> int:
+        return int(self._accelerator.step % self._accelerator.gradient_accumulation_steps)
 
 
-class _PreparedValidationLoader(ValidationLoader, _OnDevice):
+class _PreparedValidationLoader(ValidationLoader):
     def __init__(self, loader: DataLoader[Any], accelerator: Accelerator) -> None:
         super().__init__(loader, dp_rank=data_parallel_rank(accelerator))
-        self._attach(accelerator)
+        self._accelerator = accelerator
 
     def __iter__(self) -> Iterator[Any]:
-        return self._on_device(super().__iter__(), len(self))
+        return _on_device(self._accelerator, super().__iter__(), len(self))

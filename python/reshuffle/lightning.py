@@ -1,5 +1,6 @@
 """Training with Lightning: see docs/lightning.md. Needs the `lightning` extra."""
 
+from collections.abc import Mapping
 from dataclasses import asdict
 from types import SimpleNamespace
 from typing import Any
@@ -8,6 +9,7 @@ from lightning.pytorch import LightningDataModule, Trainer
 from torch.utils.data import DataLoader
 
 from reshuffle.torch import EpochLoader, ValidationLoader
+from reshuffle.torch._readers import Position
 
 __all__ = ["DataModule"]
 
@@ -24,7 +26,6 @@ class DataModule(LightningDataModule):
         super().__init__()
         self._loader = loader
         self._epochs: _TrainerLoader | None = None
-        self._loaded_state: dict[str, Any] = {}
         # Only then, since a data module that has this hook hides the model's own.
         if validation is not None:
             self._validation = validation
@@ -32,11 +33,18 @@ class DataModule(LightningDataModule):
 
     def train_dataloader(self) -> EpochLoader:
         assert self.trainer, "only a Trainer can ask for this loader"
-        if self._epochs is None or self._epochs.trainer is not self.trainer:
-            self._epochs = _TrainerLoader(self._loader, self.trainer)
-        if self._loaded_state:
-            self._epochs.load_state_dict(self._loaded_state)
-            self._loaded_state = {}
+        loader, loop = self._loader_for(self.trainer), self.trainer.fit_loop
+        # Another fit() of the same Trainer goes on from the last one, as if from a checkpoint.
+        if loop._combined_loader is None and loader.has_trained and not loop.is_resuming:
+            counts, state = loop.state_dict(), loader.state_dict()
+            loader.load_state_dict(state)
+            _align(counts, Position(**state))
+            loop.load_state_dict(counts)
+        return loader
+
+    def _loader_for(self, trainer: Trainer) -> "_TrainerLoader":
+        if self._epochs is None or self._epochs.trainer is not trainer:
+            self._epochs = _TrainerLoader(self._loader, trainer)
         return self._epochs
 
     def _validation_loader(self) -> ValidationLoader:
@@ -45,46 +53,111 @@ class DataModule(LightningDataModule):
 
     # Lightning saves a loader's state too, but never loads it if `estimated_stepping_batches` was read first.
     def state_dict(self) -> dict[str, Any]:
-        return {"reshuffle": self._epochs.state_dict()} if self._epochs else {}
+        if self._epochs and self._epochs.trainer is self.trainer:
+            return {"reshuffle": self._epochs.state_dict()}
+        # Also before the first batch, since the Tuner comes back to a checkpoint from then.
+        return {"reshuffle": asdict(Position(self.trainer.current_epoch))} if self.trainer else {}
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
-        self._loaded_state = state_dict["reshuffle"]
-        if self._epochs:
-            self._epochs.load_state_dict(self._loaded_state)
+        """Only a fit that resumes has a use for the position. `validate` and others load checkpoints too."""
+        trainer = self.trainer
+        if trainer is None or trainer.state.fn != "fit" or trainer.state.stopped:
+            return
+        self._loader_for(trainer).load_state_dict(state_dict["reshuffle"])
+        # Lightning loads these next.
+        if loops := trainer._checkpoint_connector._loaded_checkpoint.get("loops"):
+            _align(loops["fit_loop"], Position(**state_dict["reshuffle"]))
 
 
 def _data_parallel_rank(trainer: Trainer) -> int | None:
     return (trainer.distributed_sampler_kwargs or {}).get("rank")
 
 
+def _align(counts: dict[str, Any], position: Position) -> None:
+    """Makes the saved state of Lightning's loop agree with the position, on which epoch is under way.
+
+    Lightning counts an epoch as done when `max_time`, `max_steps` or `should_stop` ends it early. And it
+    tells where a checkpoint was saved by the differences between its counts, which some resumes skew.
+    """
+    epochs, batches = counts["epoch_progress"], counts["epoch_loop.batch_progress"]
+    done, total = epochs["current"]["processed"], batches["total"]
+    is_at_batch_end = batches["current"]["completed"] < batches["current"]["processed"]
+    is_under_way = epochs["current"]["started"] > done
+    if done == position.epoch + 1:
+        # An epoch that `limit_train_batches` or a hook has ended is over, though samples are left.
+        is_under_way = not (position.is_over or batches["is_last_batch"])
+        done -= is_under_way
+    elif done == position.epoch and position.is_over and is_at_batch_end:
+        done, is_under_way = done + 1, False  # as Lightning itself would
+    elif done == position.epoch:
+        is_under_way |= position.is_over or position.is_mid_epoch
+
+    begun = done + is_under_way
+    epochs["current"] = {"ready": begun, "started": begun, "processed": done, "completed": done}
+    epochs["total"] = dict(epochs["current"])
+    batches["is_last_batch"] = is_under_way and position.is_over
+    batches["total"] = dict.fromkeys(total, total["processed"])
+    if is_under_way:
+        batches["total"]["completed"] -= is_at_batch_end
+    else:
+        batches["current"] = dict.fromkeys(total, 0)
+        counts["epoch_loop.state_dict"]["_batches_that_stepped"] += is_at_batch_end
+
+
 class _TrainerLoader(EpochLoader):
-    """Follows a Trainer's epochs, and keeps its count of batches true."""
+    """Follows a Trainer's epochs and steps, and keeps its count of batches true."""
 
     def __init__(self, loader: DataLoader[Any], trainer: Trainer) -> None:
         super().__init__(loader, dp_rank=_data_parallel_rank(trainer))
         self.trainer = trainer
+        self.has_trained = False
+        """Whether a fit has begun since a state was last loaded."""
+        self._follow(self._global_step)
         # Lightning tells a loader's sampler of each epoch, and not the loader.
         self.sampler = SimpleNamespace(set_epoch=self._start_epoch)
+        # No hook comes before every callback's `on_train_start`.
+        trainer.fit_loop.on_run_start = self._start_run  # type: ignore[method-assign]
 
-    def state_dict(self) -> dict[str, Any]:
-        """Leaves out a batch that an exception interrupted."""
-        counts = self._progress.current
-        return asdict(self._position(untrained_batches=counts.ready - counts.processed))
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        super().load_state_dict(state)
+        self.has_trained = False
 
-    @property
-    def _progress(self) -> Any:
-        return self.trainer.fit_loop.epoch_loop.batch_progress
+    def _global_step(self) -> int:
+        return self.trainer.global_step
+
+    def _most_batches(self) -> int | None:
+        most = self.trainer.num_training_batches
+        return int(most) if most < len(self) else None
+
+    def _start_run(self) -> None:
+        loop = self.trainer.fit_loop
+        if loop._combined_loader and self in loop._combined_loader.flattened:
+            self._wait_for(loop.epoch_progress.state_dict()["current"]["processed"])
+        type(loop).on_run_start(loop)
+
+    def _wait_for(self, epoch: int) -> int:
+        """Waits for the epoch on every rank, so that a hook may peek on one. Returns its length."""
+        self.set_epoch(epoch)
+        if rest := self.next_pass_length():
+            return rest
+        # Give a peek the next epoch's batches.
+        self.load_state_dict(asdict(self._edge(epoch, is_over=True)))
+        if epoch + 1 != self.trainer.max_epochs:
+            self.next_pass_length()
+        return 0
 
     def _start_epoch(self, epoch: int) -> None:
-        self.set_epoch(epoch)
-        if not self.trainer.fit_loop.restarting:
+        rest, loop = self._wait_for(epoch), self.trainer.fit_loop
+        self.has_trained = True
+        if rest == 0 and loop._data_fetcher:
+            loop._data_fetcher.done = True
+        if not loop.epoch_loop.restarting:
             return
-        # Lightning ends an epoch when its count reaches len(self). The saved count is in the batches of the
-        # earlier run, which may have had other machines, so move it to where the rest fits exactly.
-        rest, counts = self.next_pass_length(), self._progress.current
-        shift = len(self) - rest - counts.processed
-        counts.ready += shift
-        counts.started += shift
-        counts.processed += shift
-        counts.completed += shift
-        self._progress.is_last_batch = rest == 0
+        # Lightning ends an epoch by its count. The saved count is in the batches of the earlier run, which
+        # may have had other machines, and has those that reached no step. So set it to where the rest fits.
+        progress = loop.epoch_loop.batch_progress
+        progress.current.reset()
+        progress.current.increment_by((self._most_batches() or len(self)) - rest)
+        # Lightning adds the batch in whose last hook the checkpoint was saved.
+        progress.current.completed -= loop.epoch_loop.restarted_on_train_batch_end
+        progress.is_last_batch = rest == 0

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple, cast
 
 import torch
 import transformers
+from accelerate import Accelerator
 from accelerate.utils import find_batch_size
 from torch.utils.data import DataLoader
 from transformers.trainer import TRAINER_STATE_NAME
@@ -40,6 +41,26 @@ class _Start(NamedTuple):
     skipped_batches: int
 
 
+class _Losses:
+    """Sums and counts, so that an evaluation's loss does not depend on how its samples fall into batches."""
+
+    def __init__(self, device: torch.device, *, skips_nan: bool) -> None:
+        self._device, self._skips_nan = device, skips_nan
+        self._batches: list[torch.Tensor] = []
+
+    def add(self, mean: torch.Tensor, count: Any) -> None:
+        pair = [torch.as_tensor(it).to(self._device, torch.float32).mean() for it in (mean, count)]
+        self._batches.append(torch.stack(pair))
+
+    def mean(self, accelerator: Accelerator) -> float | None:
+        """Over all ranks. A collective call."""
+        if not self._batches:
+            return None
+        means, counts = accelerator.gather(torch.stack(self._batches)).cpu().double().unbind(1)
+        is_counted = (counts > 0) & (means.isfinite() | (not self._skips_nan))
+        return float((means * counts)[is_counted].sum() / counts[is_counted].sum())
+
+
 class ReshufflePosition(TrainerCallback, ExportableState):
     """Puts the loader's position into each checkpoint's trainer_state.json, under this class's name."""
 
@@ -62,7 +83,10 @@ class Trainer(transformers.Trainer):
 
     _resumed: TrainerState | None = None
     _start = _Start(0, 0)
+    _training_loader: EpochLoader | None = None
+    _losses: _Losses | None = None
     _batch_samples = 0
+    _batch_labels: Any = None
     _validation_loader: tuple[ValidationDataset[Any], ValidationLoader] | None = None
 
     def train(self, resume_from_checkpoint: str | bool | None = None, *args: Any, **options: Any) -> Any:
@@ -76,7 +100,23 @@ class Trainer(transformers.Trainer):
         self.add_callback(ReshufflePosition)
         return super().train(checkpoint or resume_from_checkpoint, *args, **options)
 
+    def _inner_training_loop(self, *args: Any, **options: Any) -> Any:
+        try:
+            return super()._inner_training_loop(*args, **options)
+        finally:
+            self._training_loader = None
+
+    def _prepare_for_training(self, *args: Any, **options: Any) -> Any:
+        prepared = super()._prepare_for_training(*args, **options)  # type: ignore[no-untyped-call]
+        # Wait for the epoch on every rank, so that a callback may peek on one.
+        if self._training_loader and self._start.epoch < self.state.num_train_epochs:
+            self._training_loader.next_pass_length()
+        return prepared
+
     def get_train_dataloader(self) -> Any:
+        # A second loader would take the dataset away from the one that is being trained on.
+        if self._training_loader:
+            return self._training_loader
         if (strategy := self.args.train_sampling_strategy) not in ("random", "sequential"):
             raise ValueError(f"reshuffle sets the order of the samples, so it cannot be {strategy!r}")
         dp_rank = data_parallel_rank(self.accelerator)
@@ -104,18 +144,46 @@ class Trainer(transformers.Trainer):
         return self._validation_loader[1]
 
     def evaluation_loop(self, dataloader: Any, *args: Any, **options: Any) -> Any:
-        # The stock loop puts its own function back when it ends.
-        if isinstance(dataloader, ValidationLoader):
-            self.gather_function = self._gather_uneven
-        return super().evaluation_loop(dataloader, *args, **options)
+        if not isinstance(dataloader, ValidationLoader):
+            return super().evaluation_loop(dataloader, *args, **options)
+        stock_gather, self.gather_function = self.gather_function, self._gather_uneven
+        losses = self._losses = _Losses(self.args.device, skips_nan=self.args.logging_nan_inf_filter)
+        try:
+            output = super().evaluation_loop(cast(Any, dataloader), *args, **options)
+        finally:
+            self.gather_function, self._losses = stock_gather, None
+        if (loss := losses.mean(self.accelerator)) is not None and output.metrics is not None:
+            prefix = args[3] if len(args) > 3 else options.get("metric_key_prefix", "eval")
+            output.metrics[f"{prefix}_loss"] = loss
+        return output
 
     def prediction_step(self, model: Any, inputs: Any, *args: Any, **options: Any) -> Any:
-        if self.gather_function == self._gather_uneven:
-            self._batch_samples = find_batch_size(inputs)
-        return super().prediction_step(model, inputs, *args, **options)
+        if self._losses is None:
+            return super().prediction_step(model, inputs, *args, **options)
+        self._batch_samples, self._batch_labels = find_batch_size(inputs), None
+        outputs = super().prediction_step(model, inputs, *args, **options)
+        if outputs[0] is not None:
+            self._losses.add(
+                outputs[0], self._batch_samples if self._batch_labels is None else self._batch_labels
+            )
+        return outputs
+
+    def _get_num_items_in_batch(self, *args: Any, **options: Any) -> Any:
+        """In an evaluation, makes a loss the mean over this rank's own labels, and notes their number."""
+        if self._losses is None:
+            return super()._get_num_items_in_batch(*args, **options)
+        averages, self.args.average_tokens_across_devices = self.args.average_tokens_across_devices, False
+        try:
+            own = self._batch_labels = super()._get_num_items_in_batch(*args, **options)
+        finally:
+            self.args.average_tokens_across_devices = averages
+        if own is None or not averages:
+            return own
+        # The stock Trainer multiplies the loss by the number of devices again.
+        return own * self.accelerator.num_processes * max(self.args.n_gpu, 1)
 
     def _gather_uneven(self, tensors: Any) -> Any:
-        """Weighs a batch's loss by its samples. The stock loop has repeated it as if the batch were full."""
+        """Repeats a batch's loss for each of its samples. The stock loop takes the batch for full."""
         full, samples = self.args.eval_batch_size, self._batch_samples
         if isinstance(tensors, torch.Tensor) and tensors.shape == (full,) and samples != full:
             tensors = tensors[:1].repeat(samples)
@@ -143,6 +211,10 @@ class Trainer(transformers.Trainer):
         values = super().set_initial_training_values(args, dataloader)
         epochs, epoch_steps, *unchanged, max_steps = values
         self._start = _Start(0, 0)
+        if isinstance(dataloader, EpochLoader):
+            self._training_loader = dataloader
+            dataloader._follow(lambda: self.state.global_step)
+            dataloader.set_epoch(0)
         if self._resumed is None:
             return values
         saved = cast(dict[str, Any], self._resumed.stateful_callbacks).get(ReshufflePosition.__name__)
@@ -154,6 +226,10 @@ class Trainer(transformers.Trainer):
         dataloader.load_state_dict(saved["loader"])
         epoch, accumulation = dataloader.next_epoch, args.gradient_accumulation_steps
         rest = dataloader.next_pass_length() if epoch == saved["loader"]["epoch"] else len(dataloader)
+        # The stock loop would take an epoch with no batch left for an empty dataset, and stop.
+        if rest == 0:
+            epoch, rest = epoch + 1, len(dataloader)
+            dataloader.set_epoch(epoch)
         # Skip whole steps only, so that the Trainer's steps keep their full number of batches.
         self._start = _Start(epoch, (len(dataloader) - rest) // accumulation * accumulation)
         steps_at_epoch_end = self._resumed.global_step + math.ceil(rest / accumulation)
@@ -161,6 +237,8 @@ class Trainer(transformers.Trainer):
             epochs = epoch + 1 + math.ceil((max_steps - steps_at_epoch_end) / epoch_steps)
         else:
             max_steps += steps_at_epoch_end - (epoch + 1) * epoch_steps
+        if self._resumed.global_step >= max_steps:
+            epochs = min(epochs, epoch)
         return epochs, epoch_steps, *unchanged, max_steps
 
     def _init_training_state(self, *args: Any, **options: Any) -> tuple[int, int]:

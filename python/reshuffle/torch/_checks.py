@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 from torch.utils.data import get_worker_info
 
 from reshuffle import DividedTwice, EpochRepeated, Error
-from reshuffle.torch._frameworks import Framework
+from reshuffle.torch._frameworks import EPOCH_LOADER, Framework
 from reshuffle.torch._loader import (
     Fetch,
     FetchFinder,
@@ -16,7 +16,7 @@ from reshuffle.torch._loader import (
     current_framework,
     current_loader,
 )
-from reshuffle.torch._passes import DirectPass, LoaderPass
+from reshuffle.torch._passes import DirectPass, LoaderPass, is_repeat
 from reshuffle.torch._shared import Shared
 
 OPT_OUT = "If this is what you want, pass Dataset(check_reads=False)."
@@ -46,6 +46,7 @@ class ReadChecks:
 
     def __init__(self) -> None:
         self._samples_read = Shared(Count(0, 0))
+        self._passes_read = Shared(Count(0, 0))
         # 0 while the latest loader reads in order.
         self._shuffled_batch_size = Shared(Count(0, 0))
         self._share = Shared(Share(0, 0, 0, 0))
@@ -85,7 +86,13 @@ class ReadChecks:
             _check_coverage(current)
         if current.may_be_a_share():
             self._record_share(current)
-        self._check_repeat(current, epoch)
+        # An EpochLoader sees what the trainer takes, and so judges repeats itself.
+        if not (isinstance(current, LoaderPass) and current.loader.framework == EPOCH_LOADER):
+            self._check_repeat(current, epoch)
+
+    def has_been_read(self, generation: int) -> bool:
+        """Whether there has been more than a peek."""
+        return self._samples_read.get().at(generation) > 0
 
     def check_finished_epoch(self, rank_counts: Collection[int], generation: int) -> None:
         """Raises if all that was read of an epoch is what a division among so many ranks leaves to one.
@@ -113,12 +120,13 @@ class ReadChecks:
                 f"the state of a StatefulDataLoader instead. {OPT_OUT}"
             )
 
-    def __getstate__(self) -> tuple[Any, ...]:
+    def __getstate__(self) -> dict[str, Any]:
         """Describes the loader now, since a process that it spawns will not have it on the stack."""
-        return self._samples_read, self._shuffled_batch_size, self._share, current_loader()
+        shared = {name: value for name, value in vars(self).items() if isinstance(value, Shared)}
+        return shared | {"_spawned_by": current_loader()}
 
-    def __setstate__(self, state: tuple[Any, ...]) -> None:
-        self._samples_read, self._shuffled_batch_size, self._share, self._spawned_by = state
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
         self._forget_passes()
 
     def _forget_passes(self) -> None:
@@ -161,19 +169,24 @@ class ReadChecks:
         """Raises if a pass wraps round, or is more than a peek when earlier ones read over half the epoch."""
         if not (samples := current.samples_trained_on()):
             return
-        if current.earlier_samples is None:
-            current.earlier_samples = self._samples_read.get().at(current.generation)
-        if 2 * current.earlier_samples > current.length:
-            fix = _framework(current).to_set_epoch
-        elif current.has_wrapped_round():
+        generation = current.generation
+        if current.earlier is None:
+            current.earlier = self._passes_read.get().at(generation), self._samples_read.get().at(generation)
+        passes, earlier_samples = current.earlier
+        if is_repeat(passes, earlier_samples, current.length):
+            raise epoch_repeated(epoch, _framework(current).to_set_epoch)
+        if current.has_wrapped_round():
             fix = f"end each pass after len(dataset) samples, and {_framework(current).to_set_epoch}"
-        else:
-            self._samples_read.set(Count(current.earlier_samples + samples, current.generation))
-            return
-        raise EpochRepeated(
-            f"epoch {epoch} is being read again with no new set_epoch(), so this rank would train on the "
-            f"same samples again. To fix it, {fix}. {OPT_OUT}"
-        )
+            raise epoch_repeated(epoch, fix)
+        self._passes_read.set(Count(passes + 1, generation))
+        self._samples_read.set(Count(earlier_samples + samples, generation))
+
+
+def epoch_repeated(epoch: int, fix: str) -> EpochRepeated:
+    return EpochRepeated(
+        f"epoch {epoch} is being read again with no new set_epoch(), so this rank would train on the "
+        f"same samples again. To fix it, {fix}. {OPT_OUT}"
+    )
 
 
 def _check_coverage(current: LoaderPass) -> None:

@@ -1,5 +1,6 @@
 """One rank's samples of its machine's slice, as a map-style dataset."""
 
+import copy
 import logging
 import os
 import sys
@@ -15,6 +16,7 @@ from reshuffle.torch import _state
 from reshuffle.torch._base import WorkerDataset
 from reshuffle.torch._checks import ReadChecks
 from reshuffle.torch._discards import Discards
+from reshuffle.torch._loader import is_accelerates_own_count
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
@@ -90,8 +92,14 @@ class Dataset(WorkerDataset[T]):
         self._early_start = early_start
         self._cursor = Shared(Cursor(0, 0, 0))
         self._checks = ReadChecks() if check_reads else None
+        self._trainer_pid = os.getpid()
         self._slice: Slice | None = None
         self._loaded_state: dict[str, Any] | None = None
+        # The state that the present epoch was resumed from.
+        self._resumed_from: dict[str, Any] | None = None
+        # The epoch that the program last asked for, until a loader with a count of its own has heard of it.
+        self._asked_epoch: int | None = None
+        self._accelerate_count: int | None = None
         self._group = group
         self._learn_ranks(group)
 
@@ -105,17 +113,26 @@ class Dataset(WorkerDataset[T]):
                 the job's membership. An epoch begun under another membership starts anew, unless the
                 dataset is elastic.
         """
+        if is_accelerates_own_count():
+            self._follow_accelerate(epoch)
+        else:
+            self._set_epoch(epoch, members)
+            self._asked_epoch = epoch
+
+    def _set_epoch(self, epoch: int, members: Iterable[str] | None) -> None:
+        self._part_from_other_ranks()
         self._learn_ranks(None)
         ranks = self._ranks
+        saved = self._state_to_resume(epoch)
         if self._checks and self._slice:
             rank_counts = ranks.total(len(self._slice.members)), ranks.local_ranks
-            self._checks.check_finished_epoch(rank_counts, self._cursor.get().generation)
+            self._checks.check_finished_epoch(rank_counts, self._generation)
         if members is None and self._elastic:
             members = ranks.by_worker
         if members is not None:
             members = sorted(members)
             ranks.check_membership(epoch, members)
-        checkpoint, state = self._resume_point(epoch, members)
+        checkpoint, state = self._resume_point(saved, epoch, members)
         if self._elastic and ranks.by_worker:
             start = state["start"] if state and self._tail != "uneven" else 0
             check_ranks_agree((epoch, checkpoint, start), self._group)
@@ -134,7 +151,7 @@ class Dataset(WorkerDataset[T]):
         ranks.check_membership(epoch, part.members)
 
         start = _state.start_in(state, self._division(part)) if state else 0
-        self._loaded_state = None
+        self._loaded_state, self._resumed_from = None, saved
         self._report_tail(part)
         self._slice = part
         self._start_at(part, start)
@@ -180,9 +197,7 @@ class Dataset(WorkerDataset[T]):
         if self._checks:
             self._checks.check_length()
         if not self._cursor.get().has_epoch and self._tail != "uneven":
-            job = self._await_job()
-            members = self._ranks.by_worker or job.members
-            return samples_per_rank(self._tail, job.corpus_samples, len(members), self._ranks.per_worker)
+            return self._whole_length()
         part, start = self._current()
         return max(0, len(self._positions(part)) - start)
 
@@ -212,13 +227,13 @@ class Dataset(WorkerDataset[T]):
                 stacklevel=2,
             )
         if not self._cursor.get().has_epoch:
-            return dict(self._loaded_state or {})
+            return dict(self._loaded_state or _state.before_any_epoch())
         part, start = self._current()
         if consumed is not None and consumed < 0:
             raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
         length = len(self._positions(part))
         if self._checks and consumed:
-            self._checks.check_resumable(consumed, length - start, self._cursor.get().generation)
+            self._checks.check_resumable(consumed, length - start, self._generation)
         return _state.saved(self._division(part), start, consumed, length)
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
@@ -226,13 +241,18 @@ class Dataset(WorkerDataset[T]):
 
         Never changes the epoch itself: StatefulDataLoader also loads the state of an epoch that is over.
         """
+        self._part_from_other_ranks()
         state = self._loaded_state = _state.loaded(state)
-        if not (state and self._cursor.get().has_epoch and (part := self.part).epoch == state["epoch"]):
+        if not self._cursor.get().has_epoch:
+            self._asked_epoch = state.get("resume_at", state.get("epoch"))
+            return
+        if not state or (part := self.part).epoch != state["epoch"]:
             return
         # A loader process must not ask for an epoch, so there another division can only raise.
         may_ask = self._elastic and torch.utils.data.get_worker_info() is None
         if may_ask and Division.saved_in(state) != self._division(part):
-            self.set_epoch(part.epoch, members=part.members)
+            self._set_epoch(part.epoch, part.members)
+            self._loaded_state = state
         else:
             self._start_at(part, _state.start_in(state, self._division(part)))
 
@@ -240,8 +260,55 @@ class Dataset(WorkerDataset[T]):
         """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
         return self.__dict__ | {"_slice": None, "_group": None}
 
+    @property
+    def _generation(self) -> int:
+        return self._cursor.get().generation
+
+    def _part_from_other_ranks(self) -> None:
+        """Ranks that are spawned with one dataset inherit memory that is meant for one rank's loaders."""
+        if self._trainer_pid != os.getpid() and torch.utils.data.get_worker_info() is None:
+            self._trainer_pid = os.getpid()
+            self._cursor, self._checks = copy.deepcopy((self._cursor, self._checks))
+
+    def _whole_length(self) -> int:
+        """This rank's samples in an epoch that is not resumed. Not for "uneven"."""
+        job = self._await_job()
+        members = self._ranks.by_worker or job.members
+        return samples_per_rank(self._tail, job.corpus_samples, len(members), self._ranks.per_worker)
+
+    def _take_asked_epoch(self) -> int | None:
+        epoch, self._asked_epoch = self._asked_epoch, None
+        return epoch
+
+    def _begin(self, epoch: int, state: _state.State | None) -> Callable[[int], dict[str, Any]]:
+        """Sets the epoch for an `EpochLoader`. Returns what gives its state after a number of samples."""
+        if state:
+            self._loaded_state = _state.loaded(state)
+        self.set_epoch(epoch)
+        self._asked_epoch = self._resumed_from = None
+        part, start = self._current()
+        division, length = self._division(part), len(self._positions(part))
+        return lambda consumed: _state.saved(division, start, consumed, length)
+
+    def _follow_accelerate(self, count: int) -> None:
+        """Accelerate counts whole passes from 0, so go on by those from the program's last word."""
+        before, self._accelerate_count = self._accelerate_count, count
+        asked = self._take_asked_epoch()
+        if not self._cursor.get().has_epoch:
+            self._set_epoch(count if asked is None else asked, None)
+        elif asked is None and count != before:
+            self._set_epoch(self.part.epoch + 1, None)
+
+    def _state_to_resume(self, epoch: int) -> dict[str, Any] | None:
+        """The state that was loaded for this epoch. It holds until more than a peek has been read."""
+        if state := self._loaded_state:
+            _state.check_job(state, self._await_job().id)
+        elif state is None and self._checks and not self._checks.has_been_read(self._generation):
+            state = self._resumed_from
+        return state if state and state["epoch"] == epoch else None
+
     def _start_at(self, part: Slice, start: int) -> None:
-        self._cursor.set(Cursor(part.lease, start, self._cursor.get().generation + 1))
+        self._cursor.set(Cursor(part.lease, start, self._generation + 1))
         if self._discards:
             self._discards.add(part, self._positions(part).never_read_from(start))
 
@@ -271,7 +338,7 @@ class Dataset(WorkerDataset[T]):
         remaining = range(start, len(own))
         positions = [own.position(remaining[index]) for index in indices]
         if self._checks:
-            self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._cursor.get().generation)
+            self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._generation)
         # Transform each sample before reading the next, which then reuses its memory. A whole batch's bytes
         # would go back to the kernel when freed, and faulting them in again costs more than reading them.
         items = [self._item(keys[position], part[position]) for position in positions]
@@ -282,10 +349,11 @@ class Dataset(WorkerDataset[T]):
     def _division(self, part: Slice) -> Division:
         return Division.of(part, self._ranks.per_worker, self._tail)
 
-    def _resume_point(self, epoch: int, members: list[str] | None) -> tuple[str | None, _state.State | None]:
-        """The checkpoint whose rest to ask for, if any; and the loaded state, if it is of that very slice."""
-        state = self._loaded_state
-        if not state or state["epoch"] != epoch:
+    def _resume_point(
+        self, state: _state.State | None, epoch: int, members: list[str] | None
+    ) -> tuple[str | None, _state.State | None]:
+        """The checkpoint whose rest to ask for, if any; and the state, if it is of that very slice."""
+        if not state:
             return None, None
         if self._elastic:
             job, ranks = self._await_job(), self._ranks.per_worker

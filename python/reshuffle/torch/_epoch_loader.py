@@ -1,38 +1,20 @@
 """A DataLoader's batches, epoch after epoch, with a position that a checkpoint can hold."""
 
+import copy
 import json
-from collections.abc import Iterator, Mapping
-from dataclasses import asdict, dataclass
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import asdict
 from typing import Any
 
 from torch.utils.data import DataLoader, SequentialSampler
 
-from reshuffle import StateMismatch
+from reshuffle import Error, StateMismatch
+from reshuffle.torch import _state
+from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._dataset import Dataset
-
-
-@dataclass(frozen=True)
-class Position:
-    """A loader's state. It is flat and always has every field, as torch.distributed.checkpoint needs."""
-
-    epoch: int
-    is_over: bool = False
-    dataset: str = ""
-    """The dataset's state in JSON, or empty at the start of an epoch."""
-    turn: int = 0
-    """How many batches a replica on several machines has trained on beyond the dataset's state."""
-    layout: str = ""
-    """What fixes which batches those are."""
-
-
-@dataclass
-class Pass:
-    """What there is to read of an epoch that the dataset has been set to."""
-
-    epoch: int
-    turns: range
-    """Numbers the batches from where the dataset starts. Only a replica on several machines skips any."""
-    taken: int = 0
+from reshuffle.torch._frameworks import EPOCH_LOADER
+from reshuffle.torch._readers import Pass, Position, Reader, Readers
+from reshuffle.torch._steps import step_watch
 
 
 class EpochLoader:
@@ -49,14 +31,28 @@ class EpochLoader:
 
     def __init__(self, loader: DataLoader[Any], *, dp_rank: int | None = None) -> None:
         self.dataset, self.batch_size = _check_loader(loader)
-        self.next_epoch = 0
-        """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
         self._loader = loader
         self._replica = self.dataset.join_group(dp_rank)
-        self._readers = len(self._replica.readers) if self._replica else 1
-        self._length = len(loader) * self._readers
+        self._machines = len(self._replica.readers) if self._replica else 1
+        self._job = self.dataset._await_job().id
+        whole, short = divmod(self.dataset._whole_length(), self.batch_size)
+        self._length = (whole + bool(short and not loader.drop_last)) * self._machines
+        self._readers = Readers(step_watch().count)
+        self._is_led = False
+        # Where a new iterator starts, and the position for as long as none has been trained on.
+        self._start = self._settled = self._edge(0)
         self._pass: Pass | None = None
         self._loaded: Position | None = None
+
+    @property
+    def next_epoch(self) -> int:
+        """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
+        self._catch_up()
+        return self._start.epoch
+
+    @next_epoch.setter
+    def next_epoch(self, epoch: int) -> None:
+        self.set_epoch(epoch)
 
     def __len__(self) -> int:
         """The batches in a whole epoch, also when a resume leaves fewer."""
@@ -65,11 +61,20 @@ class EpochLoader:
     def set_epoch(self, epoch: int) -> None:
         """Makes the next pass read this epoch. Needed only to jump, or after a pass that stopped early.
 
-        After `load_state_dict`, the saved epoch goes on from the saved batch.
+        The dataset's `set_epoch` does the same. After `load_state_dict`, the saved epoch goes on from the
+        saved batch.
         """
-        if self._pass and (self._pass.epoch != epoch or self._pass.taken):
-            self._pass = None
-        self.next_epoch = epoch
+        self.dataset._take_asked_epoch()
+        self._move_past_finished()
+        if epoch == self._start.epoch:
+            if self._pass and self._readers.has_begun(self._pass):
+                self._move_to(self._start)
+            elif self._is_led:
+                self._settled = self._start  # a state may be from the end of the epoch before
+        elif self._loaded and epoch == self._loaded.epoch and self._position() == self._loaded:
+            self._move_to(self._loaded)
+        else:
+            self._move_to(self._edge(epoch))
 
     def next_pass_length(self) -> int:
         """How many batches the next pass has. Waits for its epoch, so every rank must call it."""
@@ -78,67 +83,147 @@ class EpochLoader:
     def __iter__(self) -> Iterator[Any]:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
         current = self._open()
-        current.taken = 0
         if not current.turns:
-            self._move_past(current)
+            self._move_past()
             return
-        for batch in self._replica.broadcast(self._loader, current.turns) if self._replica else self._loader:
-            current.taken += 1
-            # Move on before the last batch, since frameworks count batches and never ask for one more.
-            if current.taken == len(current.turns):
-                self._move_past(current)
-            yield batch
+        batches = self._batches(current)
+        with self._readers.open(current) as reader:
+            for _ in current.turns:
+                self._check_may_go_on(reader)
+                try:
+                    batch = next(batches)
+                except StopIteration as stop:
+                    raise Error(
+                        f"the DataLoader ended after {reader.taken} of {len(current.turns)} batches; "
+                        "look for a StopIteration in its collate_fn or in the dataset's __getitem__"
+                    ) from stop
+                self._readers.count_batch(reader)
+                yield batch
+            reader.has_run_out = True
 
     def state_dict(self) -> dict[str, Any]:
-        """The position after the batches handed out so far. One rank's serves for all."""
-        return asdict(self._position(untrained_batches=0))
+        """The position after the batches that have reached the weights. One rank's serves for all.
+
+        Those are the ones handed out before the last step of a PyTorch optimizer. Until there has been such
+        a step, they are all that have been handed out.
+        """
+        self._catch_up()
+        return asdict(self._position())
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes the next pass go on from there. With `Dataset(elastic=True)`, also on other machines."""
         position = Position(**state)
+        _state.check_job(position.dataset_state, self._job)
         if position.turn and position.layout != self._layout():
             raise StateMismatch(
                 f"the state was saved when only {position.turn} of a replica's machines had had their turn, "
                 "so it needs the same machines and batch size; resume from a step that is a multiple of a "
                 "replica's machines, or set the state's \"turn\" to 0 to train on those batches again"
             )
-        self._pass, self._loaded = None, position
-        self.next_epoch = position.epoch + position.is_over
+        self.dataset._take_asked_epoch()
+        self._move_to(position)
+        self._loaded = position
+        if position.is_over:
+            self._start = self._edge(position.epoch + 1)
 
-    def _position(self, untrained_batches: int) -> Position:
-        current, loaded = self._pass, self._loaded
-        if current is None:
-            is_at_loaded = loaded and self.next_epoch - loaded.epoch in (0, loaded.is_over)
-            return loaded if loaded and is_at_loaded else Position(self.next_epoch)
-        trained = max(current.taken - untrained_batches, 0)
-        if trained == len(current.turns):
-            return Position(current.epoch, is_over=True)
-        # The dataset's state has one count for all ranks, so it covers whole rounds of turns.
-        rounds, turn = divmod(current.turns[trained], self._readers)
-        dataset = json.dumps(self.dataset.state_dict(consumed=rounds * self.batch_size))
-        return Position(current.epoch, dataset=dataset, turn=turn, layout=self._layout() if turn else "")
+    def _follow(self, count_steps: Callable[[], int]) -> None:
+        """Hands the epoch to a framework's trainer, which counts its own steps and calls `set_epoch`."""
+        self._readers, self._is_led = Readers(count_steps), True
+        self._readers.expect_steps()
+
+    def _accumulating(self) -> int:
+        """How many of the latest batches are known to be waiting for a step."""
+        return 0
+
+    def _most_batches(self) -> int | None:
+        """After how many batches a whole epoch ends, if that is early."""
+        return None
+
+    def _position(self) -> Position:
+        return self._readers.position(self._accumulating()) or self._settled
+
+    def _edge(self, epoch: int, *, is_over: bool = False) -> Position:
+        return Position(epoch, is_over, json.dumps({"job": self._job}))
 
     def _layout(self) -> str:
         return json.dumps({"batch_size": self.batch_size, "workers": self._replica and self._replica.layout})
 
+    def _move_to(self, start: Position) -> None:
+        self._readers.clear()
+        self._start, self._settled, self._pass = start, start, None
+
+    def _move_past(self) -> None:
+        """Leaves the position as it is, since the last batches may still be waiting for their step."""
+        self._settled = self._position()
+        self._start, self._pass, self._loaded = self._edge(self._start.epoch + 1), None, None
+
+    def _move_past_finished(self) -> None:
+        if not self._is_led and self._pass and self._readers.has_finished(self._pass):
+            self._move_past()
+
+    def _catch_up(self) -> None:
+        """Takes in the end of a pass, and an epoch that the program has given to the dataset itself."""
+        self._move_past_finished()
+        if self._is_led or (epoch := self.dataset._take_asked_epoch()) is None:
+            return
+        if self._loaded and epoch < self._loaded.epoch and self._position() == self._loaded:
+            raise StateMismatch(
+                f"the loader's state is in epoch {self._loaded.epoch}, but the dataset was then set to epoch "
+                f"{epoch}; start the loop at loader.next_epoch, or call loader.set_epoch({epoch}) to go back"
+            )
+        self.set_epoch(epoch)
+
     def _open(self) -> Pass:
         """The next pass. One that stopped early is not left behind, so that a peek costs no epoch."""
-        epoch = self.next_epoch
-        if self._pass and self._pass.epoch == epoch:
+        self._catch_up()
+        start = self._start
+        if (asked := self.dataset._take_asked_epoch()) not in (None, start.epoch):
+            raise Error(
+                f"the trainer is in epoch {start.epoch}, but the dataset was set to epoch {asked}; "
+                "remove that call of set_epoch(), since the trainer makes its own"
+            )
+        if self._pass and self._pass.generation == self.dataset._generation:
             return self._pass
-        if self._loaded and self._loaded.epoch != epoch:
-            self._loaded = None
-        start, turns = self._loaded or Position(epoch), range(0)
-        if not start.is_over:
-            if start.dataset:
-                self.dataset.load_state_dict(json.loads(start.dataset))
-            self.dataset.set_epoch(epoch)
-            turns = range(start.turn, len(self._loader) * self._readers)
-        self._pass = Pass(epoch, turns)
+        if start.is_over:
+            self._pass = Pass(range(0), lambda _: start, self.dataset._generation)
+            return self._pass
+        state_after = self.dataset._begin(start.epoch, start.dataset_state if start.is_mid_epoch else None)
+        turns = range(start.turn, len(self._loader) * self._machines)
+        if (most := self._most_batches()) is not None:
+            turns = turns[: max(most - (self._length - len(turns)), 0)]
+
+        def position_after(batches: int) -> Position:
+            if batches == len(turns):
+                return self._edge(start.epoch, is_over=True)
+            # The dataset's state has one count for all ranks, so it covers whole rounds of turns.
+            rounds, turn = divmod(turns[batches], self._machines)
+            state = state_after(rounds * self.batch_size)
+            if not (turn or state["start"] or state["checkpoint"]):
+                return self._edge(start.epoch)
+            return Position(start.epoch, False, json.dumps(state), turn, self._layout() if turn else "")
+
+        self._pass = Pass(turns, position_after, self.dataset._generation)
+        # The dataset may have been given a state of its own.
+        if not start.is_mid_epoch and (first := position_after(0)).is_mid_epoch:
+            self._start = self._settled = first
         return self._pass
 
-    def _move_past(self, finished: Pass) -> None:
-        self.next_epoch, self._loaded = finished.epoch + 1, None
+    def _batches(self, current: Pass) -> Iterator[Any]:
+        loader = self._loader
+        # Such a loader has one iterator, which a peek would send back to the start under training's feet.
+        if loader.persistent_workers and self._readers.is_being_read(current):
+            loader = copy.copy(loader)
+            loader._iterator = None
+        return self._replica.broadcast(loader, current.turns) if self._replica else iter(loader)
+
+    def _check_may_go_on(self, reader: Reader) -> None:
+        if reader.over is not self._pass or reader.over.generation != self.dataset._generation:
+            raise Error(
+                "the epoch was set, or a state was loaded, in the middle of this pass; "
+                "make a new iterator after that"
+            )
+        if self.dataset._checks and self._readers.is_repeat(reader):
+            raise epoch_repeated(self._start.epoch, EPOCH_LOADER.to_set_epoch)
 
 
 def _check_loader(loader: DataLoader[Any]) -> tuple[Dataset[Any], int]:

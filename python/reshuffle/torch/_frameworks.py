@@ -14,17 +14,18 @@ class Framework:
 
 
 PLAIN_PYTORCH = Framework((), "give the DataLoader the whole dataset and no sampler")
+EPOCH_LOADER = Framework(
+    ("reshuffle.torch._epoch_loader",),
+    PLAIN_PYTORCH.to_stop_dividing,
+    "call loader.set_epoch(epoch) after a pass that stops early",
+)
 
 USE_OUR_TRAINER = "use reshuffle.transformers.Trainer in place of transformers.Trainer"
 USE_OUR_DATA_MODULE = "pass trainer.fit(model, datamodule=reshuffle.lightning.DataModule(loader))"
 
 # The first match counts, since each Trainer is built on the library listed after it.
 FRAMEWORKS = (
-    Framework(
-        ("reshuffle.torch._epoch_loader",),
-        PLAIN_PYTORCH.to_stop_dividing,
-        "call loader.set_epoch(epoch) after a pass that stops early",
-    ),
+    EPOCH_LOADER,
     Framework(("transformers",), USE_OUR_TRAINER, USE_OUR_TRAINER),
     Framework(
         ("accelerate",),

@@ -40,6 +40,8 @@ class Loader:
     """The class that divides the samples among several ranks, if one does."""
     selected: int | None
     """How many samples a sampler or a Subset selects, if that is at most half of them."""
+    is_random: bool
+    """Whether the order is that of PyTorch's own shuffle."""
     batch_size: int | None
     """None if a batch sampler does not say."""
     planned_batches: int | None
@@ -98,6 +100,14 @@ def current_divider() -> str | None:
     )
 
 
+def is_accelerates_own_count() -> bool:
+    """Whether a loader that Accelerate has prepared is naming the epoch unasked, by its count of passes."""
+    return any(
+        frame.f_code.co_name == "__iter__" and _module(frame) == "accelerate.data_loader"
+        for frame in _stack()
+    )
+
+
 def current_loader(top: FrameType | None = None) -> Loader | None:
     """Describes the DataLoader on the call stack, or on the one below `top`, if there is one.
 
@@ -124,6 +134,7 @@ def current_loader(top: FrameType | None = None) -> Loader | None:
         framework=current_framework(top),
         divider=type(dividers[0]).__name__ if dividers else None,
         selected=_selected(iterator._dataset, samplers[-1], yields_batches),
+        is_random=isinstance(samplers[-1], RandomSampler),
         batch_size=batch_size,
         planned_batches=_planned_batches(samplers, batch_size),
         is_iterable=is_iterable,

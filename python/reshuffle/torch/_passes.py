@@ -13,6 +13,14 @@ PEEK_BATCHES = 3
 STRIDE_SAMPLES = 48
 
 
+def is_repeat(earlier_passes: int, earlier_read: int, length: int) -> bool:
+    """Whether one more pass repeats an epoch, if it is not known which were trained on. Peeks do not count.
+
+    One short pass may come first, as for a normalisation's statistics.
+    """
+    return earlier_passes > 1 or 2 * earlier_read > length
+
+
 class Pass:
     """Reads of one epoch that belong together. All indices lie between 0 and `length`."""
 
@@ -20,8 +28,8 @@ class Pass:
         self.length = length
         self.generation = generation
         self.processes = processes
-        self.earlier_samples: int | None = None
-        """What earlier passes read of the epoch, not counting peeks. None while this one may be a peek."""
+        self.earlier: tuple[int, int] | None = None
+        """The earlier passes over the epoch and their samples, without peeks. None while this may be one."""
         self.samples = 0
         self.batch_size = 1
         self.is_shuffled = False

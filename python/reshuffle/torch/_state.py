@@ -53,26 +53,35 @@ def saved(division: Division, start: int, consumed: int | None, length: int) -> 
     }
 
 
+def before_any_epoch() -> dict[str, Any]:
+    """It has the keys of any other state, since torch.distributed.checkpoint loads only those it finds."""
+    unknown = dict.fromkeys((*Division._fields, "trained"))
+    return {"version": VERSION, **unknown, "start": 0, "resume_at": 0}
+
+
 def loaded(state: State) -> dict[str, Any]:
-    """A saved state in the present version."""
+    """A saved state in the present version. Empty if it is from before any epoch."""
     # The first states had no version, and otherwise the fields of version 1.
     if (version := state.get("version", 1)) not in (1, VERSION):
         raise StateMismatch(
             f"the state has version {version}, and this reshuffle reads only up to version {VERSION}; "
             "install the reshuffle that saved it, or skip load_state_dict() to redo its epoch"
         )
-    return {"checkpoint": None, "trained": None, **state} if state else {}
+    return {"checkpoint": None, "trained": None, **state} if state.get("epoch") is not None else {}
 
 
 def start_in(state: State, division: Division) -> int:
     """The index at which a state resumes, perhaps beyond the end. Raises if it is of another division."""
-    _check(state, division, Division._fields)
+    check_job(state, division.job)
+    for name in Division._fields:
+        if state[name] != (value := getattr(division, name)):
+            raise _mismatch(state, name, value, TO_DIVIDE_THE_REST)
     return int(state["start"] if state["trained"] is None else state["trained"])
 
 
 def checkpoint_for(state: State, division: Division) -> str:
     """What a state has trained on, for the rest of its epoch to be divided anew."""
-    _check(state, division, ("job",))
+    check_job(state, division.job)
     if state["trained"] is None:
         raise StateMismatch(
             "the state does not say how far training had come, so the rest of its epoch cannot be divided "
@@ -85,15 +94,14 @@ def checkpoint_for(state: State, division: Division) -> str:
     return checkpoint(state["members"], trained, after=state["checkpoint"], pad=division.tail == "pad")
 
 
-def _check(state: State, division: Division, names: tuple[str, ...]) -> None:
-    for name in names:
-        if state[name] != (value := getattr(division, name)):
-            other_way = (
-                ", or start the job with the corpus, --seed, --scheme and --spare that it had"
-                if name == "job"
-                else f", or {TO_DIVIDE_THE_REST}"
-            )
-            raise StateMismatch(
-                f"the state was saved with {name} {state[name]}, not {value}, so its position means nothing "
-                f"here; skip load_state_dict() to redo epoch {division.epoch} from its start{other_way}"
-            )
+def check_job(state: State, job: str) -> None:
+    if state.get("job", job) != job:
+        other_way = "start the job with the corpus, --seed, --scheme and --spare that it had"
+        raise _mismatch(state, "job", job, other_way)
+
+
+def _mismatch(state: State, name: str, value: object, other_way: str) -> StateMismatch:
+    return StateMismatch(
+        f"the state was saved with {name} {state[name]}, not {value}, so its position means nothing "
+        f"here; skip load_state_dict() to begin the epoch from its start, or {other_way}"
+    )

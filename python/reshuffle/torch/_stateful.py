@@ -40,7 +40,7 @@ def _counted(state: Mapping[str, Any], batch_size: int) -> Mapping[str, Any]:
         own, main = snapshot["_worker_snapshots"]["worker_0"]["dataset_state"], snapshot["_main_snapshot"]
     else:
         own, main = state["dataset_state"], state
-    if not own or own.get("trained") is not None:
+    if not own or own.get("epoch") is None or own.get("trained") is not None:
         return own or {}
     steps = main["_sampler_iter_yielded"]
     samples = (main["_sampler_iter_state"] or {}).get("samples_yielded", steps)

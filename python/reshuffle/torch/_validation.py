@@ -3,16 +3,16 @@
 import math
 import os
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from typing import Any, TypeVar, cast
 
 import torch.distributed as dist
 from torch.utils.data import DataLoader, SequentialSampler
 
-from reshuffle import DividedTwice, Error, ValidationPart
+from reshuffle import Error, ValidationPart
 from reshuffle.torch._base import WorkerDataset
-from reshuffle.torch._loader import current_divider, current_loader
 from reshuffle.torch._replicas import Replica
+from reshuffle.torch._validation_checks import ValidationChecks
 
 T = TypeVar("T")
 
@@ -60,6 +60,7 @@ class ValidationDataset(WorkerDataset[T]):
         self._members: list[str] | None = None
         self._part: ValidationPart | None = None
         self._listed_at = 0.0
+        self._checks = ValidationChecks()
         self._join_group(group)
 
     @property
@@ -71,21 +72,16 @@ class ValidationDataset(WorkerDataset[T]):
         return self._part
 
     def __len__(self) -> int:
-        _refuse_division(current_divider())
+        self._checks.check_length()
         return len(self._positions(self.part))
 
     def __getitem__(self, index: int) -> T:
+        self._checks.check_read(index, self._ranks)
         part = self.part
         position = self._positions(part)[index]
         return self._item(part.keys[position], part[position])
 
-    def __getitems__(self, indices: Sequence[int]) -> list[T]:
-        _refuse_dividing_loader()
-        return [self[index] for index in indices]
-
     def __getstate__(self) -> dict[str, Any]:
-        """Checks the loader now, since a process that it spawns will not have it on the stack."""
-        _refuse_dividing_loader()
         return self.__dict__ | {"_part": None}
 
     def _positions(self, part: ValidationPart) -> range:
@@ -148,17 +144,3 @@ class ValidationLoader:
 
     def __iter__(self) -> Iterator[Any]:
         return self._replica.broadcast(self._loader, self._turns) if self._replica else iter(self._loader)
-
-
-def _refuse_dividing_loader() -> None:
-    if loader := current_loader():
-        _refuse_division(loader.divider)
-
-
-def _refuse_division(divider: str | None) -> None:
-    if divider:
-        raise DividedTwice(
-            f"the validation split is already divided among the ranks, but a {divider} divides it again, so "
-            "most of it would be left out. To fix it, give the DataLoader no sampler, and hand it to a "
-            "framework as docs/validation.md shows, or wrapped in reshuffle.torch.ValidationLoader"
-        )

@@ -1,0 +1,159 @@
+"""Which of an `EpochLoader`'s iterators training reads from, and how far it has come."""
+
+import json
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any
+
+from reshuffle.torch._passes import PEEK_BATCHES, is_repeat
+
+
+@dataclass(frozen=True)
+class Position:
+    """A loader's state. It is flat and always has every field, as torch.distributed.checkpoint needs."""
+
+    epoch: int
+    is_over: bool = False
+    dataset: str = ""
+    """The dataset's state in JSON. At either end of an epoch it has only the job, or is empty."""
+    turn: int = 0
+    """How many batches a replica on several machines has trained on beyond the dataset's state."""
+    layout: str = ""
+    """What fixes which batches those are."""
+
+    @property
+    def dataset_state(self) -> dict[str, Any]:
+        return dict(json.loads(self.dataset or "{}"))
+
+    @property
+    def is_mid_epoch(self) -> bool:
+        return "epoch" in self.dataset_state
+
+
+@dataclass(eq=False)
+class Pass:
+    """What there is to read of an epoch that the dataset has been set to."""
+
+    turns: range
+    """Numbers the batches from where the dataset starts. Only a replica on several machines skips any."""
+    position_after: Callable[[int], Position]
+    """Takes a number of those batches. It still holds when the dataset has moved on."""
+    generation: int
+    """The dataset's, which any later `set_epoch` changes."""
+
+
+@dataclass(eq=False)
+class Reader:
+    """One iterator over a pass."""
+
+    over: Pass
+    taken: int = 0
+    trained: int = 0
+    """How many batches it had given at the last optimizer step that was put down to it."""
+    has_read_since_step: bool = False
+    is_open: bool = True
+    has_run_out: bool = False
+
+    @property
+    def is_long(self) -> bool:
+        """Whether it is known to be more than a peek."""
+        return self.trained > 0 or self.taken > PEEK_BATCHES or self.has_run_out
+
+
+class Readers:
+    """Puts each optimizer step down to an iterator. The others are peeks, which move nothing.
+
+    Until a step has been seen there is nothing to go by, so every batch counts that is no evident peek.
+
+    Args:
+        count_steps: Gives a number that changes with each step, or None if steps cannot be seen.
+    """
+
+    def __init__(self, count_steps: Callable[[], int | None]) -> None:
+        self._sees_steps = False
+        self._count_steps = count_steps
+        self._steps = count_steps()
+        self._readers: list[Reader] = []  # the one that read last comes first
+        self._trainer: Reader | None = None
+
+    def expect_steps(self) -> None:
+        """Counts no batch before the first step either."""
+        self._look()
+        self._sees_steps = self._steps is not None
+
+    def clear(self) -> None:
+        self._look()
+        self._readers, self._trainer = [], None
+
+    @contextmanager
+    def open(self, over: Pass) -> Iterator[Reader]:
+        self._look()
+        # Of an earlier pass, keep only what a step or a checkpoint may yet be about.
+        self._readers = [it for it in self._readers if it.over is over or it is self._guess_trainer()]
+        reader = Reader(over)
+        try:
+            yield reader
+        finally:
+            self._look()
+            reader.is_open = False
+            if reader in self._readers and not self._may_be_training(reader):
+                self._readers.remove(reader)
+
+    def count_batch(self, reader: Reader) -> None:
+        self._look()
+        reader.taken += 1
+        reader.has_read_since_step = True
+        self._readers = [reader, *(it for it in self._readers if it is not reader)]
+
+    def position(self, accumulating: int) -> Position | None:
+        """None if nothing has been trained on. `accumulating` batches are known not to have been."""
+        self._look()
+        if self._sees_steps:
+            return self._trainer.over.position_after(self._trainer.trained) if self._trainer else None
+        reader = self._guess_trainer()
+        return reader.over.position_after(max(reader.taken - accumulating, 0)) if reader else None
+
+    def is_being_read(self, over: Pass) -> bool:
+        return any(it.is_open and it.taken < len(over.turns) for it in self._of(over))
+
+    def has_begun(self, over: Pass) -> bool:
+        return any(it.is_long for it in self._of(over))
+
+    def has_finished(self, over: Pass) -> bool:
+        whole = (it for it in self._of(over) if it.taken == len(over.turns))
+        return any(it.is_long or (not self._sees_steps and it.taken > 1) for it in whole)
+
+    def is_repeat(self, reader: Reader) -> bool:
+        """Whether training takes batches from this iterator that it has had from others."""
+        others = [it for it in self._of(reader.over) if it is not reader]
+        if self._sees_steps:
+            # Allow a few trial steps, as to warm up a compiled model.
+            return reader.trained > 0 and sum(it.trained for it in others) > PEEK_BATCHES
+        earlier = [it.taken for it in others if it.is_long]
+        return reader.taken >= PEEK_BATCHES and is_repeat(len(earlier), sum(earlier), len(reader.over.turns))
+
+    def _of(self, over: Pass) -> list[Reader]:
+        self._look()
+        return [it for it in self._readers if it.over is over]
+
+    def _may_be_training(self, reader: Reader) -> bool:
+        return reader.is_open or reader.is_long or (not self._sees_steps and reader.taken > 1)
+
+    def _guess_trainer(self) -> Reader | None:
+        latest = (it for it in self._readers if it.over is self._readers[0].over)
+        return max(latest, key=lambda it: (it.is_long and it.taken, it.is_open), default=None)
+
+    def _look(self) -> None:
+        """Takes in the steps since the last look. Comes before every change, so that their order is known."""
+        steps, before = self._count_steps(), self._steps
+        if steps == before:
+            return
+        self._steps, self._sees_steps = steps, steps is not None
+        candidates = [it for it in self._readers if it.has_read_since_step and self._may_be_training(it)]
+        if candidates:
+            latest = (it for it in candidates if it.over is candidates[0].over)
+            self._trainer = max(latest, key=lambda it: (it.trained > 0, it.is_open))
+            self._trainer.trained = self._trainer.taken
+        for reader in self._readers:
+            reader.has_read_since_step = False
