@@ -32,6 +32,10 @@ RULES = {
     "half_the_bytes": "B5 D50",
     "outlives": "D31 D46 D47 D51",
     "needs_nobody": "B3 D9 D13 D38",
+    "trained_once": "D20 D66 D68",
+    "launch_goes_on": "D74 D76",
+    "launch_ends": "D74 D79",
+    "nothing_left": "D75",
 }
 # Other rules judge `Removed` and `SliceExpired`.
 ERRORS = {
@@ -50,7 +54,7 @@ def release(event):
     return event["epoch"], event["checkpoint"], tuple(event["members"])
 
 
-class Checker:
+class Record:
     """Each `check_` method yields (rule, time, text) for every breach."""
 
     def __init__(self, events):
@@ -59,21 +63,6 @@ class Checker:
             self.of[event["kind"]].append(event)
         self.job, self.end = self.of["job"][0], max(event["t"] for event in events)
         self.corpus, self.settings = self.job["corpus"], self.job["settings"]
-        self.leases = {}
-        self.seen = {}
-        self.asks = collections.defaultdict(list)
-        self.slices = collections.defaultdict(dict)
-        self.lengths, self.first_ask = collections.defaultdict(dict), {}
-        for got in self.of["got"]:
-            self.leases.setdefault(got["lease"], got)
-            self.seen.setdefault(release(got), got["t"])
-            self.lengths[release(got)].setdefault(got["worker"], got["length"])
-        for ask in self.of["ask"]:
-            self.asks[ask["worker"]].append(ask)
-            self.first_ask.setdefault((portion(ask), ask["worker"], ask["rank"]), ask["t"])
-        for read in self.of["read"]:
-            for position, key, _ in read["seen"]:
-                self.slices[release(self.leases[read["lease"]]), read["worker"]].setdefault(position, key)
 
     def breaches(self):
         found = [
@@ -90,6 +79,28 @@ class Checker:
             }
             for rule, t, text in sorted(found, key=lambda b: b[1])
         ]
+
+
+class Checker(Record):
+    """Judges a job whose nodes the check starts itself."""
+
+    def __init__(self, events):
+        super().__init__(events)
+        self.leases = {}
+        self.seen = {}
+        self.asks = collections.defaultdict(list)
+        self.slices = collections.defaultdict(dict)
+        self.lengths, self.first_ask = collections.defaultdict(dict), {}
+        for got in self.of["got"]:
+            self.leases.setdefault(got["lease"], got)
+            self.seen.setdefault(release(got), got["t"])
+            self.lengths[release(got)].setdefault(got["worker"], got["length"])
+        for ask in self.of["ask"]:
+            self.asks[ask["worker"]].append(ask)
+            self.first_ask.setdefault((portion(ask), ask["worker"], ask["rank"]), ask["t"])
+        for read in self.of["read"]:
+            for position, key, _ in read["seen"]:
+                self.slices[release(self.leases[read["lease"]]), read["worker"]].setdefault(position, key)
 
     def check_reads(self):
         for read in self.of["read"] + self.of["validation"]:
@@ -437,6 +448,50 @@ class Checker:
                 )
 
 
+class LaunchChecker(Record):
+    """Judges a job under `reshuffle run`."""
+
+    def check_ledger(self):
+        most_ranks = max((trained["ranks"] for trained in self.of["trained"]), default=0)
+        for ledger in self.of["ledger"]:
+            for epoch in range(ledger["resume_at"]):
+                items = ledger["epochs"].get(str(epoch), [])
+                keys = {key for key, _ in items}
+                missed, repeated = len(self.corpus.keys() - keys), len(items) - len(keys)
+                if missed or repeated >= most_ranks:  # The tail is padded.
+                    yield (
+                        "trained_once",
+                        ledger["t"],
+                        f"epoch {epoch} missed {missed} and repeated {repeated}",
+                    )
+                if any(self.corpus.get(key, [None])[0] != digest for key, digest in items):
+                    yield "right_bytes", ledger["t"], f"epoch {epoch} was trained on wrong bytes"
+
+    def check_launches(self):
+        for expect in self.of["expect"]:
+            rule, start, bound = expect["rule"], expect["t"], expect["bound"]
+            if rule == "launch_goes_on":
+                if sum(start < trained["t"] <= start + bound for trained in self.of["trained"]) < 2:
+                    yield rule, start, f"no two epochs in {bound} s"
+                continue
+            end = min([launch["t"] for launch in self.of["launch"] if launch["t"] > start], default=self.end)
+            codes = {it["host"]: it["code"] for it in self.of["ended"] if start < it["t"] <= end}
+            if late := sorted(set(expect["hosts"]) - set(codes)):
+                yield rule, start, f"`run` had not ended on {late} after {bound} s"
+            elif expect["outcome"] != "any" and any(
+                (code == 0) != (expect["outcome"] == "success") for code in codes.values()
+            ):
+                yield rule, start, f"the launch was a {expect['outcome']}, and its exit codes were {codes}"
+        for left in self.of["left"]:
+            yield "nothing_left", left["t"], f"{left['host']} still runs {left['processes']}"
+        for exit in self.of["exit"]:
+            yield "no_crash", exit["t"], f"{exit['node']} ended with {exit['code']}: {exit['text']!r}"
+
+
+def checker_for(events):
+    return (LaunchChecker if any(event["kind"] == "launch" for event in events) else Checker)(events)
+
+
 def load(path):
     with open(path) as record:
         return [json.loads(line) for line in record]
@@ -456,5 +511,5 @@ def report(breaches):
 
 
 if __name__ == "__main__":
-    report(found := Checker(load(sys.argv[1])).breaches())
+    report(found := checker_for(load(sys.argv[1])).breaches())
     sys.exit(bool(found))

@@ -24,6 +24,15 @@ HOSTS = ["m0", "m1", "m2", "s0", "s1", "r0", "r1", "etcd", *WORKERS]
 IP = {host: f"10.9.0.{i + 1}" for i, host in enumerate(HOSTS)}
 RANKS = {name: 2 if name == "w1" else 1 for name in WORKERS}
 EVICT_AFTER = 6
+OWN_DISK = ["m0", "m1", "w2", "w3"]  # These can lose their power alone. The others share one disk.
+# Covers a folder with a FUSE file system that never answers. Once this ends, reads there fail instead.
+STUCK_MOUNT = """
+import ctypes, os, sys, time
+options = f"fd={os.open('/dev/fuse', os.O_RDWR)},rootmode=40000,user_id=0,group_id=0"
+assert ctypes.CDLL(None).mount(b"stuck", sys.argv[1].encode(), b"fuse", 0, options.encode()) == 0
+print(flush=True)
+time.sleep(900)
+"""
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 
 
@@ -31,10 +40,16 @@ def sh(*argv, text=None):
     return subprocess.run(list(map(str, argv)), input=text, text=True, check=True, capture_output=True).stdout
 
 
+def mounts_of(process):
+    return ["nsenter", "--mount", "--target", str(process.pid)]
+
+
 def wire():
     """A bridge that floods multicast, and drops what goes between a pair of ports in `cut`, and UDP to those
     in `deaf`. The operator is never cut off.
     """
+    # Each node gets a copy of our mounts. A disk that we unmount must leave those too.
+    sh("mount", "--make-rshared", "/")
     os.makedirs("/run/netns", exist_ok=True)
     sh("mount", "-t", "tmpfs", "names", "/run/netns")
     lines = [
@@ -65,6 +80,47 @@ def wire():
     )
 
 
+def write_corpus(folder, settings, rng):
+    """Returns {key: [digest, size]}. One sample may be empty, and two are the same."""
+    corpus, sigma = {}, settings["sigma"]
+    for i in range(settings["samples"] + 23 * settings["validation"]):
+        is_training = i < settings["samples"]
+        mean = settings["size"] if is_training else min(settings["size"], 900_000)
+        data = rng.randbytes(int(mean * rng.lognormvariate(-(sigma**2) / 2, sigma)))
+        if i == 7 and sigma:
+            data = b""
+        elif i in (8, 9):
+            data = b"twin" * (mean // 4)
+        key = f"{'train' if is_training else 'val'}/{i}"
+        (folder / key).parent.mkdir(parents=True, exist_ok=True)
+        (folder / key).write_bytes(data)
+        corpus[key] = [hashlib.sha256(data).hexdigest()[:12], len(data)]
+    return corpus
+
+
+class Disk:
+    """An ext4 on a loop device, which can lose its power."""
+
+    def __init__(self, path, size="1G"):
+        self.path, self.image = path, path.with_suffix(".image")
+        path.mkdir(parents=True)
+        sh("mkfs.ext4", "-qm0", "-N1024", "-Elazy_journal_init", self.image, size)
+        sh("mount", "-o", "loop", self.image, path)
+
+    def unmount(self):
+        sh("umount", self.path)
+
+    @contextlib.contextmanager
+    def power_cut(self):
+        """What was not synced is lost. End the processes that use it inside."""
+        descriptor = os.open(self.path, os.O_RDONLY)
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
+        os.close(descriptor)
+        yield
+        self.unmount()
+        sh("mount", "-o", "loop", self.image, self.path)
+
+
 class Job:
     def __init__(self, root, settings):
         self.root, self.settings, self.rng = Path(root), settings, random.Random(settings["seed"])
@@ -86,10 +142,8 @@ class Job:
         self.first_seen = {}
         self.top_epoch = 0
         self.originals = {}
-        # The folders of masters and workers share one ext4 of their own, so that it can lose its power, or be
-        # full.
-        self.disks = self.root / "disks"
-        self.disks.mkdir(parents=True)
+        self.tools, self.covered, self.liar = [], [], None
+        self.root.mkdir()
         self.record = (self.root / "record.jsonl").open("w")
 
     def use(self, transport):
@@ -132,22 +186,8 @@ class Job:
             ]
 
     def __enter__(self):
-        settings, rng, corpus = self.settings, self.rng, {}
-        for i in range(settings["samples"] + 23 * settings["validation"]):
-            size = int(
-                settings["size"] * rng.lognormvariate(-(settings["sigma"] ** 2) / 2, settings["sigma"])
-            )
-            key = f"{'train' if i < settings['samples'] else 'val'}/{i}"
-            data = (
-                b""
-                if i == 7 and settings["sigma"]
-                else b"twin" * (settings["size"] // 4)
-                if i in (8, 9)
-                else rng.randbytes(size)
-            )
-            (self.root / "corpus" / key).parent.mkdir(parents=True, exist_ok=True)
-            (self.root / "corpus" / key).write_bytes(data)
-            corpus[key] = [hashlib.sha256(data).hexdigest()[:12], len(data)]
+        settings, rng = self.settings, self.rng
+        corpus = write_corpus(self.root / "corpus", settings, rng)
         self.keys = ["--credentials", self.root / "keys"]
         self.selection = ["--manifest", self.root / "manifest"] + ["--validation", "val"] * settings[
             "validation"
@@ -164,8 +204,8 @@ class Job:
             evict_after=EVICT_AFTER,
             disk=self.disk,
         )
-        sh("mkfs.ext4", "-qm0", "-N1024", "-Elazy_journal_init", self.root / "image", "1G")
-        sh("mount", "-o", "loop", self.root / "image", self.disks)
+        self.disks = {host: Disk(self.root / f"disk-{host}", "256M") for host in OWN_DISK}
+        self.disks["shared"] = Disk(self.root / "disk-shared")
         self.order(held=[], take_back=0, idle=True, discards=settings["discards"])
         self.uncut()
         for host in rng.sample(self.hosts, len(self.hosts)):
@@ -180,12 +220,14 @@ class Job:
 
     def __exit__(self, *_):
         self.is_over = True
+        self.end_tools()
         self.stop_trainers(WORKERS)
         for host in self.hosts:
             self.kill(host)
         for thread in self.watchers:
             thread.join()
-        sh("umount", self.disks)
+        for disk in self.disks.values():
+            disk.unmount()
         for log in self.root.glob("*.log"):
             for line in log.read_text(errors="replace").splitlines():
                 if "panicked" in line:
@@ -196,7 +238,7 @@ class Job:
         return ",".join(f"{IP[master]}:7400" for master in masters or self.masters)
 
     def folder(self, host):
-        return (self.root if host == "etcd" else self.disks) / host
+        return (self.root if host == "etcd" else self.disks.get(host, self.disks["shared"]).path) / host
 
     def argv(self, host):
         s, folder, etcd = self.settings, self.folder(host), f"http://{IP['etcd']}:2379"
@@ -213,6 +255,8 @@ class Job:
                 "error",
             ]
         corpus, master = ["--corpus", self.root / "corpus", *self.selection], ["--master", self.addresses()]
+        if host == self.liar:
+            master[1] = ",".join(f"{IP[host]}:{7500 + i}" for i in range(len(self.masters)))
         flags = {
             "m": [
                 "master",
@@ -274,23 +318,53 @@ class Job:
         while self.slowed:
             sh("tc", "qdisc", "del", "dev", self.slowed.pop(), "root")
 
-    def slow(self, host):
+    def slow(self, host, mbit=20):
         self.slowed.add(host)
-        sh(
-            "tc",
-            "qdisc",
-            "replace",
-            "dev",
-            host,
-            "root",
-            "tbf",
-            "rate",
-            "20mbit",
-            "burst",
-            "64k",
-            "limit",
-            "256k",
-        )
+        sh(*f"tc qdisc replace dev {host} root tbf rate {mbit}mbit burst 64k limit 256k".split())
+
+    def fail_disk(self, host, calls, effect):
+        """These system calls of the node fail or stall, until `end_tools`. `effect` is in strace's words."""
+        if node := self.nodes.get(host):
+            inject = ["-e", f"trace={calls}", "-e", f"inject={calls}:{effect}"]
+            argv = ["strace", "-qq", "-f", "-o", os.devnull, *inject, "-p", str(node.pid)]
+            self.tools.append(subprocess.Popen(argv))
+
+    def cover_corpus(self, host, hangs):
+        """The node's reads of the corpus hang or fail, until `end_tools`."""
+        if node := self.nodes.get(host):
+            argv = [*mounts_of(node), sys.executable, "-c", STUCK_MOUNT, self.root / "corpus"]
+            self.tools.append(tool := subprocess.Popen(argv, stdout=subprocess.PIPE))
+            assert tool.stdout.readline(), "cannot mount FUSE"
+            self.covered.append(node)
+            if not hangs:
+                tool.kill()
+
+    def lie(self, host):
+        """The worker restarts behind liar.py, until `end_tools`."""
+        me = {"keys": str(self.root / "keys"), "masters": [IP[it] for it in self.masters], "names": WORKERS}
+        script = [
+            sys.executable,
+            Path(__file__).with_name("liar.py"),
+            json.dumps(me | {"seed": self.rng.random()}),
+        ]
+        with open(self.root / "liar.log", "a") as log:
+            self.tools.append(
+                subprocess.Popen(["ip", "netns", "exec", host, *script], stdout=log, stderr=log)
+            )
+        self.kill(host)
+        self.liar = host
+        self.start(host)
+
+    def end_tools(self):
+        while self.tools:
+            (tool := self.tools.pop()).kill()
+            tool.wait()
+        while self.covered:
+            if (node := self.covered.pop()).poll() is None:
+                sh(*mounts_of(node), "umount", "--lazy", "--no-canonicalize", self.root / "corpus")
+        if self.liar:
+            self.kill(self.liar)
+            self.liar = None
 
     def snapshot(self, host):
         """Keeps the folder as a crash at this moment would leave it."""
@@ -309,18 +383,17 @@ class Job:
                 capture_output=True,
             )
 
-    def cut_power(self):
-        """Every node and trainer dies at once, and what was not synced is lost."""
-        for host in self.hosts:
+    def cut_power(self, alone=None):
+        """Every node and trainer dies at once, or those of one machine. What was not synced is lost."""
+        hosts = [alone] if alone else self.hosts
+        for host in hosts:
             self.pause(host)
-        self.stop_trainers(WORKERS)
-        with self.lock:
-            fcntl.ioctl((disks := os.open(self.disks, os.O_RDONLY)), EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
-            os.close(disks)
-            for host in self.hosts:
+        self.stop_trainers(hosts)
+        with self.lock, contextlib.ExitStack() as stack:
+            for disk in [self.disks[alone]] if alone else self.disks.values():
+                stack.enter_context(disk.power_cut())
+            for host in hosts:
                 self.kill(host)
-            sh("umount", self.disks)
-            sh("mount", "-o", "loop", self.root / "image", self.disks)
 
     def order(self, **orders):
         self.orders = getattr(self, "orders", {}) | orders
@@ -440,11 +513,11 @@ class Job:
                         "disks",
                         bytes={
                             name: [
-                                (self.disks / name / "reshuffle.data").stat().st_size,
-                                sum(file.stat().st_size for file in (self.disks / name).iterdir()),
+                                (self.folder(name) / "reshuffle.data").stat().st_size,
+                                sum(file.stat().st_size for file in self.folder(name).iterdir()),
                             ]
                             for name in WORKERS
-                            if (self.disks / name / "reshuffle.data").exists()
+                            if (self.folder(name) / "reshuffle.data").exists()
                         },
                     )
 

@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import time
 
-from job import EVICT_AFTER, RANKS, SIZE, WORKERS, sh
+from job import EVICT_AFTER, OWN_DISK, RANKS, SIZE, WORKERS, sh
 
 import reshuffle
 
@@ -175,7 +175,8 @@ def one_fault(job):
         job.slow(host)
     elif kind == "full":
         fault(job, "full disk")
-        subprocess.run(["fallocate", "-l", "1G", job.disks / "filler"], capture_output=True)
+        for disk in job.disks.values():
+            subprocess.run(["fallocate", "-l", "1G", disk.path / "filler"], capture_output=True)
     elif kind == "corpus":
         fault(job, "change a corpus file")
         job.originals.setdefault(
@@ -190,8 +191,11 @@ def one_fault(job):
         fault(job, "swap disks", [name, other])
         job.kill(name)
         job.kill(other)
-        for source, target in [(name, "swap"), (other, name), ("swap", other)]:
-            os.rename(job.folder(source), job.folder(target))
+        here, there, aside = job.folder(name), job.folder(other), job.root / "swap"
+        for source, target in [(here, aside), (there, here), (aside, there)]:
+            # A full disk leaves a folder incomplete, which is one more fault.
+            subprocess.run(["mv", "--no-target-directory", source, target], capture_output=True)
+            shutil.rmtree(source, ignore_errors=True)
         job.start(name)
         job.start(other)
 
@@ -445,6 +449,73 @@ def remove_half(job):
     time.sleep(EVICT_AFTER + 6)
 
 
+def hung_sender(job):
+    """One sender's reads of the corpus hang or fail. The other must do its work meanwhile."""
+    sender, hangs = job.rng.choice(["s0", "s1"]), job.rng.random() < 0.6
+    fault(job, "corpus hangs" if hangs else "corpus fails", [sender])
+    job.cover_corpus(sender, hangs)
+    if job.rng.random() < 0.5:
+        bounce(job, job.rng.choice(job.members), "wiped")
+    restart_trainers(job, "jump")
+    expect(job, "outlives", job.settings["bound"] * 2)
+
+
+def failing_disk(job):
+    """For some seconds, the reads, writes or syncs of one or two nodes fail or stall: all, or some."""
+    rng = job.rng
+    for host in rng.sample([job.leader()[0], *job.members[:3]], rng.randint(1, 2)):
+        syncs, writes, reads = "fsync,fdatasync", "pwrite64,pwritev,fallocate,ftruncate", "pread64,preadv"
+        calls = rng.choice([syncs, syncs, writes, reads, f"{syncs},{writes},{reads}"])
+        effect = rng.choice(
+            ["error=EIO", "error=EIO", "error=EIO:when=1+3", "error=ENOSPC", "delay_enter=3s"]
+        )
+        fault(job, f"{calls}: {effect}", [host], [host])
+        job.fail_disk(host, calls, effect)
+    if rng.random() < 0.5:
+        restart_trainers(job, rng.choice(["jump", "go back", "all restart"]))
+    time.sleep(rng.choice([1, 3, 8]))
+    if rng.random() < 0.3:
+        job.end_tools()
+        power_cut(job)
+
+
+def slow_port(job):
+    """One worker's port is so slow that a large sample takes seconds. It is late, but must be served."""
+    name, mbit = job.rng.choice(job.members), job.rng.choice([5, 8])
+    fault(job, f"port of {mbit} Mbit/s", [name], [name])
+    job.slow(name, mbit)
+    # It may be sent its slice and its spare, and a coded stream besides, in each of two epochs.
+    slice_s = job.settings["samples"] * job.settings["size"] * 8 / len(job.members) / (mbit * 1e6)
+    expect(job, "outlives", job.settings["bound"] + 2 * (2 + job.settings["spare"]) * slice_s)
+
+
+def one_power_cut(job):
+    """One machine at a time loses its power, while the others go on."""
+    for _ in range(job.rng.randint(1, 3)):
+        if job.rng.random() < 0.3:
+            change_members(job)
+        host = job.rng.choice([it for it in OWN_DISK if it in job.hosts])
+        fault(job, "power cut", [host], [host])
+        job.cut_power(host)
+        time.sleep(job.rng.choice([0, 0.3, 2]))
+        job.start(host)
+        if host in WORKERS:
+            now = job.last_got.get(host, {"epoch": job.top_epoch, "checkpoint": None})
+            job.start_trainers([host], now["epoch"], now["checkpoint"], insists=False)
+        time.sleep(job.rng.random())
+
+
+def liar(job):
+    """A member lies about the terms, releases and members that it remembers, perhaps to a new master."""
+    name = job.rng.choice(job.members)
+    fault(job, "lie", [name], [name])
+    job.lie(name)
+    if job.rng.random() < 0.5:
+        bounce(job, job.leader()[0], job.rng.choice([None, "wiped"]))
+    time.sleep(4)
+    assert "lied" in (job.root / "liar.log").read_text(), "the liar said nothing"
+
+
 ROUNDS = {
     mixed: 6,
     jump: 2,
@@ -460,8 +531,13 @@ ROUNDS = {
     stays_down: 0.5,
     rollback: 1,
     remove_half: 0.5,
+    hung_sender: 1,
+    failing_disk: 2,
+    slow_port: 1,
+    one_power_cut: 2,
+    liar: 1,
 }
-MAY_SPLIT = [rollback, remove_half]  # What follows these in the same job could not be judged.
+MAY_SPLIT = [rollback, remove_half, liar]  # What follows these in the same job could not be judged.
 
 
 def expect(job, rule, bound):
@@ -511,11 +587,13 @@ def expect(job, rule, bound):
 def settle(job):
     job.note("heal")
     job.uncut()
-    (job.disks / "filler").unlink(missing_ok=True)
+    job.end_tools()
+    for disk in job.disks.values():
+        (disk.path / "filler").unlink(missing_ok=True)
     job.order(held=[], take_back=0, discards=job.settings["discards"])
-    for path, data in list(job.originals.items()):
-        if path.write_bytes(data) >= 0:
-            job.originals.popitem()
+    while job.originals:
+        path, data = job.originals.popitem()
+        path.write_bytes(data)
     for host in list(job.paused):
         job.pause(host, False)
     for host in job.hosts:

@@ -20,6 +20,8 @@ import job as sandbox
 import rounds
 import selftest
 
+import launches
+
 
 def settings_for(args, rng):
     spare = rng.choice([2, 2, 2, 1, 0.3, 0]) if args.spare is None else args.spare
@@ -28,6 +30,9 @@ def settings_for(args, rng):
         if spare == 0 and args.transport != "peers" and rng.random() < 0.5
         else rng.choice([(601, 12_000), (601, 12_000), (203, 60_000), (37, 900_000)])
     )
+    has_large_samples = args.large_samples or (not args.launches and rng.random() < 0.1)
+    if has_large_samples:
+        samples, size = 2 * args.members + 1, 4_000_000
     return {
         "seed": rng.randrange(1 << 30),
         "transport": args.transport,
@@ -37,13 +42,14 @@ def settings_for(args, rng):
         "spare": spare,
         "samples": samples,
         "size": size,
-        "sigma": rng.choice([0, 0.5, 1]),
+        "sigma": rng.choice([0] if has_large_samples else [0, 0.5, 1]),
         "scheme": rng.choice(["ring", "ring", "ring", "lookahead", "lookahead", "structured", "uncoded"]),
         "loss": rng.choice([0, 0, 0.01, 0.05]),
         "rate": rng.choice(["100Mbit", "400Mbit"] if samples > 99 else ["800Mbit"]),
         "disk": rng.choice([None, None, 0.8 if samples > 99 else None]),
         "discards": rng.random() < 0.7,
-        "validation": rng.random() < 0.5,
+        "validation": rng.random() < 0.5 and not args.launches,
+        "is_elastic": rng.random() < 0.4 and args.launches,
     }
 
 
@@ -59,18 +65,19 @@ def run_job(root, settings, choices, deadline):
             if not rounds.settle(job) or play in rounds.MAY_SPLIT or time.monotonic() > deadline:
                 break
         rounds.references(job)
-    return checker.load(root / "record.jsonl")
 
 
 def inside(args):
     sandbox.wire()
+    if args.launches:
+        launches.name_the_machines(Path(args.inside))
     rng = random.Random(args.seed)
     deadline = time.monotonic() + args.seconds
     totals = collections.Counter()
     broken = collections.Counter()
     choices = {
         play: weight
-        for play, weight in rounds.ROUNDS.items()
+        for play, weight in (launches if args.launches else rounds).ROUNDS.items()
         if play.__name__ in (args.only or [play.__name__])
         and play.__name__ not in args.skip
         and (args.etcd or play is not rounds.lose_etcd)
@@ -79,7 +86,8 @@ def inside(args):
         root, settings = Path(args.inside) / str(totals["jobs"]), settings_for(args, rng)
         print(f"job {totals['jobs']}: {settings}", flush=True)
         try:
-            judge = checker.Checker(run_job(root, settings, choices, deadline))
+            (launches.run_job if args.launches else run_job)(root, settings, choices, deadline)
+            judge = checker.checker_for(checker.load(root / "record.jsonl"))
             checker.report(breaches := judge.breaches())
         except Exception:
             traceback.print_exc()
@@ -91,13 +99,14 @@ def inside(args):
                 shutil.copy(file, kept)
         broken.update({f"{breach['promises']} ({breach['rule']})" for breach in breaches})
         shutil.rmtree(root, ignore_errors=True)
-        totals.update(jobs=1, void=int(not judge or not judge.seen))
+        releases = judge and len(judge.of["trained"] if args.launches else judge.seen)
+        totals.update(jobs=1, void=int(not releases))
         if judge:
             totals.update(
                 rounds=len(judge.of["round"]),
                 faults=len(judge.of["fault"]),
                 changes=len(judge.of["members"]),
-                releases=len(judge.seen),
+                releases=releases,
                 reads=sum(len(read["seen"]) for read in judge.of["read"] + judge.of["validation"]),
             )
     print(f"{dict(totals)}; jobs with a breach, by promise: {dict(broken) or 'none'}")
@@ -105,7 +114,10 @@ def inside(args):
 
 
 def main():
-    names, parser = [play.__name__ for play in rounds.ROUNDS], argparse.ArgumentParser(description=__doc__)
+    names, parser = (
+        [play.__name__ for play in rounds.ROUNDS | launches.ROUNDS],
+        argparse.ArgumentParser(description=__doc__),
+    )
     parser.add_argument("--transport", choices=["peers", "multicast", "relay"], default="peers")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=120)
@@ -113,6 +125,8 @@ def main():
     parser.add_argument(
         "--members", type=int, default=5, help="5 or more; from 16, a stream may leave slow workers behind"
     )
+    parser.add_argument("--launches", action="store_true", help="PyTorch trainers under `reshuffle run`")
+    parser.add_argument("--large-samples", action="store_true", help="of 4 MB, in every job")
     parser.add_argument("--spare", type=float, help="instead of one drawn for each job")
     parser.add_argument(
         "--bound", type=float, default=45, help="seconds within which a healed job must deliver two epochs"

@@ -1,6 +1,6 @@
 """Shows that the checker passes a sound record, and that each rule catches a doctored one."""
 
-from checker import RULES, Checker
+from checker import RULES, checker_for
 
 MEMBERS, KEYS = ["w0", "w1"], [f"train/{i}" for i in range(8)]
 
@@ -68,6 +68,20 @@ def error(t, during, name):
     return event("error", t, worker="w0", rank=0, during=during, error=name, text="", lease="30w0")
 
 
+def launched(items=None, code=0):
+    """A sound record of `reshuffle run`, unless the arguments doctor it."""
+    whole = [[key, key] for key in KEYS]
+    return [
+        event("job", 0, settings={}, corpus={key: [key, 1000] for key in KEYS}),
+        event("launch", 1, hosts=MEMBERS),
+        event("expect", 2, rule="launch_goes_on", bound=10),
+        *(event("trained", 3 + epoch, epoch=epoch, ranks=2) for epoch in (0, 1)),
+        event("expect", 20, rule="launch_ends", bound=10, hosts=MEMBERS, outcome="success"),
+        *(event("ended", 21, host=host, code=code) for host in MEMBERS),
+        event("ledger", 40, epochs={"0": whole + whole[:1], "1": items or whole}, resume_at=2),
+    ]
+
+
 def main():
     halves = {"w0": KEYS[:4], "w1": KEYS[4:]}
     removal = event("members", 36, began=35, verb="remove", names=["w1"], code=0, text="")
@@ -127,10 +141,18 @@ def main():
         ("no_crash", [*sound(), event("exit", 40, node="w0", code=101, text="")]),
         ("disk_budget", changed("disks", bytes={"w0": [9001, 10_000]})),
         ("half_the_bytes", changed("bytes", bytes=2100)),
+        (None, launched()),
+        ("trained_once", launched([[key, key] for key in KEYS[1:]])),
+        ("trained_once", launched([[key, key] for key in KEYS + KEYS[:2]])),
+        ("right_bytes", launched([[key, "other bytes"] for key in KEYS])),
+        ("launch_goes_on", [*launched(), event("expect", 5, rule="launch_goes_on", bound=10)]),
+        ("launch_ends", launched(code=1)),
+        ("launch_ends", [it for it in launched() if it.get("host") != "w1"]),
+        ("nothing_left", [*launched(), event("left", 22, host="w0", processes=["python"])]),
     ]
     failures = len(set(RULES) - {rule for rule, _ in doctored})
     for rule, events in doctored:
-        found = {breach["rule"] for breach in Checker(events).breaches()}
+        found = {breach["rule"] for breach in checker_for(events).breaches()}
         failures += found != {rule} - {None}
         print(
             f"{'ok' if found == {rule} - {None} else 'FAILED':6} {rule or 'a sound record'}: {sorted(found)}"
