@@ -19,7 +19,7 @@ endef
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep planted-bugs fuzz bench-worker fabric fabric-job fabric-table fabric-peers compare test-schedulers develop format wheel
+.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep planted-bugs fuzz bench-worker fabric fabric-job fabric-table fabric-peers compare test-nccl test-schedulers develop format wheel
 
 # On a new machine the download and the build take minutes each, so they run side by side.
 test:
@@ -70,6 +70,10 @@ faults: develop
 # Every promise, from outside. Needs root: make check-promises ARGS='--transport relay --etcd --seed 7'
 check-promises: root-tools develop
 	$(VENV)/bin/python tests/promise_check/run.py $(ARGS)
+
+# DDP, an elastic resume, Lightning and Accelerate under NCCL. Needs one GPU.
+test-nccl: develop
+	$(VENV)/bin/python tests/nccl_check.py
 
 # The Slurm script on a real Slurm, and the units under a real systemd. Needs root and Debian.
 test-schedulers: develop
