@@ -32,6 +32,7 @@ RULES = {
     "half_the_bytes": "B5 D50",
     "outlives": "D31 D46 D47 D51",
     "needs_nobody": "B3 D9 D13 D38",
+    "advice_works": "D29 D91",
     "trained_once": "D20 D66 D68",
     "launch_goes_on": "D74 D76",
     "launch_ends": "D74 D79",
@@ -366,6 +367,8 @@ class Checker(Record):
             for name, times in done.items()
             if set(times) == set(name[2])
         ]
+        for refusal in self.of["refused"]:
+            yield "progress", refusal["t"], "`members add` failed, though all was healed and the job went on"
         for expect in self.of["expect"]:
             start, end = expect["t"], expect["t"] + expect["bound"]
             if "workers" in expect:

@@ -460,9 +460,11 @@ class Job:
         except subprocess.TimeoutExpired:
             return None, "", "no answer"
 
-    def change(self, verb, names, masters=None):
+    def change(self, verb, names, masters=None, force=False):
         began = time.monotonic()
-        code, out, text = self.command("members", self.addresses(masters), verb, *names, timeout=8)
+        code, out, text = self.command(
+            "members", self.addresses(masters), verb, *names, *["--force"] * force, timeout=20
+        )
         self.note("members", began=began, verb=verb, names=names, code=code, text=text)
         if code == 0:
             self.members = out.strip().split(",")

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -329,7 +330,17 @@ def stays_down(job):
     for name in others[: job.rng.choice([0, 1, len(others)])]:
         bounce(job, name)
     time.sleep(1.5)
-    expect(job, "goes_on_alone", EVICT_AFTER + 20)
+    if not expect(job, "goes_on_alone", EVICT_AFTER + 20):
+        expect(job, "advice_works", job.settings["bound"], follows_advice=True)
+
+
+def lose_half(job):
+    """Half of the workers or more are really lost, perhaps with a master. The operator does as told."""
+    lost = job.rng.sample(job.members, job.rng.randint(-(-len(job.members) // 2), len(job.members) - 2))
+    for host in lost + job.rng.sample(job.masters, job.rng.randrange(2)):
+        bounce(job, host, stays_down=True)
+    time.sleep(3)
+    expect(job, "advice_works", job.settings["bound"] * 2, follows_advice=True)
 
 
 def degraded(job):
@@ -440,7 +451,7 @@ def rollback(job):
 
 
 def remove_half(job):
-    """The operator takes a majority that is only cut off for lost, and removes it as `status` advises."""
+    """The operator takes a majority that is only cut off for lost, and removes it, with no --force."""
     leader, few = job.leader()[0], job.members[: (len(job.members) - 1) // 2]
     others = [name for name in job.members if name not in few]
     split(job, few + [leader] + job.carriers[::2] + ["etcd"] * job.settings["etcd"])
@@ -481,7 +492,7 @@ def failing_disk(job):
 
 def slow_port(job):
     """One worker's port is so slow that a large sample takes seconds. It is late, but must be served."""
-    name, mbit = job.rng.choice(job.members), job.rng.choice([5, 8])
+    name, mbit = job.rng.choice(job.members), job.rng.choice([4, 6])
     fault(job, f"port of {mbit} Mbit/s", [name], [name])
     job.slow(name, mbit)
     # It may be sent its slice and its spare, and a coded stream besides, in each of two epochs.
@@ -531,6 +542,7 @@ ROUNDS = {
     stays_down: 0.5,
     rollback: 1,
     remove_half: 0.5,
+    lose_half: 0.5,
     hung_sender: 1,
     failing_disk: 2,
     slow_port: 1,
@@ -540,9 +552,23 @@ ROUNDS = {
 MAY_SPLIT = [rollback, remove_half, liar]  # What follows these in the same job could not be judged.
 
 
-def expect(job, rule, bound):
+def follow_advice(job):
+    """Gives the command that `status` names, at the master that hears most workers."""
+    fresh = {name: it for name, it in list(job.statuses.items()) if it["t"] > time.monotonic() - 2}
+    if not fresh or any(status["leads"] for status in fresh.values()):
+        return
+    master = max(
+        fresh, key=lambda name: sum(it["presence"] == "live" for it in fresh[name]["full"]["workers"])
+    )
+    blocked = (fresh[master]["next"] or {}).get("blocked") or ""
+    if advice := re.search(r"`reshuffle members RUN ([^`]+)`", blocked):
+        verb, *names = (word for word in advice[1].split() if word != "--force")
+        job.change(verb, names, [master], force="--force" in advice[1])
+
+
+def expect(job, rule, bound, follows_advice=False):
     """Waits for two new releases. Trainers that stand at different epochs are restarted at one, as the guide
-    says; nothing else is done.
+    says. Nothing else is done, unless the round's faults call for an operator.
     """
     began = asked = time.monotonic()
     job.note("expect", rule=rule, bound=bound)
@@ -555,6 +581,8 @@ def expect(job, rule, bound):
             )
             return False
         if not (status := job.leader()[1]):
+            if follows_advice and time.monotonic() > began + 8:
+                follow_advice(job)
             asked = time.monotonic()
             continue
         asks = [
@@ -605,9 +633,10 @@ def settle(job):
     wanted = (
         job.members + [name for name in WORKERS if name not in job.members][: max(0, SIZE - len(job.members))]
     )
-    return (job.change("add", wanted) and expect(job, "progress", job.settings["bound"])) or job.note(
-        "unsettled"
-    )
+    if not job.change("add", wanted):
+        job.note("refused")
+        return False
+    return expect(job, "progress", job.settings["bound"])
 
 
 def calm(job):

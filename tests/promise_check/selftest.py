@@ -141,6 +141,8 @@ def main():
         ("no_crash", [*sound(), event("exit", 40, node="w0", code=101, text="")]),
         ("disk_budget", changed("disks", bytes={"w0": [9001, 10_000]})),
         ("half_the_bytes", changed("bytes", bytes=2100)),
+        ("advice_works", [*sound(), event("expect", 40, rule="advice_works", bound=45)]),
+        ("progress", [*sound(), event("refused", 40)]),
         (None, launched()),
         ("trained_once", launched([[key, key] for key in KEYS[1:]])),
         ("trained_once", launched([[key, key] for key in KEYS + KEYS[:2]])),
