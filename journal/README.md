@@ -115,6 +115,13 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 ### The corpus
 
+- [Held-out data was trained on](bug-held-out-data-was-trained-on.md)
+- [Files that the format had dropped were samples](bug-stale-files-were-samples.md)
+- [Image labels were wrong](bug-image-labels-were-wrong.md)
+- [Junk was trained on, and data was passed over](bug-junk-was-samples.md)
+- [Damaged tar shards lost samples](bug-damaged-shards-lost-samples.md)
+- [The manifest's summary was trusted too much, and too little](bug-the-manifests-summary.md)
+
 ### Masters
 
 ### Security

@@ -5,6 +5,7 @@ import io
 import json
 import lzma
 import random
+import shutil
 import subprocess
 import tarfile
 
@@ -14,9 +15,11 @@ import pyarrow.parquet as pq
 import pytest
 from pyarrow import feather
 
+import streaming_library
 from cluster import PATIENCE_S
 from test_bad_input import assert_refused
 from test_formats import text_rows, write_mds, write_stream, write_text_parquet
+from test_selection import indexed, plan_of, write_files
 
 pytestmark = pytest.mark.usefixtures("folder")
 
@@ -144,6 +147,74 @@ def test_mds_shards_are_held_to_their_index(folder):
     assert_refused(["index", folder], folder / "shard.00001.mds", "missing")
     (folder / "shard.00001.mds").write_bytes(b"left out")
     assert_refused(["index", folder, "--exclude", "shard.00001.*"], folder / "stray.mds", "index.json")
+
+
+def write_numbers_as_mds(folder, numbers, **options):
+    writer = streaming_library.load("format.mds").MDSWriter
+    with writer(out=str(folder), columns={"id": "int"}, **options) as out:
+        for number in numbers:
+            out.write({"id": number})
+
+
+@pytest.mark.parametrize(
+    "algorithm",
+    ["md5", "sha1", "sha256", "sha512", "sha3_256", "xxh32", "xxh64", "xxh128", "xxh3_64", "xxh3_128"],
+)
+@pytest.mark.parametrize("compression", [None, "zstd"])
+def test_an_mds_shard_is_held_to_its_hash_in_the_index(folder, algorithm, compression):
+    write_numbers_as_mds(folder, range(9), hashes=[algorithm], compression=compression)
+    assert indexed(folder)[0] == 9
+    index = json.loads((folder / "index.json").read_text())
+    hashes = index["shards"][0]["zip_data" if compression else "raw_data"]["hashes"]
+    hashes[algorithm] = hashes[algorithm][::-1]
+    (folder / "index.json").write_text(json.dumps(index))
+    assert_refused(plan_of(folder), "shard.00000.mds", algorithm)
+
+
+def test_an_mds_shard_of_another_write_is_refused(tmp_path, folder):
+    write_numbers_as_mds(folder, range(9))
+    write_numbers_as_mds(tmp_path / "other", range(3))
+    shutil.copy(tmp_path / "other/shard.00000.mds", folder)
+    assert_refused(["index", folder], "shard.00000.mds", "3 rows", "says 9")
+
+
+def test_the_top_index_of_mds_says_which_shards_count(folder):
+    write_numbers_as_mds(folder / "a", range(9))
+    write_numbers_as_mds(folder / "b", range(3))
+    assert indexed(folder)[0] == 12
+    index = json.loads((folder / "a/index.json").read_text())
+    index["shards"][0]["raw_data"]["basename"] = "a/shard.00000.mds"
+    (folder / "index.json").write_text(json.dumps(index))
+    assert_refused(plan_of(folder), folder / "b/shard.00000.mds", "index.json")
+    assert indexed(folder, "--exclude", "b")[0] == 9
+
+
+@pytest.mark.parametrize("exclude", ["*.json", "index.json"])
+def test_an_unpacked_mds_shard_counts_once_without_its_index(tmp_path, folder, exclude):
+    write_numbers_as_mds(folder, range(9), compression="zstd")
+    write_numbers_as_mds(tmp_path / "plain", range(9))
+    shutil.copy(tmp_path / "plain/shard.00000.mds", folder)
+    assert indexed(folder, "--exclude", exclude)[0] == 9
+
+
+@pytest.mark.parametrize(
+    ("kind", "log", "globs"),
+    [
+        ("Delta", "_delta_log/0.json", ["_delta_log"]),
+        ("Hudi", ".hoodie/hoodie.properties", [".hoodie"]),
+        ("Iceberg", "metadata/v1.metadata.json", ["metadata", "*.metadata.json"]),
+    ],
+)
+def test_a_table_with_a_log_is_refused_unless_the_log_is_excluded_by_name(folder, kind, log, globs):
+    (table := folder / "table").mkdir()
+    for path in (folder / "a.parquet", table / "a.parquet"):
+        pq.write_table(TABLE, path)
+    assert indexed(folder)[0] == 40
+    write_files(table, log)
+    assert_refused(plan_of(folder), table, kind, *globs)
+    assert_refused(["index", folder, "--exclude", f"/table/{log[:3]}*"], table, kind)
+    assert indexed(folder, *(f"--exclude={glob}" for glob in globs))[0] == 40
+    assert indexed(folder, "--exclude", "table")[0] == 20
 
 
 def test_what_is_not_read_is_refused_with_the_remedy(tmp_path):

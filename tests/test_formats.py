@@ -7,6 +7,7 @@ import json
 import random
 import shutil
 import subprocess
+import tarfile
 import uuid
 from decimal import Decimal
 from pathlib import Path
@@ -22,6 +23,7 @@ from pyarrow import feather
 import reshuffle
 import streaming_library
 from cluster import PATIENCE_S, assert_whole
+from test_bad_input import assert_refused
 
 pytestmark = pytest.mark.usefixtures("folder")
 
@@ -154,6 +156,21 @@ def test_what_datasets_writes_reads_as_in_datasets(up, tmp_path):
         assert sorted(rows, key=lambda row: row["id"]) == list(dataset)
 
 
+def test_shards_that_an_earlier_save_to_disk_left_are_no_samples(up, folder):
+    import datasets
+
+    raw = datasets.Dataset.from_list(text_rows(range(30)))
+    datasets.DatasetDict(train=raw, earlier=raw).save_to_disk(folder, num_shards={"train": 3, "earlier": 1})
+    kept = raw.filter(lambda row: row["id"] % 3)
+    datasets.DatasetDict(train=kept).save_to_disk(folder, num_shards={"train": 2})
+    assert list(datasets.load_from_disk(folder)) == ["train"]
+    for corpus, flags in [(folder, ()), (folder / "train", ("--exclude", "*.json"))]:
+        rows = received(up(2, *flags, corpus=corpus)).values()
+        assert sorted(rows, key=lambda row: row["id"]) == list(kept)
+    (folder / "train/data-00001-of-00002.arrow").unlink()
+    assert_refused(["index", folder], "data-00001-of-00002.arrow", "missing", "state.json")
+
+
 def test_an_image_column_of_datasets_decodes_as_in_datasets(up, folder):
     import datasets
 
@@ -247,6 +264,26 @@ def test_compressed_shards_read_as_in_webdataset(up, folder):
     }
     assert len(expected) == 50
     assert received(up(2, corpus=folder), decode=reshuffle.fields) == expected
+
+
+@pytest.mark.parametrize("mode", ["w", "w:gz"])
+def test_entries_that_webdataset_passes_over_are_no_samples(up, folder, mode):
+    import webdataset
+
+    path = folder / ("0.tar" if mode == "w" else "0.tar.gz")
+    names = "README .DS_Store __meta__/a.json ._0.cls 0.cls ._0.jpg 0.jpg ._1.jpg 1.jpg LICENSE"
+    with tarfile.open(path, mode) as shard:
+        for name in names.split():
+            entry = tarfile.TarInfo(name)
+            entry.size = len(name)
+            shard.addfile(entry, io.BytesIO(name.encode()))
+    expected = {
+        f"{path.name}/{sample['__key__']}": {name: sample[name] for name in sample if name[0] != "_"}
+        for sample in webdataset.WebDataset(str(path), shardshuffle=False)
+    }
+    cluster = up(1, corpus=folder)
+    assert received(cluster, decode=reshuffle.fields) == expected
+    assert "leaving out 7 entries" in cluster.log.read_text()
 
 
 @pytest.mark.parametrize(("name", "dtype"), [("train.bin", np.uint16), ("train.npy", np.int32)])

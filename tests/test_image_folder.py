@@ -8,7 +8,7 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import in_parallel
-from reshuffle.torch import ImageFolder
+from reshuffle.torch import ImageFolder, ValidationImageFolder
 
 # Sorting by path would put "a-b" before "a". Some workers get no sample of the rare class.
 COUNTS = {"a": 9, "a-b": 7, "B": 5, "10": 4, "9": 3, "猫": 1}
@@ -51,6 +51,23 @@ def test_a_file_that_is_no_labelled_image_is_named(up, folder, stray):
     dataset.set_epoch(0)
     with pytest.raises(reshuffle.Error, match=f"{stray} .* --exclude"):
         list(DataLoader(dataset, batch_size=None))
+
+
+@pytest.mark.parametrize(("flag", "count"), [("--validation", 2), ("--exclude", 2), ("--train-on", 4)])
+def test_labels_are_the_classes_whatever_becomes_of_a_split_with_the_name_of_one(up, folder, flag, count):
+    classes = ["invalid", "valid"]
+    for split in ("train", "valid"):
+        for name in classes:
+            (folder / split / name).mkdir(parents=True)
+            (folder / split / name / "0.png").write_text(name)
+    socket = up(1, flag, "/valid", corpus=folder).socket("w0")
+    datasets = [ImageFolder(socket, tail="uneven", loader=bytes.decode)]
+    datasets[0].set_epoch(0)
+    if flag == "--validation":
+        datasets.append(ValidationImageFolder(socket, loader=bytes.decode))
+    for dataset in datasets:
+        assert (dataset.classes, len(dataset)) == (classes, count)
+        assert all(classes[label] == name for name, label in DataLoader(dataset, batch_size=None))
 
 
 def test_a_corpus_with_no_folders_has_no_classes(up, folder):

@@ -1,10 +1,12 @@
 """`--exclude` and `--format` are settings of the job, and never come from anywhere else."""
 
 import json
+import shutil
 import subprocess
 
 import pytest
 
+import reshuffle
 from cluster import PATIENCE_S, Cluster, assert_whole, wait_until
 from test_bad_input import assert_refused
 
@@ -113,23 +115,89 @@ def test_a_file_of_many_samples_is_taken_whole_only_on_request(up, tmp_path, cor
     assert_whole(up(2, "--format", "files").epoch(0), corpus)
 
 
-@pytest.mark.parametrize(
-    ("paths", "flags", "warning"),
-    [
-        ("cat/1.jpg cat/.DS_Store .git/HEAD", (), ".git/HEAD (and 1 more) is hidden"),
-        ("cat/1.jpg cat/.DS_Store .git/HEAD", ("--exclude", ".*"), None),
-        ("data/train-0.jsonl data/test-0.jsonl", (), "test-0.jsonl is named like held-out data"),
-        ("train/a/1 val/a/2 test/a/3", ("--validation", "val"), "test/a/3 is named like held-out data"),
-        ("train/test/1 train/a/2 val/a/3", ("--validation", "val"), None),
-        ("test/1.jpg trainer/2.jpg", (), None),
-    ],
-)
-def test_indexing_warns_of_files_that_are_hardly_meant_for_training(folder, paths, flags, warning):
+def write_files(folder, paths):
     for path in paths.split():
         (folder / path).parent.mkdir(parents=True, exist_ok=True)
-        (folder / path).write_text('{"id": 1}\n')
-    done = subprocess.run(["reshuffle", "index", folder, *flags], capture_output=True, text=True, check=True)
-    assert warning in done.stderr if warning else "WARN" not in done.stderr
+        (folder / path).write_text('{"id": 12}\n ')
+
+
+def indexed(folder, *flags):
+    """How many training samples `reshuffle index` finds, and its warnings."""
+    argv = ["reshuffle", "index", folder, *map(str, flags)]
+    done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 0, done.stderr
+    return int(done.stdout.split()[0]), done.stderr
+
+
+def plan_of(folder, *flags):
+    """A command that takes the manifest from the cache if it can, as a job does."""
+    return ["plan", "--corpus", folder, "--workers", 1, "--rate", "1Gbit", *flags]
+
+
+@pytest.mark.parametrize(
+    ("training", "held_out", "flags"),
+    [
+        ("train/cat/1.jpg", "val/cat/2.jpg", ()),
+        ("Train/cat/1.jpg", "Test/cat/2.jpg", ()),
+        ("data/train-0.jsonl", "data/test-0.jsonl", ()),
+        ("c4-train.0-of-9.jsonl", "c4-validation.0-of-1.jsonl", ()),
+        ("web_train_1.bin", "web_val_0.bin", ("--format=tokens", "--window=6", "--token-bytes=2")),
+        ("train/a/1 val/a/2", "test/a/3", ("--validation", "val")),
+    ],
+)
+def test_held_out_data_is_refused_until_the_user_says_what_it_is_for(folder, training, held_out, flags):
+    write_files(folder, f"{training} {held_out}")
+    for flag, samples in [("--validation", 1), ("--exclude", 1), ("--train-on", 2)]:
+        assert indexed(folder, *flags, flag, held_out) == (samples, "")
+    for command in (["index", folder, *flags], plan_of(folder, *flags)):
+        assert_refused(command, held_out, "--validation", "--exclude", "--train-on")
+
+
+@pytest.mark.parametrize("paths", ["train/test/1 train/a/2", "test/1 trainer/2", "train/1 test_tube/2"])
+def test_a_class_is_not_taken_for_a_split(folder, paths):
+    write_files(folder, paths)
+    assert indexed(folder) == (2, "")
+
+
+def test_an_exclusion_that_matches_nothing_is_refused_unless_its_job_has_begun(up, folder):
+    write_files(folder, "cat/1.jpg spoilt/2.jpg")
+    assert_refused(plan_of(folder, "--exclude", "spoiled"), "--exclude 'spoiled'")
+    cluster = up(1, "--exclude", "spoilt", corpus=folder)
+    cluster.stop()
+    shutil.rmtree(folder / "spoilt")
+    (folder / "cat/1.jpg").touch()
+    with Cluster(folder, cluster.run, 1, "--exclude", "spoilt") as resumed:
+        assert list(resumed.epoch(0)["w0"].keys) == ["cat/1.jpg"]
+
+
+def test_hidden_files_are_left_out_and_counted(up, folder):
+    write_files(folder, "cat/1.jpg cat/.DS_Store cat/._1.jpg .git/HEAD .cache/a.jsonl")
+    samples, warning = indexed(folder)
+    assert (samples, ".cache/a.jsonl (and 3 more)" in warning) == (1, True)
+    assert indexed(folder, "--train-on", "*")[0] == 1
+    assert indexed(folder, "--train-on", ".git")[0] == 2
+    cluster = up(1, corpus=folder)
+    assert reshuffle.connect(cluster.socket("w0")).job().classes == ["cat"]
+    assert "(and 3 more)" in cluster.log.read_text()
+
+
+@pytest.mark.parametrize(
+    ("name", "flags"),
+    [
+        ("_b.jsonl", ()),
+        ("_b.json", ("--format=jsonl",)),
+        ("state.json", ("--format=jsonl",)),
+        ("README_b.bin", ("--format=tokens", "--window=6", "--token-bytes=2")),
+    ],
+)
+def test_data_that_is_named_like_metadata_is_not_passed_over(folder, name, flags):
+    ending = name.split(".")[1]
+    write_files(folder, f"a.{ending} README.md _SUCCESS _temporary/0/a.{ending} dataset_info.json")
+    assert indexed(folder, *flags)[0] == 1
+    write_files(folder, name)
+    assert_refused(plan_of(folder, *flags), name, "--train-on", "--exclude")
+    assert indexed(folder, *flags, "--train-on", name)[0] == 2
+    assert indexed(folder, *flags, "--exclude", name)[0] == 1
 
 
 @pytest.mark.parametrize("name", ["train.bin", "train.npy", "train.json"])

@@ -10,9 +10,14 @@ import tarfile
 
 import pytest
 
+import reshuffle
 from cluster import Cluster, assert_whole
 from launches import finish, train
 from stored_state import BATCH, EPOCH, MACHINES, STORED, WORKERS, dataset_of, keys_of, keys_on, loader_of
+from test_bad_files import tar_of
+from test_bad_input import assert_refused
+from test_selection import write_files
+from test_versions import refusal
 
 VERSIONS = ["0.1.0"]
 
@@ -77,3 +82,63 @@ def test_run_goes_on_from_its_stored_disks(site, saved, corpus):
     train(machines, EPOCH + 1, corpus)
     finish(machines)
     assert [figures["epoch"] for figures in machines[0].status()["epochs"]] == list(range(EPOCH + 2))
+
+
+FIRST_RULES = ("--corpus-rules", "0.1.0")
+# Corpora that are now refused or give other samples or labels: files, flags, and the job's id under 0.1.0.
+CHANGED = {
+    "hidden": ("cat/1.jpg cat/.DS_Store", (), "85bcdefdf05a39301156db8cae26fbda"),
+    "held out": ("train.jsonl val.jsonl _b.jsonl", (), "ea13c3047a194c1c381c9e3d1b83ec1a"),
+    "labels": ("train/a/1 train/b/2 val/a/3", ("--exclude", "val"), "c83f196f83128022425a81143f364815"),
+    "table": (
+        "a.jsonl _delta_log/0.json",
+        ("--exclude", "*.json", "--exclude", "absent"),
+        "6f95fa8ef7898c59e9a89246c082d263",
+    ),
+    "shard": ("0.tar", (), "db5efb84e3e67396b55eea77adbfff36"),
+}
+
+
+def write_changed(folder, name):
+    paths, flags, job = CHANGED[name]
+    write_files(folder, paths)
+    if name == "shard":
+        (folder / paths).write_bytes(tar_of({"README": b"", "a.jpg": b"1"}) + bytes(10_240))
+    return flags, job
+
+
+@pytest.mark.parametrize("name", CHANGED)
+def test_a_job_on_a_corpus_that_now_reads_otherwise_goes_on_only_with_the_flag(up, folder, name):
+    flags, job = write_changed(folder, name)
+    cluster = up(1, *flags, *FIRST_RULES, corpus=folder)
+    assert cluster.epoch(0)["w0"].job == job
+    cluster.stop()
+    manifest = (cluster.run / "manifest").read_bytes()
+    assert manifest.startswith(b"reshuffle manifest\n5")
+
+    same_line = ["--corpus", folder, "--workers", 1, *flags]
+    assert_refused(["up", "--dir", cluster.run, *same_line], " ".join(FIRST_RULES))
+    master = [
+        "master",
+        "--dir",
+        cluster.nodes["m0"]["dir"],
+        "--listen",
+        "127.0.0.1:0",
+        "--metrics",
+        "127.0.0.1:0",
+    ]
+    assert " ".join(FIRST_RULES) in refusal("reshuffle", *master, *same_line)
+    assert (cluster.run / "manifest").read_bytes() == manifest
+    with Cluster(folder, cluster.run, 1, *flags, *FIRST_RULES) as resumed:
+        assert resumed.epoch(1)["w0"].job == job
+
+
+def test_a_job_on_rows_that_read_as_before_needs_no_flag(up, folder):
+    write_files(folder, "a.jsonl README.md")
+    cluster = up(1, *FIRST_RULES, corpus=folder)
+    job = cluster.epoch(0)["w0"].job
+    cluster.stop()
+    with Cluster(folder, cluster.run, 1) as resumed:
+        part = resumed.epoch(1)["w0"]
+        assert (part.job, reshuffle.row(part[0])) == (job, {"id": 12})
+    assert len(list(cluster.run.glob("staged/*/*.samples"))) == 1

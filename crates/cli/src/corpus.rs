@@ -7,8 +7,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use reshuffle_corpus::{
-    Format, IndexOptions, Location, Selection, TokenWindow, default_manifest_path, default_staging_root,
-    staging_path,
+    Format, IndexOptions, Location, Rules, Selection, TokenWindow, default_manifest_path,
+    default_staging_root, staging_path,
 };
 use reshuffle_plan::SizeProfile;
 use reshuffle_wire::status::CorpusPaths;
@@ -28,6 +28,9 @@ pub struct SelectionFlags {
     /// Hold out files and folders that match as the validation split, which trainers read apart; may be repeated
     #[arg(long, value_name = "GLOB")]
     validation: Vec<String>,
+    /// Train on files and folders that match, though they are named like held-out or hidden ones; may be repeated
+    #[arg(long, value_name = "GLOB")]
+    train_on: Vec<String>,
     /// The columns that rows keep, separated by commas [default: all]
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     columns: Vec<String>,
@@ -37,6 +40,9 @@ pub struct SelectionFlags {
     /// With --format tokens: 2 for uint16, 4 for uint32 or int32
     #[arg(long, value_name = "BYTES", requires = "window")]
     token_bytes: Option<NonZeroU32>,
+    /// 0.1.0 goes on with a job that 0.1.0 began, on a corpus that is now refused or gives other samples
+    #[arg(long, value_name = "RELEASE", default_value = "current")]
+    corpus_rules: Rules,
     /// Where senders unpack rows and compressed shards. A master that is given it stages as it indexes, for a
     /// sender on its machine [default: in the job's folder under `up` and `bench`, else in the user's cache]
     #[arg(long, value_name = "DIR")]
@@ -54,6 +60,8 @@ impl SelectionFlags {
                 .window
                 .zip(self.token_bytes)
                 .map(|(tokens, token_bytes)| TokenWindow { tokens, token_bytes }),
+            train_on: self.train_on.iter().cloned().collect(),
+            rules: self.corpus_rules,
         };
         CorpusSpec { location: location.absolute(), selection, staging_root: self.staging.clone() }
     }

@@ -19,6 +19,30 @@ pub fn index(location: &Location, manifest: &Path, options: &IndexOptions) -> Re
     with_progress(|progress| reshuffle_corpus::index(location, manifest, options, progress))
 }
 
+/// Checks a manifest that the user has named. The corpus is read only if it was made under other rules.
+pub fn check_given(corpus: &CorpusSpec, path: &Path) -> Result<(), CorpusError> {
+    let manifest = Manifest::open(path)?;
+    manifest.check_selection(&corpus.selection)?;
+    if !manifest.follows(corpus.selection.rules) {
+        index(&corpus.location, path, &corpus.index_options())?;
+    }
+    Ok(())
+}
+
+/// Indexes for a launch, where an earlier one may have left its manifest at `earlier`. If that one went by other
+/// rules, a refusal says how its job can go on.
+pub fn index_after(earlier: &Path, corpus: &CorpusSpec, path: &Path) -> Result<Manifest, CorpusError> {
+    let rules = corpus.selection.rules;
+    index(&corpus.location, path, &corpus.index_options()).map_err(|error| {
+        match (&error, Manifest::open(earlier)) {
+            (CorpusError::Unusable { .. }, Ok(earlier)) if !earlier.follows(rules) => {
+                error.after_change_of_rules(rules)
+            }
+            _ => error,
+        }
+    })
+}
+
 pub fn stage(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
     with_progress(|progress| {
         reshuffle_corpus::stage(&corpus.location, manifest, &corpus.staging_path(), progress)

@@ -8,7 +8,7 @@ use std::{
 
 use reshuffle_plan::SampleId;
 
-use crate::key::printable;
+use crate::{Rules, key::printable};
 
 /// `name` is always the full, printable path or URL of a file or object.
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +43,11 @@ pub enum CorpusError {
         shown(path), found.escape_ascii(), ours.escape_ascii()
     )]
     OtherVersion { path: PathBuf, found: u8, ours: u8 },
+
+    /// The corpus was indexed under other rules, and these refuse it or give other samples. `cause` ends in
+    /// the remedy for a new job.
+    #[error("{cause}; {}", if *wanted == Rules::Current { Rules::REMEDY } else { "or drop --corpus-rules" })]
+    OtherRules { cause: String, wanted: Rules },
 
     /// The selections are given as flags.
     #[error(
@@ -90,6 +95,19 @@ impl CorpusError {
             self,
             Self::Changed { .. } | Self::Unusable { .. } | Self::NoRoomToStage { .. } | Self::Write { .. }
         )
+    }
+
+    /// The same error, for a corpus that was taken under other rules than those `wanted`.
+    pub fn after_change_of_rules(self, wanted: Rules) -> Self {
+        let cause = match self {
+            Self::Changed { name, .. } => format!(
+                "{name} no longer gives the samples and labels that it was indexed with; start a new job in another \
+                 --dir, with a new manifest"
+            ),
+            Self::Unusable { .. } | Self::Empty { .. } | Self::Write { .. } => self.to_string(),
+            other => return other,
+        };
+        Self::OtherRules { cause, wanted }
     }
 
     pub(crate) fn unusable(name: String, problem: impl Into<String>, remedy: &'static str) -> Self {

@@ -88,16 +88,76 @@ pub fn may_hold_many_samples(path: &[u8]) -> bool {
     FileKind::by_name(path) != FileKind::Whole || matches!(extension(path), b"bin" | b"json" | b"npy")
 }
 
-/// Whether a file that lies among rows or tokens describes them, and holds none. As for pyarrow and Spark,
-/// that includes all whose name or folder starts with a dot or an underscore.
-pub fn is_metadata(path: &[u8]) -> bool {
-    let name = file_name(path);
+/// The starts of `path` that mark the file as no data: a name or a folder that starts with a dot.
+///
+/// Among rows and tokens, files that describe them count too. As for pyarrow and Spark, that includes all whose name
+/// or folder starts with an underscore.
+pub fn marks(path: &[u8], among_rows: bool) -> impl Iterator<Item = &[u8]> {
+    let slashes = (0..path.len()).filter(|&at| path[at] == b'/');
+    let parts = slashes.chain([path.len()]).map(|end| &path[..end]);
+    parts.filter(move |part| {
+        let name = file_name(part);
+        let describes = || name.starts_with(b"_") || (part.len() == path.len() && describes_rows(name));
+        name.starts_with(b".") || (among_rows && describes())
+    })
+}
+
+fn describes_rows(name: &[u8]) -> bool {
     // `datasets` keeps the results of `map` beside the data. They would repeat its rows.
     let is_map_cache = name.starts_with(b"cache-") && name.ends_with(b".arrow");
-    path.split(|&byte| byte == b'/').any(|part| part.starts_with(b".") || part.starts_with(b"_"))
-        || METADATA_NAMES.iter().any(|known| known.as_bytes() == name)
-        || name.starts_with(b"README")
-        || is_map_cache
+    METADATA_NAMES.iter().any(|known| known.as_bytes() == name) || name.starts_with(b"README") || is_map_cache
+}
+
+/// A file in which a format says which of the files beside it count.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Record {
+    MdsIndex,
+    DatasetState,
+    DatasetDict,
+    DeltaLog,
+    HudiLog,
+    IcebergLog,
+}
+
+impl Record {
+    /// Also returns the folder that it speaks for, which is empty or ends in a slash.
+    pub fn of(path: &[u8]) -> Option<(Self, &[u8])> {
+        let (name, folder) = (file_name(path), folder_of(path));
+        let parent = folder.strip_suffix(b"/").unwrap_or(folder);
+        match (file_name(parent), name) {
+            (b"_delta_log", _) => Some((Self::DeltaLog, folder_of(parent))),
+            (b".hoodie", _) => Some((Self::HudiLog, folder_of(parent))),
+            (b"metadata", _) if split_compression(name).0.ends_with(b".metadata.json") => {
+                Some((Self::IcebergLog, folder_of(parent)))
+            }
+            (_, b"index.json") => Some((Self::MdsIndex, folder)),
+            (_, b"state.json") => Some((Self::DatasetState, folder)),
+            (_, b"dataset_dict.json") => Some((Self::DatasetDict, folder)),
+            _ => None,
+        }
+    }
+
+    /// The record that `path` is, or may hold if it is a folder.
+    pub fn at_or_under(path: &[u8]) -> Option<Self> {
+        match file_name(path) {
+            b"_delta_log" => Some(Self::DeltaLog),
+            b".hoodie" => Some(Self::HudiLog),
+            b"metadata" => Some(Self::IcebergLog),
+            _ => Self::of(path).map(|(record, _)| record),
+        }
+    }
+
+    /// What to give `--exclude` for it not to be heeded.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::MdsIndex => "index.json",
+            Self::DatasetState => "state.json",
+            Self::DatasetDict => "dataset_dict.json",
+            Self::DeltaLog => "_delta_log",
+            Self::HudiLog => ".hoodie",
+            Self::IcebergLog => "*.metadata.json",
+        }
+    }
 }
 
 /// The path without an ending such as `.gz`, and that ending without its dot.
@@ -114,6 +174,11 @@ pub fn split_compression(path: &[u8]) -> (&[u8], Option<&'static str>) {
 
 pub fn file_name(path: &[u8]) -> &[u8] {
     &path[path.iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1)..]
+}
+
+/// All before the file's name: empty, or ending in a slash.
+pub fn folder_of(path: &[u8]) -> &[u8] {
+    &path[..path.len() - file_name(path).len()]
 }
 
 /// What follows the last dot of the file's name. Empty if it has none.

@@ -1,4 +1,4 @@
-//! Applies `--exclude` or `--validation` to a listing.
+//! Applies `--exclude`, `--validation` or `--train-on` to a listing.
 
 use std::{
     collections::BTreeSet,
@@ -9,7 +9,7 @@ use std::{
 
 use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
 
-use crate::{CorpusError, key::printable};
+use crate::{CorpusError, file_kind::Record, key::printable};
 
 /// The globs of one flag, ready to be applied to one listing.
 pub struct Filter(Vec<Pattern>);
@@ -42,13 +42,37 @@ impl Filter {
         is_match
     }
 
+    /// Whether a listing leaves the path out. A record that says which files count is left out only by its own
+    /// name: `'*.json'` is not meant to bring back the rows that a table has deleted.
+    pub fn hides(&self, path: &[u8]) -> bool {
+        let is_named = |record: Record| {
+            self.0.iter().any(|it| it.name() == record.name() && it.globs.is_match(OsStr::from_bytes(path)))
+        };
+        self.matches(path) && Record::at_or_under(path).is_none_or(is_named)
+    }
+
+    /// Whether a glob matches this very file or folder, and spells out how its name starts. As in a shell, `*` does
+    /// not reach what is hidden.
+    pub fn names(&self, path: &[u8]) -> bool {
+        let mut spelled = self.0.iter().filter(|pattern| !pattern.name().starts_with(['*', '?']));
+        spelled.any(|pattern| pattern.globs.matches(OsStr::from_bytes(path)).contains(&0))
+    }
+
     /// The globs that have matched no path so far. A mistyped one would let the wrong samples in.
     pub fn unmatched(&self) -> impl Iterator<Item = &str> {
         self.0.iter().filter(|pattern| !pattern.has_matched.load(Relaxed)).map(|it| it.pattern.as_str())
     }
 }
 
-/// Matches the paths that `pattern` names, and all that lies under them, since a bucket has no folders to prune.
+impl Pattern {
+    /// What follows its last slash.
+    fn name(&self) -> &str {
+        self.pattern.trim_end_matches('/').rsplit('/').next().unwrap_or_default()
+    }
+}
+
+/// The first glob matches the paths that `pattern` names, and the second all that lies under them, since a bucket has
+/// no folders to prune.
 fn compile(pattern: &str) -> Result<GlobSet, globset::Error> {
     let pattern = pattern.trim_end_matches('/');
     let depth = if pattern.contains('/') { "" } else { "**/" };

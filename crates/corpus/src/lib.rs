@@ -43,7 +43,7 @@ pub use manifest::Manifest;
 pub use object_url::ObjectUrl;
 pub use progress::{IndexProgress, IndexStage};
 pub use reader::{Corpus, RemoteCorpus, open};
-pub use selection::{Format, Selection, TokenWindow};
+pub use selection::{Format, Rules, Selection, TokenWindow};
 pub use source::Reads;
 pub use staging::stage;
 pub use synthetic::Synthetic;

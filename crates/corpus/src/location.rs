@@ -11,7 +11,7 @@ use std::{
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
 
-use crate::{CorpusError, ObjectUrl, Selection, Synthetic, error::shown, seal::VERSION};
+use crate::{CorpusError, ObjectUrl, Rules, Selection, Synthetic, error::shown};
 
 /// Written `PATH`, a URL such as `s3://bucket/prefix`, or `synthetic:samples=N,size=BYTES,sigma=S,seed=X`. A path that is
 /// not plain text is written as a percent-encoded `file://` URL.
@@ -80,7 +80,8 @@ pub fn default_staging_root() -> PathBuf {
 
 /// The folder under `root` for one corpus's staged files. Staging deletes files there, but nowhere else.
 pub fn staging_path(root: &Path, location: &Location, selection: &Selection) -> PathBuf {
-    root.join(local_name(location, selection))
+    // Copies are named by their contents, so those that 0.1.0 made serve under any rules.
+    root.join(local_name(location, &selection.under(Rules::First)))
 }
 
 fn cache() -> PathBuf {
@@ -94,7 +95,7 @@ fn local_name(location: &Location, selection: &Selection) -> String {
     hasher
         .update(location.absolute().to_string().as_bytes())
         .update(&selection.identity())
-        .update(&[VERSION]);
+        .update(&[selection.rules.version()]);
     if let Location::Objects(_) = location {
         // Two stores may each have a bucket of this name.
         for variable in STORE_VARIABLES {

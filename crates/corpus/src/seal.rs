@@ -3,9 +3,6 @@
 use serde::{Serialize, de::DeserializeOwned};
 use twox_hash::XxHash3_64;
 
-/// Of all that is sealed, which is the manifest and the checkpoint, as a digit.
-pub const VERSION: u8 = b'5';
-
 const CHECKSUM_BYTES: usize = 8;
 
 /// A record unseals only under the same `seed`, which ties it to its place.

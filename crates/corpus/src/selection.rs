@@ -19,6 +19,23 @@ pub struct Selection {
     pub columns: BTreeSet<String>,
     /// Needed by [`Format::Tokens`], and refused by the others.
     pub window: Option<TokenWindow>,
+    /// Globs for files that are training data, though their names say otherwise.
+    // This and the next are not in 0.1.0's layout, so the manifest keeps them apart.
+    #[serde(skip)]
+    pub train_on: BTreeSet<String>,
+    #[serde(skip)]
+    pub rules: Rules,
+}
+
+/// The value of `--corpus-rules`: by which release's rules files become samples.
+///
+/// It is no part of a job's identity. Where both give the same samples, they make the same job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Rules {
+    /// Those of 0.1.0, which let in stale, held-out and junk samples. Only so can a job that began on such keep its slices.
+    First,
+    #[default]
+    Current,
 }
 
 /// The value of `--format`.
@@ -49,23 +66,31 @@ pub struct TokenWindow {
 impl Selection {
     /// The flags that give this selection, for a command line.
     pub fn to_args(&self) -> Vec<String> {
-        self.flags().into_iter().map(|(flag, value)| format!("--{flag}={value}")).collect()
+        let rules = (self.rules == Rules::First).then(|| ("corpus-rules", self.rules.to_string()));
+        self.flags().into_iter().chain(rules).map(|(flag, value)| format!("--{flag}={value}")).collect()
+    }
+
+    pub(crate) fn under(&self, rules: Rules) -> Self {
+        Self { rules, ..self.clone() }
     }
 
     /// Bytes that tell this selection from any other, for the digest and the cache. The default has none.
     pub(crate) fn identity(&self) -> Vec<u8> {
-        if *self == Self::default() { Vec::new() } else { self.to_args().join("\0").into() }
+        let settings = self.under(Rules::Current);
+        if settings == Self::default() { Vec::new() } else { settings.to_args().join("\0").into() }
     }
 
     /// All that decides the samples of one file. Earlier results for a file hold while this is the same.
     pub(crate) fn within_a_file(&self) -> Self {
-        Self { exclude: BTreeSet::new(), validation: BTreeSet::new(), ..self.clone() }
+        let (exclude, validation, train_on) = Default::default();
+        Self { exclude, validation, train_on, ..self.clone() }
     }
 
     fn flags(&self) -> Vec<(&'static str, String)> {
         let mut flags = vec![("format", self.format.to_string())];
         flags.extend(self.exclude.iter().map(|glob| ("exclude", glob.clone())));
         flags.extend(self.validation.iter().map(|glob| ("validation", glob.clone())));
+        flags.extend(self.train_on.iter().map(|glob| ("train-on", glob.clone())));
         flags.extend(self.columns.iter().map(|column| ("columns", column.clone())));
         if let Some(TokenWindow { tokens, token_bytes }) = self.window {
             flags.extend([("window", tokens.to_string()), ("token-bytes", token_bytes.to_string())]);
@@ -74,11 +99,11 @@ impl Selection {
     }
 }
 
-/// The flags as a user would type them.
+/// The job's settings as a user would type them.
 impl fmt::Display for Selection {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let typed = self.flags().into_iter().map(|(flag, value)| match flag {
-            "exclude" | "validation" | "columns" => {
+            "exclude" | "validation" | "train-on" | "columns" => {
                 format!("--{flag} '{}'", printable(value.as_bytes()).replace('\'', r"'\''"))
             }
             _ => format!("--{flag} {value}"),
@@ -125,6 +150,41 @@ impl FromStr for Format {
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         let known = Self::ALL.into_iter().find(|format| format.name() == name);
         known.ok_or("use auto, files, tar, parquet, arrow, jsonl, mds or tokens")
+    }
+}
+
+impl Rules {
+    /// Ends an error that may only be due to the change of rules.
+    pub const REMEDY: &str = "if 0.1.0 began the job, `--corpus-rules 0.1.0` keeps its samples and slices";
+
+    /// Of the manifest's format, as a digit. So a manifest never passes for one made under other rules.
+    pub(crate) fn version(self) -> u8 {
+        match self {
+            Self::First => b'5',
+            Self::Current => b'6',
+        }
+    }
+
+    pub(crate) fn of_version(version: u8) -> Option<Self> {
+        [Self::First, Self::Current].into_iter().find(|rules| rules.version() == version)
+    }
+}
+
+impl fmt::Display for Rules {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::First => "0.1.0",
+            Self::Current => "current",
+        })
+    }
+}
+
+impl FromStr for Rules {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let known = [Self::First, Self::Current].into_iter().find(|rules| rules.to_string() == name);
+        known.ok_or("use 0.1.0 or current")
     }
 }
 

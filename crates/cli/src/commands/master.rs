@@ -1,7 +1,7 @@
 use std::{path::PathBuf, thread, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
-use reshuffle_corpus::Manifest;
+use anyhow::{Context, Result, anyhow, ensure};
+use reshuffle_corpus::{CorpusError, Manifest, Rules};
 use reshuffle_forecast::{KeyBytes, warnings};
 use reshuffle_node::{
     Exit,
@@ -80,13 +80,28 @@ pub fn run(args: Args) -> Result<()> {
     let job = args.job.resuming(record.as_ref().map(|record| record.state.spec.scheme));
     // A replacement is in a hurry, and need not list the corpus again: senders hash all that they read.
     // And a launch has only just listed it.
-    let recorded = record.map(|record| record.state.spec.corpus);
+    let recorded = record.map(|record| record.state.spec);
+    let is_recorded =
+        |manifest: &Manifest| recorded.as_ref().is_some_and(|it| it.corpus == manifest.digest());
     let open_manifest = || match Manifest::open(&manifest_path) {
-        Ok(manifest) if recorded == Some(manifest.digest()) || args.launch.is_some() => Ok(manifest),
-        _ => indexing::index(&corpus.location, &manifest_path, &corpus.index_options()),
+        Ok(manifest) if is_recorded(&manifest) || args.launch.is_some() => Ok(manifest),
+        // The record does not say which release began the job.
+        _ => indexing::index(&corpus.location, &manifest_path, &corpus.index_options()).map_err(|error| {
+            match error {
+                CorpusError::Unusable { .. } if recorded.is_some() => {
+                    error.after_change_of_rules(corpus.selection.rules)
+                }
+                error => error,
+            }
+        }),
     };
     let manifest =
         if etcd_urls.is_empty() { open_manifest() } else { network.reject_callers_during(open_manifest)? }?;
+    ensure!(
+        !is_recorded(&manifest) || recorded.is_some_and(|it| it.classes == manifest.classes()),
+        "the corpus now has other classes than the job record; start a new job in another --dir; {}",
+        Rules::REMEDY
+    );
     let members = args.workers.or(args.members).context("give --workers or --members")?;
     let spec = job.spec(&manifest);
     let config = MasterConfig {

@@ -198,8 +198,8 @@ impl Launch {
         }
         let path = self.args.manifest.clone().unwrap_or_else(|| corpus.default_manifest_path());
         if self.args.manifest.is_some() {
-            Manifest::open(&path)?.check_selection(&corpus.selection)?;
-        } else if let Err(error) = indexing::index(&corpus.location, &path, &corpus.index_options()) {
+            indexing::check_given(&corpus, &path)?;
+        } else if let Err(error) = indexing::index_after(&self.folder.manifest(), &corpus, &path) {
             let CorpusError::Changed { name, change, .. } = error else { return Err(error.into()) };
             logging::warning(&format!("{name} {change} after the corpus was indexed, so this is a new job"));
             indexing::index(

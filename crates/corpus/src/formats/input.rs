@@ -55,7 +55,15 @@ impl<'a> Input<'a> {
 
     /// Like [`reader`](Self::reader), through gzip or zstd if the file starts as they do.
     pub fn decompressed(self) -> Result<Box<dyn BufRead + 'a>, FormatError> {
-        let decoder = match (decompressor(self.reader())?, split_compression(&self.file.path).1) {
+        self.decompress(self.reader())
+    }
+
+    /// `reader` must give the file's bytes.
+    pub fn decompress<'r>(self, reader: impl BufRead + 'r) -> Result<Box<dyn BufRead + 'r>, FormatError>
+    where
+        'a: 'r,
+    {
+        let decoder = match (decompressor(reader)?, split_compression(&self.file.path).1) {
             (Ok(decoder), _) => decoder,
             (Err(reader), None) => return Ok(Box::new(reader)),
             (_, Some(ending @ ("gz" | "gzip" | "tgz" | "tzst" | "zst" | "zstd"))) => {

@@ -1,11 +1,14 @@
-//! The shards of MosaicML Streaming, and the `index.json` that lists them. All numbers are little-endian u32.
+//! The shards of MosaicML Streaming. All numbers are little-endian u32.
 //!
 //! ```text
 //! shard:   count | count + 1 offsets | the columns, in JSON | records
 //! record:  the size of each column that has no fixed one | the values
 //! ```
 
-use std::{collections::BTreeSet, io::BufRead};
+use std::{
+    collections::BTreeSet,
+    io::{BufRead, BufReader},
+};
 
 use reshuffle_compression::MAX_SAMPLE_BYTES;
 use serde::Deserialize;
@@ -13,6 +16,7 @@ use serde::Deserialize;
 use super::{
     error::FormatError,
     input::{Input, read_u32, read_vec},
+    mds_index::{Hashing, ListedFile},
     packed_row::PackedRow,
     sink::Sink,
 };
@@ -31,11 +35,27 @@ struct Column {
     is_chosen: bool,
 }
 
+/// Holds the shard to what is `listed` of it: its size, its rows, and a hash if there is one.
 pub fn divide(
-    mut reader: impl BufRead,
+    input: Input,
+    listed: Option<&ListedFile>,
     chosen: &BTreeSet<String>,
     sink: &mut dyn Sink,
 ) -> Result<String, FormatError> {
+    let mut stored = Hashing::new(input.reader(), listed);
+    let (schema, rows) = divide_unpacked(input.decompress(BufReader::new(&mut stored))?, chosen, sink)?;
+    if let Some(listed) = listed {
+        listed.check(input.size(), rows, stored)?;
+    }
+    Ok(schema)
+}
+
+/// Returns the schema, and the number of rows.
+fn divide_unpacked(
+    mut reader: impl BufRead,
+    chosen: &BTreeSet<String>,
+    sink: &mut dyn Sink,
+) -> Result<(String, u32), FormatError> {
     let count = read_u32(&mut reader)?;
     let offsets = (0..=count).map(|_| read_u32(&mut reader).map(u64::from)).collect::<Result<Vec<_>, _>>()?;
     let table_bytes = 4 * (1 + offsets.len() as u64);
@@ -59,7 +79,8 @@ pub fn divide(
         return Err(FormatError::damaged("more follows its last record"));
     }
     let described = columns.iter().filter(|column| column.is_chosen);
-    Ok(described.map(|column| format!("{}: {}", column.name, column.encoding)).collect::<Vec<_>>().join(", "))
+    let described = Vec::from_iter(described.map(|column| format!("{}: {}", column.name, column.encoding)));
+    Ok((described.join(", "), count))
 }
 
 fn columns(json: &[u8], chosen: &BTreeSet<String>) -> Result<Vec<Column>, FormatError> {
@@ -94,27 +115,4 @@ fn pack(record: &[u8], columns: &[Column], row: &mut PackedRow) -> Option<()> {
         }
     }
     values.is_empty().then_some(())
-}
-
-#[derive(Deserialize)]
-struct Index {
-    shards: Vec<ListedShard>,
-}
-
-/// A shard as `index.json` lists it. Either file will do.
-#[derive(Deserialize)]
-pub struct ListedShard {
-    pub raw_data: ListedFile,
-    pub zip_data: Option<ListedFile>,
-}
-
-#[derive(Deserialize)]
-pub struct ListedFile {
-    /// Relative to the index's folder.
-    pub basename: String,
-}
-
-pub fn listed_shards(index: Input) -> Result<Vec<ListedShard>, FormatError> {
-    let index: Index = serde_json::from_slice(&index.read(0..index.size())?).map_err(FormatError::damaged)?;
-    Ok(index.shards)
 }

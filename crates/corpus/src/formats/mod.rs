@@ -6,6 +6,7 @@ mod error;
 mod input;
 mod jsonl;
 mod mds;
+mod mds_index;
 mod packed_row;
 mod parquet;
 mod sink;
@@ -17,31 +18,52 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use error::FormatError;
 pub use input::Input;
-pub use mds::listed_shards;
+pub use mds_index::{ListedFile, MdsIndex};
 pub use sink::{Extent, InPlace, Sink};
 
-use crate::{CorpusError, Selection, file_kind::FileKind};
+use crate::{CorpusError, Selection, file_kind::FileKind, seal::seal};
 
-/// Writes all the samples of a file to `sink`. Returns the names and types of their columns, if the format has
-/// a schema.
-pub fn divide(
-    input: Input,
-    selection: &Selection,
-    sink: &mut dyn Sink,
-) -> Result<Option<String>, CorpusError> {
-    let (kind, columns) = (FileKind::of(&input.file.path, selection.format), &selection.columns);
+/// All that decides a file's samples, besides its bytes.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub selection: &'a Selection,
+    /// What `index.json` says of an MDS shard.
+    pub listed: Option<&'a ListedFile>,
+}
+
+impl Context<'_> {
+    /// Of the part that comes from other files. Zero if there is none.
+    pub fn hash(self) -> u64 {
+        self.listed.map_or(0, |listed| twox_hash::XxHash3_64::oneshot(&seal(listed, 0)))
+    }
+}
+
+/// What dividing a file finds, besides its samples.
+#[derive(Default)]
+pub struct Found {
+    /// The names and types of the columns, if the format has a schema.
+    pub schema: Option<String>,
+    /// How many entries of a shard are no data.
+    pub left_out: u64,
+}
+
+/// Writes all the samples of a file to `sink`.
+pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Found, CorpusError> {
+    let Selection { format, ref columns, window, rules, .. } = *context.selection;
+    let kind = FileKind::of(&input.file.path, format);
     let divide = || {
+        let mut found = Found::default();
         match kind {
-            FileKind::Parquet => return parquet::divide(input, columns, sink).map(Some),
-            FileKind::Arrow => return arrow_ipc::divide(input, columns, sink).map(Some),
-            FileKind::Mds => return mds::divide(input.decompressed()?, columns, sink).map(Some),
+            FileKind::Parquet => found.schema = Some(parquet::divide(input, columns, sink)?),
+            FileKind::Arrow => found.schema = Some(arrow_ipc::divide(input, columns, sink)?),
+            FileKind::Mds => found.schema = Some(mds::divide(input, context.listed, columns, sink)?),
             FileKind::Jsonl => jsonl::divide(input.decompressed()?, columns, sink)?,
-            FileKind::Tar => tar::divide(input.reader(), sink)?,
-            FileKind::CompressedTar => tar::divide(input.decompressed()?, sink)?,
-            FileKind::Tokens => tokens::divide(input, selection.window.expect("it was checked"), sink)?,
-            FileKind::Whole => whole_file::divide(input, selection.format, sink)?,
+            FileKind::Tar => found.left_out = tar::divide(input.reader(), rules, sink)?,
+            FileKind::CompressedTar => found.left_out = tar::divide(input.decompressed()?, rules, sink)?,
+            FileKind::Tokens => tokens::divide(input, window.expect("it was checked"), sink)?,
+            FileKind::Whole => whole_file::divide(input, format, sink)?,
         }
-        Ok(None)
+        Ok(found)
     };
     // The Parquet and Arrow libraries panic on some damaged files, and the error must still name the file.
     let outcome = catch_unwind(AssertUnwindSafe(divide));

@@ -9,33 +9,78 @@ use rustc_hash::FxHashSet;
 use tar::{EntryType, Header, PaxExtensions};
 
 use super::{error::FormatError, input::read_pieces, sink::Sink};
-use crate::key::{self, SampleName, printable};
+use crate::{
+    Rules,
+    file_kind::file_name,
+    key::{self, SampleName, printable},
+};
 
 const BLOCK_BYTES: u64 = 512;
 /// All the headers of one entry are held in memory until its name says which sample they belong to.
 const MAX_HEADER_BYTES: u64 = 1 << 20;
 
+/// A tar file ends in two blocks of zeros, and most writers then fill its last record, which by default is this long.
+const END_MARKER_BYTES: u64 = 2 * BLOCK_BYTES;
+const RECORD_BYTES: u64 = 20 * BLOCK_BYTES;
+/// What `tar --blocking-factor` is usually set to. They pass only at a shard's end: elsewhere, a lost part of a download
+/// looks the same.
+const LONG_RECORD_BYTES: [u64; 7] = [16 << 10, 32 << 10, 64 << 10, 128 << 10, 256 << 10, 512 << 10, 1 << 20];
+
 const REPACK: &str = "repack it from inside its folder with `tar --sort=name --dereference \
                       --hard-dereference`, or make each tar one sample with --format files";
 
-pub fn divide(reader: impl BufRead, sink: &mut dyn Sink) -> Result<(), FormatError> {
-    let mut shard = Shard { reader, position: 0, at_end_marker: false };
+/// Returns how many entries are no data.
+pub fn divide(reader: impl BufRead, rules: Rules, sink: &mut dyn Sink) -> Result<u64, FormatError> {
+    let mut shard = Shard { reader, rules, position: 0, archive_start: 0, zeros: 0 };
     let (mut current, mut stems) = (None::<Sample>, FxHashSet::<Box<[u8]>>::default());
+    let (mut fields, mut left_out) = (FxHashSet::default(), 0);
     while let Some(member) = shard.next_file()? {
+        if rules == Rules::Current && is_junk(&member.name) {
+            left_out += 1;
+            let fits = |sample: &&mut Sample| {
+                sample.next() == member.offset
+                    && member.bytes.saturating_add(sample.junk.len() as u64) <= MAX_HEADER_BYTES
+            };
+            match current.as_mut().filter(fits) {
+                Some(Sample { junk, .. }) => {
+                    junk.extend(&member.headers);
+                    shard.append_blocks(member.bytes, junk)?;
+                }
+                None => shard.read_blocks(member.bytes, |_| Ok(()))?,
+            }
+            continue;
+        }
         let stem = stem(&member.name);
-        if let Some(ended) = current.take_if(|sample| *sample.stem != *stem || sample.end != member.offset) {
+        if let Some(ended) = current.take_if(|sample| *sample.stem != *stem || sample.next() != member.offset)
+        {
             sink.end_sample(SampleName::Stem(ended.stem), ended.start)?;
+            fields.clear();
         }
         if current.is_none() && !stems.insert(stem.into()) {
             let problem = format!("has the files of sample {} apart from each other", printable(stem));
             return Err(FormatError::refused(problem, REPACK));
         }
+        if rules == Rules::Current && !fields.insert(member.name[stem.len()..].to_ascii_lowercase()) {
+            let problem = format!("has two entries named {}", printable(&member.name));
+            return Err(FormatError::refused(problem, "write it again, with another key for each sample"));
+        }
+        if let Some(sample) = &current {
+            sink.write(&sample.junk)?;
+        }
         sink.write(&member.headers)?;
         shard.read_blocks(member.bytes, |piece| sink.write(piece))?;
         let start = current.map_or(member.offset, |sample| sample.start);
-        current = Some(Sample { stem: stem.into(), start, end: shard.position });
+        current = Some(Sample { stem: stem.into(), start, end: shard.position, junk: Vec::new() });
     }
-    current.map_or(Ok(()), |last| sink.end_sample(SampleName::Stem(last.stem), last.start))
+    match current {
+        Some(last) => sink.end_sample(SampleName::Stem(last.stem), last.start)?,
+        None if left_out > 0 => {
+            let remedy = "give its entries an extension, or leave it out with --exclude";
+            return Err(FormatError::refused("has only entries that WebDataset passes over", remedy));
+        }
+        None => {}
+    }
+    Ok(left_out)
 }
 
 /// The entries with one stem that have been read so far.
@@ -43,6 +88,24 @@ struct Sample {
     stem: Box<[u8]>,
     start: u64,
     end: u64,
+    /// The entries after `end` that are no data. If the sample goes on after them, as it does after the `._0.jpg`
+    /// of macOS, they lie inside its range, and `fields` passes over them.
+    junk: Vec<u8>,
+}
+
+impl Sample {
+    /// Where its next entry would start.
+    fn next(&self) -> u64 {
+        self.end + self.junk.len() as u64
+    }
+}
+
+/// Whether an entry is hidden, or is one that WebDataset passes over: with no extension, or under a `__name__`.
+fn is_junk(path: &[u8]) -> bool {
+    let (name, top) = (file_name(path), path.split(|&byte| byte == b'/').next().unwrap_or(path));
+    name.starts_with(b".")
+        || !name.contains(&b'.')
+        || top.strip_prefix(b"__").is_some_and(|it| it.ends_with(b"__"))
 }
 
 /// The path up to the first dot of the file's name, as in WebDataset. A leading dot is part of the stem.
@@ -71,19 +134,44 @@ struct Overrides {
 
 struct Shard<R> {
     reader: R,
+    rules: Rules,
     position: u64,
-    at_end_marker: bool,
+    /// Where the last of the tar files that were joined to make it starts.
+    archive_start: u64,
+    /// How many bytes of zeros have just been read where a header was due.
+    zeros: u64,
 }
 
 impl<R: BufRead> Shard<R> {
     /// Reads on past an end marker, so that shards joined with `cat` lose nothing.
     fn next_file(&mut self) -> Result<Option<Member>, FormatError> {
-        while !(self.at_end_marker && self.reader.fill_buf()?.is_empty()) {
+        while self.zeros == 0 || !self.reader.fill_buf()?.is_empty() {
             if let Some(member) = self.next_entry()? {
                 return Ok(Some(member));
             }
         }
+        if self.zeros >= END_MARKER_BYTES + RECORD_BYTES {
+            self.end_archive(self.position, &LONG_RECORD_BYTES)?;
+        }
         Ok(None)
+    }
+
+    /// Refuses the zeros before `end` unless they end a tar file with records of one of these lengths. A download that
+    /// reserved its room and stopped leaves others.
+    fn end_archive(&mut self, end: u64, records: &[u64]) -> Result<(), FormatError> {
+        let (zeros, length) = (self.zeros, end - self.archive_start);
+        (self.zeros, self.archive_start) = (0, end);
+        let ends_in = |&record: &u64| {
+            length.is_multiple_of(record) && (END_MARKER_BYTES..END_MARKER_BYTES + record).contains(&zeros)
+        };
+        if self.rules == Rules::First || records.iter().any(ends_in) {
+            return Ok(());
+        }
+        let start = end - zeros;
+        Err(FormatError::refused(
+            format!("is damaged: from byte {start} it has {zeros} bytes of zeros in place of entries"),
+            "replace it with a whole copy, or pack it again with tar's default blocking factor",
+        ))
     }
 
     /// `None` for an entry that holds no data: a folder, a global header or an end marker.
@@ -92,9 +180,12 @@ impl<R: BufRead> Shard<R> {
         let header = loop {
             let start = headers.len();
             self.append_blocks(BLOCK_BYTES, &mut headers)?;
-            self.at_end_marker = headers.iter().all(|&byte| byte == 0);
-            if self.at_end_marker {
+            if headers.iter().all(|&byte| byte == 0) {
+                self.zeros += BLOCK_BYTES;
                 return Ok(None);
+            }
+            if self.zeros > 0 {
+                self.end_archive(offset, &[BLOCK_BYTES, RECORD_BYTES])?;
             }
             let header = Header::from_byte_slice(&headers[start..]).clone();
             let bytes = header.entry_size().ok().filter(|_| has_good_checksum(&header));

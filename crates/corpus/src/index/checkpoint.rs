@@ -13,10 +13,11 @@ use super::indexed_file::IndexedFile;
 use crate::{
     CorpusError, Selection,
     manifest::beside,
-    seal::{VERSION, seal, unseal},
+    seal::{seal, unseal},
 };
 
 const MAGIC: &[u8; 21] = b"reshuffle checkpoint\n";
+const VERSION: u8 = b'6';
 
 pub struct Checkpoint {
     path: PathBuf,
@@ -32,7 +33,8 @@ impl Checkpoint {
         selection: &Selection,
         mut logged: impl FnMut(IndexedFile),
     ) -> Result<Self, CorpusError> {
-        let settings = (selection.within_a_file(), reshuffle_compression::compressor());
+        let settings =
+            (selection.within_a_file(), selection.rules.version(), reshuffle_compression::compressor());
         let seed = twox_hash::XxHash3_64::oneshot(&seal(&settings, 0));
         let path = beside(manifest_path, ".checkpoint");
         let file = fs::File::options().read(true).append(true).create(true).open(&path);

@@ -1,13 +1,14 @@
 //! The classes of a tree of files, which as in torchvision's `ImageFolder` are its top folders.
 //!
 //! With a validation split they are those of the training files, below any folders that all of these share: so
-//! `train/cat/1.jpg` and `val/cat/2.jpg` are both of the class `cat`.
+//! `train/cat/1.jpg` and `val/cat/2.jpg` are both of the class `cat`. So it is if `val` is excluded, or trained on.
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use reshuffle_plan::Classes;
 
-use crate::{Format, file_kind::FileKind, filter::Filter, source::File};
+use super::held_out;
+use crate::{Rules, Selection, file_kind::FileKind, filter::Filter, source::File};
 
 /// The names go to every worker, and into its bookkeeping. So they may take only a little more than a fixed
 /// amount, which a corpus with a folder for each sample exceeds.
@@ -16,23 +17,50 @@ const SAMPLES_A_BYTE: usize = 16;
 const MAX_BYTES: usize = 512 << 10;
 
 /// There are none unless every file is one sample, and the names are UTF-8 and few enough.
-pub fn of(files: &[File], format: Format, validation: &Filter) -> Classes {
-    if files.iter().any(|file| FileKind::of(&file.path, format) != FileKind::Whole) {
+pub fn of(files: &[File], selection: &Selection, validation: &Filter) -> Classes {
+    if files.iter().any(|file| FileKind::of(&file.path, selection.format) != FileKind::Whole) {
         return Classes::default();
     }
     let (split, training): (Vec<_>, Vec<_>) =
         files.iter().map(|file| &file.path[..]).partition(|path| validation.matches(path));
     let names_at = |depth| BTreeSet::from_iter(training.iter().filter_map(|path| folder(path, depth)));
-    let mut depth = 0;
-    while !split.is_empty() && names_at(depth).len() == 1 && !names_at(depth + 1).is_empty() {
-        depth += 1;
-    }
+    let is_current = selection.rules == Rules::Current;
+    // Whether the folders at a depth only say which split a file is of, or hold all the corpus.
+    let is_above_classes = |depth| {
+        let names = names_at(depth);
+        let deeper = training.iter().filter(|path| folder(path, depth + 1).is_some()).count();
+        let has_training = names.iter().any(|name| held_out::is_training(name));
+        match names.len() {
+            1 if !split.is_empty() => deeper > 0,
+            _ if !is_current || 2 * deeper <= training.len() => false,
+            1 => has_training || !selection.exclude.is_empty() || !selection.train_on.is_empty(),
+            _ => !selection.train_on.is_empty() && names.iter().all(|name| held_out::names_a_split(name)),
+        }
+    };
+    let depth = (0..).find(|&depth| !is_above_classes(depth)).expect("paths end");
     let names = names_at(depth);
-    // Where most of the split's files name a class. Any that does not is refused when a trainer reads it.
-    let named_at =
-        |depth| split.iter().filter(|path| folder(path, depth).is_some_and(|it| names.contains(it))).count();
-    let depths = (0..).take_while(|&depth| split.iter().any(|path| folder(path, depth).is_some()));
-    let validation_depth = depths.max_by_key(|&depth| (named_at(depth), Reverse(depth))).unwrap_or(0);
+
+    // Where the split's files best name the classes. Any that names none is refused when a trainer reads it.
+    let fit = |at: u32| {
+        let found = || split.iter().filter_map(|path| folder(path, at));
+        let classes = || found().filter(|it| names.contains(it));
+        if !is_current {
+            return (0, classes().count(), false);
+        }
+        // The split's own folder is no class, even if a class has its name.
+        let is_own = at < depth
+            && BTreeSet::from_iter(found()).len() == 1
+            && split.iter().all(|path| validation.matches(&first_folders(path, at + 1)));
+        if is_own {
+            (0, 0, false)
+        } else {
+            (BTreeSet::from_iter(classes()).len(), classes().count(), at == depth)
+        }
+    };
+    let depths = (0..).take_while(|&at| split.iter().any(|path| folder(path, at).is_some()));
+    // If none does, the training files' depth keeps the split's own folder from passing for a class.
+    let fallback = (is_current && !split.is_empty()).then_some(depth);
+    let validation_depth = depths.chain(fallback).max_by_key(|&at| (fit(at), Reverse(at))).unwrap_or(0);
 
     let joined = Vec::from_iter(names).join(&b'/');
     let most_bytes = (FREE_BYTES + training.len() / SAMPLES_A_BYTE).min(MAX_BYTES);
@@ -47,6 +75,10 @@ fn folder(path: &[u8], depth: u32) -> Option<&[u8]> {
     folders.split(|&byte| byte == b'/').nth(depth as usize)
 }
 
+fn first_folders(path: &[u8], count: u32) -> Vec<u8> {
+    Vec::from_iter(path.split(|&byte| byte == b'/').take(count as usize)).join(&b'/')
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -55,7 +87,7 @@ mod tests {
     fn with_split(globs: &[&str], paths: impl IntoIterator<Item = impl Into<Vec<u8>>>) -> Classes {
         let file = |path: Vec<u8>| File { path, stamp: Stamp::of_any_version(0) };
         let split = Filter::new("", &globs.iter().map(|&glob| glob.into()).collect()).unwrap();
-        of(&Vec::from_iter(paths.into_iter().map(Into::into).map(file)), Format::Auto, &split)
+        of(&Vec::from_iter(paths.into_iter().map(Into::into).map(file)), &Selection::default(), &split)
     }
 
     fn classes_of(paths: impl IntoIterator<Item = impl Into<Vec<u8>>>) -> String {
@@ -74,6 +106,16 @@ mod tests {
                 with_split(&[glob], paths),
                 Classes { names: "cat/train".into(), depth, validation_depth }
             );
+        }
+    }
+
+    #[test]
+    fn the_splits_folder_is_no_class_though_one_has_its_name() {
+        for split in
+            ["valid/valid/3 valid/invalid/4", "valid/valid/3 valid/unknown/4", "valid/invalid/3", "valid/3"]
+        {
+            let paths = ["train/valid/1", "train/invalid/2"].into_iter().chain(split.split(' '));
+            assert_eq!(with_split(&["/valid"], paths).validation_depth, 1, "{split}");
         }
     }
 

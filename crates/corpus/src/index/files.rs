@@ -4,18 +4,19 @@ use std::{path::Path, sync::OnceLock};
 
 use super::{
     checkpoint::Checkpoint,
-    classes,
+    classes, held_out,
     indexed_file::{ByPath, IndexedFile},
-    listing::Listing,
+    listing::{Listing, names},
     options::IndexOptions,
-    ranking, strays, validation,
+    ranking, validation,
 };
 use crate::{
-    Change, CorpusError, IndexStage, Manifest, Selection,
+    Change, CorpusError, IndexStage, Manifest, Rules, Selection,
     file_kind::FileKind,
-    formats::Input,
+    filter::Filter,
+    formats::{Context, Input},
     key::printable,
-    manifest::{Files, Origin, StagedFile},
+    manifest::{FileNote, Files, Origin, StagedFile},
     parallel::on_threads,
     progress::ProgressMeter,
     source::{File, Source},
@@ -34,10 +35,25 @@ pub fn index(
     meter: &ProgressMeter,
 ) -> Result<Manifest, CorpusError> {
     let selection = &options.selection;
-    let Listing { files, skips_metadata, fingerprint } = Listing::of(source, selection, meter)?;
+    let Listing { files, listed, unmatched, skips_metadata, fingerprint, mut findings } =
+        Listing::of(source, selection, meter)?;
+    // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
+    let has_begun = !options.refresh && old.as_ref().is_some_and(|old| old.follows(selection.rules));
+    if let Some(glob) = unmatched.filter(|_| selection.rules == Rules::Current && !has_begun) {
+        let problem = format!("has nothing that --exclude '{}' matches", printable(glob.as_bytes()));
+        return Err(CorpusError::unusable(
+            source.location().to_string(),
+            problem,
+            "correct the glob, or drop it",
+        ));
+    }
     let validation = validation::filter(source.location(), selection, &files)?;
-    strays::warn(source, &files, &validation);
-    let classes = classes::of(&files, selection.format, &validation);
+    if selection.rules == Rules::Current {
+        let train_on = Filter::new("--train-on", &selection.train_on)?;
+        let is_decided = |path: &[u8]| validation.matches(path) || train_on.matches(path);
+        held_out::refuse(source.location(), &files, selection.format, is_decided)?;
+    }
+    let classes = classes::of(&files, selection, &validation);
     let (mut known, expected) = match old.as_ref().map(|old| earlier_results(old, options)).transpose() {
         Ok(Some(known)) if !options.refresh => (known.clone(), Some(known)),
         Err(error) if !options.refresh => return Err(error),
@@ -45,10 +61,18 @@ pub fn index(
     };
     if let Some(expected) = &expected {
         compare_listing(source, &files, expected)?;
+        if old.as_ref().is_some_and(|old| old.classes() != classes) {
+            return Err(source.changed(b"", Change::Modified));
+        }
+    }
+    // All rules make the same of a file that is one sample.
+    if old.is_some_and(|old| !old.follows(selection.rules)) {
+        known.retain(|path, _| FileKind::of(path, selection.format) == FileKind::Whole);
     }
     let checkpoint =
         Checkpoint::open(path, selection, |logged| _ = known.insert(logged.file.path.clone(), logged))?;
-    let (mut indexed, unknown) = reuse(files, known);
+    let context = |file: &File| Context { selection, listed: listed.get(&file.path) };
+    let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash());
 
     let is_staged = |file: &File| FileKind::of(&file.path, selection.format).is_staged();
     let folder = options.staging.as_deref().filter(|_| unknown.iter().any(is_staged)).map(StagingFolder::new);
@@ -56,7 +80,8 @@ pub fn index(
     let schema = SchemaCheck { source, first: OnceLock::new() };
     indexed.iter().try_for_each(|file| schema.check(file))?;
     let read = |file: File| {
-        let indexed = IndexedFile::read(Input { source, file: &file, meter }, selection, staging.as_ref())?;
+        let indexed =
+            IndexedFile::read(Input { source, file: &file, meter }, context(&file), staging.as_ref())?;
         checkpoint.record(&indexed)?;
         schema.check(&indexed)?;
         meter.add(1, 0);
@@ -77,6 +102,14 @@ pub fn index(
     meter.begin(IndexStage::Writing, 0, 0);
     let staged = indexed.iter().filter_map(|it| Some(StagedFile { copy: it.copy?, file: it.file.clone() }));
     let without_samples = indexed.iter().filter(|it| it.copy.is_none() && it.samples.is_empty());
+    let noted = indexed.iter().filter(|it| it.note != FileNote::default());
+    findings.notes = noted.map(|it| (it.file.path.clone(), it.note)).collect();
+    if let Some(shards) = names(indexed.iter().filter(|it| it.note.left_out > 0).map(|it| &it.file)) {
+        let entries: u64 = indexed.iter().map(|it| it.note.left_out).sum();
+        findings.notices.push(format!(
+            "leaving out {entries} entries of {shards}: they are hidden, have no extension, or lie in a __folder__"
+        ));
+    }
     let files = Files {
         selection: selection.clone(),
         skips_metadata,
@@ -86,6 +119,7 @@ pub fn index(
         compressor: reshuffle_compression::compressor(),
         schema: schema.first.into_inner().map(|(_, schema)| schema),
         classes,
+        findings,
     };
     if let Some(staging) = &staging {
         staging.keep_only(&files.staged);
@@ -98,7 +132,8 @@ pub fn index(
 /// The files of an earlier manifest. A refresh takes none that would now be divided or compressed otherwise.
 fn earlier_results(manifest: &Manifest, options: &IndexOptions) -> Result<ByPath, CorpusError> {
     let Origin::Files(files) = manifest.origin() else { return Ok(ByPath::default()) };
-    let is_comparable = files.selection.within_a_file() == options.selection.within_a_file()
+    let is_comparable = files.selection.within_a_file().under(options.selection.rules)
+        == options.selection.within_a_file()
         && (files.staged.is_empty() || files.compressor == reshuffle_compression::compressor());
     if is_comparable || !options.refresh {
         IndexedFile::all_in(manifest, files)
@@ -125,11 +160,17 @@ fn compare_listing(source: &dyn Source, files: &[File], expected: &ByPath) -> Re
 }
 
 /// Splits the files into those whose earlier results still hold and those that must be read.
-fn reuse(files: Vec<File>, mut known: ByPath) -> (Vec<IndexedFile>, Vec<File>) {
+fn reuse(
+    files: Vec<File>,
+    mut known: ByPath,
+    context: impl Fn(&File) -> u64,
+) -> (Vec<IndexedFile>, Vec<File>) {
     let (mut indexed, mut unknown) = (Vec::new(), Vec::new());
     for file in files {
         match known.remove(&file.path) {
-            Some(earlier) if earlier.file == file => indexed.push(earlier),
+            Some(earlier) if earlier.file == file && earlier.note.context == context(&file) => {
+                indexed.push(earlier)
+            }
             _ => unknown.push(file),
         }
     }

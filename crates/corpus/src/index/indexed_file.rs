@@ -4,11 +4,11 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CorpusError, Manifest, Selection,
+    CorpusError, Manifest,
     file_kind::FileKind,
-    formats::{self, Extent, InPlace, Input},
+    formats::{self, Context, Extent, InPlace, Input},
     key::{self, SampleName},
-    manifest::{Entry, Files, Place, StagedCopy},
+    manifest::{Entry, FileNote, Files, Place, StagedCopy},
     source::File,
     staging::{LockedFolder, stage_file},
 };
@@ -21,26 +21,25 @@ pub struct IndexedFile {
     /// Absent if the file is read in place.
     pub copy: Option<StagedCopy>,
     pub schema: Option<String>,
+    pub note: FileNote,
 }
 
 pub type ByPath = FxHashMap<Vec<u8>, IndexedFile>;
 
 impl IndexedFile {
     /// Reads the file. If it is one to be staged, its copy goes into `staging` on the way.
-    pub fn read(
-        input: Input,
-        selection: &Selection,
-        staging: Option<&LockedFolder>,
-    ) -> Result<Self, CorpusError> {
+    pub fn read(input: Input, context: Context, staging: Option<&LockedFolder>) -> Result<Self, CorpusError> {
         let file = input.file.clone();
-        let indexed = if FileKind::of(&file.path, selection.format).is_staged() {
-            let staged = stage_file(input, selection, staging)?;
-            Self { file, samples: staged.samples, copy: Some(staged.copy), schema: staged.schema }
+        let (samples, copy, found) = if FileKind::of(&file.path, context.selection.format).is_staged() {
+            let staged = stage_file(input, context, staging)?;
+            (staged.samples, Some(staged.copy), staged.found)
         } else {
             let mut sink = InPlace::new(&input.file.path);
-            formats::divide(input, selection, &mut sink)?;
-            Self { file, samples: sink.samples, copy: None, schema: None }
+            let found = formats::divide(input, context, &mut sink)?;
+            (sink.samples, None, found)
         };
+        let note = FileNote { left_out: found.left_out, context: context.hash() };
+        let indexed = Self { file, samples, copy, schema: found.schema, note };
         if let Some(key) =
             indexed.samples.iter().map(|sample| indexed.key(sample)).find(|key| !key::is_contained(key))
         {
@@ -61,6 +60,7 @@ impl IndexedFile {
             samples: Vec::with_capacity(1),
             copy,
             schema: files.schema.clone(),
+            note: FileNote::default(),
         };
         let staged = files.staged.iter().map(|staged| empty(staged.file.clone(), Some(staged.copy)));
         let in_place = files.without_samples.iter().map(|file| empty(file.clone(), None));
@@ -80,6 +80,9 @@ impl IndexedFile {
                 uncompressed_size: uncompressed_size.unwrap_or(size),
                 hash,
             });
+        }
+        for (path, note) in &files.findings.notes {
+            all.entry(path.clone()).and_modify(|indexed| indexed.note = *note);
         }
         for indexed in all.values_mut() {
             indexed.samples.sort_unstable_by_key(|sample| sample.offset);

@@ -3,15 +3,14 @@
 use std::sync::Mutex;
 
 use rayon::prelude::*;
-use rustc_hash::FxHashSet;
 
-use super::strays::names;
+use super::records::{self, Listed};
 use crate::{
-    CorpusError, Format, IndexStage, Selection,
-    file_kind::{FileKind, extension, file_name, is_metadata, may_hold_many_samples},
+    CorpusError, Format, IndexStage, Rules, Selection,
+    file_kind::{FileKind, Record, extension, file_name, marks, may_hold_many_samples},
     filter::Filter,
-    formats::{Input, listed_shards},
-    manifest::Files,
+    key::printable,
+    manifest::{Files, Findings},
     progress::ProgressMeter,
     source::{File, Source},
 };
@@ -19,9 +18,92 @@ use crate::{
 pub struct Listing {
     /// Sorted by path.
     pub files: Vec<File>,
-    /// These two are as in [`Files`].
+    pub listed: Listed,
+    /// An `--exclude` that matched nothing.
+    pub unmatched: Option<String>,
+    /// These three are as in [`Files`].
     pub skips_metadata: bool,
     pub fingerprint: u128,
+    pub findings: Findings,
+}
+
+/// Tells data from the other files, by each one's name alone.
+struct Sieve<'a> {
+    selection: &'a Selection,
+    exclude: Filter,
+    train_on: Filter,
+    skips_metadata: bool,
+    ending: Vec<u8>,
+}
+
+impl<'a> Sieve<'a> {
+    fn new(selection: &'a Selection) -> Result<Self, CorpusError> {
+        let (exclude, train_on) =
+            (Filter::new("--exclude", &selection.exclude)?, Filter::new("--train-on", &selection.train_on)?);
+        Ok(Self { selection, exclude, train_on, skips_metadata: false, ending: Vec::new() })
+    }
+
+    fn is_marked(&self, path: &[u8], among_rows: bool) -> bool {
+        (among_rows || self.selection.rules == Rules::Current)
+            && marks(path, among_rows).any(|mark| !self.train_on.names(mark))
+    }
+
+    /// The listing lets through only such excluded paths as may be records.
+    fn is_excluded(&self, path: &[u8]) -> bool {
+        Record::at_or_under(path).is_some() && self.exclude.matches(path)
+    }
+
+    fn is_data(&self, file: &File) -> bool {
+        !self.is_excluded(&file.path) && !self.is_marked(&file.path, self.skips_metadata)
+    }
+
+    /// Whether a file that is marked as no data looks like the data, and no reader of its format would pass over it.
+    fn is_in_doubt(&self, file: &File) -> bool {
+        let (path, format) = (&file.path[..], self.selection.format);
+        let (kind, ending) = (FileKind::of(path, format), extension(path));
+        let is_known = |mark: &[u8]| match file_name(mark) {
+            [b'.', ..] | [b'_', b'_', ..] | b"_temporary" | b"_delta_log" => true,
+            [b'_', ..] => !matches!(kind, FileKind::Jsonl | FileKind::Tokens),
+            name => name.starts_with(b"cache-") || name.starts_with(b"dataset_"),
+        };
+        let is_alike =
+            (ending == self.ending && !ending.is_empty() && (kind.has_rows() || kind == FileKind::Tokens))
+                || (kind == FileKind::Jsonl && FileKind::by_name(path) == kind);
+        self.selection.rules == Rules::Current
+            && is_alike
+            && file.stamp.bytes > 0
+            && self.skips_metadata
+            && !self.is_data(file)
+            && !self.is_excluded(path)
+            && !marks(path, true).any(is_known)
+    }
+
+    fn is_record(&self, file: &File) -> bool {
+        self.skips_metadata
+            && Record::of(&file.path).is_some()
+            && (self.selection.rules == Rules::Current || !self.is_excluded(&file.path))
+    }
+
+    /// Zero for a file that has no bearing on the samples, or on whether the corpus is refused.
+    fn fingerprint(&self, file: &File) -> u128 {
+        let is_heeded = || self.selection.rules == Rules::Current && self.is_record(file);
+        if self.is_data(file) || is_heeded() || self.is_in_doubt(file) { file.fingerprint() } else { 0 }
+    }
+
+    fn list(
+        &self,
+        source: &dyn Source,
+        meter: &ProgressMeter,
+        found: &(dyn Fn(File) + Sync),
+    ) -> Result<(), CorpusError> {
+        meter.begin(IndexStage::Listing, 0, 0);
+        source.list(&self.exclude, &|file| {
+            meter.add(1, file.stamp.bytes);
+            found(file);
+        })?;
+        meter.report();
+        Ok(())
+    }
 }
 
 /// Whether the corpus still has the files that `indexed` was made from. Keeps no listing in memory.
@@ -30,13 +112,13 @@ pub fn is_unchanged(
     indexed: &Files,
     meter: &ProgressMeter,
 ) -> Result<bool, CorpusError> {
-    let sum = Mutex::new(0u128);
-    list(source, &Filter::new("--exclude", &indexed.selection.exclude)?, meter, &|file| {
-        if !(indexed.skips_metadata && is_metadata(&file.path)) {
-            let fingerprint = file.fingerprint();
-            let mut sum = sum.lock().unwrap();
-            *sum = sum.wrapping_add(fingerprint);
-        }
+    let (skips_metadata, ending) = (indexed.skips_metadata, indexed.findings.ending.clone());
+    let (sieve, sum) =
+        (Sieve { skips_metadata, ending, ..Sieve::new(&indexed.selection)? }, Mutex::new(0u128));
+    sieve.list(source, meter, &|file| {
+        let fingerprint = sieve.fingerprint(&file);
+        let mut sum = sum.lock().unwrap();
+        *sum = sum.wrapping_add(fingerprint);
     })?;
     Ok(sum.into_inner().unwrap() == indexed.fingerprint)
 }
@@ -47,11 +129,9 @@ impl Listing {
         selection: &Selection,
         meter: &ProgressMeter,
     ) -> Result<Self, CorpusError> {
-        let (filter, files) = (Filter::new("--exclude", &selection.exclude)?, Mutex::new(Vec::new()));
-        list(source, &filter, meter, &|file| files.lock().unwrap().push(file))?;
-        for glob in filter.unmatched() {
-            tracing::warn!("--exclude '{glob}' matches nothing in {}", source.location());
-        }
+        let (mut sieve, files) = (Sieve::new(selection)?, Mutex::new(Vec::new()));
+        sieve.list(source, meter, &|file| files.lock().unwrap().push(file))?;
+        let unmatched = sieve.exclude.unmatched().next().map(String::from);
         let mut files = files.into_inner().unwrap();
         files.par_sort_unstable_by(|a, b| a.path.cmp(&b.path));
         // An empty object `a` and a folder marker `a/` are listed under one name.
@@ -59,44 +139,64 @@ impl Listing {
 
         let kind = |file: &File| FileKind::of(&file.path, selection.format);
         let has_metadata = |file: &&File| kind(file).has_rows() || kind(file) == FileKind::Tokens;
-        let example = files.iter().filter(has_metadata).min_by_key(|file| is_metadata(&file.path)).cloned();
-        let skips_metadata = example.is_some() && selection.format != Format::Tar;
-        let metadata: Vec<_> =
-            files.extract_if(.., |file| skips_metadata && is_metadata(&file.path)).collect();
-        let fingerprint = files.par_iter().map(File::fingerprint).reduce(|| 0, u128::wrapping_add);
+        let candidates = files.iter().filter(has_metadata).filter(|file| sieve.is_data(file));
+        let example = candidates.min_by_key(|file| sieve.is_marked(&file.path, true)).cloned();
+        sieve.skips_metadata = example.is_some() && selection.format != Format::Tar;
+        sieve.ending = example.as_ref().map_or(&[][..], |file| extension(&file.path)).into();
+        let fingerprint =
+            files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
+        let others: Vec<_> = files.extract_if(.., |file| !sieve.is_data(file)).collect();
 
         if !selection.columns.is_empty() && example.as_ref().is_none_or(|file| !kind(file).has_rows()) {
             let problem = "holds no rows of Parquet, Arrow, JSONL or MDS";
             return Err(CorpusError::unusable(source.location().to_string(), problem, "drop --columns"));
         }
         refuse_lone_sample(source, &files, selection.format)?;
-        match example.filter(|_| skips_metadata) {
-            Some(example) => {
-                refuse_mixture(source, &files, &example, selection.format)?;
-                warn_of_skipped_rows(source, &metadata);
-                if kind(&example) == FileKind::Mds {
-                    files = mds_shards(source, files, &metadata, &filter, meter)?;
-                }
+        let (mut listed, mut notices) = (Listed::default(), Vec::new());
+        let passed_over = others.iter().filter(|file| !sieve.is_excluded(&file.path));
+        if let Some(example) = example.filter(|_| sieve.skips_metadata) {
+            let found = Vec::from_iter(others.iter().chain(&files).filter(|it| sieve.is_record(it)).cloned());
+            let records =
+                records::Records { source, found, exclude: &sieve.exclude, rules: selection.rules, meter };
+            records.refuse_tables(&files)?;
+            refuse_mixture(source, &files, &example, selection.format)?;
+            if let Some(name) = names(others.iter().filter(|file| sieve.is_in_doubt(file))) {
+                let problem =
+                    format!("has {name}, which looks like data but is named like a file that holds none");
+                let remedy = "name it in --train-on, as in --train-on '_*.json', or in --exclude";
+                return Err(CorpusError::unusable(source.location().to_string(), problem, remedy));
             }
-            None => check_shards(source, &files, selection.format)?,
+            match kind(&example) {
+                FileKind::Mds => listed = records.keep_listed_mds(&mut files)?,
+                FileKind::Arrow => {
+                    let stale = names(records.keep_saved_arrow(&mut files)?.iter());
+                    notices.extend(
+                        stale.map(|names| format!("leaving out {names}: an earlier save_to_disk left it")),
+                    );
+                }
+                _ => {}
+            }
+            let with_rows = names(passed_over.filter(|file| FileKind::by_name(&file.path).has_rows()));
+            notices.extend(
+                with_rows
+                    .map(|names| format!("leaving out {names}: its name marks it as hidden or temporary")),
+            );
+        } else {
+            notices.extend(names(passed_over).map(|names| format!("leaving out {names}: it is hidden")));
+            notices.extend(check_shards(source, &files, selection.format)?);
         }
-        Ok(Self { files, skips_metadata, fingerprint })
+        let findings = Findings { ending: sieve.ending, notices, notes: Vec::new() };
+        Ok(Self { files, listed, unmatched, skips_metadata: sieve.skips_metadata, fingerprint, findings })
     }
 }
 
-fn list(
-    source: &dyn Source,
-    filter: &Filter,
-    meter: &ProgressMeter,
-    found: &(dyn Fn(File) + Sync),
-) -> Result<(), CorpusError> {
-    meter.begin(IndexStage::Listing, 0, 0);
-    source.list(filter, &|file| {
-        meter.add(1, file.stamp.bytes);
-        found(file);
-    })?;
-    meter.report();
-    Ok(())
+/// Names the first file and counts the others. None if there is no file.
+pub fn names<'a>(mut files: impl Iterator<Item = &'a File>) -> Option<String> {
+    let first = printable(&files.next()?.path);
+    Some(match files.count() {
+        0 => first,
+        more => format!("{first} (and {more} more)"),
+    })
 }
 
 /// Refuses files of another kind than `example`. Any bytes would pass for tokens, so those must share an ending.
@@ -133,52 +233,8 @@ fn refuse_lone_sample(source: &dyn Source, files: &[File], format: Format) -> Re
     ))
 }
 
-fn warn_of_skipped_rows(source: &dyn Source, metadata: &[File]) {
-    let with_rows = metadata.iter().filter(|file| FileKind::by_name(&file.path).has_rows());
-    if let Some(names) = names(source, with_rows) {
-        tracing::warn!("skipping {names}: its name marks it as hidden or temporary");
-    }
-}
-
-/// Holds the shards to their `index.json`, if there is one. Streaming unpacks a compressed shard beside itself,
-/// and only one of the two may count.
-fn mds_shards(
-    source: &dyn Source,
-    mut files: Vec<File>,
-    metadata: &[File],
-    filter: &Filter,
-    meter: &ProgressMeter,
-) -> Result<Vec<File>, CorpusError> {
-    let is_present = |path: &&Vec<u8>| files.binary_search_by(|file| file.path.cmp(path)).is_ok();
-    let (mut listed, mut repeats) = (FxHashSet::default(), FxHashSet::default());
-    let is_index = |file: &&File| file_name(&file.path) == b"index.json";
-    for index in metadata.iter().filter(is_index) {
-        let folder = &index.path[..index.path.len() - file_name(&index.path).len()];
-        let shards = listed_shards(Input { source, file: index, meter });
-        for shard in shards.map_err(|error| error.about(source.name(&index.path), FileKind::Mds))? {
-            let names = shard.zip_data.into_iter().chain([shard.raw_data]);
-            let paths: Vec<_> = names.map(|name| [folder, name.basename.as_bytes()].concat()).collect();
-            let mut present = paths.iter().filter(is_present);
-            if present.next().is_none() && !paths.iter().any(|path| filter.matches(path) || is_metadata(path))
-            {
-                let problem = format!("is missing, though {} lists it", source.name(&index.path));
-                let remedy = "put it back, or leave it out with --exclude";
-                return Err(CorpusError::unusable(source.name(&paths[0]), problem, remedy));
-            }
-            repeats.extend(present.cloned());
-            listed.extend(paths);
-        }
-    }
-    if let Some(stray) = files.iter().find(|file| !listed.is_empty() && !listed.contains(&file.path)) {
-        let problem = "is in no index.json, so Streaming would not read it";
-        return Err(CorpusError::unusable(source.name(&stray.path), problem, "leave it out with --exclude"));
-    }
-    files.retain(|file| !repeats.contains(&file.path));
-    Ok(files)
-}
-
-/// For a corpus of plain files and tar shards.
-fn check_shards(source: &dyn Source, files: &[File], format: Format) -> Result<(), CorpusError> {
+/// For a corpus of plain files and tar shards. Returns a notice if it is both.
+fn check_shards(source: &dyn Source, files: &[File], format: Format) -> Result<Option<String>, CorpusError> {
     let (shards, others): (Vec<_>, Vec<_>) =
         files.iter().partition(|file| FileKind::of(&file.path, format).is_shard());
     // A bucket can hold both a shard `a.tar` and an object `a.tar/b`, whose keys might then be the same.
@@ -197,10 +253,8 @@ fn check_shards(source: &dyn Source, files: &[File], format: Format) -> Result<(
         let problem = "is not a tar shard, as --format tar requires";
         return Err(CorpusError::unusable(source.name(&other.path), problem, "leave it out with --exclude"));
     }
-    if !shards.is_empty()
-        && let Some(names) = names(source, others.into_iter())
-    {
-        tracing::warn!("{names} lies beside tar shards, and is a sample too; --exclude GLOB leaves it out");
-    }
-    Ok(())
+    let beside = names(others.into_iter()).filter(|_| !shards.is_empty());
+    Ok(beside.map(|names| {
+        format!("{names} lies beside tar shards, and is a sample too; --exclude GLOB leaves it out")
+    }))
 }

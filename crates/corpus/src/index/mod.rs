@@ -3,11 +3,12 @@
 mod checkpoint;
 mod classes;
 mod files;
+mod held_out;
 mod indexed_file;
 mod listing;
 mod options;
 mod ranking;
-mod strays;
+mod records;
 mod synthetic;
 mod validation;
 
@@ -18,6 +19,7 @@ pub use options::IndexOptions;
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, Selection,
     error::shown,
+    key::printable,
     manifest::{Origin, beside},
     progress::ProgressMeter,
     source::{self, Storage},
@@ -26,10 +28,25 @@ use crate::{
 /// Returns the manifest of `location`, making it at `manifest_path` if there is none.
 ///
 /// If there is one and the corpus or the selection does not match it, that is an error unless `options.refresh`.
-/// An interrupted run resumes.
+/// One that was made under other rules is replaced if these give the same samples. An interrupted run resumes.
 /// Processes that share the path take turns, and the later ones find the work done.
 /// `progress` is called about ten times a second, and at the start and end of each stage.
 pub fn index(
+    location: &Location,
+    manifest_path: &Path,
+    options: &IndexOptions,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Manifest, CorpusError> {
+    let manifest = open_or_make(location, manifest_path, options, progress)?;
+    if let Origin::Files(files) = manifest.origin() {
+        for notice in &files.findings.notices {
+            tracing::warn!("{}", printable(notice.as_bytes()));
+        }
+    }
+    Ok(manifest)
+}
+
+fn open_or_make(
     location: &Location,
     manifest_path: &Path,
     options: &IndexOptions,
@@ -52,7 +69,12 @@ pub fn index(
     match (&storage, existing(manifest_path)?) {
         (_, Some(manifest)) if !options.refresh && is_current(&manifest)? => Ok(manifest),
         (Storage::Synthetic(synthetic), _) => synthetic::index(synthetic, manifest_path, &meter),
-        (Storage::Files(source), old) => files::index(&**source, old, manifest_path, options, &meter),
+        (Storage::Files(source), old) => {
+            let rules = options.selection.rules;
+            let changes_rules = !options.refresh && old.as_ref().is_some_and(|old| !old.follows(rules));
+            files::index(&**source, old, manifest_path, options, &meter)
+                .map_err(|error| if changes_rules { error.after_change_of_rules(rules) } else { error })
+        }
     }
 }
 
@@ -77,7 +99,9 @@ fn is_current(
     manifest.check_selection(selection)?;
     match (storage, manifest.origin()) {
         (Storage::Synthetic(synthetic), Origin::Synthetic(indexed)) if *synthetic == indexed => Ok(true),
-        (Storage::Files(source), Origin::Files(files)) => listing::is_unchanged(&**source, files, meter),
+        (Storage::Files(source), Origin::Files(files)) => {
+            Ok(manifest.follows(selection.rules) && listing::is_unchanged(&**source, files, meter)?)
+        }
         _ => Err(manifest.of_another_corpus()),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use crate::{CorpusError, Format, Location, Selection};
+use crate::{CorpusError, Format, Location, Rules, Selection};
 
 #[derive(Clone, Debug, Default)]
 pub struct IndexOptions {
@@ -18,7 +18,7 @@ impl IndexOptions {
     pub(super) fn check(&self, location: &Location) -> Result<(), CorpusError> {
         let Selection { format, window, .. } = self.selection;
         let (problem, remedy) = match (location, format, window) {
-            (Location::Synthetic(_), ..) if self.selection != Selection::default() => (
+            (Location::Synthetic(_), ..) if !self.selection.identity().is_empty() => (
                 "is generated, and has no files to select from",
                 "drop --format, --exclude and --columns, and any --validation",
             ),
@@ -27,6 +27,9 @@ impl IndexOptions {
             }
             (_, _, Some(_)) if format != Format::Tokens => {
                 ("has a --window only if it holds tokens", "give --format tokens")
+            }
+            _ if self.selection.rules == Rules::First && !self.selection.train_on.is_empty() => {
+                ("is read by the rules of 0.1.0, which had no --train-on", "drop one of the two flags")
             }
             _ => return Ok(()),
         };

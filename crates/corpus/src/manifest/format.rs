@@ -1,29 +1,28 @@
 //! The manifest's bytes.
 //!
 //! ```text
-//! MAGIC | one slot a sample, in id order | entries too long for a slot | summary | its length, u64
+//! MAGIC | version | one slot a sample, in id order | entries too long for a slot | summary | its length, u64
 //! ```
 //!
 //! Slots have one width, so a label costs one read and no table. Every part is *sealed*: a checksum, then
 //! postcard. A slot's checksum is keyed by its manifest and id, so a misplaced slot fails like a damaged one.
+//!
+//! The version says under which [`Rules`] it was made. Under the current ones the summary ends in [`Additions`].
+
+use std::collections::BTreeSet;
 
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Selection, Synthetic,
+    Rules, Selection, Synthetic,
     key::{self, SampleName},
-    seal::{VERSION, seal},
+    seal::{seal, unseal},
     source::{File, Stamp},
 };
 
-/// The last byte is the format's version.
-pub const MAGIC: &[u8; 20] = &{
-    let mut magic = *b"reshuffle manifest\n?";
-    magic[19] = VERSION;
-    magic
-};
-pub const MAX_SUMMARY_BYTES: u64 = 64 << 20;
+pub const MAGIC: &[u8; 19] = b"reshuffle manifest\n";
+pub const HEADER_BYTES: usize = MAGIC.len() + 1;
 pub const MAX_ENTRY_BYTES: usize = 2 * Label::MAX_KEY_BYTES;
 /// Room for a sealed [`Slot::Spilled`].
 pub const MIN_SLOT_BYTES: usize = 32;
@@ -63,6 +62,51 @@ pub struct Files {
     /// The columns of all rows, if their format has a schema.
     pub schema: Option<String>,
     pub classes: Classes,
+    #[serde(skip)]
+    pub findings: Findings,
+}
+
+/// What only the current rules find out.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Findings {
+    /// The ending of a file of rows or tokens.
+    pub ending: Vec<u8>,
+    /// What was left out, in lines for the user.
+    pub notices: Vec<String>,
+    /// By path, for the files of which there is anything to note.
+    pub notes: Vec<(Vec<u8>, FileNote)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FileNote {
+    /// How many of a shard's entries are no data.
+    pub left_out: u64,
+    /// A hash of what other files said of this one. If that changes, it must be read again.
+    pub context: u64,
+}
+
+/// The fields that 0.1.0's layout lacks: `--train-on`, and the findings.
+type Additions = (BTreeSet<String>, Findings);
+
+impl Summary {
+    pub fn seal(&self) -> Vec<u8> {
+        match &self.origin {
+            Origin::Files(files) if files.selection.rules == Rules::First => seal(self, 0),
+            Origin::Files(files) => seal(&(self, (&files.selection.train_on, &files.findings)), 0),
+            Origin::Synthetic(_) => seal(&(self, Additions::default()), 0),
+        }
+    }
+
+    pub fn unseal(sealed: &[u8], rules: Rules) -> Option<Self> {
+        let (mut summary, (train_on, findings)): (Self, Additions) = match rules {
+            Rules::First => (unseal(sealed, 0)?, Additions::default()),
+            Rules::Current => unseal(sealed, 0)?,
+        };
+        if let Origin::Files(files) = &mut summary.origin {
+            (files.selection.rules, files.selection.train_on, files.findings) = (rules, train_on, findings);
+        }
+        Some(summary)
+    }
 }
 
 /// A file whose samples are read from its staged copy.
@@ -88,6 +132,13 @@ impl Files {
 }
 
 impl Origin {
+    /// Whether all its files lie inside the corpus, as [`Entry::is_valid`] asks of a sample.
+    pub fn is_valid(&self) -> bool {
+        let Self::Files(files) = self else { return true };
+        let staged = files.staged.iter().map(|staged| &staged.file);
+        staged.chain(&files.without_samples).all(|file| key::is_contained(&file.path))
+    }
+
     pub fn selection(&self) -> Selection {
         match self {
             Self::Synthetic(_) => Selection::default(),
@@ -140,7 +191,7 @@ impl Entry {
 }
 
 pub fn slot_offset(sample: SampleId, slot_bytes: usize) -> u64 {
-    MAGIC.len() as u64 + u64::from(sample) * slot_bytes as u64
+    HEADER_BYTES as u64 + u64::from(sample) * slot_bytes as u64
 }
 
 pub fn slot_seed(salt: u64, sample: SampleId) -> u64 {

@@ -6,6 +6,6 @@ mod read;
 mod tests;
 mod write;
 
-pub(crate) use format::{Entry, Files, Origin, Place, StagedCopy, StagedFile};
+pub(crate) use format::{Entry, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile};
 pub use read::Manifest;
 pub(crate) use write::{Draft, beside};

@@ -10,14 +10,11 @@ use std::{
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 
 use super::format::{
-    Entry, MAGIC, MAX_ENTRY_BYTES, MAX_SUMMARY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary, slot_offset,
+    Entry, HEADER_BYTES, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary, slot_offset,
     slot_seed,
 };
 use crate::{
-    CorpusError, Selection,
-    error::shown,
-    key::evenly_spaced,
-    seal::{VERSION, unseal},
+    CorpusError, Rules, Selection, error::shown, key::evenly_spaced, seal::unseal,
     source::open_without_blocking,
 };
 
@@ -42,9 +39,8 @@ impl Manifest {
                 remedy,
             )
         })?;
-        let mut magic = [0; MAGIC.len()];
-        let version = MAGIC.len() - 1;
-        if file.read_exact_at(&mut magic, 0).is_err() || magic[..version] != MAGIC[..version] {
+        let mut header = [0; HEADER_BYTES];
+        if file.read_exact_at(&mut header, 0).is_err() || !header.starts_with(MAGIC) {
             return Err(CorpusError::unusable(
                 shown(path),
                 "is not a manifest",
@@ -52,14 +48,15 @@ impl Manifest {
             ));
         }
         let bad = |problem: &str| CorpusError::BadManifest { path: path.into(), problem: problem.into() };
-        if magic != *MAGIC {
+        let found = header[MAGIC.len()];
+        let Some(rules) = Rules::of_version(found) else {
             return Err(CorpusError::OtherVersion {
                 path: path.into(),
-                found: magic[version],
-                ours: VERSION,
+                found,
+                ours: Rules::Current.version(),
             });
-        }
-        let summary = read_summary(&file).ok_or_else(|| bad("is damaged or cut short"))?;
+        };
+        let summary = read_summary(&file, rules).ok_or_else(|| bad("is damaged or cut short"))?;
         Ok(Self(Arc::new(Opened { path: path.into(), file, summary })))
     }
 
@@ -73,14 +70,20 @@ impl Manifest {
         self.0.summary.digest
     }
 
-    /// Refuses a manifest that was made under other settings, since it would list other samples.
+    /// Refuses a manifest that was made under other settings, since it would list other samples. Other rules
+    /// need not, and [`index`](crate::index()) finds out whether they do.
     pub fn check_selection(&self, wanted: &Selection) -> Result<(), CorpusError> {
         let made_with = self.origin().selection();
-        if made_with == *wanted {
+        if made_with.under(wanted.rules) == *wanted {
             return Ok(());
         }
         let (made_with, wanted) = (made_with.to_string(), wanted.to_string());
         Err(CorpusError::OtherSelection { path: self.path().into(), made_with, wanted })
+    }
+
+    /// Whether it was made under these rules. No rule touches a generated corpus.
+    pub fn follows(&self, rules: Rules) -> bool {
+        !matches!(self.origin(), Origin::Files(files) if files.selection.rules != rules)
     }
 
     /// For the job's spec. Only a tree of plain files has any.
@@ -153,16 +156,18 @@ impl Manifest {
     }
 }
 
-fn read_summary(file: &fs::File) -> Option<Summary> {
+fn read_summary(file: &fs::File, rules: Rules) -> Option<Summary> {
     let mut length = [0; 8];
     let end = file.metadata().ok()?.len().checked_sub(8)?;
     file.read_exact_at(&mut length, end).ok()?;
-    let length = Some(u64::from_le_bytes(length)).filter(|&length| length <= MAX_SUMMARY_BYTES)?;
+    let length = u64::from_le_bytes(length);
     let start = end.checked_sub(length)?;
+    // The summary grows with the files, so only the manifest's size bounds it.
     let mut sealed = vec![0; length as usize];
     file.read_exact_at(&mut sealed, start).ok()?;
-    unseal(&sealed, 0).filter(|summary: &Summary| {
+    Summary::unseal(&sealed, rules).filter(|summary| {
         summary.sizes.is_valid()
+            && summary.origin.is_valid()
             && (MIN_SLOT_BYTES..=MAX_ENTRY_BYTES).contains(&summary.slot_bytes)
             && slot_offset(summary.sizes.all_samples(), summary.slot_bytes) <= start
     })

@@ -6,7 +6,11 @@ use proptest::prelude::*;
 use reshuffle_plan::{Label, SampleId, SizeProfile};
 
 use super::{format::*, *};
-use crate::{CorpusError, Location, seal::seal, source::Stamp};
+use crate::{
+    CorpusError, Location,
+    seal::seal,
+    source::{File, Stamp},
+};
 
 fn forge(path: &Path, samples: u32, entry: &(dyn Fn(SampleId) -> Entry + Sync)) -> Manifest {
     let origin = Origin::Files(Files::default());
@@ -55,7 +59,7 @@ fn no_flipped_bit_cut_or_misplaced_slot_gives_a_wrong_label() {
         assert_right_or_refused(&path, &good[..position], &labels);
     }
     let mut bytes = good;
-    bytes[MAGIC.len()..][..128].rotate_left(64);
+    bytes[HEADER_BYTES..][..128].rotate_left(64);
     assert_right_or_refused(&path, &bytes, &labels);
 }
 
@@ -124,4 +128,27 @@ fn reseal<T: serde::Serialize + serde::de::DeserializeOwned>(sealed: &mut [u8], 
         let again = seal(&value, seed);
         sealed[..again.len()].copy_from_slice(&again);
     }
+}
+
+fn with_staged(path: &Path, paths: impl Iterator<Item = Vec<u8>>) -> Result<Manifest, CorpusError> {
+    let copy = StagedCopy { bytes: 6, hash: [0; 16] };
+    let staged = paths.map(|path| StagedFile { file: File { path, stamp: Stamp::of_any_version(6) }, copy });
+    let origin = Origin::Files(Files { staged: staged.collect(), ..Files::default() });
+    Draft { origin, sizes: SizeProfile::of(1, |_| 6), slot_bytes: 64, entry: &|_| entry(b"a", 1, 0) }
+        .write(path)
+}
+
+#[test]
+fn a_forged_summary_names_no_staged_file_outside_the_corpus() {
+    let dir = tempfile::tempdir().unwrap();
+    for (name, is_inside) in [("a.parquet", true), ("../a.parquet", false), ("/a.parquet", false)] {
+        assert_eq!(with_staged(&dir.path().join("manifest"), [name.into()].into_iter()).is_ok(), is_inside);
+    }
+}
+
+#[test]
+fn a_summary_may_list_any_number_of_staged_files() {
+    let dir = tempfile::tempdir().unwrap();
+    let paths = (0..17_000).map(|number| format!("{number:04000}").into_bytes());
+    with_staged(&dir.path().join("manifest"), paths).unwrap();
 }

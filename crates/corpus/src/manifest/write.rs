@@ -58,7 +58,7 @@ impl Draft<'_> {
             salt: twox_hash::XxHash3_64::oneshot(&seal(&self.origin, 0)),
             end: slot_offset(samples, slot_bytes).into(),
         };
-        table.file.write_all_at(MAGIC, 0)?;
+        table.file.write_all_at(&[&MAGIC[..], &[self.origin.selection().rules.version()]].concat(), 0)?;
         let blocks = (0..samples.div_ceil(BLOCK_SAMPLES)).into_par_iter().map(|block| {
             let first = block * BLOCK_SAMPLES;
             let ids = first..first.saturating_add(BLOCK_SAMPLES).min(samples);
@@ -70,7 +70,7 @@ impl Draft<'_> {
 
         let summary =
             Summary { digest, sizes: self.sizes, slot_bytes, salt: table.salt, origin: self.origin };
-        let sealed = seal(&summary, 0);
+        let sealed = summary.seal();
         table.append(&sealed)?;
         table.append(&(sealed.len() as u64).to_le_bytes())?;
         table.file.sync_all()

@@ -90,7 +90,7 @@ impl Folder {
             names
                 .into_par_iter()
                 .map(|name| [&path, separator, name.as_bytes()].concat())
-                .filter(|path| !filter.matches(path))
+                .filter(|path| !filter.hides(path))
                 .try_for_each(|path| self.walk(path, &above, filter, found))?;
         }
         Ok(())

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, IndexProgress, IndexStage, Location, Manifest,
-    formats::Input,
+    formats::{Context, Input},
     manifest::{Files, Origin, StagedFile},
     parallel::on_threads,
     progress::ProgressMeter,
@@ -58,7 +58,8 @@ pub fn restore(
     );
     on_threads(FILES_AT_ONCE, missing, |StagedFile { file, copy }| {
         let file = File { path: file.path.clone(), stamp: Stamp::of_any_version(file.stamp.bytes) };
-        let made = stage_file(Input { source, file: &file, meter }, &files.selection, Some(&locked))?.copy;
+        let context = Context { selection: &files.selection, listed: None };
+        let made = stage_file(Input { source, file: &file, meter }, context, Some(&locked))?.copy;
         meter.add(1, 0);
         if made == *copy {
             return Ok(());

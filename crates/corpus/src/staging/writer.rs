@@ -11,8 +11,8 @@ use reshuffle_compression::{MAX_SAMPLE_BYTES, compress};
 
 use super::folder::LockedFolder;
 use crate::{
-    CorpusError, Selection,
-    formats::{self, Extent, FormatError, Input, Sink},
+    CorpusError,
+    formats::{self, Context, Extent, FormatError, Found, Input, Sink},
     key::SampleName,
     manifest::StagedCopy,
 };
@@ -27,21 +27,21 @@ const BYTES_A_SAMPLE: u64 = 128;
 pub struct Staged {
     pub samples: Vec<Extent>,
     pub copy: StagedCopy,
-    pub schema: Option<String>,
+    pub found: Found,
 }
 
 /// With no folder nothing is written, which is all that a master needs to make the manifest.
 pub fn stage_file(
     input: Input,
-    selection: &Selection,
+    context: Context,
     folder: Option<&LockedFolder>,
 ) -> Result<Staged, CorpusError> {
-    let Some(folder) = folder else { return write_copy(input, selection, &mut |_| Ok(())) };
+    let Some(folder) = folder else { return write_copy(input, context, &mut |_| Ok(())) };
     let (name, unfinished) = (input.source.name(&input.file.path), folder.unfinished_path(input.file));
     let failed = |cause: io::Error| folder.write_error(&name, cause);
     let write_and_rename = || {
         let mut file = BufWriter::with_capacity(1 << 20, fs::File::create(&unfinished).map_err(failed)?);
-        let staged = write_copy(input, selection, &mut |bytes| file.write_all(bytes).map_err(failed))?;
+        let staged = write_copy(input, context, &mut |bytes| file.write_all(bytes).map_err(failed))?;
         file.flush()
             .and_then(|()| fs::rename(&unfinished, folder.folder.path_of(&staged.copy)))
             .map_err(failed)?;
@@ -52,22 +52,18 @@ pub fn stage_file(
 
 type Output<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), CorpusError>;
 
-fn write_copy<'a>(
-    input: Input<'a>,
-    selection: &Selection,
-    output: Output<'a>,
-) -> Result<Staged, CorpusError> {
+fn write_copy<'a>(input: Input<'a>, context: Context, output: Output<'a>) -> Result<Staged, CorpusError> {
     let (current, batch, samples) = Default::default();
     let mut writer =
         Writer { input, output, current, batch, samples, bytes: 0, unpacked_bytes: 0, flushed_at: 0 };
-    let schema = formats::divide(input, selection, &mut writer)?;
+    let found = formats::divide(input, context, &mut writer)?;
     writer.flush()?;
     let (mut hasher, mut hash) = (blake3::Hasher::new(), [0; 16]);
     for sample in &writer.samples {
         hasher.update(&sample.hash);
     }
     hasher.finalize_xof().fill(&mut hash);
-    Ok(Staged { samples: writer.samples, copy: StagedCopy { bytes: writer.bytes, hash }, schema })
+    Ok(Staged { samples: writer.samples, copy: StagedCopy { bytes: writer.bytes, hash }, found })
 }
 
 struct Writer<'a> {

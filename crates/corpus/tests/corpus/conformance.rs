@@ -49,7 +49,7 @@ fn files_come_back_whole(corpus: Fixture) {
         ("empty", vec![]),
         ("twin/a", noise(1, 100)),
         ("twin/b", noise(1, 100)),
-        (".hidden", noise(2, 1)),
+        ("no.hidden", noise(2, 1)),
         ("odd/sp ace+%41&?#=\"é猫", noise(3, 9001)),
         (&long, noise(4, 5)),
         ("several reads", noise(5, (4 << 20) + 17)),
@@ -168,7 +168,7 @@ fn indexing_resumes(corpus: Fixture) {
     let checkpoint = corpus.manifest_path().with_extension("checkpoint");
     let log = fs::read(&checkpoint).unwrap();
     fs::write(&checkpoint, &log[..log.len() - 3]).unwrap();
-    corpus.put("last.tar", shard(&[&entries(&[("a", b"")])]));
+    corpus.put("last.tar", shard(&[&entries(&[("a.txt", b"")])]));
     let (manifest, hashed) = corpus.index_with(&IndexOptions::default());
     assert_eq!(hashed, 2, "only the mended shard and the file whose record was torn");
     assert_eq!(read_all(&corpus.location, &manifest.unwrap()).len(), 41);
@@ -179,16 +179,22 @@ fn a_manifest_serves_only_the_selection_that_it_was_made_under(corpus: Fixture) 
     corpus.put("0.tar", shard(&[&entries(&[("a.txt", b"1")])]));
     ["deep/0.json", ".git/objects/x", "val/a", "deep/val/a"].iter().for_each(|path| corpus.put(path, "x"));
     let exclude = ["*.json", ".git", "/val/"].map(String::from).into();
-    let options = selecting(Selection { format: Format::Files, exclude, ..Selection::default() });
+    let options = selecting(Selection {
+        format: Format::Files,
+        exclude,
+        train_on: ["/deep".into()].into(),
+        ..Selection::default()
+    });
     corpus.index_with(&options).0.unwrap();
     corpus.put("1.json", "left out, so no change");
     let manifest = corpus.index_with(&options).0.unwrap();
     assert_eq!(keys(&read_all(&corpus.location, &manifest)), ["0.tar", "deep/val/a"]);
     assert_refused(corpus.index(), &["`--format files --exclude '*.json'", "not `--format auto`"]);
 
-    corpus.refresh().0.unwrap();
+    let train_on = [".git", "val"].map(String::from).into();
+    let options = IndexOptions { refresh: true, ..selecting(Selection { train_on, ..Selection::default() }) };
     assert_eq!(
-        keys(&corpus.samples()),
+        keys(&read_all(&corpus.location, &corpus.index_with(&options).0.unwrap())),
         [".git/objects/x", "0.tar/a", "1.json", "deep/0.json", "deep/val/a", "val/a"]
     );
 }

@@ -21,7 +21,7 @@ fn keys_are_any_bytes_and_errors_stay_on_one_line() {
     in_folder(|corpus| {
         let long = vec!["n".repeat(250); 15].join("/");
         let names: [&[u8]; 5] =
-            [b"line\nbreak", b"not utf-8 \xff", b"..dots", b"back\\slash", long.as_bytes()];
+            [b"line\nbreak", b"not utf-8 \xff", b"dots..", b"back\\slash", long.as_bytes()];
         names.iter().for_each(|name| corpus.put(OsStr::from_bytes(name), name));
         assert_eq!(corpus.samples(), names.map(|name| (name.into(), name.into())).into());
         corpus.put("line\nbreak", "");

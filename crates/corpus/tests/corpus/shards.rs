@@ -63,8 +63,8 @@ fn long_names_global_headers_odd_stems_and_joined_shards_lose_nothing() {
         let global = raw_entry(EntryType::XGlobalHeader, "global", b"13 comment=x\n");
         let first =
             shard(&[&global, &entries(&[(&format!("{long}.a"), b"1"), (&format!("{long}.b"), b"2")])]);
-        corpus.put("0.tar", [first, shard(&[&entries(&[("README", b""), (".hidden.txt", b"")])])].concat());
-        assert_eq!(keys(&corpus.samples()), ["0.tar/.hidden", "0.tar/README", &format!("0.tar/{long}")]);
+        corpus.put("0.tar", [first, shard(&[&entries(&[("a.b/c.d", b""), (".hidden/e.f", b"")])])].concat());
+        assert_eq!(keys(&corpus.samples()), ["0.tar/.hidden/e", "0.tar/a.b/c", &format!("0.tar/{long}")]);
     });
 }
 
@@ -84,13 +84,50 @@ fn entries_that_could_lead_outside_are_refused() {
         (renamed(EntryType::XHeader, b"22 GNU.sparse.major=1\n"), "not a plain file"),
         (renamed(EntryType::XHeader, b"29 size=18446744073709551615\n"), "truncated"),
         (renamed(EntryType::GNULongName, &vec![b'n'; 2 << 20]), "damaged"),
-        (renamed(EntryType::GNULongName, &[b'n'; 4095]), "4,096"),
+        (renamed(EntryType::GNULongName, &[&[b'n'; 4093][..], b".n"].concat()), "4,096"),
         (entries(&[("a.jpg", b""), ("b.jpg", b""), ("a.cls", b"")]), "--sort=name"),
+        (entries(&[("a.jpg", b"1"), ("a.cls", b""), ("a.JPG", b"2")]), "two entries named a.JPG"),
+        (entries(&[("README", b""), ("._a.jpg", b"")]), "only entries that WebDataset passes over"),
         (noise(1, 512), "not a tar file"),
     ] {
         in_folder(|corpus| {
             corpus.put("0.tar", shard(&[&entry]));
             assert_refused(corpus.index(), &[&corpus.name("0.tar"), problem]);
+        });
+    }
+}
+
+#[test]
+fn zeros_in_place_of_entries_are_damage() {
+    let files =
+        Vec::from_iter((0..40).map(|number| entries(&[(&format!("{number}.jpg"), &noise(number, 1000))])));
+    let whole = shard(&[&files.concat()]);
+    // A download that stopped, a hole that ends at a header, and one of just one entry.
+    for hole in [2000..whole.len(), 2000..1536 * 30, 1536..1536 * 2] {
+        in_folder(|corpus| {
+            let mut damaged = whole.clone();
+            damaged[hole].fill(0);
+            corpus.put("0.tar", damaged);
+            assert_refused(corpus.index(), &[&corpus.name("0.tar"), "zeros"]);
+        });
+    }
+}
+
+#[test]
+fn the_zeros_that_the_systems_tar_ends_in_are_no_damage() {
+    for factors in [["1", "20"], ["20", "128"], ["20", "2048"]] {
+        in_folder(|corpus| {
+            let archives = [("a.jpg", factors[0]), ("b.jpg", factors[1])].map(|(name, blocks)| {
+                corpus.put(format!("../{name}"), name);
+                let mut tar = Command::new("tar");
+                tar.current_dir(&corpus.scratch)
+                    .args(["-b", blocks, "-cf", "-", name])
+                    .output()
+                    .unwrap()
+                    .stdout
+            });
+            corpus.put("0.tar", archives.concat());
+            assert_eq!(keys(&corpus.samples()), ["0.tar/a", "0.tar/b"]);
         });
     }
 }

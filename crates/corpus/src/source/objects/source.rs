@@ -77,7 +77,7 @@ impl Objects {
     /// `None` for what is not a file of the corpus.
     async fn describe(&self, listed: ObjectMeta, filter: &Filter) -> Result<Option<File>, CorpusError> {
         let path = listed.location.as_ref().strip_prefix(&self.root).unwrap_or_default().as_bytes();
-        if path.is_empty() || filter.matches(path) {
+        if path.is_empty() || filter.hides(path) {
             return Ok(None);
         }
         if listed.size > 0 && listed.e_tag.is_some() && !self.store.is_web() {

@@ -1,0 +1,15 @@
+# Image labels were wrong
+
+**How it showed.** With `--exclude val` every label was 0. With a split `valid/` and a class `valid`, every validation image had that class.
+
+**Cause.** Classes were sought below a shared folder only if there was a validation split, and a tie between depths in the split went to the
+shallowest.
+
+**Fix.** They are sought below it also after an exclusion, below a lone `train`, and below splits that are all trained on. The split's own folder is
+no class, and the depth that names the most classes wins.
+
+**Cost.** A job of 0.1.0 whose classes would change needs `--corpus-rules 0.1.0`, and then keeps its labels.
+
+**Tests.** `test_labels_are_the_classes_whatever_becomes_of_a_split_with_the_name_of_one` in test_image_folder.py, and those in `classes.rs`.
+
+**Cases.** `corpus/image_labels_wrong`, `trainers/image_labels_wrong_if_a_class_has_the_splits_name`.
