@@ -280,7 +280,10 @@ fn files_that_were_hardly_meant_as_samples_are_named() {
     assert!(said.contains("train/0_stats.json (and 1 more) lies beside tar shards"), "{said}");
     assert!(!warnings(&["--exclude", "*.json"]).contains("WARN"));
     assert!(!warnings(&["--format", "files"]).contains("WARN"));
-    assert!(warnings(&["--exclude", "*.jsn"]).contains("--exclude '*.jsn' matches nothing"));
+    assert_refused(
+        site.run(&["index", "bucket/train", "--exclude", "*.jsn"]),
+        &["--exclude '*.jsn' matches nothing"],
+    );
 
     fs::write(site.path("bucket/train/1.tar.gz"), "{}").unwrap();
     let index = site.run(&["index", "bucket/train", "--exclude", "*.json"]);

@@ -40,12 +40,9 @@ pub fn index(
     // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
     let has_begun = !options.refresh && old.as_ref().is_some_and(|old| old.follows(selection.rules));
     if let Some(glob) = unmatched.filter(|_| selection.rules == Rules::Current && !has_begun) {
-        let problem = format!("has nothing that --exclude '{}' matches", printable(glob.as_bytes()));
-        return Err(CorpusError::unusable(
-            source.location().to_string(),
-            problem,
-            "correct the glob, or drop it",
-        ));
+        let name = format!("--exclude '{}'", printable(glob.as_bytes()));
+        let problem = format!("matches nothing in {}", source.location());
+        return Err(CorpusError::unusable(name, problem, "correct the glob, or drop it"));
     }
     let validation = validation::filter(source.location(), selection, &files)?;
     if selection.rules == Rules::Current {

@@ -254,6 +254,7 @@ fn check_shards(source: &dyn Source, files: &[File], format: Format) -> Result<O
         return Err(CorpusError::unusable(source.name(&other.path), problem, "leave it out with --exclude"));
     }
     let beside = names(others.into_iter()).filter(|_| !shards.is_empty());
+    let beside = beside.map(|names| source.name(names.as_bytes()));
     Ok(beside.map(|names| {
         format!("{names} lies beside tar shards, and is a sample too; --exclude GLOB leaves it out")
     }))
