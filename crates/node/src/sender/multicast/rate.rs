@@ -28,6 +28,8 @@ const FAST_RECOVERY_AFTER: Duration = ms(3000);
 const FAST_RECOVERY: f64 = 1.05;
 /// A cut has made no difference if loss and delivery are both within this share of what they were.
 const UNCHANGED_WITHIN: f64 = 0.3;
+/// Or if chance explains the change, at so many standard deviations.
+const CHANCE_DEVIATIONS: f64 = 3.0;
 /// Loss is incurable once so many cuts, or cuts to this share of the rate, have left it unchanged. One small cut says
 /// little, since other senders may have yet to make theirs.
 const CONCLUSIVE_CUTS: u32 = 3;
@@ -55,18 +57,33 @@ pub struct RateController {
     /// The interval before lost too much. One alone may be a stall that has passed.
     was_lossy: bool,
     interval: Interval,
-    /// Each worker's recent blocks that it has not asked about, with the rate at which they went: the newer ones,
-    /// and the older. A cut forgets them all, since their loss says nothing of the new rate.
-    announced: [FxHashMap<(LinkId, u32), Option<u64>>; 2],
+    /// Each worker's recent blocks that it has not asked about: the newer ones, and the older. A cut forgets them
+    /// all, since their loss says nothing of the new rate.
+    announced: [FxHashMap<(LinkId, u32), Announced>; 2],
+    /// Since the last cut.
+    positions: FxHashMap<LinkId, Position>,
     age_announced_at: Time,
     history: BTreeMap<LinkId, Frames>,
     sent_at: Time,
 }
 
+struct Announced {
+    rate: Option<u64>,
+    /// Its worker's [`Position::announced_frames`], with its own.
+    end: u64,
+}
+
+#[derive(Default)]
+struct Position {
+    announced_frames: u64,
+    /// The end of the last block that the worker has asked about. It has evidently dealt with all before that.
+    settled_frames: u64,
+}
+
 /// The latest cuts, until it is known whether they help.
 #[derive(Clone, Copy)]
 struct Trial {
-    loss_before: f64,
+    before: Frames,
     limit_before: Option<f64>,
     cuts: u32,
     /// What they have left of the rate.
@@ -74,8 +91,11 @@ struct Trial {
 }
 
 impl Trial {
-    fn has_made_no_difference(&self, loss: f64) -> bool {
-        (loss - self.loss_before).abs() <= UNCHANGED_WITHIN * self.loss_before.min(1.0 - self.loss_before)
+    fn has_made_no_difference(&self, after: Frames) -> bool {
+        let loss_before = self.before.settled_loss();
+        let chance = CHANCE_DEVIATIONS * (self.before.variance() + after.variance()).sqrt();
+        let change = (after.settled_loss() - loss_before).abs();
+        change <= chance.max(UNCHANGED_WITHIN * loss_before.min(1.0 - loss_before))
     }
 
     fn is_conclusive(&self) -> bool {
@@ -97,12 +117,24 @@ struct Interval {
 #[derive(Clone, Copy, Default)]
 struct Frames {
     announced: f64,
+    /// Those that requests have passed. Unlike the announced ones, they are the very frames that were lost or not.
+    settled: f64,
     lost: f64,
 }
 
 impl Frames {
     fn loss(self) -> f64 {
         if self.lost < self.announced { self.lost / self.announced } else { 1.0 }
+    }
+
+    /// Exact where loss is heavy, however late or bunched the requests come. Light loss it overstates.
+    fn settled_loss(self) -> f64 {
+        (self.lost / self.settled.max(1.0)).min(1.0)
+    }
+
+    /// Of that, if frames are lost by chance.
+    fn variance(self) -> f64 {
+        self.settled_loss() * (1.0 - self.settled_loss()) / self.settled.max(LEAST_FRAMES as f64)
     }
 }
 
@@ -126,21 +158,30 @@ impl RateController {
 
     pub fn count_announced(&mut self, worker: LinkId, block: u32, frames: u16) {
         let rate = self.bits_per_second();
-        self.announced[0].insert((worker, block), rate);
+        let position = self.positions.entry(worker).or_default();
+        position.announced_frames += u64::from(frames);
+        self.announced[0].insert((worker, block), Announced { rate, end: position.announced_frames });
         self.interval.workers.entry(worker).or_default().announced += f64::from(frames);
         self.interval.announced_frames += u64::from(frames);
     }
 
     /// Only a worker's first request for a block counts. It does so when it comes, however long the queues were.
     pub fn count_lost(&mut self, worker: LinkId, block: u32, frames: usize) {
-        if let Some(rate) = self.announced.iter_mut().find_map(|blocks| blocks.remove(&(worker, block))) {
-            self.interval.lossy_rate = rate;
-            self.interval.workers.entry(worker).or_default().lost += frames as f64;
-        }
+        let announced = self.announced.iter_mut().find_map(|blocks| blocks.remove(&(worker, block)));
+        let Some((Announced { rate, end }, position)) = announced.zip(self.positions.get_mut(&worker)) else {
+            return;
+        };
+        let settled_frames = end.saturating_sub(position.settled_frames);
+        position.settled_frames += settled_frames;
+        self.interval.lossy_rate = rate;
+        let counts = self.interval.workers.entry(worker).or_default();
+        counts.settled += settled_frames as f64;
+        counts.lost += frames as f64;
     }
 
     pub fn forget(&mut self, worker: LinkId) {
         self.history.remove(&worker);
+        self.positions.remove(&worker);
         self.interval.workers.remove(&worker);
     }
 
@@ -153,15 +194,15 @@ impl RateController {
             return;
         }
         let interval = mem::replace(&mut self.interval, Interval { began_at: now, ..Interval::default() });
-        if let Some(loss) = self.common_loss(&interval)
+        if let Some(common) = self.common_frames(&interval)
             && (self.trial.is_none() || interval.began_at >= self.cut_at + SETTLE_FOR)
         {
-            self.judge(now, loss, &interval);
+            self.judge(now, common, &interval);
         }
     }
 
-    /// Adds the interval to each worker's history, and returns its loss at those that do not stand out.
-    fn common_loss(&mut self, interval: &Interval) -> Option<f64> {
+    /// Adds the interval to each worker's history, and returns its frames at those that do not stand out.
+    fn common_frames(&mut self, interval: &Interval) -> Option<Frames> {
         let mut losses = Vec::new();
         for (&worker, frames) in &interval.workers {
             let history = self.history.entry(worker).or_default();
@@ -173,31 +214,37 @@ impl RateController {
         let (median, _) = losses[losses.len().checked_sub(1)? / 2];
         let mut common = Frames::default();
         for (_, frames) in losses.into_iter().filter(|(loss, _)| *loss <= 2.0 * median + OUTLYING_LOSS) {
-            common =
-                Frames { announced: common.announced + frames.announced, lost: common.lost + frames.lost };
+            common.announced += frames.announced;
+            common.settled += frames.settled;
+            common.lost += frames.lost;
         }
-        Some(common.loss())
+        Some(common)
     }
 
-    fn judge(&mut self, now: Time, loss: f64, interval: &Interval) {
+    fn judge(&mut self, now: Time, frames: Frames, interval: &Interval) {
+        let loss = frames.loss();
         let measured = 8.0 * interval.sent_bytes as f64 / interval.busy.as_secs_f64().max(1e-3);
         let at_most = |rate: Option<u64>| rate.map_or(measured, |rate| measured.min(rate as f64));
         let incurable_loss = if now < self.incurable.1 { self.incurable.0 } else { 0.0 };
         let is_lossy = loss > TOLERATED_LOSS + 1.5 * incurable_loss.max(self.expected_loss);
         let was_lossy = mem::replace(&mut self.was_lossy, is_lossy);
-        let trial = self.trial.take().filter(|trial| trial.has_made_no_difference(loss));
+        let last_trial = self.trial.take();
+        let trial = last_trial.filter(|trial| trial.has_made_no_difference(frames));
         if let Some(trial) = trial.filter(Trial::is_conclusive) {
             tracing::debug!(loss, "a lower rate has not cured the loss");
-            (self.limit, self.incurable) = (trial.limit_before, (loss, now + TOLERATE_FOR));
+            self.limit = trial.limit_before;
+            self.incurable = (frames.settled_loss(), now + TOLERATE_FOR);
         } else if is_lossy && was_lossy {
             let delivered = (1.0 - loss).max(DEEPEST_CUT);
             let limit = (at_most(interval.lossy_rate) * delivered).max(LEAST_BITS_PER_SECOND);
             tracing::debug!(loss, bits_per_second = limit, "workers at large lose frames; slowing down");
-            let trial =
-                trial.unwrap_or(Trial { loss_before: loss, limit_before: self.limit, cuts: 0, share: 1.0 });
+            // Only cuts that have helped are kept, should the next ones make no difference.
+            let vain = last_trial.filter(|trial| frames.settled_loss() >= trial.before.settled_loss());
+            let limit_before = vain.map_or(self.limit, |trial| trial.limit_before);
+            let trial = trial.unwrap_or(Trial { before: frames, limit_before, cuts: 0, share: 1.0 });
             self.trial = Some(Trial { cuts: trial.cuts + 1, share: trial.share * delivered, ..trial });
             (self.limit, self.cut_at) = (Some(limit), now);
-            self.announced = Default::default();
+            (self.announced, self.positions) = Default::default();
         } else if !is_lossy {
             let growth = if now < self.cut_at + FAST_RECOVERY_AFTER { RECOVERY } else { FAST_RECOVERY };
             let sent = at_most(self.bits_per_second());
@@ -215,12 +262,12 @@ mod tests {
     const CAP: u64 = 800_000_000;
 
     fn mean_rate(controller: &mut RateController, loss_at: impl Fn(u64, f64) -> f64) -> f64 {
-        mean_rate_if_requests_take(Duration::ZERO, controller, loss_at)
+        mean_rate_if_requests_take(|_| Duration::ZERO, controller, loss_at)
     }
 
     /// The mean rate over the second half of 40 s, as a share of the cap, if each of nine workers loses so much.
     fn mean_rate_if_requests_take(
-        delay: Duration,
+        delay_at: impl Fn(u64) -> Duration,
         controller: &mut RateController,
         loss_at: impl Fn(u64, f64) -> f64,
     ) -> f64 {
@@ -234,7 +281,7 @@ mod tests {
             for worker in 0..9 {
                 let loss = loss_at(worker, rate as f64 / CAP as f64).max(0.0);
                 controller.count_announced(LinkId(worker), number, 1000);
-                requests.push_back((now + delay, LinkId(worker), number, (1000.0 * loss) as usize));
+                requests.push_back((now + delay_at(step), LinkId(worker), number, (1000.0 * loss) as usize));
             }
             while let Some((_, worker, number, frames)) = requests.pop_front_if(|it| it.0 <= now) {
                 controller.count_lost(worker, number, frames);
@@ -257,8 +304,11 @@ mod tests {
     #[test]
     fn it_does_so_behind_long_queues_too() {
         for delay in [50, 300, 600].map(ms) {
-            let rate =
-                mean_rate_if_requests_take(delay, &mut RateController::default(), |_, rate| 1.0 - 0.5 / rate);
+            let rate = mean_rate_if_requests_take(
+                |_| delay,
+                &mut RateController::default(),
+                |_, rate| 1.0 - 0.5 / rate,
+            );
             assert!((0.475..0.55).contains(&rate), "{rate} after {delay:?}");
         }
     }
@@ -273,6 +323,19 @@ mod tests {
         let controller = &mut RateController::default();
         assert!((0.66..0.77).contains(&mean_rate(controller, loss_at)));
         assert_eq!(controller.incurable.0, 0.0);
+    }
+
+    #[test]
+    fn loss_of_all_or_most_slows_nobody_though_requests_come_in_bunches() {
+        for (loss, bunch_steps) in [(1.0, 3), (1.0, 7), (0.95, 3), (0.95, 7), (0.75, 7)] {
+            let delay_at = |step| ms(10 * (bunch_steps - step % bunch_steps));
+            let rate = mean_rate_if_requests_take(delay_at, &mut RateController::default(), |_, _| loss);
+            assert!(rate > 0.9, "{rate} if {loss} is lost");
+
+            let loss_at = |_, rate| 1.0 - (1.0 - loss).max(0.02) / rate;
+            let rate = mean_rate_if_requests_take(delay_at, &mut RateController::default(), loss_at);
+            assert!(rate < 1.2 * (1.0 - loss).max(0.02), "{rate} if {loss} is lost to congestion");
+        }
     }
 
     #[test]
