@@ -96,7 +96,7 @@ class Job:
         corpus = f"synthetic:samples={options.samples},size={options.sample_size},sigma={options.sigma}"
         corpus_flags = ["--corpus", corpus, "--manifest", RUN / "manifest"]
         master_flags = ["--workers", options.workers, *master_flags]
-        self._add(
+        self.add(
             "m0",
             SENDER,
             "master",
@@ -109,12 +109,12 @@ class Job:
         )
         self.await_status(lambda status: True)
         for number in range(options.senders):
-            self._add(f"s{number}", SENDER, "sender", "--master", SENDER_ENDPOINT, *corpus_flags)
+            self.add(f"s{number}", SENDER, "sender", "--master", SENDER_ENDPOINT, *corpus_flags)
         for worker in fabric.workers:
-            self._add(worker, worker, "worker", "--master", SENDER_ENDPOINT, "--dir", RUN / worker)
+            self.add(worker, worker, "worker", "--master", SENDER_ENDPOINT, "--dir", RUN / worker)
         self.await_status(lambda status: all(it["presence"] == "live" for it in status["workers"]))
 
-    def _add(self, name, host, role, *flags):
+    def add(self, name, host, role, *flags):
         command = [
             "reshuffle",
             role,

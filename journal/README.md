@@ -125,4 +125,8 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 ### Senders and transports
 
+- [Slow blocks were taken for silence](bug-slow-blocks-taken-for-silence.md): narrow links, slow ports, and peers with no `--rate`
+- [Without multicast the rate fell to 1 Mbit/s](bug-no-multicast-stalls-the-link.md): noise in the measure of loss
+- [Listening at the wrong address](bug-listening-at-the-wrong-address.md): a standby's route, and a machine's old address
+
 ### Bytes and forecasts

@@ -4,27 +4,33 @@ use reshuffle_wire::{message, peer::Listening};
 
 use crate::{LinkId, Outbox};
 
-pub(crate) enum Listener {
-    Opening(LinkId),
-    Open(String),
+pub(crate) struct Listener {
+    link: LinkId,
+    /// Absent until it is open.
+    address: Option<String>,
 }
 
 impl Listener {
     pub fn open(out: &mut Outbox) -> Self {
-        Self::Opening(out.listen())
+        Self { link: out.listen(), address: None }
+    }
+
+    /// Asks for no more news of the address.
+    pub fn close(&self, out: &mut Outbox) {
+        out.close(self.link);
     }
 
     pub fn is(&self, link: LinkId) -> bool {
-        matches!(self, Self::Opening(own) if *own == link)
+        self.link == link
     }
 
-    /// Takes the message on its link. A node that cannot listen exits.
+    /// Takes a message on its link. A node that cannot listen exits.
     pub fn receive(&mut self, body: &[u8], out: &mut Outbox) {
         match message::decode(body).map_or_else(|error| Err(error.to_string()), |Listening(outcome)| outcome)
         {
             Ok(address) => {
                 tracing::info!(address, "listening for workers");
-                *self = Self::Open(address);
+                self.address = Some(address);
             }
             Err(cause) => out.fail(format!(
                 "cannot listen for workers: {cause}; check --interface and --port-for-workers"
@@ -33,6 +39,6 @@ impl Listener {
     }
 
     pub fn address(&self) -> Option<&String> {
-        if let Self::Open(address) = self { Some(address) } else { None }
+        self.address.as_ref()
     }
 }

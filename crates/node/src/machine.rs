@@ -36,6 +36,10 @@ pub trait Machine {
         self.receive(now, link, body, out);
     }
 
+    /// A message is on its way in, and so many `bytes` of it have come. On a narrow link a block takes longer than a
+    /// peer may be silent, so this is a sign of life. It is given a few times a second, unless the message trickles.
+    fn receive_part(&mut self, _now: Time, _link: LinkId, _bytes: usize, _out: &mut Outbox) {}
+
     /// The link broke or could not be made. Not called for links that the machine itself closed.
     fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox);
 
@@ -72,8 +76,10 @@ pub enum Action {
     /// Nothing more is received from the link. What was sent before still goes out if it can.
     Close(LinkId),
     Exit(Exit),
+    /// The master on this link has welcomed the node. By default, workers are reached the way that it is.
+    Follow(LinkId),
     /// Listens for workers, unless the node does already. The link brings one
-    /// [`Listening`](reshuffle_wire::peer::Listening), and is then gone.
+    /// [`Listening`](reshuffle_wire::peer::Listening), and another whenever the node's address has changed.
     Listen(LinkId),
     /// Opens the node's multicast sockets, in place of any before. The link's first message is a
     /// [`SocketReport`](reshuffle_wire::multicast::SocketReport), and each later one is a datagram.
@@ -91,7 +97,8 @@ pub enum Action {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum MulticastSocket {
-    /// Also listens for workers. The MTU is that of the way to `group`.
+    /// Also listens for workers, and reports again whenever the node's address has changed. The MTU is that of the
+    /// way to `group`.
     Send {
         port: u16,
         ttl: u8,

@@ -187,6 +187,12 @@ impl<S: Default> RelayLinks<S> {
         Some(&mut link.state)
     }
 
+    /// As [`Self::heard`], for a part of a message. That cannot answer a hello.
+    pub fn heard_part(&mut self, now: Time, id: LinkId) -> Option<&mut S> {
+        self.relay_on(id).filter(|relay| relay.is_confirmed())?;
+        self.heard(now, id)
+    }
+
     /// Whether the link is one of ours.
     pub fn has(&self, id: LinkId) -> bool {
         let mut relays = self.relays.iter().chain(self.overheard.iter().map(|(_, relay)| relay));

@@ -1,6 +1,6 @@
 //! One link: a stream, the message that is arriving on it, and the bytes that wait to be sent.
 
-use std::io;
+use std::{io, net::IpAddr, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_node::Time;
@@ -12,10 +12,16 @@ use crate::{
     stream::Stream,
 };
 
+/// A message trickles once it has not grown by this much in this time, which is about 100 kbit/s.
+const STEP_BYTES: usize = 64 << 10;
+const STEP_MAY_TAKE: Duration = Duration::from_secs(5);
+
 pub struct Connection {
     phase: Phase,
     /// This node opened it, rather than the peer.
     pub is_dialled: bool,
+    /// The machine that it was dialled to, once that is known.
+    pub host: Option<IpAddr>,
     /// It was accepted by the listener for workers.
     pub is_from_peer: bool,
     pub incoming: Incoming,
@@ -24,6 +30,8 @@ pub struct Connection {
     pub has_spoken: bool,
     /// When the message that is arriving now began, if one is.
     pub message_began_at: Time,
+    /// When that message last grew by a step.
+    message_grew_at: Time,
 }
 
 enum Phase {
@@ -46,17 +54,19 @@ impl Connection {
         Self {
             phase,
             is_dialled,
+            host: None,
             is_from_peer: false,
             incoming: Incoming::default(),
             outgoing: Outgoing::default(),
             has_spoken: false,
             message_began_at: Time::ZERO,
+            message_grew_at: Time::ZERO,
         }
     }
 
-    pub fn open(&mut self, stream: Box<dyn Stream>) {
+    pub fn open(&mut self, host: IpAddr, stream: Box<dyn Stream>) {
         assert!(matches!(self.phase, Phase::Resolving), "a link is connected only once");
-        self.phase = Phase::Open(stream);
+        (self.phase, self.host) = (Phase::Open(stream), Some(host));
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -74,14 +84,24 @@ impl Connection {
     /// As [`Incoming::read`].
     pub fn read(
         &mut self,
+        now: Time,
         budget: usize,
         buffers: &mut Buffers,
         messages: &mut Vec<Bytes>,
     ) -> io::Result<bool> {
-        match &mut self.phase {
-            Phase::Resolving => Ok(false),
-            Phase::Open(stream) => self.incoming.read(&mut **stream, budget, buffers, messages),
+        let Phase::Open(stream) = &mut self.phase else { return Ok(false) };
+        let steps = self.incoming.arrived_bytes() / STEP_BYTES;
+        let outcome = self.incoming.read(&mut **stream, budget, buffers, messages);
+        if self.incoming.arrived_bytes() / STEP_BYTES > steps {
+            self.message_grew_at = now;
         }
+        outcome
+    }
+
+    /// How much has come of the message that is arriving, unless there is none or it trickles.
+    pub fn arriving_bytes(&self, now: Time) -> Option<usize> {
+        let keeps_up = now < self.message_began_at.max(self.message_grew_at) + STEP_MAY_TAKE;
+        (keeps_up && self.incoming.unfinished_bytes() > 0).then(|| self.incoming.arrived_bytes())
     }
 
     /// As [`Outgoing::flush`].
@@ -119,9 +139,28 @@ mod tests {
         while received.len() < sent.len() {
             left.outgoing.unblock();
             left.flush(Time::ZERO).unwrap();
-            right.read(10_000, &mut buffers, &mut received).unwrap();
+            right.read(Time::ZERO, 10_000, &mut buffers, &mut received).unwrap();
         }
         assert!(sent.iter().zip(&received).all(|(sent, body)| sent[LENGTH_BYTES..] == body[..]));
+    }
+
+    /// For how many seconds, of a minute at most, a long message is a sign of life if so much of it comes in each.
+    fn seconds_alive(bytes_a_second: usize) -> u64 {
+        let (mut left, mut right) = pair();
+        left.outgoing.push(Time::ZERO, Bytes::copy_from_slice(&4_000_000_u32.to_le_bytes())).unwrap();
+        let is_alive = |&second: &u64| {
+            let now = Time::from_secs(second);
+            left.outgoing.push(now, vec![0; bytes_a_second].into()).unwrap();
+            left.flush(now).unwrap();
+            right.read(now, usize::MAX, &mut Buffers::default(), &mut Vec::new()).unwrap();
+            right.arriving_bytes(now).is_some()
+        };
+        (0..60).take_while(is_alive).count() as u64
+    }
+
+    #[test]
+    fn a_slow_message_is_a_sign_of_life_and_one_that_trickles_is_not() {
+        assert_eq!([20_000, 5000, 1, 0].map(seconds_alive), [60, 5, 5, 5]);
     }
 
     #[test]
@@ -129,6 +168,6 @@ mod tests {
         let (mut left, mut right) = pair();
         left.outgoing.push(Time::ZERO, Bytes::from_static(&[0xff; 8])).unwrap();
         left.flush(Time::ZERO).unwrap();
-        assert!(right.read(100, &mut Buffers::default(), &mut Vec::new()).is_err());
+        assert!(right.read(Time::ZERO, 100, &mut Buffers::default(), &mut Vec::new()).is_err());
     }
 }

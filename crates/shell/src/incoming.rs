@@ -45,6 +45,11 @@ impl Incoming {
         self.body.as_ref().map_or(0, Vec::len)
     }
 
+    /// How much of that message has come.
+    pub fn arrived_bytes(&self) -> usize {
+        self.body.as_ref().map_or(0, |_| self.filled)
+    }
+
     /// Reads about `budget` bytes, and returns whether there may be more. Messages that came before an
     /// error are still added.
     pub fn read(

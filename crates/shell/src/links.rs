@@ -1,7 +1,7 @@
 //! All the links of a node: which can be read, which have bytes to write, and which have broken. Also keeps
 //! the bounds that hold over all of them, by breaking the links that exceed one.
 
-use std::{collections::BTreeSet, io};
+use std::{collections::BTreeSet, io, net::IpAddr};
 
 use bytes::Bytes;
 use indexmap::IndexSet;
@@ -52,6 +52,11 @@ impl Links {
         self.connections.get(&link).is_some_and(|connection| connection.is_from_peer)
     }
 
+    /// As [`Connection::host`].
+    pub fn host(&self, link: LinkId) -> Option<IpAddr> {
+        self.connections.get(&link)?.host
+    }
+
     /// The role that whoever dialled this link has proved.
     pub fn caller(&self, link: LinkId) -> Option<Role> {
         self.connections.get(&link)?.caller()
@@ -92,8 +97,8 @@ impl Links {
     }
 
     /// Gives a dialled link its stream. The poll reports when that has connected.
-    pub fn open(&mut self, link: LinkId, stream: Box<dyn Stream>) {
-        self.connections.get_mut(&link).expect("a closed link is not connected").open(stream);
+    pub fn open(&mut self, link: LinkId, host: IpAddr, stream: Box<dyn Stream>) {
+        self.connections.get_mut(&link).expect("a closed link is not connected").open(host, stream);
         self.unflushed.insert(link);
     }
 
@@ -113,6 +118,17 @@ impl Links {
         self.readable.iter().copied().collect()
     }
 
+    /// Has every link read on which a message is unfinished. The poll is silent until much more of that has come.
+    pub fn look_at_unfinished(&mut self) {
+        let unfinished = self.connections.iter().filter(|(_, it)| it.incoming.unfinished_bytes() > 0);
+        self.readable.extend(unfinished.map(|(&link, _)| link));
+    }
+
+    /// As [`Connection::arriving_bytes`].
+    pub fn arriving_bytes(&self, now: Time, link: LinkId) -> Option<usize> {
+        self.connections.get(&link)?.arriving_bytes(now)
+    }
+
     /// Reads one turn's worth from a link. Whole messages are added to `messages` even if an error follows
     /// them. The caller passes that error to [`Self::fail`] once it has dealt with them.
     pub fn read(&mut self, now: Time, link: LinkId, messages: &mut Vec<Bytes>) -> io::Result<()> {
@@ -120,7 +136,7 @@ impl Links {
         let Some(connection) = self.connections.get_mut(&link) else { return Ok(()) };
         let was_handshaking = connection.is_handshaking();
         let was_between_messages = connection.incoming.unfinished_bytes() == 0;
-        let outcome = connection.read(READ_BYTES_PER_TURN, &mut self.buffers, messages);
+        let outcome = connection.read(now, READ_BYTES_PER_TURN, &mut self.buffers, messages);
         if was_handshaking {
             // The handshake may have more to send, or may have ended and let the queued messages go.
             connection.outgoing.unblock();

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, SocketAddr, UdpSocket},
     path::Path,
     sync::Arc,
     thread,
@@ -36,6 +36,9 @@ const LISTENER_FOR_WORKERS: Token = Token(usize::MAX - 2);
 /// Keeps a flood of callers from starving the links.
 const ACCEPTS_PER_TURN: usize = 256;
 const CHECK_WORK_EVERY: Duration = Duration::from_millis(20);
+/// How often the machine hears of the messages that are on their way in.
+const TELL_OF_PARTS_EVERY: Duration = Duration::from_millis(250);
+const CHECK_ADDRESS_EVERY: Duration = Duration::from_secs(1);
 /// Keeps peers with the wrong credentials from filling the log.
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
@@ -47,19 +50,25 @@ pub struct Network {
     listener_for_workers: Option<(Listener, SocketAddr)>,
     /// Answers to [`Action::Listen`] that the machine has yet to get.
     listening: Vec<(LinkId, Listening)>,
+    /// The link of the last such action.
+    listen_link: Option<LinkId>,
+    check_address_at: Time,
     /// A listener may have callers waiting.
     has_callers: bool,
     security: Security,
     resolver: Resolver,
     links: Links,
     multicast: Option<MulticastLink>,
+    /// What that was opened as.
+    multicast_socket: Option<MulticastSocket>,
     interface_options: InterfaceOptions,
-    /// Of the master that was dialled last. By default, workers are reached the same way.
+    /// Of the master that the node follows. By default, workers are reached the same way.
     master_host: Option<IpAddr>,
     out: Outbox,
     /// The same moment by the monotonic clock and as Unix time.
     started: (Instant, Time),
     next_warning_at: Time,
+    tell_of_parts_at: Time,
     inspector: Inspector,
     traffic: Traffic,
 }
@@ -81,16 +90,20 @@ impl Network {
             listener: None,
             listener_for_workers: None,
             listening: Vec::new(),
+            listen_link: None,
+            check_address_at: Time::ZERO,
             has_callers: false,
             security,
             resolver: Resolver::new(waker.clone()),
             links: Links::default(),
             multicast: None,
+            multicast_socket: None,
             interface_options: InterfaceOptions::default(),
             master_host: None,
             out: Outbox::default(),
             started: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
             next_warning_at: Time::ZERO,
+            tell_of_parts_at: Time::ZERO,
             inspector: Inspector::new(waker.clone()),
             traffic: Traffic::default(),
             waker,
@@ -254,8 +267,22 @@ impl Network {
             self.connect(&dial, address);
         }
 
+        if now >= self.check_address_at {
+            self.check_address_at = now + CHECK_ADDRESS_EVERY;
+            if let Err(error) = self.move_listener_if_stale() {
+                self.warn_now_and_then(
+                    now,
+                    format_args!("cannot listen for workers at a new address: {error}"),
+                );
+            }
+        }
         for (link, listening) in std::mem::take(&mut self.listening) {
             machine.receive(now, link, message::encode(&listening).slice(LENGTH_BYTES..), &mut self.out);
+        }
+        let tells_of_parts = now >= self.tell_of_parts_at;
+        if tells_of_parts {
+            self.tell_of_parts_at = now + TELL_OF_PARTS_EVERY;
+            self.links.look_at_unfinished();
         }
         let mut messages = Vec::new();
         for link in self.links.readable() {
@@ -270,6 +297,9 @@ impl Network {
                 self.links.fail(link, error);
             }
             self.links.bound_unfinished();
+            if tells_of_parts && let Some(bytes) = self.links.arriving_bytes(now, link) {
+                machine.receive_part(now, link, bytes, &mut self.out);
+            }
         }
         self.links.drop_overdue_handshakes(now);
         self.deliver_datagrams(machine, now)?;
@@ -333,11 +363,44 @@ impl Network {
         if let Some((_, address)) = self.listener_for_workers {
             return Ok(address);
         }
-        let wanted = SocketAddr::from((self.own_address()?, self.interface_options.port_for_workers));
+        self.listen_for_workers_at(self.own_address()?)
+    }
+
+    fn listen_for_workers_at(&mut self, host: IpAddr) -> io::Result<SocketAddr> {
+        let wanted = SocketAddr::from((host, self.interface_options.port_for_workers));
         let (mut listener, address) = Listener::tcp(&wanted.to_string(), &self.security)?;
         self.poll.registry().register(listener.source(), LISTENER_FOR_WORKERS, Interest::READABLE)?;
         self.listener_for_workers = Some((listener, address));
         Ok(address)
+    }
+
+    fn answer_listen(&mut self, link: LinkId) {
+        let address = self.listen_for_workers().map(|it| it.to_string());
+        self.listening.push((link, Listening(address.map_err(|error| error.to_string()))));
+        self.listen_link = Some(link);
+    }
+
+    /// Listens anew, and tells the machine, if workers can no longer dial the old address: this machine has lost it,
+    /// or it is loopback and the node has turned to a master elsewhere. A node never moves to loopback.
+    fn move_listener_if_stale(&mut self) -> io::Result<()> {
+        let Some((_, old)) = self.listener_for_workers else { return Ok(()) };
+        let is_lost = |error: io::Error| error.kind() == io::ErrorKind::AddrNotAvailable;
+        if !old.ip().is_loopback() && !UdpSocket::bind((old.ip(), 0)).is_err_and(is_lost) {
+            return Ok(());
+        }
+        let Some(host) = self.own_address().ok().filter(|host| !host.is_loopback()) else { return Ok(()) };
+        self.listen_for_workers_at(host)?;
+        if let Some(link) = self.listen_link {
+            self.answer_listen(link);
+        }
+        if let (Some(multicast), Some(socket @ MulticastSocket::Send { .. })) =
+            (&self.multicast, self.multicast_socket.clone())
+        {
+            let link = multicast.id;
+            let opened = self.open_multicast(link, socket);
+            self.multicast = Some(opened.unwrap_or_else(|error| MulticastLink::failed(link, error)));
+        }
+        Ok(())
     }
 
     fn open_multicast(&mut self, link: LinkId, socket: MulticastSocket) -> io::Result<MulticastLink> {
@@ -391,15 +454,15 @@ impl Network {
                 }
                 Action::Close(link) => {
                     self.multicast.take_if(|multicast| multicast.id == link);
+                    self.listen_link.take_if(|own| *own == link);
                     self.links.close(now, link);
                 }
-                Action::Listen(link) => {
-                    let address = self.listen_for_workers().map(|it| it.to_string());
-                    self.listening.push((link, Listening(address.map_err(|error| error.to_string()))));
-                }
+                Action::Follow(link) => self.master_host = self.links.host(link).or(self.master_host),
+                Action::Listen(link) => self.answer_listen(link),
                 Action::OpenMulticast { link, socket } => {
-                    let opened = self.open_multicast(link, socket);
+                    let opened = self.open_multicast(link, socket.clone());
                     self.multicast = Some(opened.unwrap_or_else(|error| MulticastLink::failed(link, error)));
+                    self.multicast_socket = Some(socket);
                 }
                 Action::Multicast { link, group, burst } => {
                     self.traffic.sent_bytes += burst.sealed_bytes() as u64;
@@ -432,16 +495,14 @@ impl Network {
     }
 
     fn connect(&mut self, dial: &Dial, address: io::Result<SocketAddr>) {
-        if let (Role::Master, Ok(address)) = (dial.peer, &address) {
-            self.master_host = Some(address.ip());
-        }
         // Only a master can say whether the job multicasts, and its link carries little.
         let mtu = (dial.peer == Role::Master || self.multicast.is_some()).then_some(CONNECTION_MTU);
-        let stream = address
-            .and_then(|address| socket::connect(dial, address, mtu, &self.security))
-            .and_then(|stream| self.register(dial.link, stream));
-        match stream {
-            Ok(stream) => self.links.open(dial.link, stream),
+        let connected = address.and_then(|address| {
+            let stream = socket::connect(dial, address, mtu, &self.security)?;
+            Ok((address.ip(), self.register(dial.link, stream)?))
+        });
+        match connected {
+            Ok((host, stream)) => self.links.open(dial.link, host, stream),
             Err(error) => self.links.fail(dial.link, error),
         }
     }

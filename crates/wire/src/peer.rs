@@ -58,7 +58,7 @@ pub enum FromPeer {
     Blocks(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<u32>),
 }
 
-/// The only message on a node's link to its own listener: where workers can dial it, or why they cannot.
+/// The only kind of message on a node's link to its own listener: where workers can dial it, or why they cannot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listening(pub Result<String, String>);
 

@@ -49,6 +49,10 @@ impl<M: Machine> Machine for Watched<M> {
         self.worker.receive_from_peer(now, link, body, out);
     }
 
+    fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
+        self.worker.receive_part(now, link, bytes, out);
+    }
+
     fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
         self.worker.closed(now, link, out);
     }

@@ -14,7 +14,7 @@ use reshuffle_wire::{
 
 pub(crate) use self::search::SETTLED_AFTER;
 use self::search::Search;
-use crate::{Follower, Identity, LinkId, Outbox, Time, machine::ms};
+use crate::{Action, Follower, Identity, LinkId, Outbox, Time, machine::ms};
 
 /// How often a node reports even when nothing has changed.
 pub const HEARTBEAT: Duration = ms(200);
@@ -184,6 +184,13 @@ impl MasterLink {
         None
     }
 
+    /// As [`Machine::receive_part`](crate::Machine::receive_part), for any link.
+    pub fn receive_part(&mut self, now: Time, link: LinkId) {
+        if self.session.as_ref().is_some_and(|session| session.link == link) {
+            self.deadline = now + GIVE_UP_AFTER;
+        }
+    }
+
     fn is_other_job(&self, job: JobId) -> bool {
         self.job.is_some_and(|ours| ours != job)
     }
@@ -207,6 +214,7 @@ impl MasterLink {
         match &order {
             Order::Welcome { spec, .. } => {
                 (session.is_welcomed, self.wrong_job, self.job) = (true, None, Some(spec.id()));
+                out.actions.push(Action::Follow(session.link));
             }
             Order::Direct(directive) => {
                 if let Some(roster) = &directive.roster {
@@ -285,7 +293,6 @@ impl MasterLink {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Action;
 
     #[test]
     fn a_silent_master_is_passed_over_while_a_standby_is_being_elected() {

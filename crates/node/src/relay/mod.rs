@@ -339,6 +339,14 @@ impl Machine for Relay {
         }
     }
 
+    /// A sender's ping waits behind its bursts, so it is answered before it has come.
+    fn receive_part(&mut self, now: Time, link: LinkId, _: usize, _: &mut Outbox) {
+        self.master.receive_part(now, link);
+        if let Some(sender) = self.senders.get(link) {
+            (sender.heard_at, sender.ack_is_due) = (now, true);
+        }
+    }
+
     fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
         if self.master.is(link) { self.master.closed(now, link) } else { self.forget(link, out) }
     }

@@ -286,6 +286,10 @@ impl Machine for Sender {
         self.handle_transport_events(out);
     }
 
+    fn receive_part(&mut self, now: Time, link: LinkId, _: usize, _: &mut Outbox) {
+        self.master.receive_part(now, link);
+    }
+
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
         if self.master.is(link) {
             self.master.closed(now, link);

@@ -208,6 +208,7 @@ impl Transport for UnicastTransport {
     }
 
     fn shut_down(&mut self, out: &mut Outbox) {
+        self.listener.close(out);
         for link in self.links.workers.links() {
             out.close(link);
         }

@@ -325,6 +325,11 @@ impl Machine for Worker {
         self.server.receive(now, link, &body, self.spec.as_ref(), self.storage.cache_mut(), out);
     }
 
+    fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
+        self.master.receive_part(now, link);
+        self.receiver.transport.receive_part(now, link, bytes, out);
+    }
+
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
         if self.master.is(link) {
             self.master.closed(now, link);

@@ -112,6 +112,11 @@ impl MulticastTransport {
                 self.open = Some(Open { address, datagrams });
                 self.links.expect_workers(now);
             }
+            Ok(SocketReport::Sending { address, .. }) => {
+                tracing::info!(address, "sending by multicast from a new address");
+                self.open = self.open.take().map(|open| Open { address, ..open });
+                self.links.expect_workers(now);
+            }
             Ok(SocketReport::Failed(cause)) => {
                 out.fail(format!(
                     "cannot send multicast: {cause}; give --interface, or use another --transport"

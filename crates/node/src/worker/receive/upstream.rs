@@ -246,6 +246,16 @@ impl Upstream {
         }
     }
 
+    /// A block is on its way in. The relay is told, or it would take this worker for one that has stopped reading.
+    pub fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
+        let Some(connection) = self.links.heard_part(now, link) else { return };
+        let bytes = connection.consumed_bytes + bytes as u64;
+        if bytes > connection.acked_bytes {
+            connection.acked_bytes = bytes;
+            out.send(link, &ToRelay::Consumed { bytes });
+        }
+    }
+
     /// Call it at every poll while the worker does not read from the relays. It asks them to wait rather than
     /// drop, and their silence meanwhile says nothing about them.
     pub fn hold_back(&mut self, now: Time, out: &mut Outbox) {

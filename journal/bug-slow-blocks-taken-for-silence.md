@@ -1,0 +1,17 @@
+# Slow blocks were taken for silence
+
+Cases: `transports/uncapped_peers_send_thrice`, `transports/slow_worker_never_served`, `transports/narrow_link_never_delivers`.
+
+**How it showed.** With 4 MB samples and no fault, 24 workers behind 100 Mbit/s cost three passes, a worker on a port of 5 Mbit/s never got its slice,
+and a relay behind 8 Mbit/s never got a block.
+
+**The cause.** Nodes hang up on a peer that is silent for 3 to 4.5 s, and only a whole message ended a silence. A block is one message. A ping, or its answer, waits behind it.
+
+**The fix.** Four times a second the event loop reads every link with an unfinished message, whatever its low-water mark, and tells the machine (`Machine::receive_part`).
+That counts as hearing the peer. A relay also answers its sender then, and a worker reports the bytes as consumed, so that its queue counts as moving and the link waits for it.
+A message that has not grown by 64 KiB in 5 s trickles, and is no sign of life. Owners under `peers` are still judged by whole answers, against their own least rate.
+
+**What it cost.** A peer that falls silent in the middle of a message is given up as much as 5 s later. No message has changed.
+
+**Tests.** `test_blocks_cross_a_narrow_link_once_however_long_they_take` and `test_a_worker_is_served_though_each_block_takes_it_long` in `tests/test_networks.py`;
+`a_slow_message_is_a_sign_of_life_and_one_that_trickles_is_not` in `crates/shell/src/connection.rs`.

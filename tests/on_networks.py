@@ -1,0 +1,94 @@
+"""Jobs on networks that are narrow or odd, on the fabric of benchmarks/fabric.py. test_networks.py runs them.
+
+Each runs in namespaces of its own, and fails by an exception: python tests/on_networks.py CASE TRANSPORT
+"""
+
+import sys
+from pathlib import Path
+
+import reshuffle
+from cluster import PATIENCE_S, in_parallel
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "benchmarks"))
+
+import fabric_job
+from fabric import SENDER, SENDER_ENDPOINT, ip_address, run
+from fabric_job import RUN
+
+
+class Job(fabric_job.Job):
+    """It starts with no sender. A relay, if one is needed, runs on the last worker's machine."""
+
+    def __init__(self, transport, workers, samples, sample_size, *master_flags):
+        flags = f"--workers {workers} --samples {samples} --sample-size {sample_size} --senders 0 --mtu 1500"
+        self.options = fabric_job.argument_parser("").parse_args(flags.split())
+        fabric = fabric_job.build_fabric(self.options)
+        fabric.connect_workers()
+        super().__init__(fabric, self.options, ["--transport", transport, *master_flags])
+        if transport == "relay":
+            listen = f"{ip_address(workers + 1)}:7410"
+            self.add("r0", fabric.workers[-1], "relay", "--master", SENDER_ENDPOINT, "--listen", listen)
+
+    def add_sender(self, host=SENDER, masters=SENDER_ENDPOINT):
+        corpus = f"synthetic:samples={self.options.samples},size={self.options.sample_size},sigma=0"
+        self.add(
+            "s0", host, "sender", "--master", masters, "--corpus", corpus, "--manifest", RUN / "manifest"
+        )
+
+    def narrow(self, device, rate, host=None):
+        """With a short queue, which leaves the master's heartbeats alone."""
+        inside = f"-n {host}" if host else ""
+        run(f"tc {inside} qdisc replace dev {device} root tbf rate {rate} burst 32k latency 100ms")
+
+    def epoch(self, epoch):
+        def keys_of(name):
+            with reshuffle.connect(RUN / name / "worker.sock") as worker:
+                return list(worker.epoch(epoch, PATIENCE_S / 2, progress=False).keys)
+
+        keys = sum(in_parallel(keys_of, self.fabric.workers), [])
+        assert len(keys) == len(set(keys)) == self.options.samples
+
+
+def narrow_link(transport):
+    """With no --rate, each of two blocks takes longer than anybody may be silent."""
+    job = Job(transport, 2, 2, 4_000_000, "--scheme", "uncoded", "--spare", 0)
+    job.narrow("eth0", "5Mbit", SENDER)
+    job.add_sender()
+    job.epoch(0)
+    assert job.fabric.link_bytes() < 1.2 * 8_000_000
+
+
+def slow_worker(transport):
+    job = Job(transport, 2, 2, 4_000_000, "--scheme", "uncoded", "--spare", 0, "--rate", "100Mbit")
+    job.narrow("w0", "5Mbit")
+    job.add_sender()
+    job.epoch(0)
+
+
+def standby_on_loopback(transport):
+    """Nothing listens there, but the sender looks."""
+    job = Job(transport, 2, 20, 10_000)
+    job.add_sender(masters=f"{SENDER_ENDPOINT},127.0.1.1:7399")
+    job.epoch(0)
+
+
+def standby_with_no_route(transport):
+    job = Job(transport, 2, 20, 10_000)
+    job.add_sender(masters=f"{SENDER_ENDPOINT},192.0.2.1:7400")
+    job.epoch(0)
+
+
+def new_address(transport):
+    """The machine runs the sender and a worker. Only a sender can refill the other worker."""
+    job = Job(transport, 2, 20, 10_000, "--scheme", "uncoded", "--spare", 0)
+    job.add_sender("w1")
+    job.epoch(0)
+    run("ip -n w1 address flush dev eth0")
+    run(f"ip -n w1 address add {ip_address(99)}/16 dev eth0")
+    job.restart("w0", wipes=True)
+    for epoch in [1, 2]:
+        job.epoch(epoch)
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]](sys.argv[2])
