@@ -45,7 +45,7 @@ class Job(fabric_job.Job):
             with reshuffle.connect(RUN / name / "worker.sock") as worker:
                 return list(worker.epoch(epoch, PATIENCE_S / 2, progress=False).keys)
 
-        keys = sum(in_parallel(keys_of, self.fabric.workers), [])
+        keys = [key for part in in_parallel(keys_of, self.fabric.workers) for key in part]
         assert len(keys) == len(set(keys)) == self.options.samples
 
 
