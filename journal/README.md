@@ -116,14 +116,31 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 ### The corpus
 
+- [Held-out data was trained on](bug-held-out-data-was-trained-on.md)
+- [Files that the format had dropped were samples](bug-stale-files-were-samples.md)
+- [Image labels were wrong](bug-image-labels-were-wrong.md)
+- [Junk was trained on, and data was passed over](bug-junk-was-samples.md)
+- [Damaged tar shards lost samples](bug-damaged-shards-lost-samples.md)
+- [The manifest's summary was trusted too much, and too little](bug-the-manifests-summary.md)
+
 ### Masters
 
 ### Security
+
+- [Any user of the machine could join a job](bug-other-users-on-loopback.md)
+- [Writes followed another user's links](bug-planted-folders.md)
+- [A staged corpus was open to all](bug-staged-corpus-was-public.md)
 
 ### `reshuffle run`
 
 ### A worker and its disk
 
+- [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
+
 ### Senders and transports
+
+- [Slow blocks were taken for silence](bug-slow-blocks-taken-for-silence.md): narrow links, slow ports, and peers with no `--rate`
+- [Without multicast the rate fell to 1 Mbit/s](bug-no-multicast-stalls-the-link.md): noise in the measure of loss
+- [Listening at the wrong address](bug-listening-at-the-wrong-address.md): a standby's route, and a machine's old address
 
 ### Bytes and forecasts
