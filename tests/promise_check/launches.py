@@ -17,7 +17,6 @@ from job import IP, WORKERS, Disk, sh, write_corpus
 from rounds import until
 
 MACHINES = WORKERS[:5]
-RANKS = {"w1": 2}
 EVICT_AFTER_S, LAUNCH_TIMEOUT_S = 15, 30
 BOUND_S = 150  # PyTorch's own timeouts, of 30 s, may follow each other.
 
@@ -73,6 +72,7 @@ class Site:
         """On three or four machines. The first is the head."""
         self.hosts = hosts or self.rng.sample(MACHINES, self.rng.choice([3, 4]))
         self.launches += 1
+        self.ranks = self.rng.choice([1, 1, 2])
         self.note("launch", hosts=self.hosts)
         for host in self.rng.sample(self.hosts, len(self.hosts)):
             self.start(host)
@@ -91,7 +91,7 @@ class Site:
         machine += ["sh", "-c", 'hostname "$0" && exec "$@"', host]
         run = ["reshuffle", "run", "--corpus", self.root / "corpus", "--credentials", self.root / "keys"]
         run += ["--dir", self.disks[host].path / "dir", *flags.split(), "--"]
-        torchrun = ["torchrun", *place.split(), "--nproc-per-node", str(RANKS.get(host, 1)), "--no-python"]
+        torchrun = ["torchrun", *place.split(), "--nproc-per-node", str(self.ranks), "--no-python"]
         trainer = [sys.executable, "-B", Path(__file__).with_name("torch_trainer.py"), self.root]
         variables = os.environ | {"GLOO_SOCKET_IFNAME": "eth0", "OMP_NUM_THREADS": "1"}
         with (self.root / f"{host}.log").open("a") as log:

@@ -561,7 +561,7 @@ def follow_advice(job):
         fresh, key=lambda name: sum(it["presence"] == "live" for it in fresh[name]["full"]["workers"])
     )
     blocked = (fresh[master]["next"] or {}).get("blocked") or ""
-    if advice := re.search(r"`reshuffle members RUN ([^`]+)`", blocked):
+    if advice := re.search(r"`reshuffle members \S+ (?:--credentials \S+ )?([^`]+)`", blocked):
         verb, *names = (word for word in advice[1].split() if word != "--force")
         job.change(verb, names, [master], force="--force" in advice[1])
 
