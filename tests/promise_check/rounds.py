@@ -3,11 +3,12 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import time
 
-from job import EVICT_AFTER, RANKS, SIZE, WORKERS, sh
+from job import EVICT_AFTER, OWN_DISK, RANKS, SIZE, WORKERS, sh
 
 import reshuffle
 
@@ -175,7 +176,8 @@ def one_fault(job):
         job.slow(host)
     elif kind == "full":
         fault(job, "full disk")
-        subprocess.run(["fallocate", "-l", "1G", job.disks / "filler"], capture_output=True)
+        for disk in job.disks.values():
+            subprocess.run(["fallocate", "-l", "1G", disk.path / "filler"], capture_output=True)
     elif kind == "corpus":
         fault(job, "change a corpus file")
         job.originals.setdefault(
@@ -190,8 +192,11 @@ def one_fault(job):
         fault(job, "swap disks", [name, other])
         job.kill(name)
         job.kill(other)
-        for source, target in [(name, "swap"), (other, name), ("swap", other)]:
-            os.rename(job.folder(source), job.folder(target))
+        here, there, aside = job.folder(name), job.folder(other), job.root / "swap"
+        for source, target in [(here, aside), (there, here), (aside, there)]:
+            # A full disk leaves a folder incomplete, which is one more fault.
+            subprocess.run(["mv", "--no-target-directory", source, target], capture_output=True)
+            shutil.rmtree(source, ignore_errors=True)
         job.start(name)
         job.start(other)
 
@@ -325,7 +330,17 @@ def stays_down(job):
     for name in others[: job.rng.choice([0, 1, len(others)])]:
         bounce(job, name)
     time.sleep(1.5)
-    expect(job, "goes_on_alone", EVICT_AFTER + 20)
+    if not expect(job, "goes_on_alone", EVICT_AFTER + 20):
+        expect(job, "advice_works", job.settings["bound"], follows_advice=True)
+
+
+def lose_half(job):
+    """Half of the workers or more are really lost, perhaps with a master. The operator does as told."""
+    lost = job.rng.sample(job.members, job.rng.randint(-(-len(job.members) // 2), len(job.members) - 2))
+    for host in lost + job.rng.sample(job.masters, job.rng.randrange(2)):
+        bounce(job, host, stays_down=True)
+    time.sleep(3)
+    expect(job, "advice_works", job.settings["bound"] * 2, follows_advice=True)
 
 
 def degraded(job):
@@ -436,13 +451,80 @@ def rollback(job):
 
 
 def remove_half(job):
-    """The operator takes a majority that is only cut off for lost, and removes it as `status` advises."""
+    """The operator takes a majority that is only cut off for lost, and removes it, with no --force."""
     leader, few = job.leader()[0], job.members[: (len(job.members) - 1) // 2]
     others = [name for name in job.members if name not in few]
     split(job, few + [leader] + job.carriers[::2] + ["etcd"] * job.settings["etcd"])
     time.sleep(2)
     job.change("remove", others, [leader])
     time.sleep(EVICT_AFTER + 6)
+
+
+def hung_sender(job):
+    """One sender's reads of the corpus hang or fail. The other must do its work meanwhile."""
+    sender, hangs = job.rng.choice(["s0", "s1"]), job.rng.random() < 0.6
+    fault(job, "corpus hangs" if hangs else "corpus fails", [sender])
+    job.cover_corpus(sender, hangs)
+    if job.rng.random() < 0.5:
+        bounce(job, job.rng.choice(job.members), "wiped")
+    restart_trainers(job, "jump")
+    expect(job, "outlives", job.settings["bound"] * 2)
+
+
+def failing_disk(job):
+    """For some seconds, the reads, writes or syncs of one or two nodes fail or stall: all, or some."""
+    rng = job.rng
+    for host in rng.sample([job.leader()[0], *job.members[:3]], rng.randint(1, 2)):
+        syncs, writes, reads = "fsync,fdatasync", "pwrite64,pwritev,fallocate,ftruncate", "pread64,preadv"
+        calls = rng.choice([syncs, syncs, writes, reads, f"{syncs},{writes},{reads}"])
+        effect = rng.choice(
+            ["error=EIO", "error=EIO", "error=EIO:when=1+3", "error=ENOSPC", "delay_enter=3s"]
+        )
+        fault(job, f"{calls}: {effect}", [host], [host])
+        job.fail_disk(host, calls, effect)
+    if rng.random() < 0.5:
+        restart_trainers(job, rng.choice(["jump", "go back", "all restart"]))
+    time.sleep(rng.choice([1, 3, 8]))
+    if rng.random() < 0.3:
+        job.end_tools()
+        power_cut(job)
+
+
+def slow_port(job):
+    """One worker's port is so slow that a large sample takes seconds. It is late, but must be served."""
+    name, mbit = job.rng.choice(job.members), job.rng.choice([4, 6])
+    fault(job, f"port of {mbit} Mbit/s", [name], [name])
+    job.slow(name, mbit)
+    # It may be sent its slice and its spare, and a coded stream besides, in each of two epochs.
+    slice_s = job.settings["samples"] * job.settings["size"] * 8 / len(job.members) / (mbit * 1e6)
+    expect(job, "outlives", job.settings["bound"] + 2 * (2 + job.settings["spare"]) * slice_s)
+
+
+def one_power_cut(job):
+    """One machine at a time loses its power, while the others go on."""
+    for _ in range(job.rng.randint(1, 3)):
+        if job.rng.random() < 0.3:
+            change_members(job)
+        host = job.rng.choice([it for it in OWN_DISK if it in job.hosts])
+        fault(job, "power cut", [host], [host])
+        job.cut_power(host)
+        time.sleep(job.rng.choice([0, 0.3, 2]))
+        job.start(host)
+        if host in WORKERS:
+            now = job.last_got.get(host, {"epoch": job.top_epoch, "checkpoint": None})
+            job.start_trainers([host], now["epoch"], now["checkpoint"], insists=False)
+        time.sleep(job.rng.random())
+
+
+def liar(job):
+    """A member lies about the terms, releases and members that it remembers, perhaps to a new master."""
+    name = job.rng.choice(job.members)
+    fault(job, "lie", [name], [name])
+    job.lie(name)
+    if job.rng.random() < 0.5:
+        bounce(job, job.leader()[0], job.rng.choice([None, "wiped"]))
+    time.sleep(4)
+    assert "lied" in (job.root / "liar.log").read_text(), "the liar said nothing"
 
 
 ROUNDS = {
@@ -460,13 +542,33 @@ ROUNDS = {
     stays_down: 0.5,
     rollback: 1,
     remove_half: 0.5,
+    lose_half: 0.5,
+    hung_sender: 1,
+    failing_disk: 2,
+    slow_port: 1,
+    one_power_cut: 2,
+    liar: 1,
 }
-MAY_SPLIT = [rollback, remove_half]  # What follows these in the same job could not be judged.
+MAY_SPLIT = [rollback, remove_half, liar]  # What follows these in the same job could not be judged.
 
 
-def expect(job, rule, bound):
+def follow_advice(job):
+    """Gives the command that `status` names, at the master that hears most workers."""
+    fresh = {name: it for name, it in list(job.statuses.items()) if it["t"] > time.monotonic() - 2}
+    if not fresh or any(status["leads"] for status in fresh.values()):
+        return
+    master = max(
+        fresh, key=lambda name: sum(it["presence"] == "live" for it in fresh[name]["full"]["workers"])
+    )
+    blocked = (fresh[master]["next"] or {}).get("blocked") or ""
+    if advice := re.search(r"`reshuffle members \S+ (?:--credentials \S+ )?([^`]+)`", blocked):
+        verb, *names = (word for word in advice[1].split() if word != "--force")
+        job.change(verb, names, [master], force="--force" in advice[1])
+
+
+def expect(job, rule, bound, follows_advice=False):
     """Waits for two new releases. Trainers that stand at different epochs are restarted at one, as the guide
-    says; nothing else is done.
+    says. Nothing else is done, unless the round's faults call for an operator.
     """
     began = asked = time.monotonic()
     job.note("expect", rule=rule, bound=bound)
@@ -479,6 +581,8 @@ def expect(job, rule, bound):
             )
             return False
         if not (status := job.leader()[1]):
+            if follows_advice and time.monotonic() > began + 8:
+                follow_advice(job)
             asked = time.monotonic()
             continue
         asks = [
@@ -511,11 +615,13 @@ def expect(job, rule, bound):
 def settle(job):
     job.note("heal")
     job.uncut()
-    (job.disks / "filler").unlink(missing_ok=True)
+    job.end_tools()
+    for disk in job.disks.values():
+        (disk.path / "filler").unlink(missing_ok=True)
     job.order(held=[], take_back=0, discards=job.settings["discards"])
-    for path, data in list(job.originals.items()):
-        if path.write_bytes(data) >= 0:
-            job.originals.popitem()
+    while job.originals:
+        path, data = job.originals.popitem()
+        path.write_bytes(data)
     for host in list(job.paused):
         job.pause(host, False)
     for host in job.hosts:
@@ -527,9 +633,10 @@ def settle(job):
     wanted = (
         job.members + [name for name in WORKERS if name not in job.members][: max(0, SIZE - len(job.members))]
     )
-    return (job.change("add", wanted) and expect(job, "progress", job.settings["bound"])) or job.note(
-        "unsettled"
-    )
+    if not job.change("add", wanted):
+        job.note("refused")
+        return False
+    return expect(job, "progress", job.settings["bound"])
 
 
 def calm(job):
