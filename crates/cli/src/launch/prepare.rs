@@ -232,12 +232,12 @@ impl Launch {
         }
         let path = self.manifest_path();
         let manifest = if self.args.manifest.is_some() {
-            let manifest = Manifest::open(&path)?;
-            manifest.check_selection(&corpus.selection)?;
-            manifest
+            indexing::check_given(&corpus, &path)?;
+            Manifest::open(&path)?
+        } else if self.args.new_job {
+            indexing::index(&corpus.location, &path, &IndexOptions { refresh: true, ..corpus.index_options() })?
         } else {
-            let options = IndexOptions { refresh: self.args.new_job, ..corpus.index_options() };
-            indexing::index(&corpus.location, &path, &options).map_err(|error| match error {
+            indexing::index_after(&self.folder.manifest(), &corpus, &path).map_err(|error| match error {
                 CorpusError::Changed { name, change, .. } => anyhow!(
                     "{name} {change} after the corpus was indexed; undo that, or give --new-job to delete any job \
                      that was begun on it and train on what is there"
