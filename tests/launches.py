@@ -1,7 +1,7 @@
 """Machines that each type `reshuffle run`, on loopback, and a trainer for them that the test directs.
 
-Run as a script, this is that trainer. It reads a line at a time: an epoch's number, to which it answers
-with what it got, or `exit CODE`.
+Run as a script, this is that trainer. It reads a line at a time: an epoch's number and perhaps its
+members, to which it answers with what it got, or `exit CODE`.
 """
 
 import contextlib
@@ -224,7 +224,8 @@ def main():
     for line in sys.stdin:
         if line.startswith("exit"):
             sys.exit(int(line.split()[1]))
-        part = reshuffle.connect().epoch(int(line), PATIENCE_S)
+        epoch, *members = line.split()
+        part = reshuffle.connect().epoch(int(epoch), PATIENCE_S, members=members or None)
         samples = [(key, bytes(sample).hex()) for key, sample in zip(part.keys, part, strict=True)]
         print(
             json.dumps({"worker": part.worker, "members": list(part.members), "samples": samples}), flush=True

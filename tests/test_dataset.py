@@ -12,7 +12,7 @@ from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, in_parallel, write_corpus
+from cluster import PATIENCE_S, in_parallel, wait_until, write_corpus
 from reshuffle.torch import Dataset, load_loader_state
 
 BATCH = 8
@@ -250,6 +250,26 @@ def test_a_member_that_no_rank_reads_from_is_an_error_not_a_hang(up, tmp_path, r
     if released:
         cluster.epoch(0)
     run_group(tmp_path, expect_mismatch, [cluster.socket("w0"), cluster.socket("w1")])
+
+
+def wait_for_a_rank_that_is_lost(rank, socket):
+    dataset = Dataset(socket, tail="pad", timeout=PATIENCE_S)
+    if rank == 0:
+        with pytest.raises(reshuffle.MembershipMismatch, match="w1, which the membership lacks"):
+            dataset.set_epoch(0, members=dataset.group_workers)
+
+
+def test_a_named_member_that_goes_during_the_wait_is_an_error_not_a_hang(up, tmp_path):
+    cluster = up(2)
+
+    def remove():
+        wait_until(lambda: cluster.worker_status("w0").get("barrier_wait_s", 0) > 4, "rank 0 has waited")
+        cluster.command("members", "remove", "w1")
+
+    sockets = [cluster.socket(name) for name in cluster.workers]
+    in_parallel(
+        lambda step: step(), [remove, lambda: run_group(tmp_path, wait_for_a_rank_that_is_lost, sockets)]
+    )
 
 
 def test_a_batch_holds_only_one_untransformed_sample_at_a_time(up, tmp_path):

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -83,7 +84,9 @@ def test_a_machine_that_is_started_again_at_once_has_its_old_name(site, corpus, 
 def elastic_launch(site, corpus, hosts):
     def start(host):
         count = f"{len(hosts) // 2 + 1}:{len(hosts)}"
-        return site.start(host, "--machines", count, "--machine-rank", hosts.index(host), "--evict-after", "5s")
+        return site.start(
+            host, "--machines", count, "--machine-rank", hosts.index(host), "--evict-after", "5s"
+        )
 
     machines = [start(host) for host in hosts]
     train(machines, 0, corpus)
@@ -109,18 +112,19 @@ def test_the_command_of_a_machine_that_comes_back_starts_once_that_is_a_member(s
     machines.pop().cut_power()
     wait_until(lambda: members(machines[0]) == ["w0", "w1"], "it is evicted")
     flags = ["--machines", "2:3", "--machine-rank", 2, "--evict-after", "5s"]
-    again = site.start("c", *flags, command=["sh", "-c", 'reshuffle status a --json > seen; mv seen status'])
+    again = site.start("c", *flags, command=["sh", "-c", "reshuffle status a --json > seen; mv seen status"])
     wait_until((site.folder / "status").exists, "the command has run")
     assert json.loads((site.folder / "status").read_text())["members"] == ["w0", "w1", "w2"], again.log
 
 
-def test_an_elastic_launch_that_has_lost_its_majority_ends(site, corpus):
+@pytest.mark.parametrize("asked", ["1", "1 w0"], ids=["for the job's members", "for those that are left"])
+def test_an_elastic_launch_that_has_lost_its_majority_ends(site, corpus, asked):
     flags = ["--machines", "1:2", "--evict-after", "1s", "--launch-timeout", "15s"]
     head, other = machines = [site.start(host, *flags, "--machine-rank", at) for at, host in enumerate("ab")]
     train(machines, 0, corpus)
     other.cut_power()
-    head.tell(1)
-    assert_refused_by_all([head], "trainers wait for epoch 1, but")
+    head.tell(asked)
+    assert_refused_by_all([head], "launch again on the machines that you have")
 
 
 def without_the_head(site, corpus, masters):
@@ -178,7 +182,9 @@ def test_a_short_silence_of_the_head_does_not_cut_a_long_indexing_short(site, co
             wait_until(lambda: any((tmp_path / "cache").rglob("*.*")), "indexing has begun")
             indexer.send_signal(signal.SIGSTOP)
             head, other = machines = site.launch("ab", "--launch-timeout", "10s")
-            head.await_line("waiting for another process")
+            files = Path(f"/proc/{head.process.pid}/fd")
+            wait_until(lambda: "/cache/" in subprocess.getoutput(f"ls -l {files}"), "the head waits for it")
+            time.sleep(1)
             head.process.send_signal(signal.SIGSTOP)
             other.await_line("the head to answer")
             head.process.send_signal(signal.SIGCONT)
@@ -204,7 +210,11 @@ def test_a_head_that_knows_its_name_as_loopback_and_begins_alone_can_be_joined(n
 
 def test_a_head_that_is_told_to_be_localhost_can_be_reached(network, corpus):
     heads = enumerate([("a", "localhost"), ("b", "a")])
-    train([network.start(host, NNODES=2, NODE_RANK=at, MASTER_ADDR=head) for at, (host, head) in heads], 0, corpus)
+    train(
+        [network.start(host, NNODES=2, NODE_RANK=at, MASTER_ADDR=head) for at, (host, head) in heads],
+        0,
+        corpus,
+    )
 
 
 def test_a_head_whose_name_has_moved_is_found(network, corpus):
@@ -224,17 +234,19 @@ def losses():
                 yield pytest.param(kind, stage, lost, marks=[] if is_quick else pytest.mark.slow)
 
 
-@pytest.mark.parametrize(("kind", "stage", "lost"), losses())
+@pytest.mark.parametrize(("kind", "stage", "lost"), list(losses()))
 @pytest.mark.usefixtures("corpus")
-def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(network, tmp_path, kind, stage, lost):
+def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(
+    network, tmp_path, kind, stage, lost
+):
     (tmp_path / "train.py").write_text(TORCH_SCRIPT)
     (epochs := tmp_path / "epochs").mkdir()
 
     def start(host):
         place = {
             "static": f"--nnodes 3 --node-rank {'abc'.index(host)} --master-addr a --rdzv-conf timeout=40",
-            "elastic": "--nnodes 2:3 --max-restarts 5 --rdzv-backend c10d --rdzv-endpoint a:29400 --rdzv-conf "
-            "last_call_timeout=10,join_timeout=40,read_timeout=20,keep_alive_interval=2",
+            "elastic": "--nnodes 2:3 --max-restarts 5 --rdzv-backend c10d --rdzv-endpoint a:29400 "
+            "--rdzv-conf last_call_timeout=10,join_timeout=40,read_timeout=20,keep_alive_interval=2",
         }[kind]
         torchrun = [sys.executable, "-m", "torch.distributed.run", *place.split(), "train.py"]
         # The machine that is lost at the end lingers there.
@@ -264,7 +276,7 @@ def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(netwo
     wait_until(lambda: have_ended() or any(epochs.glob("*-of-2")), "the others have ended, or train on")
     (tmp_path / "stop").touch()
     codes = [machine.exit_code() for machine in machines.values()]
-    if stage == "ending" or (kind, lost) == ("elastic", "c") and stage in ("gathering", "training"):
+    if stage == "ending" or ((kind, lost) == ("elastic", "c") and stage in ("gathering", "training")):
         assert codes == [0, 0]
     elif not any(epochs.glob("*-of-2")):
         assert all(codes)

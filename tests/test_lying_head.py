@@ -1,5 +1,6 @@
 """The head of a launch needs only a worker's credentials, so no machine writes or deletes on its word."""
 
+import json
 import socket
 import struct
 import time
@@ -13,8 +14,8 @@ from launches import finish, train
 LOOPBACK = [127, 0, 0, 1]
 
 
-def lead(site, host, roles, lie):
-    """Plays the head for one real machine, until that has refused or has had time to act. Returns the machine."""
+def lead(site, host, roles, lie, earlier_jobs=()):
+    """Plays the head for one real machine, until that has refused or has had time to act."""
     with socket.create_server(("127.0.0.1", site.port - 1)) as listener:
         machine = site.start(host, NNODES=2, NODE_RANK=1)
         listener.settimeout(PATIENCE_S)
@@ -32,8 +33,10 @@ def lead(site, host, roles, lie):
             link.sendall(struct.pack("<I", len(body)) + body)
 
         last = arrival["Arrive"][0]["last"]
-        send({"Prepare": {"roles": roles, "earlier_jobs": []}})
+        send({"Prepare": {"roles": roles, "earlier_jobs": earlier_jobs}})
         while roles and "Prepared" not in (stage := receive()[1]["Report"]):
+            if "Broken" in stage:
+                return machine
             send("Alive")
         port = stage["Prepared"]["master_port"] if roles else site.port
         start = {
@@ -73,3 +76,14 @@ def test_a_machine_keeps_its_data_and_writes_nothing_elsewhere(site, corpus, tmp
     assert machine.status()["epoch"] == 0
     assert {path: path.read_bytes() for path in before} == before
     assert "\x1b" not in machine.log.read_text()
+
+
+def test_made_up_votes_do_not_cost_a_master_its_record(site, corpus, tmp_path):
+    for hosts, flags in [("ab", []), ("c", ["--scheme", "ring"])]:
+        train(machines := site.launch(hosts, *flags), 0, corpus)
+        finish(machines)
+    other = json.loads((tmp_path / "c/run-0/launch.json").read_text())["job"]
+    votes = [{"job": other, "origin": None, "machines": 9}]
+    machine = lead(site, "a", [["Master", 0]], lambda _: {"job": other}, votes)
+    assert machine.exit_code() == 2
+    assert (machine.status()["epoch"], machine.status()["spec"]["scheme"]) == (0, "lookahead")

@@ -8,8 +8,8 @@ from reshuffle.errors import StateMismatch
 
 MAX_COUNT = 2**32 - 1
 
-# The `members` of the latest slices, each with its job. Counts of samples mean nothing in another shuffle, so a
-# checkpoint names its job. They stay plain lists, since programs save them with their models.
+# The `members` of the latest slices, each with its job. Counts of samples mean nothing in another shuffle,
+# so a checkpoint names its job. They stay plain lists, since programs save them with their models.
 _handed_out: deque[tuple[list[str], str]] = deque(maxlen=16)
 
 

@@ -71,7 +71,7 @@ class Worker:
                 slice is there, it does not cut short the seconds that listing millions of samples takes.
             members: Redoes the epoch under this membership. Every one of them must ask the same.
             checkpoint: Asks only for the samples that are left after this `reshuffle.checkpoint`, divided
-                among the members. Every one of them must ask the same. One of another job raises `StateMismatch`.
+                among the members. Every one of them must ask the same. Another job's raises `StateMismatch`.
             early_start: Returns once every member has asked, if this is a first epoch or a jump and
                 all of them ask for an early start. The slice then arrives in order, and reading a sample
                 or its key waits for that sample.

@@ -164,6 +164,9 @@ pub struct WorkerStatus {
     pub member: bool,
     pub presence: Presence,
     pub asking: Option<Epoch>,
+    /// A trainer waits, perhaps for an epoch that it is not counted as `asking` for: under other members, say.
+    #[serde(default)]
+    pub has_waiting_trainer: bool,
     /// How long its trainers have waited for that epoch so far.
     #[serde(default)]
     pub barrier_wait_s: f64,

@@ -137,7 +137,7 @@ class Dataset(WorkerDataset[T]):
             start = state["start"] if state and self._tail != "uneven" else 0
             check_ranks_agree((epoch, checkpoint, start), self._group)
         worker = self._worker()
-        watch = MembershipWatch(worker, ranks) if members is None else None
+        watch = MembershipWatch(worker, ranks, is_named=members is not None)
         part = worker.epoch(
             epoch,
             self._timeout,

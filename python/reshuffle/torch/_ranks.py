@@ -9,7 +9,7 @@ from typing import Any
 
 import torch.distributed as dist
 
-from reshuffle import MembershipMismatch, Progress, StateMismatch, Timeout, Worker
+from reshuffle import Job, MembershipMismatch, Progress, StateMismatch, Timeout, Worker
 
 # How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
@@ -114,10 +114,13 @@ def check_ranks_agree(resume: tuple[int, str | None, int], group: "dist.ProcessG
 class MembershipWatch:
     """An `on_wait` callback that raises if the membership differs from the process group's workers.
 
-    The wait would otherwise never end, since the job counts on a worker that no rank will ask.
+    The wait would otherwise never end, since the job counts on a worker that no rank will ask. A membership
+    that `is_named` is waited for, unless one of its workers ceases to be a member meanwhile, by eviction say.
     """
 
-    def __init__(self, worker: Worker, ranks: Ranks) -> None:
+    def __init__(self, worker: Worker, ranks: Ranks, is_named: bool) -> None:
+        self._is_named = is_named
+        self._were_members: set[str] = set()
         self._worker = worker
         self._ranks = ranks
         self._polled_s = 0.0
@@ -131,8 +134,14 @@ class MembershipWatch:
             job = self._worker.job(timeout=0)
         except Timeout:
             job = None
-        # Accept an epoch already released: it keeps its membership, whatever the next one's will be.
-        if job is None or job.epoch == progress.epoch or set(job.members) == set(self._ranks.by_worker):
+        if job is None or self._may_go_on(job, progress.epoch, set(self._ranks.by_worker)):
             self._matched_s = progress.waited_s
         elif progress.waited_s >= self._matched_s + MISMATCH_GRACE_S:
             self._ranks.check_membership(progress.epoch, job.members)
+
+    def _may_go_on(self, job: Job, epoch: int, group: set[str]) -> bool:
+        if self._is_named:
+            self._were_members |= group & set(job.members)
+            return self._were_members <= set(job.members)
+        # Accept an epoch already released: it keeps its membership, whatever the next one's will be.
+        return job.epoch == epoch or set(job.members) == group

@@ -30,6 +30,12 @@ impl Request {
         origin.is_some_and(is_ours) && self.scheme.is_none_or(|scheme| scheme == job.scheme)
     }
 
+    /// Whether nothing that the user has typed gives that job up.
+    pub fn may_mean(&self, under: impl Fn(Option<SchemeKind>) -> Job, earlier: &EarlierJob) -> bool {
+        under(Some(earlier.job.scheme)) == earlier.job
+            || !self.accepts_changes && self.is_for(earlier.job, earlier.origin.as_ref())
+    }
+
     /// The job that most machines hold of those that this line could mean, or else a new one. Fails where only the
     /// user can know. `under` gives the job on the corpus as it is now, with a scheme for a line that names none.
     pub fn identify(
@@ -39,10 +45,8 @@ impl Request {
         machines: usize,
     ) -> Result<Job> {
         let can_resume = |earlier: &EarlierJob| under(Some(earlier.job.scheme)) == earlier.job;
-        let is_meant = |earlier: &&EarlierJob| {
-            can_resume(earlier) || !self.accepts_changes && self.is_for(earlier.job, earlier.origin.as_ref())
-        };
-        let mut meant: Vec<_> = earlier_jobs.iter().filter(is_meant).collect();
+        let mut meant: Vec<_> =
+            earlier_jobs.iter().filter(|earlier| self.may_mean(&under, earlier)).collect();
         let most = meant.iter().map(|earlier| earlier.machines).max();
         meant.retain(|earlier| Some(earlier.machines) == most);
         if !meant.iter().all(|earlier| can_resume(earlier)) {

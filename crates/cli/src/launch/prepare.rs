@@ -70,7 +70,7 @@ impl Launch {
                 Some(FromHead::Wait(line)) => awaited = Some(line + self.note_on_loopback(meeting)),
                 Some(FromHead::Prepare(preparation)) => {
                     awaited = None;
-                    let stage = self.prepare(&preparation, found)?;
+                    let stage = self.prepare(&preparation, found, meeting.head.is_some())?;
                     meeting.attendee.report(stage);
                 }
                 _ => {}
@@ -94,7 +94,7 @@ impl Launch {
         }
     }
 
-    fn prepare(&self, preparation: &Preparation, found: &mut Findings) -> Result<Stage> {
+    fn prepare(&self, preparation: &Preparation, found: &mut Findings, is_head: bool) -> Result<Stage> {
         let Preparation { roles, earlier_jobs, machines, round } = preparation;
         let (request, last) = (self.request(), self.folder.last_launch());
         // Now, and not after the start: with etcd, a new master takes the job over as soon as it runs.
@@ -120,15 +120,22 @@ impl Launch {
             Some(manifest) => manifest,
             None => found.manifest.insert(self.index(roles)?),
         };
+        let own = last.map(|last| EarlierJob { job: last.job, origin: last.origin.clone(), machines: 1 });
         let mut earlier_jobs = earlier_jobs.clone();
-        if let Some(last) = last.filter(|last| earlier_jobs.iter().all(|earlier| earlier.job != last.job)) {
-            earlier_jobs.push(EarlierJob { job: last.job, origin: last.origin.clone(), machines: 1 });
-        }
+        earlier_jobs.extend(own.clone().filter(|own| earlier_jobs.iter().all(|it| it.job != own.job)));
         let under = |recorded| {
             let spec = self.args.job.resuming(recorded).spec(manifest);
             Job { id: spec.id(), scheme: spec.scheme }
         };
         let job = *found.job.insert(request.identify(under, &earlier_jobs, *machines)?);
+        // Only the head's own machine knows that the others' votes are real.
+        let is_outvoted = own.is_some_and(|own| own.job != job && request.may_mean(under, &own));
+        ensure!(
+            is_head || !is_outvoted || !self.folder.node_dir(Role::Master).exists(),
+            "{} holds the record of another job than the head says that most machines hold; give the --scheme that \
+             your job began with, or empty that folder if it is left from a trial",
+            self.folder.path.display()
+        );
         if is_new {
             self.keep(manifest)?;
         }
@@ -149,8 +156,8 @@ impl Launch {
             return Ok(Some(earlier));
         }
         let needs_this_machine = !last.evicts && reports.iter().all(|report| report.misses_worker);
-        let remedy =
-            "stop it there, or give --replace, which needs the operator's credentials on this machine";
+        let remedy = "stop it there, or give --replace, which needs the operator's credentials on this machine; \
+                      for a trial beside it, give another --dir";
         Ok((!needs_this_machine).then(|| format!("{earlier}; {remedy}")))
     }
 
@@ -235,7 +242,11 @@ impl Launch {
             indexing::check_given(&corpus, &path)?;
             Manifest::open(&path)?
         } else if self.args.new_job {
-            indexing::index(&corpus.location, &path, &IndexOptions { refresh: true, ..corpus.index_options() })?
+            indexing::index(
+                &corpus.location,
+                &path,
+                &IndexOptions { refresh: true, ..corpus.index_options() },
+            )?
         } else {
             indexing::index_after(&self.folder.manifest(), &corpus, &path).map_err(|error| match error {
                 CorpusError::Changed { name, change, .. } => anyhow!(

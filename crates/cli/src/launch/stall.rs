@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::Time;
-use reshuffle_wire::status::{Presence, Status};
+use reshuffle_wire::status::{Presence, Status, WorkerStatus};
 
 use super::{
     Launch,
@@ -15,6 +15,7 @@ use super::{
 const DEADLOCK_AFTER: Duration = Duration::from_secs(5);
 /// How much longer than `--evict-after` an eviction may take.
 const EVICTION_SLACK: Duration = Duration::from_secs(15);
+const REMEDY: &str = "launch again on the machines that you have";
 
 pub struct Stalls {
     launch_timeout: Duration,
@@ -62,8 +63,7 @@ impl Stalls {
         if situation.is_head_silent {
             ended.extend(reports.iter().flat_map(|report| &report.ended));
         }
-        let reasons = status.as_ref().and_then(|status| self.why_trainers_wait(status, &ended, situation));
-        reasons.unwrap_or_default()
+        status.as_ref().map(|status| self.why_trainers_wait(status, &ended, situation)).unwrap_or_default()
     }
 
     fn why_trainers_wait(
@@ -71,33 +71,35 @@ impl Stalls {
         status: &Status,
         ended: &[&String],
         situation: &Situation,
-    ) -> Option<Vec<(String, Duration)>> {
+    ) -> Vec<(String, Duration)> {
         let members = || status.workers.iter().filter(|worker| worker.member);
-        let at_work = members().filter(|worker| !ended.contains(&&worker.name));
-        let epoch =
-            at_work.filter(|worker| worker.presence == Presence::Live).find_map(|worker| worker.asking)?;
-        let mut causes = Vec::new();
-        for worker in members() {
-            let name = &worker.name;
-            if ended.contains(&name) && worker.asking != Some(epoch) {
-                causes.push((format!("the command on the machine of {name} has ended"), DEADLOCK_AFTER));
-            } else if worker.presence != Presence::Live {
-                let cause =
-                    format!("the machine of {name} is lost; launch again on the machines that you have");
-                causes.push((cause, self.member_timeout));
+        let at_work = || members().filter(|it| it.presence == Presence::Live && !ended.contains(&&it.name));
+        let epoch = at_work().find_map(|worker| worker.asking);
+        if epoch.is_none() && !at_work().any(|worker| worker.has_waiting_trainer) {
+            return Vec::new();
+        }
+        let mut reasons = Vec::new();
+        for WorkerStatus { name, asking, presence, .. } in members() {
+            if let Some(epoch) = epoch.filter(|_| ended.contains(&name) && *asking != epoch) {
+                let line = format!(
+                    "trainers wait for epoch {epoch}, but the command on the machine of {name} has ended"
+                );
+                reasons.push((line, DEADLOCK_AFTER));
+            } else if *presence != Presence::Live {
+                let line = format!("trainers wait, and the machine of {name} is lost; {REMEDY}");
+                reasons.push((line, self.member_timeout));
             }
         }
         if !status.leads {
-            let cause = "no master has the workers' votes; launch again".into();
-            causes.push((cause, self.launch_timeout.max(self.member_timeout)));
+            let line = format!("trainers wait, and no master has the workers' votes; {REMEDY}");
+            reasons.push((line, self.launch_timeout.max(self.member_timeout)));
         }
         // While there is a head, that sees to the senders' machines.
         let has_sender =
             status.nodes.iter().any(|node| node.role == "sender" && node.presence == Presence::Live);
         if situation.is_head_silent && self.runs_senders && !has_sender {
-            causes.push(("no sender is left; launch again".into(), self.launch_timeout));
+            reasons.push((format!("trainers wait, and no sender is left; {REMEDY}"), self.launch_timeout));
         }
-        let line = |cause| format!("trainers wait for epoch {epoch}, but {cause}");
-        Some(causes.into_iter().map(|(cause, limit)| (line(cause), limit)).collect())
+        reasons
     }
 }

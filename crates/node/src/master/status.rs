@@ -48,6 +48,7 @@ impl Master {
                 member: slot.index.is_some(),
                 presence: slot.presence(now),
                 asking: self.requested(slot).map(|asked| asked.epoch),
+                has_waiting_trainer: report.has_waiting_trainer,
                 barrier_wait_s: self.barrier_wait_s(now, slot),
                 read_wait_s: self.read_wait_s(slot),
                 ready: goal.is_some_and(|goal| slot.is_ready(goal.id)),
