@@ -141,6 +141,17 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 ### `reshuffle run`
 
+- [One machine's folder outvoted the others](bug-one-folder-outvoted-the-others.md)
+- [`run` deleted a job unasked](bug-run-deleted-a-job-unasked.md)
+- [Two jobs met at one port](bug-jobs-met-at-one-port.md)
+- [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
+- [The head of a launch was believed](bug-the-head-was-believed.md)
+- [Launches waited for ever](bug-launches-waited-for-ever.md)
+- [Machines that came back were not members](bug-machines-that-came-back.md)
+- [The head was not found](bug-the-head-was-not-found.md)
+- [`run` killed the wrong processes, and missed signals](bug-run-and-other-processes.md)
+- [Mistakes that nobody named](bug-mistakes-that-nobody-named.md)
+
 ### A worker and its disk
 
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)

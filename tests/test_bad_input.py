@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -125,6 +126,25 @@ def test_a_run_folder_of_another_job(up, start, tmp_path, corpus):
     assert contents(cluster.run, but=passing) == before
     with Cluster(tmp_path / "corpus", cluster.run, 2) as resumed:
         assert_whole(resumed.epoch(0), corpus)
+
+
+def test_a_run_folder_of_another_job_that_has_lost_its_record(up, start, tmp_path, corpus):
+    cluster = up(2)
+    cluster.epoch(0)
+    cluster.stop()
+    shutil.rmtree(cluster.run / "masters")
+    assert_refused([*start, "--seed", 1], "w0 belongs to another job")
+    with Cluster(tmp_path / "corpus", cluster.run, 2) as resumed:
+        assert_whole(resumed.epoch(0), corpus)
+
+
+def test_a_reader_that_has_gone_is_no_error(up, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    for arguments in [["members", up(1).run, "add", "w0"], ["index", tmp_path / "corpus"], ["demo"]]:
+        reader, writer = os.pipe()
+        os.close(reader)
+        assert subprocess.run(["reshuffle", *arguments], stdout=writer, timeout=PATIENCE_S).returncode == 0
+        os.close(writer)
 
 
 def test_a_worker_folder_of_another_job(up):

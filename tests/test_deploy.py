@@ -61,3 +61,24 @@ def test_the_systemd_units_command_and_settings_run_a_job(start, tmp_path, corpu
 
     parts = in_parallel(first_slice, hosts)
     assert {key: part[place] for part in parts for place, key in enumerate(part.keys)} == corpus
+
+
+def test_a_warning_to_every_process_of_the_batch_scripts_step_ends_none(tmp_path, corpus):
+    # For srun, and for a command that has Slurm's warning sent to the task, and then takes its time.
+    stand_ins = {
+        "srun": 'shift 2; TASK=$$ exec "$@"',
+        "train": "kill -USR1 $TASK; kill -USR2 $TASK; sleep 1; touch trained",
+    }
+    for name, line in stand_ins.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{line}\n")
+        (tmp_path / name).chmod(0o755)
+    variables = {
+        "PATH": f"{tmp_path}:{os.environ['PATH']}",
+        "PYTHON": "train",
+        "RESHUFFLE_CORPUS": "corpus",
+        "RESHUFFLE_PORT": str(free_port()),
+        "SLURM_JOB_ID": "1",
+        **dict.fromkeys(["SLURM_SUBMIT_DIR", "LOCAL_DISK", "XDG_CACHE_HOME"], str(tmp_path)),
+    }
+    subprocess.run(["bash", DEPLOY / "train.sbatch"], env=os.environ | variables, cwd=tmp_path, check=True)
+    assert (tmp_path / "trained").exists()

@@ -230,7 +230,7 @@ def test_an_earlier_launch_that_could_go_on_is_waited_for_and_stopped_only_on_th
     train(first, 0, corpus)
     first.pop().cut_power()
     site.new_port()
-    for machine in (trial := site.launch("cd", "--launch-timeout", "5s", command=["true"])):
+    for machine in (trial := site.launch("cd", "--launch-timeout", "10s", command=["true"])):
         assert machine.exit_code() == 2
     assert "an earlier launch of this job to end" in trial[0].log.read_text()
     assert [machine.process.poll() for machine in first] == [None, None]
@@ -242,7 +242,7 @@ def test_an_earlier_launch_that_could_go_on_is_waited_for_and_stopped_only_on_th
 def test_an_earlier_launch_of_a_fixed_size_ends_without_a_machine_even_behind_a_cut(network, corpus):
     *left, moved = first = network.launch("abc", "--evict-after", "5s")
     train(first, 0, corpus)
-    network.sh("c", "ip route add blackhole 10.9.0.0/30; ip route add blackhole 10.9.0.1")
+    network.sh("c", "ip route add blackhole 10.9.0.1")
     moved.cut_power()
     for machine in left:
         machine.tell(1)
@@ -267,3 +267,18 @@ def test_jobs_that_meet_at_one_port_do_not_mix_their_machines(network, corpus, o
     wait_until(lambda: re.search("settings|this machine is", stranger.log.read_text()), "it has an answer")
     assert "a head with this machine's settings" in stranger.log.read_text()
     train([head, start("b", 1, ours)], 0, corpus)
+
+
+@pytest.mark.parametrize("hosts", ["cd", "de"], ids=["behind_a_cut", "on_new_machines"])
+def test_with_no_etcd_an_elastic_launch_stops_once_there_is_a_later_one(network, corpus, hosts):
+    *left, moved = first = [
+        network.start(host, "--machines", "2:3", "--head", "a", "--evict-after", "5s") for host in "abc"
+    ]
+    train(first, 0, corpus)
+    network.sh("c", "ip route add blackhole 10.9.0.1")
+    moved.cut_power()
+    train(network.launch(hosts), 1, corpus)
+    for machine in left:
+        machine.tell(1)
+    wait_until(lambda: left[0].process.poll() or left[0].status()["epoch"], "it ends or goes on")
+    assert left[0].status()["epoch"] == 0

@@ -375,7 +375,9 @@ def test_a_signal_that_a_slow_keeper_is_sent_too_still_reaches_the_command(site)
 
 @pytest.mark.usefixtures("corpus")
 def test_a_parent_that_ignores_its_childrens_ends_does_not_hide_the_commands(site):
-    ignores = "import os, signal as s, sys; s.signal(s.SIGCHLD, s.SIG_IGN); os.execvp(sys.argv[1], sys.argv[1:])"
+    ignores = (
+        "import os, signal as s, sys; s.signal(s.SIGCHLD, s.SIG_IGN); os.execvp(sys.argv[1], sys.argv[1:])"
+    )
     machine = site.start("a", prefix=[sys.executable, "-c", ignores], command=["sh", "-c", "exit 7"])
     assert machine.exit_code() == 7
 

@@ -1,0 +1,20 @@
+# One machine's folder outvoted the others
+
+**How it showed.** A replacement that had once run with `--transport relay` changed the scheme: 32 of 120 samples were trained on twice, 32 never, and `run`
+exited with 0. One with an older launch kept that name, and checkpoints raised `StateMismatch`. One that had been tested alone could not rejoin.
+
+**Cause.** The scheme came from the latest launch on any one machine, any remembered name was kept, and all launches with one job id were taken for one history.
+A `reshuffle.checkpoint` did not name its job.
+
+**Fix.** The job and the names are those that most machines remember (`launch/job.rs`, `rendezvous/assignment.rs`). Among launches that tie, one with as many
+machines as now wins, and two such with different members are refused. A machine that rejoins drops what a later launch left. A checkpoint names its job, which
+it learns from the slice's own `members` list or from `job=`.
+
+**Cost.** Some launches need `--scheme`. A machine that rejoins after a test fetches its slice again. A checkpoint made from a list of the program's own, with
+no `job=`, is unchecked, as those of 0.1.0 are.
+
+**Tests.** `test_a_replacement_that_*`, `test_a_tie_between_two_memberships_is_refused` and
+`test_a_machine_that_was_tested_alone_meanwhile_takes_its_place_back` in tests/test_launch.py; `test_a_checkpoint_is_refused_by_a_job_that_shuffles_differently`
+in tests/test_elastic.py.
+
+**Cases.** `launch/replacement_changes_the_shuffle`, `launch/replacement_keeps_a_stale_name`, `launch/tested_machine_cannot_rejoin`.
