@@ -1,6 +1,6 @@
 """However a run stops and resumes, each sample reaches the weights once an epoch, apart from the tail.
 
-More seeds: make test-python PYTEST_ARGS='tests/test_stop_and_resume.py -n 5 --timeout 0 --resume-seeds 12:200'
+For more seeds, give pytest `--timeout 0 --resume-seeds 12:200`.
 """
 
 import pytest
