@@ -1,6 +1,7 @@
 """What a worker does about samples that went bad while nobody was reading them."""
 
 import os
+import time
 from pathlib import Path
 
 from cluster import assert_whole, wait_until, write_corpus
@@ -23,6 +24,21 @@ def test_rot_from_before_the_last_release_is_mended_before_the_next(up, tmp_path
     rot(cluster, "w1")
     cluster.epoch(1)
     part = cluster.epoch(2)["w1"]
+
+    assert cluster.worker_status("w1")["damaged_samples"] >= len(part)
+    cluster.kill("s0")  # so nothing can be mended any more
+    assert list(part) == [corpus[key] for key in part.keys]
+
+
+def test_rot_after_the_next_slice_has_arrived_is_mended_before_its_epoch_begins(up, tmp_path):
+    corpus = write_corpus(tmp_path / "larger", 400, SAMPLE_BYTES)
+    cluster = up(4, "--transport", "peers", corpus=tmp_path / "larger")
+    cluster.epoch(0)
+    wait_until(lambda: cluster.status()["next"]["epoch"] == 1, "the link has turned to epoch 1")
+    wait_until(lambda: all(worker["ready"] for worker in cluster.status()["workers"]), "all is fetched")
+    rot(cluster, "w1")
+    time.sleep(5)  # for so long a hash is trusted
+    part = cluster.epoch(1)["w1"]
 
     assert cluster.worker_status("w1")["damaged_samples"] >= len(part)
     cluster.kill("s0")  # so nothing can be mended any more

@@ -269,6 +269,9 @@ pub struct DiskFlags {
     #[arg(long, value_name = "SLICES", value_parser = spare, allow_negative_numbers = true)]
     #[arg(conflicts_with = "disk")]
     own_spare: Option<f64>,
+    /// Before an epoch, read back the samples that were last hashed longer than this before trainers asked for it
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = units::duration, allow_hyphen_values = true)]
+    pub trust_hashes_for: Duration,
 }
 
 impl DiskFlags {
@@ -279,7 +282,8 @@ impl DiskFlags {
     /// The same flags again, for a worker's command line.
     pub fn to_args(&self) -> Vec<String> {
         let (disk, own_spare) = (self.disk.map(|it| it.to_string()), self.own_spare.map(|it| it.to_string()));
-        to_args([("--disk", disk), ("--own-spare", own_spare)])
+        let trust = Some(self.trust_hashes_for.as_secs_f64().to_string());
+        to_args([("--disk", disk), ("--own-spare", own_spare), ("--trust-hashes-for", trust)])
     }
 }
 

@@ -87,6 +87,7 @@ impl Victim {
             disk: Default::default(),
             memory: MEMORY,
             fresh_store_identity: 1,
+            trust_hashes_for: Time::MAX,
             trainer_files,
             age_of: |_| Time::ZERO,
         };

@@ -27,6 +27,8 @@ use crate::{
     world::{Event, Process, World},
 };
 
+/// Shorter than the default, as simulated epochs are.
+const TRUST_HASHES_FOR: Duration = Duration::from_secs(2);
 const RESTART_AFTER: Duration = Duration::from_millis(500);
 const OPERATOR_LOOKS_EVERY: Duration = Duration::from_secs(2);
 /// Ample for every scenario, and little enough that the largest job a fuzzer can describe is planned quickly.
@@ -79,6 +81,7 @@ impl Scenario {
                 WorkerSetup { disk_bytes, .. } => disk_bytes.into(),
             },
             memory: MEMORY,
+            trust_hashes_for: TRUST_HASHES_FOR,
             trainer_files: TrainerFiles { data: "data".into(), lease: "lease".into(), write_lease },
             age_of: |_| Duration::ZERO,
         };

@@ -86,6 +86,7 @@ pub fn run(args: Args) -> Result<()> {
         disk: args.disk.limit(),
         memory: host::memory(),
         fresh_store_identity: host::random().max(1),
+        trust_hashes_for: args.disk.trust_hashes_for,
         trainer_files: TrainerFiles {
             data: data_file,
             lease: lease_file,

@@ -16,6 +16,8 @@ pub struct WorkerConfig {
     pub memory: Memory,
     /// Random, and not zero. It becomes the store's identity if the disk is not this worker's own.
     pub fresh_store_identity: u64,
+    /// A sample that was last hashed longer than this before trainers ask for its epoch is read back first.
+    pub trust_hashes_for: Duration,
     pub trainer_files: TrainerFiles,
     /// How long ago a time on the trainers' clock was. That clock may have been set since ours began.
     pub age_of: fn(Duration) -> Duration,

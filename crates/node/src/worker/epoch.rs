@@ -3,7 +3,7 @@
 //! An order takes effect in two steps. What it says is known at once, so the worker can report it and refuse
 //! trainers that read an older slice. What follows from it for the disk takes a plan, which goes through [`Phase`].
 
-use std::{collections::BTreeSet, mem, sync::Arc};
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use reshuffle_plan::{Budget, DiskLimit, Portion, SampleId, Share};
 use reshuffle_wire::{
@@ -35,6 +35,8 @@ pub struct EpochState {
     /// remembers may be long out of date.
     target: Option<Target>,
     phase: Phase,
+    /// Since the plan that the cache follows.
+    has_new_release: bool,
     planner: Planner,
     slice: Slice,
     /// Why this worker cannot reach the goal, and the remedy. Meanwhile it keeps what it holds.
@@ -82,6 +84,7 @@ impl EpochState {
             goal: None,
             target: None,
             phase: Phase::InEffect,
+            has_new_release: false,
             planner: Planner::default(),
             slice: Slice::None,
             shortfall: None,
@@ -212,6 +215,7 @@ impl EpochState {
             return;
         }
         tracing::debug!(goal = ?target.goal, is_new_release, members = target.members.count(), "a new target");
+        self.has_new_release |= is_new_release && target.release.is_some();
         if is_new_release {
             self.slice = Slice::Unplanned(target.release.as_ref().and_then(|release| self.lease_on(release)));
         }
@@ -330,6 +334,9 @@ impl EpochState {
         // What peers sent for another exchange had its room in another budget, and would push out what is owed.
         if exchange_was.zip(self.exchange_id()).is_some_and(|(was, is)| was != is) {
             cache.drop_undecoded_blocks();
+        }
+        if mem::take(&mut self.has_new_release) {
+            cache.distrust_hashes(now, Duration::ZERO);
         }
         cache.switch_plan(now, DiskPlanInput { share, budget, readable, outgoing_bytes, is_filling });
         for sample in handed_over {

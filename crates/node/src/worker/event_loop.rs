@@ -3,10 +3,10 @@
 
 mod report;
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec};
+use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec, Portion};
 use reshuffle_store::{Disk, OpenError};
 use reshuffle_wire::{
     control::{Directive, GoalId, JobState, LaunchId, Order, RoleInfo, WorkerReport},
@@ -39,6 +39,7 @@ pub struct Worker {
     disk: DiskLimit,
     memory: Memory,
     fresh_store_identity: u64,
+    trust_hashes_for: Duration,
     pool: Watchdog,
     master: MasterLink,
     /// Known from the worker's record, or else from a master's welcome.
@@ -52,6 +53,8 @@ pub struct Worker {
     needs: NeedsReporter,
     trainers: TrainerSessions,
     validation: ValidationSessions,
+    /// What all local ranks had asked for, as of the last turn.
+    asking: Option<Portion>,
     last_report: WorkerReport,
     /// The last that this master was sent.
     checkpoint_sent: Option<CheckpointId>,
@@ -70,6 +73,7 @@ impl Worker {
             disk: limit,
             memory,
             fresh_store_identity,
+            trust_hashes_for: config.trust_hashes_for,
             pool: Watchdog::new(pool),
             master: MasterLink::new(identity, masters, record.as_ref().map_or(0, |record| record.term)),
             spec: record.as_ref().map(|record| record.state.spec.clone()),
@@ -81,6 +85,7 @@ impl Worker {
             needs: NeedsReporter::default(),
             validation: ValidationSessions::new(name.clone(), &config.trainer_files),
             trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of, discards),
+            asking: None,
             last_report: WorkerReport::default(),
             checkpoint_sent: None,
             waiting_for: String::new(),
@@ -268,6 +273,13 @@ impl Worker {
             self.receiver.fill_gaps(now, released, cache, out);
         }
         let mut due = Vec::from_iter(self.trainers.serve(state, cache, pool, out).then_some(now));
+        let asking = self.trainers.asking(state).cloned();
+        if mem::replace(&mut self.asking, asking) != self.asking && self.asking.is_some() {
+            cache.distrust_hashes(now, self.trust_hashes_for);
+            if state.is_in_effect() && self.asking.as_ref() == state.coming() {
+                cache.read_slice_back();
+            }
+        }
         self.validation.serve(now, state, cache, pool, out);
         if state.is_in_effect() {
             let early_start = state.early_start();

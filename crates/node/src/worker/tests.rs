@@ -77,6 +77,7 @@ impl Stage {
             disk: Default::default(),
             memory: Memory { bytes: 1 << 33 },
             fresh_store_identity: 7,
+            trust_hashes_for: ms(5000),
             trainer_files: TrainerFiles { data, lease, write_lease: Arc::new(drop) },
             age_of: |_| Time::ZERO,
         };

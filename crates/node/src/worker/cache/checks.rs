@@ -1,7 +1,8 @@
 //! Which held samples to read back and hash, and in what order.
 //!
-//! Time is counted in *rounds*: a new one begins at each release. Every sample of the coming slice must have
-//! been hashed in the present round, on arrival or by a check, before the worker is ready. And a restarted
+//! Time is counted in *rounds*: a new one begins each second. Before the worker is ready, every sample of the
+//! coming slice must have been hashed, on arrival or by a check, in a round that is still trusted. A release ends
+//! the trust in all rounds so far, and the trainers' request in all but the last few. A restarted
 //! worker has hashed nothing, so it checks all that it holds, beginning with what the stream needs first.
 //!
 //! Reading back keeps step with the stream. At full speed it would take the disk just after a release, when
@@ -24,6 +25,8 @@ use crate::{Time, machine::ms, worker::tasks::Priority};
 /// Until then an error is taken for an outage of the disk, and afterwards for a bad sector.
 pub const READ_ERRORS_MAY_LAST: Duration = ms(5000);
 const PAUSE_AFTER_READ_ERROR: Duration = ms(500);
+const ROUND_LASTS: Duration = ms(1000);
+const MOST_ROUNDS: usize = 4096;
 const BATCH_BYTES: u64 = 16 << 20;
 const BATCH_SAMPLES: usize = 4096;
 /// For each byte that arrives. An epoch brings a slice, so even all of one is read back by the stream's middle.
@@ -34,6 +37,10 @@ const STREAM_IS_IDLE_AFTER: Duration = ms(1000);
 
 pub struct Checks {
     pub round: Round,
+    /// The first round whose hashes still count.
+    trusted_from: Round,
+    /// When the rounds began, from that one on. The oldest of very many are left out.
+    begun_at: VecDeque<(Time, Round)>,
     urgent: BTreeSet<SampleId>,
     urgent_running: BTreeSet<SampleId>,
     /// Unverified side information in stream order, and then the coming slice.
@@ -61,6 +68,8 @@ impl Checks {
         let (urgent, urgent_running, before_ready, afterwards) = Default::default();
         Self {
             round: Round::MIN,
+            trusted_from: Round::MIN,
+            begun_at: VecDeque::new(),
             urgent,
             urgent_running,
             before_ready,
@@ -73,8 +82,39 @@ impl Checks {
         }
     }
 
-    pub fn begin_round(&mut self) {
+    pub fn keep_time(&mut self, now: Time) {
+        if self.begun_at.back().is_none_or(|&(at, _)| now >= at + ROUND_LASTS) {
+            self.begin_round(now);
+        }
+    }
+
+    fn begin_round(&mut self, now: Time) {
         self.round = self.round.saturating_add(1);
+        if self.begun_at.len() == MOST_ROUNDS {
+            // The first stays, so that trust for longer than the epoch has lasted costs no reading.
+            self.begun_at.remove(1);
+        }
+        self.begun_at.push_back((now, self.round));
+    }
+
+    /// Hashes that are older than this no longer count.
+    pub fn distrust(&mut self, now: Time, older_than: Duration) {
+        self.begin_round(now);
+        let is_old =
+            |&mut (at, round): &mut (Time, Round)| round < self.round && at.saturating_add(older_than) <= now;
+        while self.begun_at.pop_front_if(is_old).is_some() {}
+        self.trusted_from = self.begun_at[0].1;
+    }
+
+    /// Lists the samples of the coming slice whose hashes no longer count.
+    pub fn schedule_slice(&mut self, contents: &Contents) {
+        let is_unverified = |&sample: &SampleId| contents.store.verified_in(sample).is_none();
+        let mut slice = contents.plan.slice();
+        slice.retain(|sample| is_due(*sample, self.trusted_from, contents));
+        contents.store.sort_by_offset(&mut slice);
+        tracing::debug!(samples = slice.len(), "reading the coming slice back");
+        self.before_ready.retain(is_unverified);
+        self.before_ready.extend(slice);
     }
 
     /// Lists what the new plan needs checked.
@@ -83,14 +123,13 @@ impl Checks {
         let Contents { store, plan, .. } = contents;
         let is_unverified =
             |sample: &SampleId| store.is_written(*sample) && store.verified_in(*sample).is_none();
-        let (mut slice, mut rest) = (plan.slice(), plan.held());
-        slice.retain(|&sample| is_due(sample, self.round, contents));
+        let mut rest = plan.held();
         rest.retain(is_unverified);
-        store.sort_by_offset(&mut slice);
         store.sort_by_offset(&mut rest);
-        tracing::debug!(of_the_slice = slice.len(), unverified = rest.len(), "samples to read back");
+        tracing::debug!(unverified = rest.len(), "samples to read back");
         let side_information = plan.side_information().map(|(_, sample)| sample).filter(is_unverified);
-        (self.before_ready, self.afterwards) = (side_information.chain(slice).collect(), rest.into());
+        (self.before_ready, self.afterwards) = (side_information.collect(), rest.into());
+        self.schedule_slice(contents);
     }
 
     pub fn note_arrival(&mut self, now: Time, bytes: u64) {
@@ -136,11 +175,12 @@ impl Checks {
             return None;
         }
         let most_bytes = self.allowance_bytes(now, contents)?;
-        for (queue, phase) in [
-            (&mut self.before_ready, Background::CheckingBeforeReady),
-            (&mut self.afterwards, Background::CheckingAfterwards),
+        for (queue, trusted_from, phase) in [
+            (&mut self.before_ready, self.trusted_from, Background::CheckingBeforeReady),
+            (&mut self.afterwards, Round::MIN, Background::CheckingAfterwards),
         ] {
-            let due = std::iter::from_fn(|| queue.pop_front()).filter(|&it| is_due(it, self.round, contents));
+            let due =
+                std::iter::from_fn(|| queue.pop_front()).filter(|&it| is_due(it, trusted_from, contents));
             let batch = take_batch(due, most_bytes, contents);
             if !batch.is_empty() {
                 let bytes = batch.iter().filter_map(|&sample| contents.store.size_of(sample)).sum();
@@ -198,9 +238,9 @@ impl Checks {
     }
 }
 
-/// Whether the sample is on the disk, and has not been hashed in this round.
+/// Whether the sample is on the disk, and has not been hashed in this round or since.
 fn is_due(sample: SampleId, round: Round, contents: &Contents) -> bool {
-    contents.store.is_written(sample) && contents.store.verified_in(sample) != Some(round)
+    contents.store.is_written(sample) && contents.store.verified_in(sample) < Some(round)
 }
 
 fn take_batch(

@@ -139,10 +139,7 @@ impl SampleCache {
             Readable::AsBefore => contents.plan.kept_room_bytes(),
         };
         let (new_slice, still_pinned, kept_discards) = match new.readable {
-            Readable::NewSlice(slice) => {
-                self.checks.begin_round();
-                (slice, Vec::new(), Vec::new())
-            }
+            Readable::NewSlice(slice) => (slice, Vec::new(), Vec::new()),
             Readable::AsBefore => (&[][..], contents.plan.pinned(), contents.plan.kept_discards()),
         };
         let (held, pinned) = (contents.store.samples(), new_slice.iter().chain(&still_pinned).copied());
@@ -270,6 +267,17 @@ impl SampleCache {
         self.plan().segment_limit(pace)
     }
 
+    /// Hashes that are older than this no longer vouch for a sample. That takes effect with the next plan, or with
+    /// [`Self::read_slice_back`].
+    pub fn distrust_hashes(&mut self, now: Time, older_than: Duration) {
+        self.checks.distrust(now, older_than);
+    }
+
+    /// The worker is not ready until every sample of the coming slice has a hash that still counts.
+    pub fn read_slice_back(&mut self) {
+        self.checks.schedule_slice(&self.contents);
+    }
+
     /// Reads a sample back at once, if it is held. It is dropped if it has gone bad.
     pub fn check_urgently(&mut self, sample: SampleId) {
         self.checks.check_urgently(sample);
@@ -303,7 +311,7 @@ impl SampleCache {
         names
     }
 
-    /// The coming slice is durable and was hashed since the last release, and nothing else is on its way.
+    /// The coming slice is durable and has hashes that still count, and nothing else is on its way.
     pub fn is_ready(&self) -> bool {
         let is_complete = self.plan().is_complete() && self.store().drafts().next().is_none();
         is_complete && self.store().is_all_durable() && self.checks.allow_release()

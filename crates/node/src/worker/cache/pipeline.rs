@@ -12,6 +12,7 @@ const WRITE_BYTES: u64 = 8 << 20;
 impl SampleCache {
     /// Starts all the tasks that can run now. Returns when to be polled again, if no task ends before.
     pub fn poll(&mut self, now: Time, mode: Mode, pool: &mut dyn DiskPool) -> Option<Time> {
+        self.checks.keep_time(now);
         if !self.store().is_writing() {
             self.syncs.note_all_written(now, self.backlog.taken, &mut self.contents);
             match self.next_change_of_the_files(now, mode) {

@@ -81,6 +81,7 @@ impl Rig {
     /// As after a release.
     fn follow(&mut self, share: Share, budget_bytes: u64, readable: &[SampleId]) {
         let (budget, outgoing_bytes) = (Budget::Fixed(budget_bytes), (readable.len() * self.size) as u64);
+        self.cache.distrust_hashes(self.now, Duration::ZERO);
         self.cache.switch_plan(
             self.now,
             DiskPlanInput {
@@ -235,9 +236,9 @@ fn reading_back_keeps_step_with_the_stream_unless_that_is_idle() {
         rig.deliver(id, 0);
     }
     rig.follow(slice_of(12), u64::MAX, &[]);
-    let read_back = |rig: &Rig| {
-        (0..8).filter(|&id| rig.cache.store().verified_in(id) == Some(rig.cache.checks.round)).count()
-    };
+    let released_in = rig.cache.checks.round;
+    let read_back =
+        |rig: &Rig| (0..8).filter(|&id| rig.cache.store().verified_in(id) >= Some(released_in)).count();
     rig.settle();
     assert_eq!(read_back(&rig), 0);
     rig.deliver(8, 0);
@@ -293,7 +294,7 @@ fn a_bad_sector_is_given_up_in_time_though_other_checks_succeed() {
     rig.settle();
     rig.cache.check_urgently(0);
     for _ in 0..12 {
-        rig.cache.checks.begin_round();
+        rig.cache.distrust_hashes(rig.now, Duration::ZERO);
         rig.cache.checks.schedule(rig.now, &rig.cache.contents);
         rig.disk.fail_reads(true);
         rig.run_only(|task| matches!(task, Task::Check(Priority::Urgent, _)));
