@@ -124,6 +124,8 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 ### A worker and its disk
 
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
+- [A request taken back, and a look that passed for one](bug-a-request-taken-back.md)
+- [Rot before a release](bug-rot-before-a-release.md)
 
 ### Senders and transports
 

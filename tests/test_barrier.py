@@ -1,12 +1,14 @@
 """When an epoch is released, and under which membership. test_client.py has the rules for local ranks."""
 
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, Cluster, assert_whole, wait_until
+from cluster import PATIENCE_S, Cluster, assert_whole, in_parallel, is_running, wait_until
 
 
 def assert_waits(cluster, worker, epoch, **options):
@@ -46,6 +48,72 @@ def test_a_trainer_that_asked_for_the_next_epoch_can_go_back_to_the_current(up, 
     wait_until(lambda: cluster.worker_status("w0")["asking"] == 1, "the master knows")
     parts["w0"] = cluster.connect("w0").epoch(0, PATIENCE_S)
     assert_whole(parts, corpus)
+
+
+def go_back_during_a_release(cluster, disks, workers):
+    """The master dies as it saves the release of epoch 1, and completes it after these have gone back."""
+    cluster.epoch(0)
+    wait_until(lambda: cluster.status()["epochs"][0]["payload_bytes"], "the master has no more to save")
+    is_saving, is_dead = threading.Event(), threading.Event()
+
+    def stall(*_):
+        is_saving.set()
+        is_dead.wait(PATIENCE_S)
+
+    with disks.intercepting_syncs(Path(cluster.nodes["m0"]["dir"]).resolve(), stall):
+        for worker in cluster.workers:
+            assert_waits(cluster, worker, 1)
+        assert is_saving.wait(PATIENCE_S)
+        cluster.signal("m0", signal.SIGKILL)
+        is_dead.set()
+    parts = cluster.epoch(0, workers)
+    wait_until(lambda: not is_running(cluster.nodes["m0"]["pid"]), "the master is dead")
+    cluster.restart("m0")
+    wait_until(lambda: all(cluster.connect(it).job().epoch == 1 for it in cluster.workers), "it is released")
+    return parts
+
+
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it(up, corpus, disks, transport):
+    cluster = up(3, "--transport", transport, "--spare", 0.2, environment=disks.environment)
+    part = go_back_during_a_release(cluster, disks, ["w0"])["w0"]
+    assert list(part) == [corpus[key] for key in part.keys]
+    cluster.kill("w0")
+    cluster.restart("w0")
+    assert list(part) == [corpus[key] for key in part.keys]
+
+    assert_whole(cluster.epoch(1), corpus)
+    with pytest.raises(reshuffle.SliceExpired):
+        part[0]
+    assert_whole(cluster.epoch(2), corpus)
+
+
+def test_trainers_that_go_back_after_a_release_join_one_that_went_back_before(up, corpus, disks):
+    cluster = up(3, environment=disks.environment)
+    first = go_back_during_a_release(cluster, disks, ["w0"])
+    assert_whole(first | cluster.epoch(0, ["w1", "w2"]), corpus)
+    assert_whole(cluster.epoch(1), corpus)
+
+
+@pytest.mark.parametrize("local_ranks", [1, 2])
+def test_a_look_at_the_slice_leaves_a_waiting_trainers_request_alone(up, corpus, local_ranks):
+    cluster = up(2)
+    ranks = [cluster.connect("w0", local_rank=rank, local_ranks=local_ranks) for rank in range(local_ranks)]
+    first, *others = [*ranks, cluster.connect("w1")]
+    in_parallel(lambda trainer: trainer.epoch(0, PATIENCE_S), [first, *others])
+    is_waiting = threading.Event()
+    with ThreadPoolExecutor() as threads:
+        waited = threads.submit(
+            first.epoch, 1, PATIENCE_S, on_wait=lambda now: "ask" in now.waiting_for and is_waiting.set()
+        )
+        assert is_waiting.wait(PATIENCE_S)
+        if local_ranks == 1:
+            assert_waits(cluster, "w0", 0)  # the slice has been given up
+        else:
+            look = cluster.connect("w0").epoch(0, PATIENCE_S)
+            assert list(look) == [corpus[key] for key in look.keys]
+        parts = in_parallel(lambda trainer: trainer.epoch(1, PATIENCE_S), others)
+        assert_whole({"w0": waited.result(), "w1": parts[-1]}, corpus)
 
 
 def test_one_confused_trainer_holds_up_the_release_and_spoils_nothing(up, corpus):

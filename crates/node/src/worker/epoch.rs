@@ -2,12 +2,15 @@
 //!
 //! An order takes effect in two steps. What it says is known at once, so the worker can report it and refuse
 //! trainers that read an older slice. What follows from it for the disk takes a plan, which goes through [`Phase`].
+//!
+//! Trainers can take a request back without the master hearing of it in time. So a release takes no slice away from
+//! them: they keep the one [`InHand`] until all have asked for another.
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use reshuffle_plan::{Budget, DiskLimit, Portion, SampleId, Share};
 use reshuffle_wire::{
-    control::{Directive, EarlyStart, Goal, JobState, Release},
+    control::{Directive, EarlyStart, Goal, GoalId, JobState, Release},
     local::{Lease, NO_LEASE, RestHeader},
     peer::ExchangeId,
 };
@@ -29,6 +32,7 @@ pub struct EpochState {
     pub job: JobState,
     /// The release before the last, if this process has seen it.
     earlier_release: Option<Release>,
+    in_hand: InHand,
     /// Absent while a new master has yet to set one.
     pub goal: Option<Goal>,
     /// What the cache is, or is about to be, planned for. Absent until a master has spoken, since what the disk
@@ -61,7 +65,22 @@ enum Phase {
     InEffect,
 }
 
-/// This worker's slice of the last release.
+/// The release whose slice local trainers have. It is the last, or an earlier one of the same history.
+enum InHand {
+    /// They have none, or all have asked for another.
+    Nothing,
+    /// They may have had it before this process began, and none has been heard from since.
+    Perhaps(Release),
+    Reading(Release),
+}
+
+impl InHand {
+    fn release(&self) -> Option<&Release> {
+        if let Self::Perhaps(release) | Self::Reading(release) = self { Some(release) } else { None }
+    }
+}
+
+/// This worker's slice of the release that trainers may read.
 enum Slice {
     /// There is no release, or it was made without this worker.
     None,
@@ -79,6 +98,7 @@ impl EpochState {
             name,
             disk,
             memory,
+            in_hand: job.release.clone().map_or(InHand::Nothing, InHand::Perhaps),
             job,
             earlier_release: None,
             goal: None,
@@ -93,6 +113,57 @@ impl EpochState {
             exchange: None,
             validation: Vec::new(),
         }
+    }
+
+    /// For the worker's record: the release that trainers have, unless that is the last.
+    pub fn held_over(&self) -> Option<&Release> {
+        self.in_hand.release().filter(|release| release.serial != self.job.serial())
+    }
+
+    pub fn restore_held_over(&mut self, release: Option<Release>) {
+        if let Some(release) = release {
+            self.in_hand = InHand::Perhaps(release);
+        }
+    }
+
+    /// A trainer wants the slice with this lease. If it may have that, it keeps it whatever is released.
+    pub fn note_reader(&mut self, lease: Lease) {
+        if matches!(self.in_hand, InHand::Reading(_)) && self.leased().is_some_and(|it| it.1 == lease) {
+            return;
+        }
+        let mut known = self.in_hand.release().into_iter().chain(&self.job.release);
+        if let Some(release) = known.find(|it| self.lease_on(it) == Some(lease)).cloned() {
+            self.set_in_hand(InHand::Reading(release));
+        }
+    }
+
+    /// All local ranks have asked for another.
+    pub fn let_go_of_the_slice(&mut self) {
+        self.set_in_hand(InHand::Nothing);
+    }
+
+    fn set_in_hand(&mut self, in_hand: InHand) {
+        self.in_hand = in_hand;
+        if self.target.as_ref().is_some_and(|target| target.readable.as_ref() != self.readable()) {
+            self.aim(false);
+        }
+    }
+
+    /// The release that trainers may read.
+    fn readable(&self) -> Option<&Release> {
+        if let InHand::Reading(release) = &self.in_hand { Some(release) } else { self.job.release.as_ref() }
+    }
+
+    /// Whether trainers read another slice than that of the last release.
+    pub fn is_behind(&self) -> bool {
+        let releases = self.held_over().and(self.readable()).zip(self.job.release.as_ref());
+        releases
+            .is_some_and(|(read, last)| (read.portion(), &read.members) != (last.portion(), &last.members))
+    }
+
+    /// Whether the slice that trainers read was released early, and its stream still runs.
+    pub fn is_filling(&self) -> bool {
+        self.job.is_filling && !self.is_behind()
     }
 
     pub fn is_directed(&self) -> bool {
@@ -116,22 +187,25 @@ impl EpochState {
 
     /// How the coming slice stands to an early start. An early release outlasts a master that has set no goal yet.
     pub fn early_start(&self) -> Option<EarlyStart> {
-        match self.goal {
+        let early_start = match self.goal {
             Some(goal) => goal.early_start,
             None => self.job.is_filling.then_some(EarlyStart::Released),
-        }
+        };
+        early_start.map(|early_start| if self.is_behind() { EarlyStart::Asked } else { early_start })
+    }
+
+    pub fn goal_to_report_on(&self) -> Option<GoalId> {
+        self.goal.filter(|_| self.is_member()).map(|goal| goal.id)
     }
 
     pub fn is_member(&self) -> bool {
         self.job.roster.members.contains(&self.name)
     }
 
-    /// The last release and the lease on our slice of it, if we have one.
+    /// The release that trainers may read and the lease on our slice of it, if we have one.
     pub fn leased(&self) -> Option<(&Release, Lease)> {
         match self.slice {
-            Slice::Unplanned(Some(lease)) | Slice::Known { lease, .. } => {
-                Some((self.job.release.as_ref()?, lease))
-            }
+            Slice::Unplanned(Some(lease)) | Slice::Known { lease, .. } => Some((self.readable()?, lease)),
             Slice::Unplanned(None) | Slice::None => None,
         }
     }
@@ -187,6 +261,7 @@ impl EpochState {
             // What an earlier launch released may be no part of this one's history. If it is, it comes again here.
             if roster.launch != self.job.roster.launch {
                 self.job = JobState::new(self.job.spec.clone(), roster.clone(), None);
+                self.in_hand = InHand::Nothing;
             }
             self.job.roster = roster;
         }
@@ -195,18 +270,37 @@ impl EpochState {
         if self.job.release != known {
             self.earlier_release = known.filter(|known| known.serial + 1 == self.job.serial());
         }
-        self.goal = goal.filter(Goal::is_reachable);
-        let goal = coming.zip(self.goal.map(|goal| goal.stream));
-        let is_filling = self.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
-        if let Some((coming, _)) = &goal {
-            self.job.set_coming(coming.clone());
-            self.job.is_filling = is_filling;
+        // A release without this worker ends its slice, as does one of another history.
+        let follows = |held: &Release, last: &Release| {
+            held == last || (held.serial < last.serial && last.members.contains(&self.name))
+        };
+        if !self
+            .in_hand
+            .release()
+            .zip(self.job.release.as_ref())
+            .is_some_and(|(held, last)| follows(held, last))
+        {
+            self.in_hand = InHand::Nothing;
         }
+        self.goal = goal.filter(Goal::is_reachable);
+        if let Some((coming, goal)) = coming.zip(self.goal) {
+            self.job.set_coming(coming);
+            self.job.is_filling = goal.early_start == Some(EarlyStart::Released);
+        }
+        self.aim(must_plan_anew);
+    }
 
+    /// Sets the target by the master's last word and the trainers'.
+    fn aim(&mut self, must_plan_anew: bool) {
+        let goal = self.job.coming().zip(self.goal.map(|goal| goal.stream));
         let (release, members) = (self.job.release.clone(), self.job.roster.members.clone());
-        let origin = if is_filling { self.earlier_release.clone() } else { release.clone() };
-        let target = Target { release, members, goal, is_filling, origin };
-        let is_new_release = self.target.as_ref().is_none_or(|old| old.release != target.release);
+        let is_early = goal.is_some() && self.job.is_filling;
+        let origin = if is_early { self.earlier_release.clone() } else { release.clone() };
+        let (readable, is_filling) = (self.readable().cloned(), is_early && self.is_filling());
+        let target = Target { release, readable, members, goal, is_filling, origin };
+        let is_new_slice = self.target.as_ref().is_none_or(|old| old.readable != target.readable);
+        let is_new_release =
+            is_new_slice || self.target.as_ref().is_some_and(|old| old.release != target.release);
         let carries_on = self.target.as_ref() == Some(&target) && !must_plan_anew;
         // Trainers may read the validation split before they ask for any epoch.
         let has_split = !self.job.spec.sizes.validation_ids().is_empty();
@@ -216,8 +310,9 @@ impl EpochState {
         }
         tracing::debug!(goal = ?target.goal, is_new_release, members = target.members.count(), "a new target");
         self.has_new_release |= is_new_release && target.release.is_some();
-        if is_new_release {
-            self.slice = Slice::Unplanned(target.release.as_ref().and_then(|release| self.lease_on(release)));
+        if is_new_slice {
+            self.slice =
+                Slice::Unplanned(target.readable.as_ref().and_then(|release| self.lease_on(release)));
         }
         // With no goal and no release there is nothing to go by yet, and all that is held is kept.
         if target.goal.is_some() || target.release.is_some() || has_split {

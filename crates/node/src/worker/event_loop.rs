@@ -77,7 +77,11 @@ impl Worker {
             pool: Watchdog::new(pool),
             master: MasterLink::new(identity, masters, record.as_ref().map_or(0, |record| record.term)),
             spec: record.as_ref().map(|record| record.state.spec.clone()),
-            state: record.map(|record| EpochState::new(name.clone(), limit, memory, record.state)),
+            state: record.map(|record| {
+                let mut state = EpochState::new(name.clone(), limit, memory, record.state);
+                state.restore_held_over(record.held_over);
+                state
+            }),
             storage: Storage::UNTRIED,
             record: RecordSaver::default(),
             receiver: Receiver::new(),
@@ -158,7 +162,7 @@ impl Worker {
             self.receiver.peers.received_bytes = 0;
         }
         self.receiver.expect_stream();
-        self.needs.restart(now, state.goal.filter(|_| state.is_member()).map(|goal| goal.id));
+        self.needs.restart(now, state.goal_to_report_on());
         self.waiting_for.clear();
     }
 
@@ -187,7 +191,7 @@ impl Worker {
                 }
             }
             Ok(Request::Validation(request)) => self.validation.take(now, link, request),
-            Ok(request) => self.trainers.take(now, link, request, out),
+            Ok(request) => self.trainers.take(now, link, request, state, out),
             Err(error) => {
                 // A trainer of another version reads ours from any answer.
                 out.send(link, &Response::Refused(Refusal::Invalid(error.to_string())));
@@ -242,12 +246,21 @@ impl Worker {
         );
 
         let (state, cache) = (self.state.as_mut()?, self.storage.cache_mut()?);
-        if self.trainers.discards.update_saved(now) {
+        let held_over = state.held_over().cloned();
+        if state.is_directed() && self.trainers.update_barrier(now, state) {
+            self.receiver.expect_another_plan();
+            self.needs.restart(now, state.goal_to_report_on());
+        }
+        if self.trainers.discards.update_saved(now) || state.held_over() != held_over.as_ref() {
             self.record.note_change();
         }
         let discards = self.trainers.discards.saved();
-        let record =
-            || JobRecord { term: self.master.term(), state: state.job.clone(), discards: discards.clone() };
+        let record = || JobRecord {
+            term: self.master.term(),
+            state: state.job.clone(),
+            discards: discards.clone(),
+            held_over: state.held_over().cloned(),
+        };
         self.record.save_if_due(now, record, cache.store(), pool);
         if !state.is_directed() {
             return None;
@@ -269,7 +282,7 @@ impl Worker {
         cache.poll(now, mode, pool);
         let released = state.released_samples().map_or(&[][..], |slice| slice);
         // Before the trainers' turn, so that what they wait for is fetched first.
-        if state.is_in_effect() && state.job.is_filling {
+        if state.is_in_effect() && state.is_filling() {
             self.receiver.fill_gaps(now, released, cache, out);
         }
         let mut due = Vec::from_iter(self.trainers.serve(state, cache, pool, out).then_some(now));

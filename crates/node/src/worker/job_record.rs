@@ -4,7 +4,7 @@
 use std::{io, time::Duration};
 
 use reshuffle_store::{Disk, Header, OpenError, Store};
-use reshuffle_wire::control::{JobState, Term};
+use reshuffle_wire::control::{JobState, Release, Term};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -22,6 +22,9 @@ pub struct JobRecord {
     pub term: Term,
     pub state: JobState,
     pub discards: SavedDiscards,
+    /// The release that trainers have, unless that is the last. It is stored behind the rest, and may be missing.
+    #[serde(skip)]
+    pub held_over: Option<Release>,
 }
 
 impl JobRecord {
@@ -32,12 +35,14 @@ impl JobRecord {
         if version != VERSION {
             return Err(OpenError::UnknownVersion { what: "job record", found: version, known: VERSION });
         }
-        let record = postcard::from_bytes::<Self>(fields).ok();
+        let record = postcard::take_from_bytes::<Self>(fields)
+            .ok()
+            .map(|(record, rest)| Self { held_over: postcard::from_bytes(rest).unwrap_or(None), ..record });
         Ok(record.filter(|record| record.state.spec.is_valid() && record.state.spec.id() == header.job))
     }
 
     fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(VERSION, self)).expect("writing to a Vec cannot fail")
+        postcard::to_stdvec(&(VERSION, self, &self.held_over)).expect("writing to a Vec cannot fail")
     }
 }
 

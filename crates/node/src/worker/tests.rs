@@ -10,7 +10,7 @@ use reshuffle_wire::{
         Directive, EarlyStart, FromMaster, Goal, Order, RelayAddress, RoleInfo, Roster, ToMaster,
         WorkerReport,
     },
-    local::{LocalRank, Request, Response},
+    local::{LocalRank, Refusal, Request, Response},
     message::{self, LENGTH_BYTES, Message},
     relay::{FromRelay, ToRelay},
 };
@@ -138,9 +138,13 @@ impl Stage {
     }
 
     fn ask_for(&mut self, epoch: u64) {
+        self.ask_on(TRAINER, epoch);
+    }
+
+    fn ask_on(&mut self, link: LinkId, epoch: u64) {
         let rank = LocalRank { index: 0, of: 1 };
         self.say(
-            TRAINER,
+            link,
             &Request::Epoch {
                 epoch,
                 checkpoint: None,
@@ -389,4 +393,50 @@ fn long_needs_go_to_the_master_a_page_at_a_time() {
     assert_eq!(stage.last_report().progress.unwrap().segment_limit, 0);
     (0..5).for_each(|_| stage.order(Order::NextPage));
     assert_eq!(pages(&stage).last(), Some(&true));
+}
+
+#[test]
+fn a_look_that_waits_through_a_release_does_not_send_the_trainer_back() {
+    const NOTEBOOK: LinkId = LinkId(1001);
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.ask_for(8);
+    stage.ask_on(NOTEBOOK, 7);
+    assert_eq!(stage.last_report().asking, Some(8));
+
+    let release = Some((2, 8.into(), None));
+    stage.order(Order::Direct(Box::new(Directive { roster: None, release, goal: None, checkpoint: None })));
+    assert_eq!(stage.last_report().asking, None);
+    let last_answer = |link| stage.sent_on(link).last().map(|body| message::decode(body).unwrap());
+    assert!(matches!(last_answer(TRAINER), Some(Response::Entries(_))));
+    assert_eq!(last_answer(NOTEBOOK), Some(Response::Refused(Refusal::Expired)));
+}
+
+#[test]
+fn a_trainer_takes_a_request_back_though_its_old_connection_is_seen_to_close_late() {
+    const RESTARTED: LinkId = LinkId(1001);
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.ask_for(8);
+    stage.ask_on(RESTARTED, 7);
+    stage.worker.closed(stage.now, TRAINER, &mut stage.out);
+    stage.wait(200);
+    assert_eq!(stage.last_report().asking, None);
+    assert!(stage.sent_on(RESTARTED).any(|body| matches!(message::decode(body), Ok(Response::Slice(_)))));
+}
+
+#[test]
+fn only_hashes_that_are_old_when_trainers_ask_are_made_anew() {
+    for (milliseconds, is_ready) in [(1000, true), (6000, false)] {
+        let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+        stage.welcome();
+        stage.release_epoch_7(to_epoch_8());
+        (0..milliseconds / 200).for_each(|_| stage.order(Order::Alive));
+        stage.is_stuck = |task| matches!(task, Task::Check(..));
+        stage.ask_for(8);
+        let mut asks = stage.reports().into_iter().filter(|report| report.asking.is_some()).peekable();
+        assert!(asks.peek().is_some() && asks.all(|it| it.progress.unwrap().ready.is_some() == is_ready));
+    }
 }

@@ -172,7 +172,7 @@ impl Judge {
             (Host::Worker(worker), Host::Trainer(..)) => {
                 let request = read(body);
                 self.waits.asked(at, &request);
-                self.workers[worker].asked(at, request);
+                self.workers[worker].asked(at, request, &mut self.slices)?;
             }
             (Host::Worker(worker), Host::Relay(_) | Host::Sender(_)) => {
                 self.workers[worker].heard_relay(at, body)
@@ -190,6 +190,7 @@ impl Judge {
         match (at.host, at.peer) {
             (Host::Master(_), _) => self.masters.closed(at),
             (Host::Worker(worker), Host::Master(_)) => self.workers[worker].lost_master(),
+            (Host::Worker(worker), Host::Trainer(..)) => self.workers[worker].trainer_left(at),
             _ => {}
         }
     }

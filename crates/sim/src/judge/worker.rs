@@ -57,6 +57,15 @@ struct Knowledge {
     launch: Launch,
     release: Option<Release>,
     goal: Option<Goal>,
+    coming_portion: Option<Portion>,
+    /// An earlier release whose slice trainers may still read, since not all have asked for another; and its size.
+    held_over: Option<(Release, u64)>,
+    /// Whether trainers have shown this process which slice they have. Until then any may be held over.
+    knows_its_readers: bool,
+    /// The release that it has handed over, for as long as trainers must be able to read it.
+    handed_over: Option<Release>,
+    /// The release of the answer that is being checked, and its samples.
+    served: (Option<Release>, Rc<[SampleId]>),
     readable: Rc<[SampleId]>,
     readable_bytes: u64,
     /// The size of the slice that was readable before that.
@@ -71,6 +80,8 @@ struct Knowledge {
     wanted_though_held: BTreeMap<Epoch, BTreeSet<SampleId>>,
     /// The latest of each local rank.
     asks: BTreeMap<u16, Wish>,
+    /// Those that have no answer yet, on connections that are still open.
+    waiting: BTreeMap<End, (u16, Wish)>,
     /// The ranks that have asked for an early start.
     early_ranks: BTreeSet<u16>,
     /// The latest on each connection, and how many entries have been listed in answer.
@@ -116,7 +127,7 @@ impl WorkerWatch {
             known.term = (term, None);
         }
         if let Some(launch) = roster.as_ref().map(|it| it.launch).filter(|launch| *launch != known.launch) {
-            (known.launch, known.release) = (launch, None);
+            (known.launch, known.release, known.held_over, known.handed_over) = (launch, None, None, None);
         }
         known.roster = roster.map(|roster| roster.members).or(known.roster.take());
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
@@ -126,9 +137,15 @@ impl WorkerWatch {
             let earlier = mem::replace(&mut known.readable, slices.of(&portion, &members, &self.name)?);
             known.readable_bytes = slices.corpus.bytes_of(&*known.readable);
             let release = Release { serial, epoch: portion.epoch, checkpoint: portion.checkpoint, members };
-            is_new_release = known.release.replace(release.clone()) != Some(release);
+            let last = known.release.replace(release.clone());
+            is_new_release = last.as_ref() != Some(&release);
             if is_new_release {
                 known.earlier_bytes = slices.corpus.bytes_of(&*earlier);
+                let follows =
+                    |held: &Release| held.serial < release.serial && release.members.contains(&self.name);
+                let held = known.held_over.take().or(last.map(|last| (last, known.earlier_bytes)));
+                known.held_over = held.filter(|(held, _)| follows(held));
+                known.handed_over.take_if(|held| !follows(held));
                 self.disk.heard_of_a_release();
             }
         }
@@ -138,26 +155,40 @@ impl WorkerWatch {
         let memberships = [released, roster, if is_overruled { roster } else { released }];
         let divides_anew = known.validation.directed(&self.name, memberships, slices)?;
         known.validation_bytes = slices.corpus.bytes_of(&known.validation.samples());
+        known.coming_portion = coming;
+        known.follow_the_ranks(self.setup.ranks);
+        self.set_budget(is_new_release || divides_anew, slices)
+    }
+
+    fn set_budget(&mut self, is_new_plan: bool, slices: &mut Slices) -> Verdict {
+        let (goal, known) = (self.process.goal, &mut self.process);
+        let Some(roster) = &known.roster else { return Ok(()) };
         let spare = self.setup.own_spare.unwrap_or(slices.spec.spare);
         let spare_bytes = spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count());
         let budget = |slice_bytes| {
             self.setup.disk_bytes.unwrap_or(slice_bytes + known.validation_bytes + spare_bytes as u64)
         };
-        let readable_bytes = known.readable_bytes;
-        if let Some(coming) = coming {
-            known.coming = slices.of(&coming, roster, &self.name)?;
+        let held_bytes = known.held_over.as_ref().map_or(0, |&(_, bytes)| bytes);
+        let readable_bytes = known.readable_bytes.max(held_bytes);
+        if let Some(coming) = &known.coming_portion {
+            known.coming = slices.of(coming, roster, &self.name)?;
             known.coming_bytes = slices.corpus.bytes_of(&*known.coming);
             let resumes_again = coming.checkpoint.is_some()
-                && known.release.as_ref().is_some_and(|it| it.checkpoint.is_some());
+                && known
+                    .release
+                    .iter()
+                    .chain(known.held_over.iter().map(|it| &it.0))
+                    .any(|it| it.checkpoint.is_some());
             let least_bytes =
                 if resumes_again { slices.spec.sizes.bytes() / u64::from(roster.count()) } else { 0 };
             // In an exchange that goes on after its release, the outgoing slice is still the one before.
             let is_passing_on = goal.is_some_and(|it| {
                 it.stream == Stream::Exchange && it.early_start == Some(EarlyStart::Released)
             });
-            let outgoing_bytes = if is_passing_on { known.earlier_bytes } else { readable_bytes };
+            let outgoing_bytes =
+                if is_passing_on { known.earlier_bytes.max(held_bytes) } else { readable_bytes };
             self.disk.set_budget(budget(known.coming_bytes.max(outgoing_bytes).max(least_bytes)));
-        } else if is_new_release || divides_anew {
+        } else if is_new_plan {
             self.disk.suspend_budget(budget(readable_bytes));
         }
         Ok(())
@@ -201,14 +232,19 @@ impl WorkerWatch {
         {
             self.durable_term = self.durable_term.max(known.term.0);
         }
-        if let Some(epoch) = report.asking {
+        let asks_again = known.held_over.as_ref().is_some_and(|(held, _)| {
+            Some(held.portion().id()) == report.asking.map(|epoch| (epoch, report.resuming))
+                && Some(&held.members) == known.roster.as_ref()
+                && !report.asks_early
+        });
+        if let Some(epoch) = report.asking.filter(|_| !asks_again) {
             let agrees = |wish: &Wish| {
                 wish.0.id() == (epoch, report.resuming)
                     && (wish.1.is_none() || wish.1 == known.roster)
                     && !known.meets(wish, name)
             };
             ensure!(
-                known.asks.values().filter(|wish| agrees(wish)).count() == usize::from(self.setup.ranks),
+                known.all_ranks(self.setup.ranks, agrees),
                 "barrier: {name} asks for epoch {epoch}, but its ranks asked for {:?}",
                 known.asks
             );
@@ -288,7 +324,7 @@ impl WorkerWatch {
         self.disk.check_durable(credited.filter(|used| !needs.lacks.contains(used)), "offered to decode with")
     }
 
-    pub fn asked(&mut self, at: End, request: Request) {
+    pub fn asked(&mut self, at: End, request: Request, slices: &mut Slices) -> Verdict {
         let for_training =
             self.process.requests.iter().filter(|(_, (it, _))| !matches!(it, Request::Validation(_)));
         let mut later = for_training.filter(|(end, _)| end.peer == at.peer && **end > at);
@@ -299,12 +335,61 @@ impl WorkerWatch {
         if let Request::Discard { lease, positions } = &request {
             self.discarded.extend(positions.iter().map(|&position| (*lease, position)));
         }
-        self.process.requests.insert(at, (request, 0));
+        let known = &mut self.process;
+        known.waiting.remove(&at);
+        if let (Request::Epoch { rank, .. }, Some(wish)) = (&request, wish_of(&request)) {
+            known.waiting.insert(at, (rank.index, wish));
+        }
+        known.follow_the_ranks(self.setup.ranks);
+        let read = lease_of(&request).and_then(|lease| self.leases.get(&lease));
+        known.requests.insert(at, (request, 0));
+        if let Some(read) =
+            read.filter(|&read| !known.knows_its_readers && Some(read) != known.release.as_ref())
+        {
+            let samples = slices.of(&read.portion(), &read.members, &self.name)?;
+            known.held_over = Some((read.clone(), slices.corpus.bytes_of(&*samples)));
+            self.set_budget(true, slices)?;
+        }
+        Ok(())
+    }
+
+    pub fn trainer_left(&mut self, at: End) {
+        self.process.waiting.remove(&at);
+    }
+
+    /// Notes which slice an answer is of. It must be the last release's, or one that trainers have yet to leave.
+    fn serves(&mut self, is_it: impl Fn(&Release) -> bool, slices: &mut Slices) -> Verdict {
+        let (known, name) = (&mut self.process, &self.name);
+        let mut releases = known.held_over.iter().map(|(held, _)| held).chain(&known.release);
+        let release = releases.find(|it| is_it(it)).cloned();
+        let release = release
+            .ok_or_else(|| format!("barrier: {name} serves a slice that is unreleased or given up"))?;
+        known.held_over.take_if(|(held, _)| *held != release);
+        known.served = (Some(release.clone()), slices.of(&release.portion(), &release.members, name)?);
+        known.knows_its_readers = true;
+        Ok(())
     }
 
     pub fn answered(&mut self, from: End, response: &Response, slices: &mut Slices) -> Verdict {
+        let (request, listed) = self.process.requests.get(&from).cloned().ok_or("an answer to no request")?;
+        match (response, lease_of(&request)) {
+            (Response::Slice(header), _) if !header.is_validation() => {
+                let leased = self.leases.get(&header.lease).cloned();
+                let is_it = |it: &Release| {
+                    (it.portion(), &it.members) == (header.portion(), &header.members)
+                        && leased.as_ref().is_none_or(|leased| leased == it)
+                };
+                self.serves(is_it, slices)?;
+                self.process.waiting.remove(&from);
+                self.process.handed_over = self.process.served.0.clone();
+            }
+            (Response::Entries(_) | Response::Located(_), Some(lease)) => {
+                let leased = self.leases.get(&lease).cloned();
+                self.serves(|it| Some(it) == leased.as_ref(), slices)?;
+            }
+            _ => {}
+        }
         let (known, name) = (&self.process, &self.name);
-        let (request, listed) = known.requests.get(&from).cloned().ok_or("an answer to no request")?;
         match (response, &request) {
             (_, Request::Validation(request)) => {
                 self.process.validation.answered(from, request, response, &self.disk, slices)?
@@ -331,10 +416,10 @@ impl WorkerWatch {
                 Response::Refused(Refusal::Expired),
                 Request::Locate { lease, .. } | Request::Await { lease, .. } | Request::Reopen { lease },
             ) => {
-                let moved_on = known.asks.values().filter(|wish| !known.meets(wish, name)).count();
+                let leased = self.leases.get(lease);
+                let moved_on = known.all_ranks(self.setup.ranks, |wish| !known.meets(wish, name));
                 ensure!(
-                    self.leases.get(lease) != known.release.as_ref()
-                        || moved_on == usize::from(self.setup.ranks),
+                    (leased != known.release.as_ref() || moved_on) && leased != known.handed_over.as_ref(),
                     "barrier: {name} took its slice away before all its ranks had asked for another"
                 );
             }
@@ -348,20 +433,15 @@ impl WorkerWatch {
     }
 
     fn check_header(&mut self, header: &SliceHeader, request: &Request, slices: &mut Slices) -> Verdict {
-        let (known, name, epoch) = (&self.process, &self.name, header.epoch);
-        let release = known
-            .release
-            .as_ref()
-            .filter(|it| (it.portion(), &it.members) == (header.portion(), &header.members));
-        let release =
-            release.ok_or_else(|| format!("barrier: {name} hands over epoch {epoch} unreleased"))?;
+        let (known, name) = (&self.process, &self.name);
+        let release = known.served.0.as_ref().ok_or("a header of no release")?;
         let was_asked_for = match wish_of(request) {
-            Some(wish) => known.meets(&wish, name),
+            Some(wish) => known.is_met_by(&wish, release) && release.members.contains(name),
             None => *request == Request::Reopen { lease: header.lease },
         };
         ensure!(was_asked_for, "promise 1: {name} answered {request:?} with {release:?}");
         ensure!(
-            header.count as usize == known.readable.len(),
+            header.count as usize == known.served.1.len(),
             "promise 1: {name}'s slice has the wrong length"
         );
         if let Some(rest) = &header.rest {
@@ -380,7 +460,7 @@ impl WorkerWatch {
     /// Of the released slice.
     fn was_discarded(&self, position: usize) -> bool {
         let mut leases =
-            self.leases.iter().filter(|(_, release)| Some(*release) == self.process.release.as_ref());
+            self.leases.iter().filter(|(_, release)| Some(*release) == self.process.served.0.as_ref());
         leases.any(|(&lease, _)| self.discarded.contains(&(lease, position as u32)))
     }
 
@@ -419,7 +499,7 @@ impl WorkerWatch {
                 continue;
             };
             self.check_entry(position, entry, request, slices)?;
-            readable.extend(entry.extents.as_ref().map(|_| self.process.readable[position]));
+            readable.extend(entry.extents.as_ref().map(|_| self.process.served.1[position]));
         }
         // A normal start has the acknowledgement of the whole slice behind it, which is checked as it is made.
         if self.may_have_started_early() || matches!(request, Request::Await { .. }) {
@@ -431,7 +511,7 @@ impl WorkerWatch {
 
     fn check_entry(&mut self, position: usize, entry: &Entry, request: &Request, slices: &Slices) -> Verdict {
         let name = &self.name;
-        let sample = *self.process.readable.get(position).ok_or("promise 1: an entry beyond the slice")?;
+        let sample = *self.process.served.1.get(position).ok_or("promise 1: an entry beyond the slice")?;
         let label = slices.corpus.label_of(sample);
         ensure!(
             (&entry.key, entry.hash) == (&label.key, label.hash),
@@ -454,6 +534,15 @@ fn wish_of(request: &Request) -> Option<Wish> {
     Some((Portion { epoch, checkpoint }, members))
 }
 
+fn lease_of(request: &Request) -> Option<Lease> {
+    match *request {
+        Request::Locate { lease, .. } | Request::Await { lease, .. } | Request::Reopen { lease } => {
+            Some(lease)
+        }
+        _ => None,
+    }
+}
+
 /// Whether the answer need not wait until the worker holds all that it lists.
 fn may_lack_samples(request: &Request) -> bool {
     matches!(
@@ -471,11 +560,33 @@ fn wants(needs: &Needs, sample: &SampleId) -> bool {
 
 impl Knowledge {
     /// Whether the last release is what the wish is for.
-    fn meets(&self, (portion, members): &Wish, worker: &str) -> bool {
-        self.release.as_ref().is_some_and(|release| {
-            release.portion() == *portion
-                && release.members.contains(worker)
-                && members.as_ref().map_or(!self.launch.overrules(release), |named| *named == release.members)
-        })
+    fn meets(&self, wish: &Wish, worker: &str) -> bool {
+        self.release.as_ref().is_some_and(|it| it.members.contains(worker) && self.is_met_by(wish, it))
+    }
+
+    fn is_met_by(&self, (portion, members): &Wish, release: &Release) -> bool {
+        release.portion() == *portion
+            && members.as_ref().map_or(!self.launch.overrules(release), |named| *named == release.members)
+    }
+
+    /// Whether every rank has such a wish: as its last word, or in a request that still waits.
+    fn all_ranks(&self, ranks: u16, is_such: impl Fn(&Wish) -> bool) -> bool {
+        let waiting = self.waiting.values().map(|(rank, wish)| (rank, wish));
+        let wishes = self.asks.iter().chain(waiting).filter(|(_, wish)| is_such(wish));
+        BTreeSet::from_iter(wishes.map(|(rank, _)| rank)).len() == usize::from(ranks)
+    }
+
+    /// Trainers have left a slice once all have asked for another.
+    fn follow_the_ranks(&mut self, ranks: u16) {
+        let is_left = |release: &Release| self.all_ranks(ranks, |wish| !self.is_met_by(wish, release));
+        if self.handed_over.as_ref().is_some_and(is_left) {
+            self.handed_over = None;
+        }
+        let is_left = |held: &Release| {
+            self.asks.values().filter(|wish| !self.is_met_by(wish, held)).count() == usize::from(ranks)
+        };
+        if self.held_over.as_ref().is_some_and(|(held, _)| is_left(held)) {
+            (self.held_over, self.knows_its_readers) = (None, true);
+        }
     }
 }

@@ -21,7 +21,7 @@ impl Worker {
             let ask = (report.asking, report.resuming, report.asks_early);
             (report.release_serial, report.roster_version, ask, progress, report.address.is_some())
         };
-        if let Some(checkpoint) = self.asking().and_then(|asked| asked.checkpoint.clone())
+        if let Some(checkpoint) = self.asking().and_then(|asked| asked.checkpoint)
             && self.checkpoint_sent.replace(checkpoint.id()) != Some(checkpoint.id())
         {
             self.master.send(&ToMaster::Checkpoint(checkpoint), out);
@@ -33,10 +33,10 @@ impl Worker {
         }
     }
 
-    fn asking(&self) -> Option<&Portion> {
+    fn asking(&self) -> Option<Portion> {
         let state =
             self.state.as_ref().filter(|state| state.is_directed() && self.storage.cache().is_some())?;
-        self.trainers.asking(state)
+        self.trainers.asking(state).cloned().or_else(|| self.trainers.asking_again(state))
     }
 
     fn status(&self, now: Time) -> WorkerReport {
@@ -45,7 +45,7 @@ impl Worker {
         let shortfall = state.and_then(|state| {
             state.shortfall().cloned().or_else(|| state.disk_shortfall(cache?.plan().pinned_bytes()))
         });
-        let (asking, resuming) = self.asking().map(Portion::id).unzip();
+        let (asking, resuming) = self.asking().as_ref().map(Portion::id).unzip();
         WorkerReport {
             release_serial: state.map_or(0, |state| state.job.serial()),
             roster_version: state.map_or(0, |state| state.job.roster.version),

@@ -69,6 +69,13 @@ impl Receiver {
         (self.stream, self.gaps) = (StreamPhase::Flowing, GapFinder::default());
     }
 
+    /// The cache turns to another plan for the same stream, which does not know yet if that has ended.
+    pub fn expect_another_plan(&mut self) {
+        if self.stream == StreamPhase::Ended {
+            self.stream = StreamPhase::Ending;
+        }
+    }
+
     pub fn segments_have_crossed(&mut self, segments: Range<u32>) {
         self.gaps.segments_have_crossed(segments);
     }

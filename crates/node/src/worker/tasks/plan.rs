@@ -12,6 +12,8 @@ use crate::Memory;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Target {
     pub release: Option<Release>,
+    /// The release whose slice trainers may read: that one, unless they have yet to leave an earlier.
+    pub readable: Option<Release>,
     pub members: Membership,
     pub goal: Option<(Portion, Stream)>,
     /// The goal is the release, which was made early.
@@ -36,7 +38,7 @@ pub struct PlanTask {
     pub memory: Memory,
     pub target: Target,
     pub planner: Planner,
-    /// This worker's slice of the target's release, if that has been worked out before.
+    /// This worker's slice of the readable release, if that has been worked out before.
     pub released: Option<SlicePlan>,
 }
 
@@ -166,7 +168,7 @@ impl PlanTask {
     }
 
     fn released_slice(&mut self) -> Option<SlicePlan> {
-        let release @ Release { epoch, members, .. } = self.target.release.as_ref()?;
+        let release @ Release { epoch, members, .. } = self.target.readable.as_ref()?;
         let worker = members.index_of(&self.worker)?;
         self.check_memory(members, Stream::Step).ok()?;
         self.planner.slice_of_rest(&self.spec, &release.portion(), members, worker).or_else(|| {

@@ -11,12 +11,16 @@ use super::{
     lookup::{Completeness, Lookup},
     pages::Answer,
 };
-use crate::worker::{cache::SampleCache, epoch::EpochState};
+use crate::{
+    LinkId,
+    worker::{cache::SampleCache, epoch::EpochState},
+};
 
 impl TrainerSessions {
     /// Absent if the waiter has to wait on.
     pub(super) fn answer(
         &mut self,
+        link: LinkId,
         waiter: &mut Waiter,
         state: &EpochState,
         cache: &mut SampleCache,
@@ -26,9 +30,13 @@ impl TrainerSessions {
         let (release, lease) = match &waiter.request {
             Request::Epoch { .. } => {
                 let ask = Ask::of(&waiter.request)?;
-                let launch = state.job.roster.launch;
-                let Some(open) = open.filter(|(release, _)| ask.is_met_by(release, launch)) else {
-                    return refuse(Refusal::Removed(self.name.clone())).filter(|_| self.is_removed(state));
+                let Some(open) = open.filter(|_| ask.is_met(state)) else {
+                    if self.is_removed(state) {
+                        return refuse(Refusal::Removed(self.name.clone()));
+                    }
+                    // It came for the slice that the trainers were leaving, and must not make them go back to it.
+                    let is_too_late = !ask.is_met(state) && !self.barrier.has_waiter(link);
+                    return refuse(Refusal::Expired).filter(|_| is_too_late);
                 };
                 open
             }

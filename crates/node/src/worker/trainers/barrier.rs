@@ -1,4 +1,7 @@
 //! The worker's side of the barrier: which epoch each local rank has asked for.
+//!
+//! A request counts for as long as its trainer waits for it, whatever any other process asks meanwhile. After that it
+//! stands only if it is the rank's last word. So a trainer that restarts can take it back, and a notebook cannot.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -8,7 +11,7 @@ use reshuffle_wire::{
     local::{LocalRank, Request},
 };
 
-use crate::{LinkId, Time};
+use crate::{LinkId, Time, worker::epoch::EpochState};
 
 #[derive(Clone, PartialEq)]
 pub struct Ask {
@@ -30,7 +33,17 @@ impl Ask {
         })
     }
 
-    pub fn is_met_by(&self, release: &Release, launch: Launch) -> bool {
+    /// Whether it is for the slice that trainers have. One that has outlasted its release is handed out no more
+    /// if the members have changed, since the other workers could never join in.
+    pub fn is_met(&self, state: &EpochState) -> bool {
+        let roster = &state.job.roster;
+        state.leased().is_some_and(|(release, _)| {
+            self.is_met_by(release, roster.launch)
+                && (!state.is_behind() || release.members == roster.members)
+        })
+    }
+
+    fn is_met_by(&self, release: &Release, launch: Launch) -> bool {
         if self.members.is_none() && launch.overrules(release) {
             return false;
         }
@@ -42,41 +55,100 @@ impl Ask {
     }
 }
 
+/// An ask for something other than the slice that trainers have.
+#[derive(Clone)]
+struct Word {
+    rank: LocalRank,
+    ask: Ask,
+    /// When the rank first asked for this.
+    made_at: Time,
+}
+
 #[derive(Default)]
 pub struct Barrier {
+    /// The asks whose trainers are still connected.
+    waiting: BTreeMap<LinkId, Word>,
+    /// The link of each rank's last request, and its ask unless that has been met.
+    last: BTreeMap<u16, (LinkId, Option<Word>)>,
+    /// How many ranks those requests said that there are.
+    last_ranks: u16,
+    /// What all that comes to.
     local_ranks: u16,
-    /// What each rank wants, where that is not the released slice. An ask stands even if its trainer hangs up.
-    asks: BTreeMap<u16, Ask>,
-    /// The newest link that each rank has asked on.
-    asked_on: BTreeMap<u16, LinkId>,
-    /// When each rank first made its present ask.
-    asked_at: BTreeMap<u16, Time>,
+    asks: BTreeMap<u16, Word>,
 }
 
 impl Barrier {
+    /// The rank wants something other than the slice that trainers have.
     pub fn ask(&mut self, rank: LocalRank, ask: Ask, link: LinkId, made_at: Time) {
-        if std::mem::replace(&mut self.local_ranks, rank.of) != rank.of {
-            self.asks.clear();
+        let same = self.asks.get(&rank.index).filter(|word| word.rank == rank && word.ask == ask);
+        let word = Word { made_at: same.map_or(made_at, |word| word.made_at), rank, ask };
+        self.waiting.insert(link, word.clone());
+        if self.is_latest(rank, link) {
+            self.set_last(rank, link, Some(word));
         }
-        // What a rank asked on a connection that it has since given up may be read after its next word.
-        let newest = self.asked_on.entry(rank.index).or_insert(link);
-        if link >= *newest {
-            *newest = link;
-            if self.asks.insert(rank.index, ask.clone()) != Some(ask) {
-                self.asked_at.insert(rank.index, made_at);
-            }
+        self.count();
+    }
+
+    /// The rank wants the slice that trainers have. Call it for as long as the request is unanswered.
+    pub fn take_back(&mut self, rank: LocalRank, link: LinkId) {
+        let is_another_process = if rank.of == self.local_ranks {
+            self.all_have_asked() && self.waiting.values().any(|word| word.rank == rank)
+        } else {
+            // It is one of new trainers, if the old ones have given the slice up and gone.
+            !(self.asks.is_empty() || (self.all_have_asked() && self.waiting.is_empty()))
+        };
+        if !is_another_process && self.is_latest(rank, link) {
+            self.set_last(rank, link, None);
+            self.count();
         }
     }
 
-    /// Puts back an ask that an earlier release had met, if it is still the rank's last word.
-    pub fn renew(&mut self, rank: LocalRank, ask: Ask, link: LinkId) {
-        if rank.of == self.local_ranks && self.asked_on.get(&rank.index) == Some(&link) {
-            self.asks.entry(rank.index).or_insert(ask);
+    /// Puts back an ask that an earlier slice had met, if it is still the rank's last word.
+    pub fn renew(&mut self, rank: LocalRank, ask: Ask, link: LinkId, now: Time) {
+        let is_last = rank.of == self.last_ranks && self.last.get(&rank.index).is_some_and(|it| it.0 == link);
+        if is_last && !self.has_waiter(link) {
+            self.ask(rank, ask, link, now);
+        }
+    }
+
+    pub fn has_waiter(&self, link: LinkId) -> bool {
+        self.waiting.contains_key(&link)
+    }
+
+    pub fn hung_up(&mut self, link: LinkId) {
+        if self.waiting.remove(&link).is_some() {
+            self.count();
         }
     }
 
     pub fn withdraw(&mut self, is_settled: impl Fn(&Ask) -> bool) {
-        self.asks.retain(|_, ask| !is_settled(ask));
+        for (_, word) in self.last.values_mut() {
+            word.take_if(|word| is_settled(&word.ask));
+        }
+        // Whoever has waited for the slice is the one who trains on it, so nobody else's word may take it away.
+        for (link, word) in Vec::from_iter(self.waiting.extract_if(.., |_, word| is_settled(&word.ask))) {
+            self.set_last(word.rank, link, None);
+        }
+        self.count();
+    }
+
+    /// What a rank asked on a connection that it has since given up may be read after its next word.
+    fn is_latest(&self, rank: LocalRank, link: LinkId) -> bool {
+        self.last.get(&rank.index).is_none_or(|&(last, _)| link >= last)
+    }
+
+    fn set_last(&mut self, rank: LocalRank, link: LinkId, word: Option<Word>) {
+        if std::mem::replace(&mut self.last_ranks, rank.of) != rank.of {
+            self.last.clear();
+        }
+        self.last.insert(rank.index, (link, word));
+    }
+
+    fn count(&mut self) {
+        self.local_ranks = self.waiting.values().next_back().map_or(self.last_ranks, |word| word.rank.of);
+        let words = self.last.values().filter_map(|(_, word)| word.as_ref()).chain(self.waiting.values());
+        let words = words.filter(|word| word.rank.of == self.local_ranks);
+        self.asks = words.map(|word| (word.rank.index, word.clone())).collect();
     }
 
     /// Whether every rank wants something other than the released slice, which may then be given up.
@@ -87,27 +159,30 @@ impl Barrier {
     /// What all ranks have asked for, under a membership that they can accept.
     pub fn asking(&self, roster: &Membership) -> Option<&Portion> {
         let portion = &self.first_ask().filter(|_| self.all_have_asked())?.portion;
-        self.asks.values().all(|ask| ask.portion == *portion && ask.accepts(roster)).then_some(portion)
+        self.asks
+            .values()
+            .all(|Word { ask, .. }| ask.portion == *portion && ask.accepts(roster))
+            .then_some(portion)
     }
 
     /// The first position that any rank will read, if all of them have asked for an early start.
     pub fn early_start(&self) -> Option<u32> {
         // `None` is the least.
-        self.asks.values().map(|ask| ask.early_start).min().filter(|_| self.all_have_asked())?
+        self.asks.values().map(|word| word.ask.early_start).min().filter(|_| self.all_have_asked())?
     }
 
     /// How long ago the last rank made its ask.
     pub fn asked_ago(&self, now: Time) -> Duration {
-        let last = self.asks.keys().filter_map(|rank| self.asked_at.get(rank)).max();
-        last.map_or(Duration::ZERO, |&at| now.saturating_sub(at))
+        let last = self.asks.values().map(|word| word.made_at).max();
+        last.map_or(Duration::ZERO, |at| now.saturating_sub(at))
     }
 
     pub fn first_ask(&self) -> Option<&Ask> {
-        self.asks.values().next()
+        self.asks.values().next().map(|word| &word.ask)
     }
 
     pub fn ranks_not_asking_for(&self, portion: &Portion) -> impl Iterator<Item = u16> {
         (0..self.local_ranks)
-            .filter(move |rank| self.asks.get(rank).is_none_or(|ask| ask.portion != *portion))
+            .filter(move |rank| self.asks.get(rank).is_none_or(|word| word.ask.portion != *portion))
     }
 }

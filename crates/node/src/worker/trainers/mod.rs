@@ -110,7 +110,15 @@ impl TrainerSessions {
     }
 
     /// Takes a request that may have to wait. [`Self::serve`] answers it.
-    pub fn take(&mut self, now: Time, link: LinkId, request: Request, out: &mut Outbox) {
+    pub fn take(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        request: Request,
+        state: Option<&EpochState>,
+        out: &mut Outbox,
+    ) {
+        self.hung_up(link);
         if let (Request::Epoch { rank, made_at, .. }, Some(ask)) = (&request, Ask::of(&request)) {
             if rank.index >= rank.of {
                 let line =
@@ -119,7 +127,11 @@ impl TrainerSessions {
                 return;
             }
             let made_at = now.saturating_sub((self.age_of)(*made_at));
-            self.barrier.ask(*rank, ask, link, made_at);
+            if state.is_some_and(|state| ask.is_met(state)) {
+                self.barrier.take_back(*rank, link);
+            } else {
+                self.barrier.ask(*rank, ask, link, made_at);
+            }
         }
         self.waiters
             .insert(link, Waiter { request, phase: LookupPhase::New, reassure_at: now + REASSURE_EVERY });
@@ -136,6 +148,7 @@ impl TrainerSessions {
 
     pub fn hung_up(&mut self, link: LinkId) {
         self.waiters.remove(&link);
+        self.barrier.hung_up(link);
         self.pages.hung_up(link);
     }
 
@@ -163,6 +176,14 @@ impl TrainerSessions {
         self.barrier.asking(&state.job.roster.members).filter(|_| self.lease_file.says(NO_LEASE))
     }
 
+    /// The epoch that trainers still read, after a later one was released on a request that they had taken back.
+    /// The trainers of other workers may have gone back to it too, and they need every member to ask.
+    pub fn asking_again(&self, state: &EpochState) -> Option<Portion> {
+        let (release, _) =
+            state.leased().filter(|_| state.is_behind() && self.barrier.first_ask().is_none())?;
+        (release.members == state.job.roster.members).then(|| release.portion())
+    }
+
     /// The first position that local ranks will read, if all have asked for an early start.
     pub fn early_start(&self) -> Option<u32> {
         self.barrier.early_start()
@@ -171,7 +192,7 @@ impl TrainerSessions {
     /// The position in the coming slice that a stream in reading order should bring next: the first that a
     /// read waits for, since loader processes read ahead; or before the release, the first that will be read.
     pub fn awaited_position(&self, state: &EpochState, cache: &SampleCache) -> Option<u32> {
-        if state.goal?.early_start? == EarlyStart::Asked {
+        if state.goal.and(state.early_start())? == EarlyStart::Asked {
             return self.early_start();
         }
         let mut reads = self.waiting_reads(state).into_iter();
@@ -180,7 +201,7 @@ impl TrainerSessions {
 
     /// After an early release, the samples that reads wait for, in training order.
     pub fn awaited_samples(&self, state: &EpochState) -> Vec<SampleId> {
-        if !state.job.is_filling {
+        if !state.is_filling() {
             return Vec::new();
         }
         self.waiting_reads(state).into_values().collect()
@@ -208,14 +229,13 @@ impl TrainerSessions {
 
     /// Counts the time for which a read has waited. Call it at every poll, after [`Self::serve`].
     pub fn count_read_wait(&mut self, now: Time, state: &EpochState) {
-        let launch = state.job.roster.launch;
-        let is_released =
-            |ask: Ask| state.leased().is_some_and(|(release, _)| ask.is_met_by(release, launch));
-        let is_past_the_barrier = |waiter: &Waiter| Ask::of(&waiter.request).is_none_or(is_released);
+        let is_past_the_barrier =
+            |waiter: &Waiter| Ask::of(&waiter.request).is_none_or(|ask| ask.is_met(state));
         self.read_wait.set(now, state.job.serial(), self.waiters.values().any(is_past_the_barrier));
     }
 
-    /// Answers whoever can be answered. Returns whether it stopped early, and should be called again at once.
+    /// Answers whoever can be answered, once [`Self::update_barrier`] has been called. Returns whether it stopped
+    /// early, and should be called again at once.
     pub fn serve(
         &mut self,
         state: &EpochState,
@@ -223,7 +243,7 @@ impl TrainerSessions {
         pool: &mut dyn DiskPool,
         out: &mut Outbox,
     ) -> bool {
-        self.update_barrier(state, pool);
+        self.lease_file.set(self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
         if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
             self.discards.follow(lease, slice, cache);
         }
@@ -238,7 +258,7 @@ impl TrainerSessions {
             if entries >= ENTRIES_A_TURN {
                 return true;
             }
-            let Some(answer) = self.answer(waiter, state, cache) else { return true };
+            let Some(answer) = self.answer(link, waiter, state, cache) else { return true };
             entries += if let Answer::Slice(_, samples) = &answer { samples.len() } else { 0 };
             let sent =
                 self.pages.answer(link, answer, |sample| self.listing.settled_entry(sample, cache), out);
@@ -290,31 +310,61 @@ impl TrainerSessions {
         }
     }
 
-    /// Brings the barrier and the lease up to date with the master's last word. This needs no plan, so after a
-    /// restart a trainer that still has its list reads on while that is worked out.
-    fn update_barrier(&mut self, state: &EpochState, pool: &mut dyn DiskPool) {
-        let leased = state.leased();
-        if mem::replace(&mut self.known_lease, leased.map(|(_, lease)| lease)) != self.known_lease {
+    /// Brings the barrier up to date with the master's last word, and `state` with the trainers'. This needs no plan,
+    /// so after a restart a trainer that still has its list reads on while that is worked out.
+    /// Returns whether trainers have turned to another slice, which takes a new plan.
+    pub fn update_barrier(&mut self, now: Time, state: &mut EpochState) -> bool {
+        let lease_was = state.leased().map(|(_, lease)| lease);
+        self.settle_asks(now, state);
+        self.note_readers(now, state);
+        if self.barrier.all_have_asked() {
+            self.whole_slice = SharedLookup::default();
+            state.let_go_of_the_slice();
+            // What they have asked for may have been released already.
+            self.settle_asks(now, state);
+            self.note_readers(now, state);
+        }
+        if mem::replace(&mut self.known_lease, state.leased().map(|(_, lease)| lease)) != self.known_lease {
             self.slice_use = SliceUse::NotBegun;
             self.listing.clear();
             (self.whole_slice, self.pages) = Default::default();
-            for (&link, waiter) in &mut self.waiters {
+            for waiter in self.waiters.values_mut() {
                 waiter.phase = LookupPhase::New;
-                // It may have been waiting for the slice before this one, which now takes a release of its own.
-                if let (Request::Epoch { rank, .. }, Some(ask)) = (&waiter.request, Ask::of(&waiter.request))
-                {
-                    self.barrier.renew(*rank, ask, link);
-                }
             }
         }
-        let is_removed = self.is_removed(state);
-        let launch = state.job.roster.launch;
-        let is_met = |ask: &Ask| leased.is_some_and(|(release, _)| ask.is_met_by(release, launch));
-        self.barrier.withdraw(|ask| is_removed || is_met(ask));
+        self.known_lease != lease_was
+    }
+
+    fn note_readers(&mut self, now: Time, state: &mut EpochState) {
         if self.barrier.all_have_asked() {
-            self.whole_slice = SharedLookup::default();
+            return;
         }
-        self.lease_file.set(self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
+        for Waiter { request, .. } in self.waiters.values() {
+            let lease = match *request {
+                Request::Reopen { lease } | Request::Locate { lease, .. } | Request::Await { lease, .. } => {
+                    Some(lease)
+                }
+                _ => Ask::of(request).filter(|ask| ask.is_met(state)).and(state.leased()).map(|it| it.1),
+            };
+            if let Some(lease) = lease {
+                state.note_reader(lease);
+            }
+        }
+        self.settle_asks(now, state);
+    }
+
+    fn settle_asks(&mut self, now: Time, state: &EpochState) {
+        let is_removed = self.is_removed(state);
+        self.barrier.withdraw(|ask| is_removed || ask.is_met(state));
+        for (&link, Waiter { request, .. }) in &self.waiters {
+            let (Request::Epoch { rank, .. }, Some(ask)) = (request, Ask::of(request)) else { continue };
+            if ask.is_met(state) {
+                self.barrier.take_back(*rank, link);
+            } else if !is_removed {
+                // It may have been waiting for the slice before this one, which now takes a release of its own.
+                self.barrier.renew(*rank, ask, link, now);
+            }
+        }
     }
 
     fn is_removed(&self, state: &EpochState) -> bool {
@@ -327,7 +377,7 @@ impl TrainerSessions {
     }
 
     fn update_slice_use(&mut self, state: &EpochState, cache: &mut SampleCache) {
-        let has_arrived = self.slice_use == SliceUse::Arriving && !state.job.is_filling;
+        let has_arrived = self.slice_use == SliceUse::Arriving && !state.is_filling();
         if self.slice_use == SliceUse::NotBegun || has_arrived {
             // Now, before a discard can take a sample's name with it.
             self.listing.request(Scope::Missing);
@@ -337,7 +387,7 @@ impl TrainerSessions {
         }
         // Until the master makes the epoch asked for its goal, room made here would be filled with the wrong one.
         let asked = self.asking(state).cloned();
-        let slice_use = if state.job.is_filling {
+        let slice_use = if state.is_filling() {
             SliceUse::Arriving
         } else if asked.is_some() && asked.as_ref() == state.coming() {
             SliceUse::GivenUp

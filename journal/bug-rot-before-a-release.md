@@ -1,0 +1,18 @@
+# Rot before a release
+
+Case: `transports/rot_before_release`.
+
+**How it showed.** An epoch began with all 100 samples of a slice damaged, 20 s after the damage. Reads gave the right bytes, but stalled on repairs, and with no sender they hung.
+
+**Cause.** A hash from any time since the last release counted. Under `peers` the next slice arrives as training begins, so in a day-long epoch that hash is a day old.
+
+**Fix.** The store already notes the round in which each sample was last hashed. Rounds now last a second (`cache/checks.rs`). When all local ranks have asked, the worker
+stops trusting those that began over `--trust-hashes-for` ago, by default 5 s, and reads those samples back from the device. The report that carries the request already says that it is not ready.
+[Reading back in step with the stream](reading-back.md) stays, since what it finds is mended while trainers are still busy.
+
+**Cost.** Trainers stand idle for up to one read of the slice in each epoch, and the disk reads it once more. MEASURED
+For 75 GB that is 38 s at 2 GB/s, 150 s at 500 MB/s, and 10 minutes on a network volume of 125 MB/s. `--trust-hashes-for 30d` gives the old behaviour. `plan` does not forecast this wait.
+
+**What is left.** Damage after that last look is the read's to catch, as is damage to a released slice under a worker that has restarted, and in an early start.
+
+**Tests.** `test_rot_after_the_next_slice_has_arrived_is_mended_before_its_epoch_begins`; `only_hashes_that_are_old_when_trainers_ask_are_made_anew`.
