@@ -103,6 +103,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 - [Simulating whole jobs](simulating-whole-jobs.md): the real state machines on a simulated clock
 - [Checking the promises from outside](checking-the-promises-from-outside.md): the fault run and its checker
+- [Runs of the check of promises](runs-of-the-promise-check.md): what it found, by commit
 - [Fuzzing with recorded runs](fuzzing-with-recorded-runs.md): hostile bytes
 - [Checks that had been loosened](checks-that-had-been-loosened.md): tests that had been made to fit
 - [One build, and tests side by side](one-build-and-parallel-tests.md): keeping `make test` short
@@ -115,9 +116,20 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 ### The corpus
 
+- [Held-out data was trained on](bug-held-out-data-was-trained-on.md)
+- [Files that the format had dropped were samples](bug-stale-files-were-samples.md)
+- [Image labels were wrong](bug-image-labels-were-wrong.md)
+- [Junk was trained on, and data was passed over](bug-junk-was-samples.md)
+- [Damaged tar shards lost samples](bug-damaged-shards-lost-samples.md)
+- [The manifest's summary was trusted too much, and too little](bug-the-manifests-summary.md)
+
 ### Masters
 
 ### Security
+
+- [Any user of the machine could join a job](bug-other-users-on-loopback.md)
+- [Writes followed another user's links](bug-planted-folders.md)
+- [A staged corpus was open to all](bug-staged-corpus-was-public.md)
 
 ### `reshuffle run`
 
@@ -128,5 +140,9 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Rot before a release](bug-rot-before-a-release.md)
 
 ### Senders and transports
+
+- [Slow blocks were taken for silence](bug-slow-blocks-taken-for-silence.md): narrow links, slow ports, and peers with no `--rate`
+- [Without multicast the rate fell to 1 Mbit/s](bug-no-multicast-stalls-the-link.md): noise in the measure of loss
+- [Listening at the wrong address](bug-listening-at-the-wrong-address.md): a standby's route, and a machine's old address
 
 ### Bytes and forecasts
