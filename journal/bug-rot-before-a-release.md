@@ -10,7 +10,8 @@ Case: `transports/rot_before_release`.
 stops trusting those that began over `--trust-hashes-for` ago, by default 5 s, and reads those samples back from the device. The report that carries the request already says that it is not ready.
 [Reading back in step with the stream](reading-back.md) stays, since what it finds is mended while trainers are still busy.
 
-**Cost.** Trainers stand idle for up to one read of the slice in each epoch, and the disk reads it once more. MEASURED
+**Cost.** Trainers stand idle for up to one read of the slice in each epoch, and the disk reads it once more. With `reshuffle bench --workers 2 --samples 20000 --sample-size 100000 --transport peers --spare 1 --train-s 25`,
+which has slices of 1 GB, the wait for each later epoch rose from 0.01 s to 3.2 s. That was a debug build, on one busy disk for both workers.
 For 75 GB that is 38 s at 2 GB/s, 150 s at 500 MB/s, and 10 minutes on a network volume of 125 MB/s. `--trust-hashes-for 30d` gives the old behaviour. `plan` does not forecast this wait.
 
 **What is left.** Damage after that last look is the read's to catch, as is damage to a released slice under a worker that has restarted, and in an early start.
