@@ -123,6 +123,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Any user of the machine could join a job](bug-other-users-on-loopback.md)
 - [Writes followed another user's links](bug-planted-folders.md)
 - [A staged corpus was open to all](bug-staged-corpus-was-public.md)
+- [A folder stood for whoever had its port](bug-folder-stood-for-another-job.md)
 
 ### `reshuffle run`
 

@@ -17,7 +17,7 @@ from html import unescape
 import pytest
 
 import reshuffle
-from cluster import wait_until
+from cluster import free_port, wait_until
 
 HOME = "\x1b[H"
 FAULT_COLOUR = "#D55E00"
@@ -148,6 +148,18 @@ def test_the_report_puts_a_fault_and_its_cost_in_their_epoch(up, tmp_path):
     assert [height for _, height in sorted(zip(link_bytes, heights, strict=True))] == sorted(heights)
     (bar,) = plots["Faults"].iterfind(f"{{*}}rect[@fill='{FAULT_COLOUR}'][@opacity='1']")
     assert int(bar.get("x")) < dots[3][0] < int(bar.get("x")) + int(bar.get("width"))
+
+
+def test_a_folder_stands_for_its_own_job_and_not_for_whoever_has_its_port_now(up):
+    port = free_port()
+    with up(2, "--port", port) as ended:
+        ended.epoch(3)
+    running = up(2, "--port", port)
+    running.epoch(0)
+    assert (ended.status()["epoch"], running.status()["epoch"]) == (3, 0)
+    with pytest.raises(AssertionError, match="another master has that port now"):
+        ended.command("members", "remove", "w1")
+    assert running.status()["members"] == ["w0", "w1"]
 
 
 def test_the_report_loads_nothing_and_runs_nothing(long_job):

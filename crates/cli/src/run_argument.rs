@@ -44,7 +44,13 @@ impl RunArgument {
     /// As [`Self::ask`]. The inner error is that no master answers.
     fn try_to_ask(&self, request: &ToMaster) -> Result<Result<Status>> {
         let security = self.security.load(needed_at_master(request).roles)?;
-        match operator::ask(&self.addresses()?, request, &security, ANSWER_WITHIN) {
+        match operator::ask_among(
+            &self.addresses()?,
+            &|status| self.is_ours(status),
+            request,
+            &security,
+            ANSWER_WITHIN,
+        ) {
             Ok(status) => Ok(Ok(status.with_run(&self.as_typed()))),
             Err(OperatorError::Refused(line)) => Err(anyhow!(with_run(&line, &self.as_typed()))),
             Err(OperatorError::Unreachable(cause)) => Ok(Err(anyhow!(
@@ -57,12 +63,15 @@ impl RunArgument {
     /// The job's status: from the master if it answers, and else from the record that it left.
     pub fn status(&self) -> Result<Status> {
         let recorded = self.recorded_status()?;
-        // The port of a job that has stopped may since have gone to another.
-        let is_ours = |live: &Status| recorded.as_ref().is_none_or(|recorded| recorded.spec == live.spec);
-        match self.try_to_ask(&ToMaster::AskStatus)? {
-            Ok(live) if is_ours(&live) => Ok(live),
-            outcome => recorded.map_or(outcome, Ok),
-        }
+        self.try_to_ask(&ToMaster::AskStatus)?.or_else(|unanswered| recorded.ok_or(unanswered))
+    }
+
+    /// A folder stands only for the masters that run in it. The port of a job that has stopped may since have gone
+    /// to another, with the same settings.
+    fn is_ours(&self, live: &Status) -> bool {
+        let mut posted =
+            self.master_dirs().into_iter().filter_map(|dir| FileLedger::posted_incarnation(&dir));
+        !Path::new(&self.run).is_dir() || posted.any(|posted| Some(posted) == live.master_incarnation)
     }
 
     /// The status in the newest record that a master has left. Fails only on a record of another version.

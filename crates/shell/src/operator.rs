@@ -17,7 +17,7 @@ use reshuffle_wire::{
 
 use crate::{
     resolver::resolve_within,
-    security::{Security, SecurityError},
+    security::{Duplex, Security, SecurityError},
 };
 
 /// Long enough for the system to give up on two name servers and ask a third.
@@ -39,7 +39,18 @@ pub fn ask(
     security: &Security,
     timeout: Duration,
 ) -> Result<Status, OperatorError> {
-    let (leader, status) = find_leader(masters, security, timeout)?;
+    ask_among(masters, &|_| true, request, security, timeout)
+}
+
+/// As [`ask`], but passes over any master whose status shows that it is not the one meant.
+pub fn ask_among(
+    masters: &[String],
+    is_ours: &dyn Fn(&Status) -> bool,
+    request: &ToMaster,
+    security: &Security,
+    timeout: Duration,
+) -> Result<Status, OperatorError> {
+    let (mut leader, status) = find_leader(masters, is_ours, security, timeout)?;
     if let ToMaster::AskStatus = request {
         return Ok(status);
     }
@@ -48,33 +59,42 @@ pub fn ask(
         && !status.leads
         && status.workers.iter().all(|worker| worker.presence != Presence::Live)
     {
-        return Err(OperatorError::Unreachable(format!("{leader} does, but no worker follows it")));
+        return Err(OperatorError::Unreachable(format!("{} does, but no worker follows it", leader.address)));
     }
-    // Only one master gets a change: one left waiting at a paused master might be made much later.
-    ask_one(&leader, request, security, timeout)
+    // Only one master gets a change: one left waiting at a paused master might be made much later. It goes
+    // over the link that brought the status, so that it cannot reach another that has taken the port since.
+    ask_one(&mut leader, request, security, timeout)
 }
 
 /// All are asked at once, so that a paused master delays nobody. If none leads, the newest will do.
 fn find_leader(
     masters: &[String],
+    is_ours: &dyn Fn(&Status) -> bool,
     security: &Security,
     timeout: Duration,
-) -> Result<(String, Status), OperatorError> {
+) -> Result<(MasterLink, Status), OperatorError> {
     let (answer, answers) = mpsc::channel();
-    for master in masters.iter().cloned() {
+    for mut master in masters.iter().map(|address| MasterLink { address: address.clone(), stream: None }) {
         let (answer, security) = (answer.clone(), security.clone());
         thread::spawn(move || {
             _ = answer.send(
-                ask_one(&master, &ToMaster::AskStatus, &security, timeout).map(|status| (master, status)),
+                ask_one(&mut master, &ToMaster::AskStatus, &security, timeout).map(|status| (master, status)),
             );
         });
     }
     drop(answer);
     let mut failure = OperatorError::Unreachable("none has run".into());
-    let mut best: Option<(String, Status)> = None;
+    let mut best: Option<(MasterLink, Status)> = None;
     while let Some(outcome) =
         if best.is_some() { answers.recv_timeout(AWAIT_A_LEADER).ok() } else { answers.recv().ok() }
     {
+        let outcome = outcome.and_then(|(master, status)| match is_ours(&status) {
+            true => Ok((master, status)),
+            false => Err(OperatorError::Unreachable(format!(
+                "{}: another master has that port now",
+                master.address
+            ))),
+        });
         match (outcome, &failure) {
             (Ok(found), _) if found.1.leads => return Ok(found),
             (Ok(found), _) => best = best.into_iter().chain([found]).max_by_key(|(_, status)| status.term),
@@ -86,12 +106,14 @@ fn find_leader(
 }
 
 fn ask_one(
-    master: &str,
+    link: &mut MasterLink,
     request: &ToMaster,
     security: &Security,
     timeout: Duration,
 ) -> Result<Status, OperatorError> {
-    let cause = match exchange(master, request, security, timeout).map(|body| message::decode(&body)) {
+    let answer = link.exchange(request, security, timeout);
+    let master = &link.address;
+    let cause = match answer.map(|body| message::decode(&body)) {
         Ok(Ok(FromMaster { order: Order::Status(status), .. })) => return Ok(*status),
         Ok(Ok(FromMaster { order: Order::Refused(line), .. })) => return Err(OperatorError::Refused(line)),
         Ok(Err(DecodeError::OtherVersion(other))) => {
@@ -110,19 +132,39 @@ fn ask_one(
     Err(OperatorError::Unreachable(format!("{master}: {cause}")))
 }
 
-/// Sends the request, and returns the body of the answer.
-fn exchange(master: &str, request: &ToMaster, security: &Security, timeout: Duration) -> io::Result<Vec<u8>> {
+/// Connects when it is first used, and never again.
+struct MasterLink {
+    address: String,
+    stream: Option<Box<dyn Duplex>>,
+}
+
+impl MasterLink {
+    /// Sends the request, and returns the body of the answer.
+    fn exchange(
+        &mut self,
+        request: &ToMaster,
+        security: &Security,
+        timeout: Duration,
+    ) -> io::Result<Vec<u8>> {
+        let stream = match &mut self.stream {
+            Some(stream) => stream,
+            None => self.stream.insert(connect(&self.address, security, timeout)?),
+        };
+        stream.write_all(&message::encode(request))?;
+        stream.flush()?;
+        let mut prefix = [0; message::LENGTH_BYTES];
+        stream.read_exact(&mut prefix)?;
+        let mut body = vec![0; message::body_length(prefix).map_err(io::Error::other)?];
+        stream.read_exact(&mut body)?;
+        Ok(body)
+    }
+}
+
+fn connect(master: &str, security: &Security, timeout: Duration) -> io::Result<Box<dyn Duplex>> {
     let address = resolve_within(master, LOOKUP_TIMEOUT)?;
     security.permit(address)?;
     let socket = TcpStream::connect_timeout(&address, timeout)?;
     socket.set_read_timeout(Some(timeout))?;
     socket.set_nodelay(true)?;
-    let mut stream = security.dialled_blocking(socket, master, Role::Master)?;
-    stream.write_all(&message::encode(request))?;
-    stream.flush()?;
-    let mut prefix = [0; message::LENGTH_BYTES];
-    stream.read_exact(&mut prefix)?;
-    let mut body = vec![0; message::body_length(prefix).map_err(io::Error::other)?];
-    stream.read_exact(&mut body)?;
-    Ok(body)
+    security.dialled_blocking(socket, master, Role::Master)
 }

@@ -4,6 +4,7 @@ use reshuffle_plan::{Checkpoint, Epoch, JobSpec, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    frame::Incarnation,
     job_state::{LaunchId, Term},
     shared_link::{LinkSettings, Tally},
 };
@@ -18,6 +19,9 @@ pub struct Status {
     /// The last launch by `reshuffle run` that has taken effect, or zero.
     #[serde(default)]
     pub launch: LaunchId,
+    /// Of the master's process that says this, which has posted it in its folder. Absent when none is running.
+    #[serde(default)]
+    pub master_incarnation: Option<Incarnation>,
     /// The master that says this has won its term, and hears a quorum of the workers.
     pub leads: bool,
     /// The membership of epochs not yet released.

@@ -109,7 +109,7 @@ pub fn run(args: Args) -> Result<()> {
             tracing::warn!("{warning}");
         }
     });
-    retry_while_disk_is_full(|| ledger.post_address(address).with_context(unreadable))?;
+    retry_while_disk_is_full(|| ledger.post_address(address, identity.incarnation).with_context(unreadable))?;
 
     if etcd_urls.is_empty() {
         return lead_alone(network, &config, &ledger, unreadable);

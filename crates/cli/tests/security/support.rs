@@ -106,7 +106,8 @@ impl Job {
         let up = Process::start(dir.path(), &format!("up {flags}"));
         let mut job = Self { _up: up, dir, master: String::new() };
         wait_until(|| job.path("run/cluster.json").exists());
-        job.master = fs::read_to_string(job.path("run/masters/m0/master.address")).unwrap();
+        job.master =
+            reshuffle_shell::ledger::FileLedger::posted_address(&job.path("run/masters/m0")).unwrap();
         job
     }
 

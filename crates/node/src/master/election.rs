@@ -104,7 +104,7 @@ impl Election {
 }
 
 impl Master {
-    fn ballot(&self) -> Ballot {
+    pub(super) fn ballot(&self) -> Ballot {
         Ballot { term: self.record.term, master: self.election.incarnation }
     }
 

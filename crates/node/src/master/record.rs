@@ -94,6 +94,7 @@ impl Record {
             checkpoint: release.and_then(|release| release.checkpoint.clone()),
             term: self.term,
             launch: self.state.roster.launch.id,
+            master_incarnation: None,
             leads: false,
             members: self.state.roster.members.clone(),
             released_members: release.map(|release| release.members.clone()),

@@ -10,6 +10,7 @@ use std::{
 
 use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_node::master::{Ledger, Record};
+use reshuffle_wire::frame::Incarnation;
 
 use super::{
     double_buffer::{self, DoubleBuffer},
@@ -73,19 +74,24 @@ impl FileLedger {
     }
 
     /// Writes the master's address in the folder, for commands that are given the folder. Nobody can dial
-    /// 0.0.0.0, so this machine's name stands in for it.
-    pub fn post_address(&self, address: SocketAddr) -> io::Result<()> {
+    /// 0.0.0.0, so this machine's name stands in for it. A second line tells this process from whoever has the port
+    /// after it.
+    pub fn post_address(&self, address: SocketAddr, incarnation: Incarnation) -> io::Result<()> {
         let named = address.ip().is_unspecified().then(|| format!("{}:{}", host_name(), address.port()));
-        let posted = named.unwrap_or_else(|| address.to_string());
+        let posted = format!("{}\n{incarnation:08x}", named.unwrap_or_else(|| address.to_string()));
         // Synced only so that its block outlasts a power cut.
         overwrite(&self.dir.join(ADDRESS), posted.as_bytes()).map(|file| _ = file.sync_data())
     }
 
     pub fn posted_address(dir: &Path) -> Option<String> {
-        let posted = fs::read_to_string(dir.join(ADDRESS)).ok()?;
+        let posted = posted_line(dir, 0)?;
         // Use loopback for this machine's own name, which need not resolve, least of all in a container.
         let own_port = posted.strip_prefix(&format!("{}:", host_name()));
         Some(own_port.map_or(posted.clone(), |port| format!("127.0.0.1:{port}")))
+    }
+
+    pub fn posted_incarnation(dir: &Path) -> Option<Incarnation> {
+        Incarnation::from_str_radix(&posted_line(dir, 1)?, 16).ok()
     }
 
     fn replace(&self, record: &Record) -> io::Result<()> {
@@ -95,6 +101,10 @@ impl FileLedger {
         }
         self.files.replace(&format::encode(record))
     }
+}
+
+fn posted_line(dir: &Path, number: usize) -> Option<String> {
+    fs::read_to_string(dir.join(ADDRESS)).ok()?.lines().nth(number).map(Into::into)
 }
 
 fn host_name() -> String {
