@@ -114,3 +114,19 @@ fn a_text_that_names_no_history_is_refused() {
         assert!(text.parse::<Checkpoint>().is_err(), "{text}");
     }
 }
+
+/// Any worker can send a master one. Both texts are about as long, so the machine's speed does not matter.
+#[test]
+fn checking_a_text_takes_time_by_its_length_and_not_by_members_times_stages() {
+    let first = Checkpoint::new(None, &Membership::numbered(20_000).unwrap(), &[1], false).unwrap();
+    let [one_stage, many_stages] = [0, 999].map(|more| {
+        let text = format!("{first}{}", "/x:1".repeat(more));
+        let time = |_| {
+            let began = std::time::Instant::now();
+            text.parse::<Checkpoint>().unwrap();
+            began.elapsed()
+        };
+        (0..3).map(time).min().unwrap()
+    });
+    assert!(many_stages < 100 * one_stage, "{many_stages:?} against {one_stage:?}");
+}

@@ -9,7 +9,7 @@ use std::fmt;
 
 use crate::{
     control::{self, ToMaster},
-    message::decode_head,
+    message::{MAX_MESSAGE_BYTES, decode_head},
     relay::{Caller, ToRelay},
 };
 
@@ -68,6 +68,7 @@ const READ_STATUS: Permission = Permission { act: "read the status", roles: Role
 pub const READ_METRICS: Permission = Permission { act: "read the metrics", roles: Role::READERS };
 pub const CHECK_NETWORK: Permission =
     Permission { act: "join a test of the network", roles: &[Role::Worker] };
+const SAY_SO_MUCH: &str = "send so long a message";
 const CALL_OTHERS: Permission = Permission { act: "call an operator or a monitor", roles: &[] };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -87,6 +88,10 @@ impl Permission {
 ///
 /// A message that cannot be decoded passes: the listener cannot read it either, and knows best how to answer it.
 pub fn check(caller: Role, listener: Role, body: &[u8]) -> Result<(), Forbidden> {
+    // Before it is decoded, since that takes the listener's time.
+    if body.len() > longest_message_bytes(caller, listener) {
+        return Err(Forbidden { caller, act: SAY_SO_MUCH });
+    }
     let needed = match listener {
         Role::Master => decode_head(body).map(|(message, _)| needed_at_master(&message)),
         Role::Relay => decode_head(body).map(|(message, _)| needed_at_relay(&message)),
@@ -94,6 +99,16 @@ pub fn check(caller: Role, listener: Role, body: &[u8]) -> Result<(), Forbidden>
         Role::Operator | Role::Monitor => Ok(CALL_OTHERS),
     };
     needed.map_or(Ok(()), |permission| permission.check(caller))
+}
+
+/// Far more than an honest caller needs.
+fn longest_message_bytes(caller: Role, listener: Role) -> usize {
+    match (caller, listener) {
+        // These list workers, or carry samples.
+        (Role::Worker | Role::Operator, Role::Master) | (Role::Sender, Role::Relay) => MAX_MESSAGE_BYTES,
+        (Role::Worker, _) | (Role::Sender | Role::Relay, Role::Master) => 1 << 20,
+        _ => 16 << 10,
+    }
 }
 
 // Neither table has a catch-all arm, so a new message does not compile until it is given its roles.

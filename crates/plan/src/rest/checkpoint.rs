@@ -103,7 +103,13 @@ impl Checkpoint {
 
     /// Each stage's members, and a count for each of them.
     pub fn stages(&self) -> impl Iterator<Item = (Membership, Vec<u32>)> {
-        parse_stages(&self.text).map(|stage| stage.expect("the text was checked"))
+        let mut names = BTreeSet::new();
+        without_padding(&self.text).split('/').map(move |stage| {
+            let counts = parse_stage(stage, &mut names).expect("the text was checked");
+            let members = Membership::new(names.iter().copied()).expect("the text was checked");
+            let trained = for_each_member(counts, &members).expect("the text was checked");
+            (members, trained)
+        })
     }
 
     pub(super) fn pads(&self) -> bool {
@@ -115,28 +121,38 @@ fn without_padding(text: &str) -> &str {
     text.strip_suffix(PADS).unwrap_or(text)
 }
 
-fn parse_stages(text: &str) -> impl Iterator<Item = Result<(Membership, Vec<u32>), CheckpointError>> {
-    let mut names = BTreeSet::new();
-    without_padding(text).split('/').map(move |stage| {
-        let (changed, counts) = stage.split_once(':').ok_or(CheckpointError::Syntax)?;
-        for name in changed.split_terminator(',') {
-            if !names.remove(name) {
-                names.insert(name);
-            }
+/// Turns the `names` of the stage before into this one's, and returns its counts. The time that it takes goes by the
+/// stage's text and not by the number of members, since any worker can send a master a checkpoint.
+fn parse_stage<'a>(stage: &'a str, names: &mut BTreeSet<&'a str>) -> Result<Vec<u32>, CheckpointError> {
+    let (changed, counts) = stage.split_once(':').ok_or(CheckpointError::Syntax)?;
+    for name in changed.split_terminator(',') {
+        Membership::check_name(name)?;
+        if !names.remove(name) {
+            names.insert(name);
         }
-        let members = Membership::new(names.iter().copied())?;
-        let counts: Result<_, _> = counts.split(',').map(str::parse).collect();
-        let trained = for_each_member(counts.map_err(|_| CheckpointError::Syntax)?, &members)?;
-        Ok((members, trained))
-    })
+        // All of one stage's members may go, and as many come.
+        if names.len() > 2 * Membership::MAX_WORKERS {
+            return Err(MembershipError::Count.into());
+        }
+    }
+    if !(1..=Membership::MAX_WORKERS).contains(&names.len()) {
+        return Err(MembershipError::Count.into());
+    }
+    let counts: Result<Vec<_>, _> = counts.split(',').map(str::parse).collect();
+    let counts = counts.map_err(|_| CheckpointError::Syntax)?;
+    check_counts(&counts, names.len()).map(|()| counts)
 }
 
 fn for_each_member(counts: Vec<u32>, members: &Membership) -> Result<Vec<u32>, CheckpointError> {
-    match counts[..] {
-        [count] => Ok(vec![count; members.names().len()]),
-        _ if counts.len() == members.names().len() => Ok(counts),
-        _ => Err(CheckpointError::Counts { counts: counts.len(), members: members.count() }),
+    check_counts(&counts, members.names().len())?;
+    Ok(if let [count] = counts[..] { vec![count; members.names().len()] } else { counts })
+}
+
+fn check_counts(counts: &[u32], members: usize) -> Result<(), CheckpointError> {
+    if counts.len() == 1 || counts.len() == members {
+        return Ok(());
     }
+    Err(CheckpointError::Counts { counts: counts.len(), members: members as u32 })
 }
 
 impl FromStr for Checkpoint {
@@ -146,7 +162,10 @@ impl FromStr for Checkpoint {
         if without_padding(text).split('/').count() > MAX_STAGES {
             return Err(CheckpointError::TooManyStages);
         }
-        parse_stages(text).try_for_each(|stage| stage.map(drop))?;
+        let mut names = BTreeSet::new();
+        for stage in without_padding(text).split('/') {
+            parse_stage(stage, &mut names)?;
+        }
         let mut id = [0; 8];
         blake3::Hasher::new().update(text.as_bytes()).finalize_xof().fill(&mut id);
         Ok(Self { id: CheckpointId(u64::from_le_bytes(id)), text: text.into() })
