@@ -108,7 +108,7 @@ fn parse() -> anyhow::Result<Cli> {
         Some(origin) => flag_error(&error).context(origin.to_owned()),
         None if is_stray_word_of_run(&line.argv, &error) => anyhow::anyhow!(
             "{}; write `reshuffle run FLAGS -- COMMAND`, and put quotes around any glob",
-            error.to_string().lines().next().unwrap_or_default().trim_start_matches("error: ")
+            without_secrets(&error).lines().next().unwrap_or_default().trim_start_matches("error: ")
         ),
         None => flag_error(&error),
     })
@@ -148,10 +148,21 @@ fn flag_error(error: &clap::Error) -> anyhow::Error {
     if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
         error.exit();
     }
-    let text = error.to_string();
+    let text = without_secrets(error);
     let paragraphs =
         text.split("\n\n").filter(|text| !text.starts_with("Usage:") && !text.starts_with("For more"));
     let line =
         paragraphs.map(|text| text.split_whitespace().collect::<Vec<_>>().join(" ")).collect::<Vec<_>>();
     anyhow::anyhow!("{}; see --help", line.join("; ").trim_start_matches("error: "))
+}
+
+/// Clap quotes what it refuses, and a URL may hold a password or a signature.
+fn without_secrets(error: &clap::Error) -> String {
+    let mut text = error.to_string();
+    for quoted in error.context().map(|(_, value)| value.to_string()) {
+        if let Some((scheme, _)) = quoted.split_once("://").filter(|(_, rest)| rest.contains(['@', '?'])) {
+            text = text.replace(&quoted, &format!("{scheme}://..."));
+        }
+    }
+    text
 }

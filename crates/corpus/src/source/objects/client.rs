@@ -2,6 +2,7 @@
 
 use std::{
     env,
+    error::Error,
     panic::AssertUnwindSafe,
     process,
     str::FromStr,
@@ -21,6 +22,9 @@ use object_store::{
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{ObjectUrl, object_url::Store};
+
+/// A shorter value, such as `true`, may be part of any sentence.
+const SHORTEST_SECRET_BYTES: usize = 8;
 
 /// Keeps connections moving between calls. Started on first use, so jobs on local files pay nothing.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -97,7 +101,28 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             builder.build().map(|store| Client { objects: Arc::new(store), pages: None })
         }
     };
-    client.map_err(|error| error.to_string())
+    client.map_err(|error| without_values(&error))
+}
+
+/// object_store quotes a setting that it cannot use, and serde a part of it.
+fn without_values(error: &(dyn Error + 'static)) -> String {
+    let mut chain = std::iter::successors(Some(error), |&error| error.source());
+    if let Some(json) = chain.find_map(|error| error.downcast_ref::<serde_json::Error>()) {
+        let (line, column) = (json.line(), json.column());
+        return format!(
+            "the account's key is not the JSON that is expected, at line {line}, column {column}"
+        );
+    }
+    let mut text = error.to_string();
+    for (name, value) in env::vars_os() {
+        let (name, value) = (name.to_string_lossy(), value.to_string_lossy());
+        let is_setting = ["AWS_", "GOOGLE_", "AZURE_"].iter().any(|prefix| name.starts_with(prefix));
+        if is_setting && value.len() >= SHORTEST_SECRET_BYTES {
+            let escaped = value.escape_debug().to_string();
+            text = text.replace(&*value, &format!("${name}")).replace(&escaped, &format!("${name}"));
+        }
+    }
+    text
 }
 
 /// The settings in the variables that start with `prefix`, and `options` as their endpoint needs them.

@@ -12,7 +12,9 @@ use std::{
 };
 
 use base64::{Engine, engine::general_purpose::STANDARD};
-use reqwest::{Certificate, Identity, StatusCode, Url, blocking::Client, header::AUTHORIZATION};
+use reqwest::{
+    Certificate, Identity, StatusCode, Url, blocking::Client, header::AUTHORIZATION, redirect::Policy,
+};
 use serde_json::{Value, json};
 
 use super::resolver::MemberResolver;
@@ -35,13 +37,21 @@ enum Failure {
     Other(String),
 }
 
-/// Checks an `--etcd` URL, and returns it without a trailing slash.
+/// Checks an `--etcd` URL, and returns it without a trailing slash. Without a scheme it means TLS, if the
+/// environment has certificates for that.
 pub fn member_url(text: &str) -> Result<String, &'static str> {
-    let url = Url::parse(&if text.contains("://") { text.into() } else { format!("http://{text}") }).ok();
+    let is_set = |variable| env::var_os(variable).is_some_and(|value| !value.is_empty());
+    let has_certificates = is_set("ETCDCTL_CACERT") || is_set("ETCDCTL_CERT");
+    let scheme = if has_certificates { "https" } else { "http" };
+    let url = Url::parse(&if text.contains("://") { text.into() } else { format!("{scheme}://{text}") }).ok();
     let url = url.filter(|url| matches!(url.scheme(), "http" | "https"));
     let url = url.ok_or("write etcd's address as http://HOST:PORT or https://HOST:PORT")?;
     if !url.username().is_empty() || url.password().is_some() {
         return Err("anyone can read a password in --etcd; set ETCDCTL_USER=NAME:PASSWORD instead");
+    }
+    if url.scheme() == "http" && has_certificates && is_set("ETCDCTL_USER") {
+        return Err("etcd's password would go over plain HTTP, though certificates are set; \
+             write https:// in --etcd, or unset ETCDCTL_CACERT and ETCDCTL_CERT");
     }
     Ok(url.as_str().trim_end_matches('/').into())
 }
@@ -142,6 +152,8 @@ fn http_client(uses_tls: bool) -> Result<Client, Box<dyn Error>> {
     let file = |variable| env::var_os(variable).map(fs::read).transpose();
     let mut builder = Client::builder()
         .no_proxy()
+        // A redirect could lead the password elsewhere, or out of TLS.
+        .redirect(Policy::none())
         .connect_timeout(CONNECT_WITHIN)
         .dns_resolver(Arc::new(MemberResolver::default()));
     match file("ETCDCTL_CACERT")? {
