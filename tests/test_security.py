@@ -19,6 +19,7 @@ import pytest
 from cluster import PATIENCE_S, free_port, wait_until
 
 ROLES = ["master", "sender", "relay", "worker", "operator", "monitor"]
+SECRET = "s3cr3tW0rd"
 
 
 def reshuffle(*arguments):
@@ -213,6 +214,60 @@ def test_a_stranger_on_a_dead_masters_port_is_not_obeyed_and_stops_nobody(up, co
     cluster.restart("m0")
     assert delivered(cluster, 1) == sorted(corpus.items())
     assert [log.read_text().count("other credentials") for log in logs] == [1] * 4
+
+
+def test_a_stranger_at_one_address_stops_no_node_that_restarts(up, corpus, ours):
+    cluster = up(2, "--credentials", ours)
+    assert delivered(cluster, 0) == sorted(corpus.items())
+    master, stranger = cluster.nodes["m0"]["address"], up(1).nodes["m0"]["address"]
+
+    def restart(name, masters):
+        argv = cluster.nodes[name]["argv"]
+        argv[argv.index("--master") + 1] = masters
+        warnings = cluster.log.read_text().count("runs without credentials")
+        cluster.kill(name)
+        cluster.restart(name)
+        wait_until(
+            lambda: cluster.log.read_text().count("runs without credentials") > warnings, "it has met him"
+        )
+        assert "error:" not in cluster.log.read_text()
+
+    restart("w1", stranger)  # its folder shows that it has been part of a job
+    for name in ("r0", "s0", "w1"):
+        restart(name, f"{stranger},{master}")
+    assert delivered(cluster, 1) == sorted(corpus.items())
+
+
+@pytest.mark.parametrize(
+    ("location", "variables"),
+    [
+        (f"https://localhost/train.tar?signature={SECRET}", {}),
+        (f"https://me:{SECRET}@localhost/train.tar", {}),
+        ("gs://bucket/train", {"GOOGLE_APPLICATION_CREDENTIALS": json.dumps({"private_key": SECRET})}),
+        (
+            "gs://bucket/train",
+            {"GOOGLE_SERVICE_ACCOUNT_KEY": json.dumps(json.dumps({"private_key": SECRET}))},
+        ),
+    ],
+    ids=["a signature", "a password", "a key for its path", "a key quoted twice"],
+)
+def test_an_error_quotes_no_secret(folder, monkeypatch, location, variables):
+    for name, value in (variables | {"GOOGLE_BASE_URL": "http://127.0.0.1:1"}).items():
+        monkeypatch.setenv(name, value)
+    assert SECRET not in refusal("index", location)
+    assert SECRET not in refusal("run", location, "--", "true")
+
+
+def test_etcds_password_goes_only_over_tls_if_there_are_certificates(corpus, tmp_path, ours, monkeypatch):
+    monkeypatch.setenv("ETCDCTL_CACERT", str(ours / "master/ca.pem"))
+    monkeypatch.setenv("ETCDCTL_USER", f"root:{SECRET}")
+    job = ("--corpus", tmp_path / "corpus", "--manifest", tmp_path / "manifest", "--workers", 2)
+    master = ("master", *job, "--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0")
+    with socket.create_server(("127.0.0.1", 0)) as etcd:
+        address = f"127.0.0.1:{etcd.getsockname()[1]}"
+        with running(*master, "--etcd", address), etcd.accept()[0] as link:
+            assert link.recv(2) == bytes([22, 3]), "a TLS handshake"
+    assert "plain HTTP" in refusal(*master, "--etcd", f"http://{address}")
 
 
 def test_a_relay_that_may_not_be_dialled_stops_nobody(up, corpus):

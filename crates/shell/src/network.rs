@@ -1,6 +1,7 @@
 //! The event loop. On one thread, it hands a state machine what arrives and carries out what that asks.
 
 use std::{
+    collections::BTreeSet,
     io,
     net::{IpAddr, SocketAddr},
     path::Path,
@@ -50,6 +51,10 @@ pub struct Network {
     /// A listener may have callers waiting.
     has_callers: bool,
     security: Security,
+    /// The addresses at which this node's credentials, or its user, have not matched.
+    mismatches: BTreeSet<String>,
+    /// So many of those show that its own flags are wrong.
+    fatal_mismatches: usize,
     resolver: Resolver,
     links: Links,
     multicast: Option<MulticastLink>,
@@ -83,6 +88,8 @@ impl Network {
             listening: Vec::new(),
             has_callers: false,
             security,
+            mismatches: BTreeSet::new(),
+            fatal_mismatches: 1,
             resolver: Resolver::new(waker.clone()),
             links: Links::default(),
             multicast: None,
@@ -101,6 +108,16 @@ impl Network {
     pub fn within(mut self, memory: Memory) -> Self {
         self.links.limit_memory(memory);
         self
+    }
+
+    /// The node has so many addresses for its master, and a stranger may have taken all but one.
+    pub fn expect_masters(&mut self, count: usize) {
+        self.fatal_mismatches = count;
+    }
+
+    /// The node has been part of its job before, so it waits for that job whoever answers meanwhile.
+    pub fn outlast_strangers(&mut self) {
+        self.fatal_mismatches = usize::MAX;
     }
 
     pub fn set_interface_options(&mut self, options: InterfaceOptions) {
@@ -378,8 +395,13 @@ impl Network {
     fn report_failure(&mut self, now: Time, link: LinkId, error: &io::Error) -> Result<(), Exit> {
         tracing::debug!(%error, link = link.0, "link closed");
         let Some(error) = SecurityError::within(error) else { return Ok(()) };
-        if error.may_be_our_mistake() && !self.links.has_reached_a_peer() {
-            return Err(Exit::Fatal(error.to_string()));
+        if !self.links.has_reached_a_peer() {
+            self.mismatches.extend(error.mismatch_at().map(String::from));
+            if matches!(error, SecurityError::BeyondLoopback(_))
+                || self.mismatches.len() >= self.fatal_mismatches
+            {
+                return Err(Exit::Fatal(error.to_string()));
+            }
         }
         self.warn_now_and_then(now, error);
         Ok(())

@@ -1,6 +1,6 @@
 //! What the four node commands have in common.
 
-use std::{io, net::SocketAddr, path::PathBuf};
+use std::{collections::BTreeSet, io, net::SocketAddr, path::PathBuf};
 
 use anyhow::{Result, anyhow};
 use reshuffle_corpus::Location;
@@ -31,7 +31,8 @@ pub struct FollowerFlags {
 impl FollowerFlags {
     /// As [`begin`], and returns the masters' addresses too.
     pub fn begin(self, role: Role, name: String) -> Result<(Identity, Network, Vec<String>)> {
-        let (identity, network) = begin(role, name, &self.security)?;
+        let (identity, mut network) = begin(role, name, &self.security)?;
+        network.expect_masters(BTreeSet::from_iter(&self.masters).len());
         // A standby that may not be dialled is better found now than when it is needed.
         for master in &self.masters {
             network.security().permit_later(master)?;

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use reshuffle_folder::no_follow;
 use reshuffle_node::worker::{TrainerFiles, Worker, WorkerConfig};
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
-use reshuffle_store::{FolderDisk, OpenError};
+use reshuffle_store::{Disk, FolderDisk, OpenError};
 use reshuffle_wire::{
     access::Role,
     control::LaunchId,
@@ -60,6 +60,9 @@ pub fn run(args: Args) -> Result<()> {
         let is_busy = |error: &OpenError| matches!(error, OpenError::InUse(_));
         Ok(host::retry_while_busy(|| FolderDisk::open(&args.dir), is_busy)?)
     })?;
+    if disk.read_header(1).is_ok_and(|header| !header.is_empty()) {
+        network.outlast_strangers();
+    }
     let data_file = disk.data_path();
     let (socket, lease_file) =
         (data_file.with_file_name(FolderDisk::SOCKET), data_file.with_file_name(FolderDisk::LEASE));

@@ -27,7 +27,7 @@ pub enum SecurityError {
         "another user's process listens at {0}; use another port, or run this as that user, \
          or give both the same --credentials"
     )]
-    OtherUser(SocketAddr),
+    OtherUser(String),
     #[error(
         "refused a caller of another user; run it as the job's user, or give both the same --credentials"
     )]
@@ -42,14 +42,16 @@ impl SecurityError {
         error.get_ref()?.downcast_ref()
     }
 
-    /// Whether the cause may be this node's own flags, rather than the peer's.
-    pub(crate) fn may_be_our_mistake(&self) -> bool {
+    /// The address that was dialled, if the cause may be this node's own flags as well as whoever listens there.
+    pub(crate) fn mismatch_at(&self) -> Option<&str> {
         match self {
+            Self::OtherCredentials(address) | Self::NoCredentials(address) | Self::OtherUser(address) => {
+                Some(address)
+            }
             Self::BeyondLoopback(_)
-            | Self::OtherCredentials(_)
-            | Self::NoCredentials(_)
-            | Self::OtherUser(_) => true,
-            Self::WrongRole { .. } | Self::CallerOfOtherUser | Self::Forbidden(_) => false,
+            | Self::WrongRole { .. }
+            | Self::CallerOfOtherUser
+            | Self::Forbidden(_) => None,
         }
     }
 }

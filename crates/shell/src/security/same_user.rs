@@ -45,7 +45,7 @@ pub fn check_caller(socket: &impl AsFd) -> io::Result<()> {
 /// As [`check_caller`], for a socket that we have connected.
 pub fn check_dialled(socket: &impl AsFd) -> io::Result<()> {
     let (ours, theirs) = ends(socket)?;
-    let refusal = || SecurityError::OtherUser(theirs);
+    let refusal = || SecurityError::OtherUser(theirs.to_string());
     // In this order: a connection that waits to be accepted after that has waited at this very listener.
     let listener = find(theirs, nowhere(theirs))?;
     if let Some(listener) = listener {
