@@ -4,7 +4,7 @@ mod common;
 
 use common::{Stage, WORKER};
 use reshuffle_node::LinkId;
-use reshuffle_wire::control::{Order, ToMaster};
+use reshuffle_wire::control::{JobState, Order, RoleInfo, Roster, ToMaster};
 
 const FIRST: LinkId = LinkId(1);
 const SECOND: LinkId = LinkId(2);
@@ -26,6 +26,26 @@ fn the_second_is_refused_if_the_first_answers() {
     assert!(
         clash.orders_to(SECOND).any(|order| matches!(order, Order::Refused(line) if line.contains("--name")))
     );
+}
+
+#[test]
+fn a_second_that_has_served_the_job_keeps_trying_and_the_status_shows_the_clash() {
+    const OPERATOR: LinkId = LinkId(3);
+    let status = |stage: &mut Stage| {
+        stage.say(FIRST, &ToMaster::Worker(Default::default()));
+        stage.say(OPERATOR, &ToMaster::AskStatus);
+        let Some(Order::Status(status)) = stage.orders_to(OPERATOR).last() else { panic!("no status") };
+        status
+    };
+    let mut stage = Stage::new(1, Default::default());
+    stage.greet(FIRST, "w0", WORKER);
+    let job = status(&mut stage);
+    let remembered = Some(JobState::new(job.spec, Roster { run: 1, ..Roster::first(job.members) }, None));
+    stage.greet(SECOND, "w0", RoleInfo::Worker { disk: Default::default(), remembered, launch: None });
+    stage.say(FIRST, &ToMaster::Pong { number: SECOND.0 });
+    assert!(matches!(stage.orders_to(SECOND).last(), Some(Order::WrongJob(_))));
+    assert!(status(&mut stage).workers[0].problem.as_ref().unwrap().contains("claims this name"));
+    assert!((0..10).any(|_| status(&mut stage).workers[0].problem.is_none()));
 }
 
 #[test]

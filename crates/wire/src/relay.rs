@@ -2,7 +2,7 @@
 //! Under multicast and peers there is no relay, and workers exchange the same messages with each sender.
 
 use bytes::Bytes;
-use reshuffle_plan::{Fingerprint, JobId, SampleId};
+use reshuffle_plan::{Fingerprint, JobId, Membership, SampleId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::address::{Address, AddressBook, Receivers, address_of, aliases};
@@ -68,8 +68,19 @@ pub enum ToRelay {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Caller {
-    Sender { incarnation: Incarnation },
-    Worker { name: String },
+    Sender {
+        incarnation: Incarnation,
+    },
+    Worker {
+        #[serde(deserialize_with = "worker_name")]
+        name: String,
+    },
+}
+
+/// The name is kept for as long as the link is, and goes into logs.
+fn worker_name<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let name = <&str>::deserialize(deserializer)?;
+    Membership::check_name(name).map(|()| name.into()).map_err(serde::de::Error::custom)
 }
 
 impl ToRelay {

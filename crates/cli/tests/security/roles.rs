@@ -59,6 +59,27 @@ fn workers_senders_and_relays_cannot_read_the_status() {
 }
 
 #[test]
+fn a_long_message_of_a_role_that_has_none_is_refused_without_being_decoded() {
+    let job = Job::start();
+    let long = ToMaster::ChangeMembers { add: vec!["w".repeat(2 << 20)], remove: Vec::new() };
+    for role in all_but(&[Role::Worker, Role::Operator]) {
+        assert_refused(job.dial(insider(role), &job.master).say(&long), role, "send so long a message");
+    }
+}
+
+#[test]
+fn a_relay_or_a_sender_takes_no_worker_whose_name_is_none() {
+    for transport in ["relay", "peers"] {
+        let job = Job::over(transport);
+        let (address, id) = (job.address_listed_to(Role::Worker), job.status().spec.id());
+        let hello = |name: String| ToRelay::hello_worker(id, name);
+        job.attach(Role::Worker, &address, &hello("w".repeat(128)));
+        let mut link = job.dial(insider(Role::Worker), &address);
+        assert_eq!(link.say(&hello("w".repeat(129))).bodies().next(), None);
+    }
+}
+
+#[test]
 fn only_an_operator_changes_the_membership() {
     let job = Job::start();
     let change = ToMaster::ChangeMembers { add: vec!["guest".into()], remove: vec!["w1".into()] };

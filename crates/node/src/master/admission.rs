@@ -105,12 +105,13 @@ impl Master {
         self.observe_term(now, term_seen);
         let kind = match role {
             RoleInfo::Worker { disk, remembered, .. } => {
+                let knows_the_job = remembered.is_some();
                 if let Some(state) = remembered {
                     self.restore_if_later(now, &name, state, out);
                 }
                 let votes = Votes::new(voter.is_caught_up, voter.knows_other_masters);
                 self.merge_votes(now, voter);
-                let applicant = Applicant { name, incarnation, disk, votes, heard_at: now };
+                let applicant = Applicant { name, incarnation, disk, knows_the_job, votes, heard_at: now };
                 return self.admit_or_challenge(now, link, applicant, out);
             }
             RoleInfo::Sender { .. } => NodeKind::Sender(SenderReport::default()),

@@ -33,6 +33,8 @@ pub struct Applicant {
     pub name: String,
     pub incarnation: Incarnation,
     pub disk: DiskLimit,
+    /// Its disk has served this job.
+    pub knows_the_job: bool,
     pub votes: Votes,
     pub heard_at: Time,
 }
@@ -50,6 +52,8 @@ pub struct WorkerSlot {
     /// Until then its last report may be an old one from before a silence, with later ones queued behind it.
     pub backlog_until: Option<Time>,
     pub noted_silent: bool,
+    /// Until then the name counts as claimed by a second process, which keeps trying.
+    pub contested_until: Time,
     /// How much of the time since it was heard counts towards its eviction.
     pub silence: Duration,
     pub rights: VotingRights,
@@ -162,6 +166,7 @@ impl WorkerSlot {
             heard_at: now,
             backlog_until: None,
             noted_silent: false,
+            contested_until: Time::ZERO,
             silence: Duration::ZERO,
             rights: VotingRights::default(),
             report: None,
@@ -214,8 +219,9 @@ impl Told {
     }
 }
 
-/// A caller's words end up in the record, so their length is ours to choose.
+/// A caller's words end up in the record, so their length is ours to choose, and on terminals, which they must not steer.
 pub fn clipped(text: String) -> String {
+    let text = text.replace(char::is_control, " ");
     // Enough for two long paths and a remedy.
     if text.len() <= 1000 {
         return text;

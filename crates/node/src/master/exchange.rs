@@ -11,6 +11,8 @@ use crate::{Outbox, Time, machine::ms};
 
 /// Time for a receipt to arrive, and for a heartbeat to tell of it.
 const STUCK_AFTER: Duration = ms(700);
+/// Even the addresses of the most workers that a job can have then fit in one message.
+const MAX_ADDRESS_BYTES: usize = 100;
 
 /// Workers' addresses. Each change is numbered, so that a link carries it only once.
 #[derive(Default)]
@@ -23,7 +25,8 @@ pub struct Directory {
 impl Directory {
     pub fn set(&mut self, name: &str, address: &str) {
         let latest = self.latest.get(name);
-        if latest.is_some_and(|number| self.changes[number].1 == address) {
+        if address.len() > MAX_ADDRESS_BYTES || latest.is_some_and(|number| self.changes[number].1 == address)
+        {
             return;
         }
         let number = self.next_number();

@@ -9,7 +9,12 @@ use super::{
     Master,
     callers::{Applicant, Caller, NODE_GONE_AFTER, Told, WorkerSlot},
 };
-use crate::{LinkId, Outbox, Time};
+use crate::{LinkId, Outbox, Time, machine::ms};
+
+/// Several times as long as a worker takes to try again.
+const CONTESTED_FOR: Duration = ms(3000);
+pub const CONTESTED: &str =
+    "a second process, whose disk has served this job, claims this name; stop the wrong one";
 
 impl Master {
     /// Admits the worker, unless another process holds its name: then that one is asked to show that it lives.
@@ -41,7 +46,7 @@ impl Master {
     }
 
     fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
-        let Applicant { name, incarnation, disk, votes, heard_at } = applicant;
+        let Applicant { name, incarnation, disk, votes, heard_at, .. } = applicant;
         if let Some(old) = self.workers.get(&name).and_then(|slot| slot.link) {
             self.hang_up(now, old, out);
         }
@@ -50,6 +55,7 @@ impl Master {
             self.record.note_as(EventKind::Recovery, now, format!("worker {name} restarted"));
         }
         (slot.link, slot.disk, slot.heard_at) = (Some(link), disk, heard_at);
+        slot.contested_until = Time::ZERO;
         (slot.told, slot.votes) = (Told::nothing(now), votes);
         (slot.rights, slot.silence) = (self.electorate.rights(&name), Duration::ZERO);
         let rivals = self
@@ -65,11 +71,20 @@ impl Master {
     /// Refuses the second of two processes with one name.
     /// The first has answered since the second came. Heartbeats would not prove that it lives, as a dead
     /// process's can arrive late.
+    ///
+    /// One that has served the job may be the real one, so it is not made to exit.
     pub(super) fn refuse_challenger(&mut self, now: Time, link: LinkId, name: &str, out: &mut Outbox) {
-        if matches!(self.callers.get(&link), Some(Caller::Challenger(applicant)) if applicant.name == name) {
+        let Some(Caller::Challenger(applicant)) = self.callers.get(&link) else { return };
+        let Some(slot) = self.workers.get_mut(name).filter(|_| applicant.name == name) else { return };
+        if !applicant.knows_the_job {
             let line = format!("a worker named {name} is already running; give this one another --name");
-            self.answer_and_close(now, link, Order::Refused(line), out);
+            return self.answer_and_close(now, link, Order::Refused(line), out);
         }
+        if std::mem::replace(&mut slot.contested_until, now + CONTESTED_FOR) <= now {
+            self.record.note(now, format!("worker {name}: {CONTESTED}"));
+        }
+        let line = format!("another process has the name {name} there; stop the wrong one");
+        self.answer_and_close(now, link, Order::WrongJob(line), out);
     }
 
     /// Admits challengers whose namesake is gone or has fallen silent.

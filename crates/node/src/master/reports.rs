@@ -85,7 +85,9 @@ impl Master {
         if identity != 0 && slot.store_identity.replace(identity).is_some_and(|old| old != identity) {
             self.record.note(now, format!("worker {name} came back with another disk"));
         }
-        if let Some(address) = report.address.take() {
+        // Nobody copies from any other worker, and anybody with a worker's key can make up names.
+        let owns_samples = || self.record.state.release.as_ref().is_some_and(|it| it.members.contains(name));
+        if let Some(address) = report.address.take().filter(|_| slot.index.is_some() || owns_samples()) {
             self.directory.set(name, &clipped(address));
         }
         if let Some(process) =

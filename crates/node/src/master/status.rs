@@ -11,6 +11,7 @@ use reshuffle_wire::{
 use super::{
     Master,
     callers::{Caller, NodeKind, SILENT_AFTER, WorkerSlot, clipped},
+    namesakes::CONTESTED,
 };
 use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
 
@@ -56,7 +57,7 @@ impl Master {
                 slice_samples: progress.map_or(0, |progress| progress.slice_samples),
                 disk_used_bytes: report.disk_used_bytes,
                 damaged_samples: report.damaged_samples,
-                problem: report.problem,
+                problem: (now < slot.contested_until).then(|| CONTESTED.into()).or(report.problem),
                 unicast_cause: report.unicast_cause,
             });
         }

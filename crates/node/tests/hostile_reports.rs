@@ -1,0 +1,36 @@
+//! What a holder of the worker's key tells the master, which passes it on to others.
+
+mod common;
+
+use common::{Stage, WORKER};
+use reshuffle_node::LinkId;
+use reshuffle_wire::control::{Order, ToMaster, WorkerReport};
+
+#[test]
+fn workers_are_told_only_the_addresses_of_members_and_only_short_ones() {
+    let mut stage = Stage::new(3, Default::default());
+    let workers =
+        [("w0", "a:1".into()), ("w1", "b:1".into()), ("w2", "c".repeat(999)), ("guest", "d:1".into())];
+    for (link, (name, address)) in (1..).map(LinkId).zip(workers) {
+        stage.greet(link, name, WORKER);
+        stage.say(link, &ToMaster::Worker(WorkerReport { address: Some(address), ..Default::default() }));
+    }
+    (0..10).for_each(|_| stage.say(LinkId(1), &ToMaster::Worker(Default::default())));
+    let told = stage.orders_to(LinkId(1)).flat_map(|order| match order {
+        Order::Peers(addresses) => addresses,
+        _ => Vec::new(),
+    });
+    assert_eq!(told.map(|(name, _)| name).collect::<Vec<_>>(), ["w0", "w1"]);
+}
+
+#[test]
+fn a_workers_words_are_passed_on_without_control_characters() {
+    let mut stage = Stage::new(1, Default::default());
+    stage.greet(LinkId(1), "w0", WORKER);
+    let problem = Some("a\x1b]52\x07b\u{9b}c\nd".into());
+    stage.say(LinkId(1), &ToMaster::Worker(WorkerReport { problem, is_blocked: true, ..Default::default() }));
+    stage.say(LinkId(2), &ToMaster::AskStatus);
+    let Some(Order::Status(status)) = stage.orders_to(LinkId(2)).last() else { panic!("no status") };
+    assert_eq!(status.workers[0].problem.as_deref(), Some("a ]52 b c d"));
+    assert!(status.events.iter().all(|event| !event.text.contains(char::is_control)));
+}
