@@ -5,24 +5,32 @@ import os
 import socket
 import struct
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
 
 from cluster import PATIENCE_S, assert_whole, free_port, wait_until
+from reshuffle import Unreachable, connect
 from test_security import mode, refusal, reshuffle, running
 
 OTHER_USER = 65534
 PRECIOUS = b"a month of training"
 
 
-def socket_of_another_user():
-    """The kernel takes a socket for the user's who made it."""
-    os.seteuid(OTHER_USER)
+@contextlib.contextmanager
+def as_user(user):
+    os.seteuid(user)
     try:
-        link = socket.socket()
+        yield
     finally:
         os.seteuid(0)
+
+
+def socket_of_another_user():
+    """The kernel takes a socket for the user's who made it."""
+    with as_user(OTHER_USER):
+        link = socket.socket()
     link.settimeout(PATIENCE_S)
     return link
 
@@ -161,6 +169,22 @@ def test_a_teams_folder_a_shared_one_and_a_mounted_volume_can_be_used(corpus, tm
         job = ["--corpus", tmp_path / "corpus", "--dir", folder, "--port", str(free_port())]
         subprocess.run([*prefix, "reshuffle", "run", *job, "--", "true"], check=True, timeout=PATIENCE_S)
     assert list((public / "run-0").iterdir()) == []
+
+
+@pytest.mark.root
+def test_a_trainer_talks_to_another_users_socket_only_as_one_of_its_group():
+    # Both users must be able to reach it, which they cannot under tmp_path.
+    with tempfile.TemporaryDirectory(dir="/tmp") as public, socket.socket(socket.AF_UNIX) as impostor:
+        os.chmod(public, 0o1777)
+        with as_user(OTHER_USER):
+            impostor.bind(path := f"{public}/worker.sock")
+            impostor.listen()
+        os.chmod(path, 0o666)
+        with as_user(OTHER_USER - 1):
+            connect(path)
+        give_away(path)
+        with pytest.raises(Unreachable, match="another user listens there"), as_user(OTHER_USER - 1):
+            connect(path)
 
 
 def test_a_worker_follows_no_link_named_as_its_lease(tmp_path, precious):

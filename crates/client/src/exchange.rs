@@ -1,7 +1,9 @@
 //! One request and its answer, on a connection of their own, asked again if the worker goes away.
 
 use std::{
+    fs,
     io::{self, ErrorKind, Read},
+    os::unix::fs::MetadataExt,
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -11,6 +13,10 @@ use reshuffle_folder::Folder;
 use reshuffle_wire::{
     local::{Entry, Progress, Request, Response, SliceHeader},
     message::{self, DecodeError, LENGTH_BYTES},
+};
+use rustix::{
+    net::sockopt::socket_peercred,
+    process::{getegid, geteuid, getgroups},
 };
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -240,7 +246,26 @@ fn connect_to(path: &Path) -> io::Result<Socket> {
         }
         (Err(error), None) => return Err(error),
     }
+    check_listener(&stream, path)?;
     Ok(stream)
+}
+
+/// Refuses a listener that no worker can be: another user's, which lets us in otherwise than through a group of ours.
+/// He may have taken the folder's name before our worker could. Root is let in everywhere, and so cannot tell.
+fn check_listener(stream: &Socket, path: &Path) -> io::Result<()> {
+    let (ours, theirs) = (geteuid(), socket_peercred(stream)?.uid);
+    if ours == theirs || ours.is_root() || theirs.is_root() {
+        return Ok(());
+    }
+    let socket = fs::metadata(path)?;
+    let is_in_group = getgroups()?.into_iter().chain([getegid()]).any(|group| group.as_raw() == socket.gid());
+    if socket.uid() == theirs.as_raw() && is_in_group {
+        return Ok(());
+    }
+    Err(io::Error::new(
+        ErrorKind::PermissionDenied,
+        "another user listens there, and not for a group of yours",
+    ))
 }
 
 fn is_timeout(error: &io::Error) -> bool {
