@@ -3,7 +3,7 @@
 mod common;
 
 use common::{Stage, WORKER};
-use reshuffle_node::LinkId;
+use reshuffle_node::{Action, LinkId};
 use reshuffle_wire::control::{Order, ToMaster, WorkerReport};
 
 #[test]
@@ -21,6 +21,21 @@ fn workers_are_told_only_the_addresses_of_members_and_only_short_ones() {
         _ => Vec::new(),
     });
     assert_eq!(told.map(|(name, _)| name).collect::<Vec<_>>(), ["w0", "w1"]);
+}
+
+#[test]
+fn callers_that_are_no_members_can_leave_only_so_many_checkpoints() {
+    let names = Vec::from_iter((0..8200).map(|number| format!("{number:0128}"))).join(",");
+    let turned_away = |count_of: fn(u64) -> u64| {
+        let mut stage = Stage::new(1, Default::default());
+        for guest in 1..=10 {
+            stage.greet(LinkId(guest), &format!("guest{guest}"), WORKER);
+            let megabyte = format!("{names}:{}", count_of(guest)).parse().unwrap();
+            stage.say(LinkId(guest), &ToMaster::Checkpoint(megabyte));
+        }
+        stage.out.actions.iter().filter(|action| matches!(action, Action::Close(_))).count()
+    };
+    assert_eq!((turned_away(|_| 1), turned_away(|guest| guest)), (0, 2));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Taking in what connected nodes report, and noticing when they fall silent or leave.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use reshuffle_plan::{Needs, Portion};
+use reshuffle_plan::{Checkpoint, Needs, Portion};
 use reshuffle_wire::{
     control::{GoalId, Order, SenderReport, ToMaster, WorkerReport},
     status::EventKind,
@@ -14,6 +14,8 @@ use super::{
     orders::needs_to_send,
 };
 use crate::{LinkId, Outbox, Time};
+
+const MAX_GUESTS_CHECKPOINT_BYTES: usize = 8 << 20;
 
 impl Master {
     /// What a worker asks for.
@@ -45,7 +47,7 @@ impl Master {
         }
         match message {
             ToMaster::Worker(report) => self.take_worker_report(now, name, report),
-            ToMaster::Checkpoint(checkpoint) => slot.checkpoint = Some(checkpoint),
+            ToMaster::Checkpoint(checkpoint) => self.take_checkpoint(now, name, checkpoint, out),
             ToMaster::Vote { round } => slot.votes.answer(round),
             ToMaster::Leaving { term } => self.observe_term(now, term),
             ToMaster::Pong { number } => self.refuse_challenger(now, LinkId(number), name, out),
@@ -73,6 +75,27 @@ impl Master {
             orders.extend(needs_to_send(link, &mut node.told));
         }
         self.send_orders(orders, out);
+    }
+
+    /// Anybody with a worker's key can call under made-up names, so what those who are no members can make the master
+    /// keep is bounded. Honest ones all name the same checkpoint, and share one copy.
+    fn take_checkpoint(&mut self, now: Time, name: &str, mut checkpoint: Checkpoint, out: &mut Outbox) {
+        if let Some(link) =
+            self.workers.get(name).filter(|slot| slot.index.is_none()).and_then(|slot| slot.link)
+        {
+            let guests = self.workers.values().filter(|slot| slot.index.is_none());
+            let kept: BTreeMap<_, _> =
+                guests.filter_map(|slot| slot.checkpoint.as_ref()).map(|it| (it.id(), it)).collect();
+            let kept_bytes: usize = kept.values().map(|it| it.text_bytes()).sum();
+            match kept.get(&checkpoint.id()) {
+                Some(&same) if *same == checkpoint => checkpoint = same.clone(),
+                None if kept_bytes < MAX_GUESTS_CHECKPOINT_BYTES => {}
+                _ => return self.hang_up(now, link, out),
+            }
+        }
+        if let Some(slot) = self.workers.get_mut(name) {
+            slot.checkpoint = Some(checkpoint);
+        }
     }
 
     /// Keeps the report, and notes in the record what has changed since the last.

@@ -96,6 +96,10 @@ impl Checkpoint {
         self.id
     }
 
+    pub fn text_bytes(&self) -> usize {
+        self.text.len()
+    }
+
     /// Those with whom the epoch began.
     pub fn first_members(&self) -> Membership {
         self.stages().next().expect("any text has a first stage").0
