@@ -131,6 +131,12 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Writes followed another user's links](bug-planted-folders.md)
 - [A staged corpus was open to all](bug-staged-corpus-was-public.md)
 - [A folder stood for whoever had its port](bug-folder-stood-for-another-job.md)
+- [One message stalled the master](bug-one-message-stalled-the-master.md)
+- [Secrets in errors, and a password outside TLS](bug-secrets-in-the-clear.md)
+- [A stranger stopped a node that restarted](bug-stranger-stopped-a-restarted-node.md)
+- [Made-up names filled memory and cut links](bug-made-up-names.md)
+- [A worker's report steered terminals](bug-report-steered-terminals.md)
+- [A stolen name made the real worker exit](bug-stolen-name.md), which is fixed in part
 
 ### `reshuffle run`
 

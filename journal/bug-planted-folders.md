@@ -8,6 +8,8 @@ that. A worker did the same through a link named `lease`.
 **Fix.** `crates/folder/src/owner.rs`. A claimed folder and its entries must be ours or root's, and it is closed to other writers if it can be.
 No name on the way to it may be another user's in a folder where anybody can write. Files are opened with `O_NOFOLLOW`, or unlinked and created anew.
 Manifests, staging, credentials, reports and charts get the check of their path too. `deploy/train.sbatch` takes another name if its own is taken.
+A trainer that is started regardless would have read from the other user's socket, so the client asks who listens, and refuses a user who lets it in otherwise
+than through a group. A trainer of root's cannot tell.
 
 Three right uses would have been refused by a plain comparison of owners, and work: a team's folder above ours; a volume that is mounted into a
 container with the host's owner; and a file system that gives our files to somebody else, which a short-lived file finds out.
@@ -15,7 +17,7 @@ container with the host's owner; and a file system that gives our files to someb
 **Cost.** A colleague's folder directly under a place like `/tmp` is refused, since it cannot be told from a planted one. Whoever may rename things in a
 folder above ours is still trusted.
 
-**Tests.** `test_no_command_works_in_what_another_user_has_planted`, `test_no_output_follows_another_users_link` and
-`test_a_worker_follows_no_link_named_as_its_lease` in `tests/test_other_users.py`.
+**Tests.** `test_no_command_works_in_what_another_user_has_planted`, `test_no_output_follows_another_users_link`,
+`test_a_trainer_talks_to_another_users_socket_only_as_one_of_its_group` and `test_a_worker_follows_no_link_named_as_its_lease` in `tests/test_other_users.py`.
 
 **Cases.** `security/planted_dir_destroys_files`, `launch/foreign_dir_truncates_files`, `disk/lease_is_a_link`.

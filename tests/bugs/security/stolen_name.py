@@ -1,9 +1,9 @@
 """docs/promises.md, the barrier: "An epoch is released once every member has asked for it and holds its
 slice"; "a worker restarts: its trainers wait, and carry on". While w2 restarts, a holder of the worker's key
-takes its name. The real w2 is refused and exits with 2, which systemd and `run` take as final, and the
+takes its name. The real w2 keeps trying, and `status` shows the clash. But meanwhile the
 impostor has epoch 1 released with a third of the corpus on nobody's disk.
 
-Cause: crates/node/src/master/namesakes.rs:16-32: a name belongs to whoever connects first, and all workers
+Cause: crates/node/src/master/namesakes.rs: a name belongs to whoever connects first, and all workers
 share one certificate.
 """
 
