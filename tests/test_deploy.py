@@ -1,4 +1,4 @@
-"""The systemd unit in deploy/, on loopback. `make test-schedulers` also puts it through systemd."""
+"""The files in deploy/, on loopback. `make test-schedulers` also puts them through systemd and Slurm."""
 
 import os
 import re
@@ -61,3 +61,21 @@ def test_the_systemd_units_command_and_settings_run_a_job(start, tmp_path, corpu
 
     parts = in_parallel(first_slice, hosts)
     assert {key: part[place] for part in parts for place, key in enumerate(part.keys)} == corpus
+
+
+def test_the_batch_script_takes_another_folder_if_its_name_is_taken(tmp_path):
+    stand_ins = {"srun": 'shift 2; exec "$@"', "reshuffle": 'stat -c "%F %a %n" "$RESHUFFLE_DIR"'}
+    for name, script in stand_ins.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    variables = {"SLURM_JOB_ID": "7", "LOCAL_DISK": str(tmp_path), "RESHUFFLE_INSECURE": "1"}
+    environment = variables | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+
+    def folder_used():
+        return subprocess.check_output(["bash", DEPLOY / "train.sbatch"], env=environment, text=True)
+
+    usual = tmp_path / "reshuffle-job-7"
+    assert folder_used() == f"directory 700 {usual}\n"
+    usual.symlink_to(tmp_path)
+    assert folder_used().startswith(f"directory 700 {usual}.")
+    assert list(tmp_path.glob("reshuffle-job-*")) == [usual]

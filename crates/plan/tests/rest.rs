@@ -126,7 +126,7 @@ fn checking_a_text_takes_time_by_its_length_and_not_by_members_times_stages() {
             text.parse::<Checkpoint>().unwrap();
             began.elapsed()
         };
-        (0..3).map(time).min().unwrap()
+        (0..5).map(time).min().unwrap()
     });
-    assert!(many_stages < 100 * one_stage, "{many_stages:?} against {one_stage:?}");
+    assert!(many_stages < 20 * one_stage, "{many_stages:?} against {one_stage:?}");
 }
