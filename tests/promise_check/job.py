@@ -118,6 +118,9 @@ class Disk:
         os.close(descriptor)
         yield
         self.unmount()
+        # A process that is still exiting may hold the dead file system, and a mount would get that again.
+        while sh("losetup", "--associated", self.image):
+            time.sleep(0.02)
         sh("mount", "-o", "loop", self.image, self.path)
 
 
