@@ -108,7 +108,11 @@ class Disk:
         sh("mount", "-o", "loop", self.image, path)
 
     def unmount(self):
-        sh("umount", self.path)
+        """A process that was killed may take a moment to close its files."""
+        deadline = time.monotonic() + 30
+        while subprocess.run(["umount", self.path], capture_output=True).returncode:
+            assert time.monotonic() < deadline, f"{self.path} stays busy"
+            time.sleep(0.05)
 
     @contextlib.contextmanager
     def power_cut(self):
@@ -147,12 +151,19 @@ class Job:
         self.originals = {}
         self.tools, self.covered, self.liar = [], [], None
         self.root.mkdir()
+        # Those that still run an earlier version: nodes, each with its trainers, and the operator.
+        self.outdated = {*HOSTS, "operator"} if settings["upgrade_from"] else set()
         self.record = (self.root / "record.jsonl").open("w")
 
     def use(self, transport):
         self.settings = self.settings | {"transport": transport}
         self.carriers = ["s0", "s1"] + ["r0", "r1"] * (transport == "relay")
         self.hosts = ["etcd"] * self.settings["etcd"] + self.masters + self.carriers + WORKERS
+
+    def program(self, host, name="reshuffle"):
+        if host in self.outdated:
+            return str(Path(self.settings["upgrade_from"], name))
+        return sys.executable if name == "python" else name
 
     def note(self, kind, **fields):
         self.take({"kind": kind, "t": time.monotonic(), **fields})
@@ -196,8 +207,8 @@ class Job:
             "validation"
         ]
         self.disk = settings["disk"] and int(settings["disk"] * sum(size for _, size in corpus.values()))
-        sh("reshuffle", "credentials", self.root / "keys")
-        sh("reshuffle", "index", self.root / "corpus", *self.selection)
+        sh(self.program("operator"), "credentials", self.root / "keys")
+        sh(self.program("operator"), "index", self.root / "corpus", *self.selection)
         self.note(
             "job",
             settings=settings,
@@ -289,7 +300,7 @@ class Job:
                 *(["--disk", self.disk] if self.disk else self.own_spares.get(host, [])),
             ],
         }[host[0]]
-        return ["reshuffle", *flags, "--name", host, *self.keys]
+        return [self.program(host), *flags, "--name", host, *self.keys]
 
     def start(self, host):
         with self.lock, open(self.root / f"{host}.log", "a") as log:
@@ -435,7 +446,12 @@ class Job:
             }
             with open(self.root / "trainers.log", "a") as log:
                 process = subprocess.Popen(
-                    [sys.executable, "-B", Path(__file__).with_name("trainer.py"), json.dumps(me)],
+                    [
+                        self.program(who[0], "python"),
+                        "-B",
+                        Path(__file__).with_name("trainer.py"),
+                        json.dumps(me),
+                    ],
                     stdout=subprocess.PIPE,
                     stderr=log,
                 )
@@ -457,7 +473,10 @@ class Job:
     def command(self, *argv, timeout):
         try:
             done = subprocess.run(
-                ["reshuffle", *map(str, [*argv, *self.keys])], capture_output=True, text=True, timeout=timeout
+                [self.program("operator"), *map(str, [*argv, *self.keys])],
+                capture_output=True,
+                text=True,
+                timeout=timeout,
             )
             return done.returncode, done.stdout, done.stderr.strip()
         except subprocess.TimeoutExpired:

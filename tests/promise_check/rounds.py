@@ -527,6 +527,25 @@ def liar(job):
     assert "lied" in (job.root / "liar.log").read_text(), "the liar said nothing"
 
 
+def upgrade(job):
+    """The job moves to this version in mid-epoch: after a power cut, or one machine at a time."""
+    restart_trainers(job, job.rng.choice(["one restarts", "jump", "elastic"]))
+    time.sleep(job.rng.uniform(0.1, 2))
+    if job.rng.random() < 0.5:
+        fault(job, "power cut")
+        job.cut_power()
+    fault(job, "upgrade", silences=WORKERS)
+    job.order(held=WORKERS)
+    for host in job.rng.sample(job.hosts, len(job.hosts)):
+        job.stop_trainers([host])
+        job.kill(host)
+        job.outdated.remove(host)
+        job.start(host)
+        time.sleep(job.rng.uniform(0, 0.3))
+    job.outdated.clear()
+    restart_trainers(job, "all restart")
+
+
 ROUNDS = {
     mixed: 6,
     jump: 2,

@@ -49,6 +49,7 @@ def settings_for(args, rng):
         "disk": rng.choice([None, None, 0.8 if samples > 99 else None]),
         "discards": rng.random() < 0.7,
         "validation": rng.random() < 0.5 and not args.launches,
+        "upgrade_from": args.upgrade_from,
         "is_elastic": rng.random() < 0.4 and args.launches,
     }
 
@@ -57,9 +58,8 @@ def run_job(root, settings, choices, deadline):
     with sandbox.Job(root, settings) as job:
         goes_on = rounds.calm(job)
         # Rounds come from a generator of their own, so that timing has no say in them.
-        for play in random.Random(settings["seed"]).choices(
-            list(choices), list(choices.values()), k=8 * goes_on
-        ):
+        plays = random.Random(settings["seed"]).choices(list(choices), list(choices.values()), k=8)
+        for play in ([rounds.upgrade] * bool(job.outdated) + plays) * goes_on:
             job.note("round", name=play.__name__)
             play(job)
             if not rounds.settle(job) or play in rounds.MAY_SPLIT or time.monotonic() > deadline:
@@ -127,6 +127,9 @@ def main():
     )
     parser.add_argument("--launches", action="store_true", help="PyTorch trainers under `reshuffle run`")
     parser.add_argument("--large-samples", action="store_true", help="of 4 MB, in every job")
+    parser.add_argument(
+        "--upgrade-from", metavar="BIN", help="has an earlier `reshuffle` and `python`, which begin each job"
+    )
     parser.add_argument("--spare", type=float, help="instead of one drawn for each job")
     parser.add_argument(
         "--bound", type=float, default=45, help="seconds within which a healed job must deliver two epochs"
