@@ -135,7 +135,8 @@ fn ask_one(
 /// Connects when it is first used, and never again.
 struct MasterLink {
     address: String,
-    stream: Option<Box<dyn Duplex>>,
+    /// With the socket under it.
+    stream: Option<(Box<dyn Duplex>, TcpStream)>,
 }
 
 impl MasterLink {
@@ -146,10 +147,11 @@ impl MasterLink {
         security: &Security,
         timeout: Duration,
     ) -> io::Result<Vec<u8>> {
-        let stream = match &mut self.stream {
+        let (stream, socket) = match &mut self.stream {
             Some(stream) => stream,
             None => self.stream.insert(connect(&self.address, security, timeout)?),
         };
+        socket.set_read_timeout(Some(timeout))?;
         stream.write_all(&message::encode(request))?;
         stream.flush()?;
         let mut prefix = [0; message::LENGTH_BYTES];
@@ -160,11 +162,11 @@ impl MasterLink {
     }
 }
 
-fn connect(master: &str, security: &Security, timeout: Duration) -> io::Result<Box<dyn Duplex>> {
+fn connect(master: &str, security: &Security, timeout: Duration) -> io::Result<(Box<dyn Duplex>, TcpStream)> {
     let address = resolve_within(master, LOOKUP_TIMEOUT)?;
     security.permit(address)?;
     let socket = TcpStream::connect_timeout(&address, timeout)?;
     socket.set_read_timeout(Some(timeout))?;
     socket.set_nodelay(true)?;
-    security.dialled_blocking(socket, master, Role::Master)
+    Ok((security.dialled_blocking(socket.try_clone()?, master, Role::Master)?, socket))
 }
