@@ -9,8 +9,8 @@ pub use self::{
     claim::{ClaimError, Parents},
     handle::Folder,
     owner::{
-        belongs_to_another_user, copy, create_anew, create_folder, create_parents, no_follow, refuse_planted,
-        withhold,
+        belongs_to_another_user, copy, create_anew, create_folder, create_parents, no_follow, open_output,
+        refuse_planted, withhold, write_output,
     },
     swap::overwrite,
 };

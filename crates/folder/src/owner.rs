@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, DirBuilder, File, Metadata, OpenOptions, Permissions},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
@@ -94,6 +94,24 @@ pub fn no_follow() -> OpenOptions {
     let mut options = File::options();
     options.custom_flags(OFlags::NOFOLLOW.bits() as i32);
     options
+}
+
+/// Opens a file that the user has named for writing, and keeps what it holds. It may be a link of the user's own, such
+/// as `/dev/stdout`, but none that was planted, even just after the check.
+pub fn open_output(path: &Path) -> io::Result<File> {
+    let is_own_link = path.symlink_metadata().is_ok_and(|found| found.is_symlink() && is_ours(path, &found));
+    refuse_planted(path)?;
+    let mut options = if is_own_link { File::options() } else { no_follow() };
+    options.write(true).create(true).truncate(false).open(path)
+}
+
+/// Replaces what the file holds, as [`open_output`] opens it.
+pub fn write_output(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = open_output(path)?;
+    if file.metadata()?.is_file() {
+        file.set_len(0)?;
+    }
+    file.write_all(bytes)
 }
 
 /// Creates a file with this mode, less the umask, in place of whatever had its name. Nobody else has it open.

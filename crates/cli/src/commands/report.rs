@@ -1,11 +1,10 @@
 use std::{
-    fs,
     io::{Write, stdout},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Result, anyhow};
-use reshuffle_folder::refuse_planted;
+use reshuffle_folder::write_output;
 
 use crate::{report, run_argument::RunArgument};
 
@@ -28,7 +27,6 @@ pub fn run(Args { run, output }: Args) -> Result<()> {
 
 pub fn write(run: &RunArgument, output: &Path) -> Result<()> {
     let page = report::render(&run.status()?)?;
-    refuse_planted(output)
-        .and_then(|()| fs::write(output, page))
+    write_output(output, page.as_bytes())
         .map_err(|error| anyhow!("cannot write {}: {error}; give another --output", output.display()))
 }

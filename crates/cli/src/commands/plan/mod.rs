@@ -6,7 +6,6 @@ mod transports;
 mod validation;
 
 use std::{
-    fs,
     io::{Write, stdout},
     path::PathBuf,
     time::Duration,
@@ -14,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Location;
-use reshuffle_folder::refuse_planted;
+use reshuffle_folder::{open_output, write_output};
 use reshuffle_forecast::{
     Forecast, Idle, Job, KeyBytes, Rates, Training, caveat, forecast, idle_times, least_passes, least_spare,
     usual_epochs, warnings,
@@ -132,9 +131,7 @@ pub fn run(args: Args) -> Result<()> {
     // A path that cannot be written should fail now, not after minutes of planning.
     let unwritable = |path: &PathBuf| format!("cannot write {}; choose another --svg", path.display());
     if let Some(path) = &args.svg {
-        refuse_planted(path)
-            .and_then(|()| fs::File::options().append(true).create(true).open(path))
-            .with_context(|| unwritable(path))?;
+        open_output(path).with_context(|| unwritable(path))?;
     }
 
     let plan = |scheme| {
@@ -185,7 +182,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     if let Some(path) = &args.svg {
         let svg = chart::draw(&job, args.target_period, |job| Ok(args.forecast(job)?.steady.period_s))?;
-        fs::write(path, svg).with_context(|| unwritable(path))?;
+        write_output(path, svg.as_bytes()).with_context(|| unwritable(path))?;
     }
     Ok(())
 }
