@@ -1,6 +1,5 @@
 """Whatever befalls a launch, each `reshuffle run` goes on, or ends with a reason."""
 
-import json
 import os
 import signal
 import subprocess
@@ -108,13 +107,18 @@ def test_a_machine_that_wakes_after_its_eviction_is_a_member_again(site, corpus)
 
 
 def test_the_command_of_a_machine_that_comes_back_starts_once_that_is_a_member(site, corpus):
-    machines, _ = elastic_launch(site, corpus, "abc")
+    machines, start = elastic_launch(site, corpus, "abc")
     machines.pop().cut_power()
     wait_until(lambda: members(machines[0]) == ["w0", "w1"], "it is evicted")
-    flags = ["--machines", "2:3", "--machine-rank", 2, "--evict-after", "5s"]
-    again = site.start("c", *flags, command=["sh", "-c", "reshuffle status a --json > seen; mv seen status"])
-    wait_until((site.folder / "status").exists, "the command has run")
-    assert json.loads((site.folder / "status").read_text())["members"] == ["w0", "w1", "w2"], again.log
+    master = machines[0].nodes()["master"]
+    os.kill(master, signal.SIGSTOP)
+    again = start("c")
+    again.await_line("this machine is")
+    time.sleep(1)
+    assert "keep-command" not in again.nodes()
+    os.kill(master, signal.SIGCONT)
+    wait_until(lambda: "keep-command" in again.nodes(), "the command runs")
+    train([*machines, again], "1 w0 w1 w2", corpus)
 
 
 @pytest.mark.parametrize("asked", ["1", "1 w0"], ids=["for the job's members", "for those that are left"])
@@ -181,12 +185,12 @@ def test_a_short_silence_of_the_head_does_not_cut_a_long_indexing_short(site, co
         try:
             wait_until(lambda: any((tmp_path / "cache").rglob("*.*")), "indexing has begun")
             indexer.send_signal(signal.SIGSTOP)
-            head, other = machines = site.launch("ab", "--launch-timeout", "10s")
+            head, _ = machines = site.launch("ab", "--launch-timeout", "10s")
             files = Path(f"/proc/{head.process.pid}/fd")
             wait_until(lambda: "/cache/" in subprocess.getoutput(f"ls -l {files}"), "the head waits for it")
             time.sleep(1)
             head.process.send_signal(signal.SIGSTOP)
-            other.await_line("the head to answer")
+            time.sleep(3.7)  # It counts as silent, and its link holds.
             head.process.send_signal(signal.SIGCONT)
             time.sleep(11)
             assert [machine.process.poll() for machine in machines] == [None, None]

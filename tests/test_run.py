@@ -366,6 +366,7 @@ def test_a_signal_that_a_slow_keeper_is_sent_too_still_reaches_the_command(site)
     machine.await_line("ready")
     keeper = machine.nodes()["keep-command"]
     os.kill(keeper, signal.SIGSTOP)
+    wait_until(lambda: ") T " in Path(f"/proc/{keeper}/stat").read_text(), "the keeper has stopped")
     for pid in (keeper, machine.process.pid):
         os.kill(pid, signal.SIGUSR1)
     time.sleep(0.5)
