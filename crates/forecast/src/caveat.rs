@@ -36,6 +36,11 @@ pub enum Caveat {
          more than half of uncoded delivery; pack several into each sample"
     )]
     TinySamples { mean_bytes: u64 },
+    #[error(
+        "samples of some sizes compress so much better than others that an epoch may cost more than half of \
+         uncoded delivery; raise --spare, or use --transport peers"
+    )]
+    UnevenCompression,
 }
 
 /// Bounds the time that the check takes: the copies of samples that it follows, summed over its epochs.
@@ -92,11 +97,18 @@ pub fn caveat(
     {
         return Some(Caveat::SmallDisk { slices });
     }
+    if model.sizes.iter().any(|(uncompressed, stored)| uncompressed != stored) {
+        model.sizes = model.sizes.iter().map(|&(_, stored)| (stored, stored)).collect();
+        model.sizes.sort_unstable();
+        if model.stays_under_half() {
+            return Some(Caveat::UnevenCompression);
+        }
+    }
     let mean_bytes = sizes.bytes() / u64::from(sizes.samples());
-    model.sizes.fill(mean_bytes);
+    model.sizes.fill((mean_bytes, mean_bytes));
     let long_slices = Model {
         workers: min_model_workers(1.0 + model.spare),
-        sizes: vec![mean_bytes; MIN_MODEL_SAMPLES as usize],
+        sizes: vec![(mean_bytes, mean_bytes); MIN_MODEL_SAMPLES as usize],
         ..model
     };
     Some(if !long_slices.stays_under_half() {
@@ -119,8 +131,8 @@ struct Model {
     seed: u64,
     spare: f64,
     workers: u32,
-    /// In rising order.
-    sizes: Vec<u64>,
+    /// Before compression, which is what the layout goes by, and as stored. In rising order of the first.
+    sizes: Vec<(u64, u64)>,
     key_bytes: KeyBytes,
     disk_slices: Option<f64>,
     transport: Transport,
@@ -145,9 +157,11 @@ impl Model {
         let kept = all.min(affordable.max(MIN_MODEL_SAMPLES).into());
         let in_proportion = (u64::from(workers) * kept / all) as u32;
         model.workers = in_proportion.max(min_model_workers(model.copies())).min(workers);
+        let uncompressed = spec.sizes.uncompressed();
         for index in 0..kept {
             let samples = (index * all / kept) as u32..((index + 1) * all / kept) as u32;
-            model.sizes.push(spec.sizes.estimate_range(samples.clone()) / samples.len() as u64);
+            let mean = |sizes: &SizeProfile| sizes.estimate_range(samples.clone()) / samples.len() as u64;
+            model.sizes.push((mean(&uncompressed), mean(&spec.sizes)));
         }
         model.sizes.sort_unstable();
         model
@@ -159,8 +173,8 @@ impl Model {
     }
 
     fn stays_under_half(&self) -> bool {
-        let size = |sample| self.sizes[sample as usize];
-        let sizes = SizeProfile::of(self.sizes.len() as u32, size);
+        let size = |sample| self.sizes[sample as usize].1;
+        let sizes = SizeProfile::of(self.sizes.len() as u32, |id| self.sizes[id as usize].0).compressed(size);
         let slice_bytes = sizes.bytes() as f64 / f64::from(self.workers);
         let job = Job {
             spec: JobSpec { seed: self.seed, ..JobSpec::of_sizes(SchemeKind::Ring, self.spare, sizes) },
@@ -210,6 +224,14 @@ mod tests {
     fn disks_far_below_the_layout_are_warned_of() {
         assert_eq!(of(12, 1200, 10_000, Some(1_300_000)), Some(Caveat::SmallDisk { slices: 1.3 }));
         assert_eq!(of(12, 1200, 10_000, Some(3_000_000)), None);
+    }
+
+    #[test]
+    fn a_layout_is_judged_by_the_sizes_that_it_was_made_for() {
+        let by_kind = |light, heavy| move |sample| if sample < 10_000 { light } else { heavy };
+        let sizes = SizeProfile::of(12_000, by_kind(8000, 9000)).compressed(by_kind(230, 9000));
+        let found = caveat(&ring(sizes), KeyBytes::default(), 8, None, Transport::Relay);
+        assert_eq!(found, Some(Caveat::UnevenCompression));
     }
 
     /// With the light samples, `reshuffle plan` has epochs over half.
