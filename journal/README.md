@@ -122,6 +122,12 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Junk was trained on, and data was passed over](bug-junk-was-samples.md)
 - [Damaged tar shards lost samples](bug-damaged-shards-lost-samples.md)
 - [The manifest's summary was trusted too much, and too little](bug-the-manifests-summary.md)
+- [Rows differed from pyarrow's](bug-rows-differed-from-pyarrows.md)
+- [A small Parquet file aborted indexing](bug-parquet-aborted-indexing.md)
+- [Archives were cut into tokens](bug-archives-were-tokens.md)
+- [A listing was not the corpus](bug-listings-were-not-the-corpus.md)
+- [Staging stalled jobs](bug-staging-stalled-jobs.md)
+- [Rows that compress unevenly cost over half](bug-uneven-rows-cost-over-half.md)
 
 ### Masters
 

@@ -243,6 +243,42 @@ def test_token_files_are_held_to_their_settings(folder):
     assert_refused(["index", folder, *TOKENS], folder / "a.idx", "--exclude")
 
 
+@pytest.mark.parametrize("name", ["a.npy.gz", "a.npz", "a.bin.zst", "zstd.bin"])
+def test_packed_tokens_are_not_cut_into_windows(folder, name):
+    tokens = np.arange(1000, dtype=np.uint16)
+    np.savez(archive := io.BytesIO(), tokens)
+    packed = {"a.npy.gz": gzip.compress(tokens), "a.npz": archive.getvalue()}.get(
+        name, zstd(tokens.tobytes())
+    )
+    (folder / name).write_bytes(packed + bytes(len(packed) % 2))
+    assert_refused(["index", folder, *TOKENS], folder / name, "unpack")
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def test_a_schema_that_nests_without_end_is_named(folder):
+    group, depth = b"\x35\x00\x18\x01a\x15\x02\x00", 30_000
+    schema = b"\x48\x01r\x15\x02\x00" + group * depth + b"\x15\x02\x25\x00\x18\x01x\x00"
+    footer = b"\x15\x02\x19\xfc" + varint(depth + 2) + schema + b"\x16\x00\x19\x0c\x00"
+    (folder / "a.parquet").write_bytes(b"PAR1" + footer + len(footer).to_bytes(4, "little") + b"PAR1")
+    assert_refused(["index", folder], folder / "a.parquet", "too deeply")
+
+
+def test_a_bomb_whose_footer_hides_its_size_is_named_before_it_takes_all_memory(folder):
+    values = pa.DictionaryArray.from_arrays([0] * 100_000, pa.array(["a" * 10**6], pa.large_string()))
+    table = pa.table({"texts": pa.ListArray.from_arrays([0, 100_000], values)})
+    options = {"compression": "zstd", "store_schema": False, "dictionary_pagesize_limit": 1 << 30}
+    pq.write_table(table, path := folder / "a.parquet", **options)
+    size = varint(2 * 10**11)
+    assert size in path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(size, b"\x80" * (len(size) - 1) + b"\0"))
+    limited = ["env", "RAYON_NUM_THREADS=2", "prlimit", "--data=3000000000", "--core=0"]
+    done = subprocess.run([*limited, "reshuffle", "index", folder], capture_output=True, text=True)
+    assert f"{path} has a sample of over" in done.stderr
+
+
 def huge_tar_entry(path):
     entry = tarfile.TarInfo("a.bin")
     entry.size = 8 << 30

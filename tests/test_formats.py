@@ -15,6 +15,7 @@ from pydoc_data.topics import topics
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
 from PIL import Image
@@ -97,6 +98,7 @@ def table_of_every_type():
         "time_ns": (pa.time64("ns"), [noon.time(), datetime.time(23, 59, 59, 999_999)]),
         "naive": (pa.timestamp("us"), [noon, datetime.datetime(1900, 1, 1)]),
         "seconds": (pa.timestamp("s", "UTC"), [0, -1]),
+        "zoned_seconds": (pa.list_(pa.timestamp("s", "Asia/Tokyo")), [[0, -1], []]),
         "zoned": (pa.timestamp("ms", "Asia/Tokyo"), [noon, 0]),
         "offset": (pa.timestamp("us", "-03:30"), [noon, 0]),
         "nanoseconds": (pa.timestamp("ns", "UTC"), [1_000_000_001, 1000]),
@@ -111,7 +113,9 @@ def table_of_every_type():
         "map": (pa.map_(pa.string(), pa.date32()), [[("a", noon.date()), ("b", None)], []]),
         "category": (pa.dictionary(pa.int32(), pa.string()), ["cat", "dog"]),
     }
-    return pa.table({name: pa.array([*values, None], kind) for name, (kind, values) in columns.items()})
+    arrays = {name: pa.array([*values, None], kind) for name, (kind, values) in columns.items()}
+    arrays["bool8"] = pa.ExtensionArray.from_storage(pa.bool8(), pa.array([5, 0, None], pa.int8()))
+    return pa.table(arrays)
 
 
 def write_stream(table, path, **options):
@@ -128,6 +132,54 @@ def test_parquet_of_every_type_and_codec_reads_as_in_pyarrow(up, folder):
         expected |= keyed(path.name, pq.read_table(path).to_pylist())
     pq.write_table(table_of_every_type()[:0], folder / "empty.parquet")
     assert comparable(received(up(2, corpus=folder))) == comparable(expected)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"store_schema": False},
+        {"coerce_timestamps": "us", "allow_truncated_timestamps": True},
+        {"use_deprecated_int96_timestamps": True},
+        {"use_compliant_nested_type": False, "use_dictionary": False},
+    ],
+)
+def test_parquet_reads_as_in_pyarrow_however_its_types_were_stored(up, folder, options):
+    table = table_of_every_type()
+    table = table.append_column("ids", pa.StructArray.from_arrays([table["uuid"].chunk(0)], ["id"]))
+    pq.write_table(table, path := folder / "a.parquet", **options)
+    expected = keyed(path.name, pq.read_table(path).to_pylist())
+    assert comparable(received(up(1, corpus=folder))) == comparable(expected)
+
+
+def test_parquet_with_a_dictionary_of_any_type_reads_as_in_pyarrow(up, folder):
+    table, indices = table_of_every_type(), pa.array([1, 0, None, 1])
+    names = ["bool", "int8", "float32", "binary", "fixed", "decimal", "decimal256", "date", "zoned"]
+    columns = {name: pa.DictionaryArray.from_arrays(indices, table[name].chunk(0)[:2]) for name in names}
+    columns["null"] = pa.DictionaryArray.from_arrays(pa.nulls(4, pa.int32()), pa.nulls(0))
+    pq.write_table(pa.table(columns), path := folder / "a.parquet")
+    expected = keyed(path.name, pq.read_table(path).to_pylist())
+    assert comparable(received(up(1, corpus=folder))) == comparable(expected)
+
+
+def test_rows_have_the_columns_that_they_were_partitioned_by(up, folder):
+    table = pa.table({"id": range(6), "label": ["7", "a b/c", None] * 2, "year": [1999, -1] * 3})
+    pq.write_to_dataset(table, folder, partition_cols=["label", "year"])
+    subprocess.run(["reshuffle", "index", folder, "--no-staging"], check=True)
+
+    def assert_as_in_pyarrow(*columns):
+        flags = [f"--columns={column}" for column in columns]
+        rows = received(up(1, *flags, corpus=folder)).values()
+        expected = pyarrow.dataset.dataset(folder, partitioning="hive").to_table(
+            columns=list(columns) or None
+        )
+        assert sorted(map(repr, rows)) == sorted(map(repr, expected.to_pylist()))
+
+    assert_as_in_pyarrow()
+    assert_as_in_pyarrow("year")
+    # The labels that are left are all numbers.
+    shutil.rmtree(folder / "label=a%20b%2Fc")
+    subprocess.run(["reshuffle", "index", folder], check=True)
+    assert_as_in_pyarrow()
 
 
 def test_arrow_files_and_streams_of_every_type_read_as_in_pyarrow(up, folder):
@@ -357,6 +409,20 @@ def test_rows_that_compress_unevenly_survive_loss_and_faults(up, folder, spare):
                 shutil.rmtree(cluster.nodes[victim]["dir"])
             cluster.restart(victim)
         assert received(cluster, epoch) == keyed("a.parquet", rows)
+
+
+def write_rows_whose_longest_alone_do_not_compress(folder, noise=200):
+    rng = random.Random(2)
+    rows = [rng.randbytes(noise).ljust(8000) if number % 6 else rng.randbytes(9000) for number in range(6000)]
+    pq.write_table(pa.table({"data": rows}), folder / "a.parquet", compression="zstd")
+
+
+def test_epochs_cost_under_half_though_only_rows_of_some_sizes_compress(up, folder):
+    write_rows_whose_longest_alone_do_not_compress(folder)
+    cluster = up(8, "--transport", "relay", corpus=folder)
+    for epoch in range(6):
+        cluster.epoch(epoch)
+    assert all(it["link_bytes"] < it["uncoded_bytes"] / 2 for it in cluster.status()["epochs"][1:])
 
 
 def test_slices_do_not_depend_on_how_the_files_were_written(up, tmp_path):

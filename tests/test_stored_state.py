@@ -8,6 +8,7 @@ import re
 import subprocess
 import tarfile
 
+import pyarrow.parquet as pq
 import pytest
 
 import reshuffle
@@ -16,6 +17,7 @@ from launches import finish, train
 from stored_state import BATCH, EPOCH, MACHINES, STORED, WORKERS, dataset_of, keys_of, keys_on, loader_of
 from test_bad_files import tar_of
 from test_bad_input import assert_refused
+from test_formats import table_of_every_type, write_rows_whose_longest_alone_do_not_compress
 from test_selection import write_files
 from test_versions import refusal
 
@@ -95,6 +97,8 @@ CHANGED = {
         ("--exclude", "*.json", "--exclude", "absent"),
         "6f95fa8ef7898c59e9a89246c082d263",
     ),
+    "partitions": ("label=a/0.parquet", (), "1479b2521869c30a782e626813239dbd"),
+    "uneven": ("a.parquet", (), "16f048dc465b129a0cbaa0109e137c9f"),
     "shard": ("0.tar", (), "db5efb84e3e67396b55eea77adbfff36"),
 }
 
@@ -102,6 +106,11 @@ CHANGED = {
 def write_changed(folder, name):
     paths, flags, job = CHANGED[name]
     write_files(folder, paths)
+    if name == "partitions":
+        pq.write_table(table_of_every_type(), folder / paths)
+    if name == "uneven":
+        # These have the same order by either size, and yet other slices.
+        write_rows_whose_longest_alone_do_not_compress(folder, noise=1500)
     if name == "shard":
         (folder / paths).write_bytes(tar_of({"README": b"", "a.jpg": b"1"}) + bytes(10_240))
     return flags, job

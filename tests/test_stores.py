@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import socket
 import subprocess
 import sys
@@ -14,6 +15,7 @@ import trustme
 from cluster import assert_whole, free_port, wait_until, write_corpus
 from test_bad_input import assert_refused
 from test_formats import received, write_text_parquet
+from test_selection import indexed, plan_of, write_files
 from web_store import serving
 
 
@@ -101,6 +103,32 @@ def test_a_plain_web_server_needs_its_files_named(up, folder, contents):
         assert_refused(["index", rows + "/{0..3}.parquet"], f"{rows}/3.parquet", "does not exist")
     with serving(folder, has_ranges=False) as server:
         assert_refused(["index", f"{server.url}/bucket/rows/0.parquet"], "rows/0.parquet", "ranges")
+
+
+@pytest.mark.parametrize("versions", [(), ("ETag",), ("ETag", "Last-Modified")])
+def test_a_change_that_keeps_a_web_files_size_and_date_is_seen(up, folder, versions):
+    def write(label):
+        (folder / "a.jsonl").write_text(f'{{"label": {label}}}')
+        os.utime(folder / "a.jsonl", ns=(0, 10**18 + label * 10**8))
+
+    with serving(folder, versions=versions) as server:
+        url = f"{server.url}/a.jsonl"
+        write(0)
+        assert indexed(url)[0] == 1
+        write(1)
+        assert_refused(plan_of(url), url, "changed")
+        indexed(url)
+        assert received(up(1, corpus=url)) == {"a.jsonl#0": {"label": 1}}
+
+
+def test_a_listing_that_the_store_cannot_finish_is_refused(folder, monkeypatch):
+    with serving(folder) as server:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", server.url)
+        monkeypatch.setenv("AWS_SKIP_SIGNATURE", "true")
+        write_files(folder / "bucket", "a b")
+        assert indexed("s3://bucket")[0] == 2
+        write_files(folder / "bucket", "c")
+        assert_refused(["index", "s3://bucket"], "s3://bucket", "ListObjectsV2")
 
 
 def test_storage_is_read_once_however_many_epochs_and_senders(up, folder, contents):

@@ -12,10 +12,14 @@ BLOBS_A_PAGE = 2
 
 
 @contextlib.contextmanager
-def serving(root, signature=None, has_ranges=True):
-    """Yields the server, which has `url` and `bytes_sent`. With a `signature` it stands in for Azure."""
+def serving(root, signature=None, has_ranges=True, versions=("ETag", "Last-Modified")):
+    """Yields the server, which has `url` and `bytes_sent`. With a `signature` it stands in for Azure.
+
+    `versions` are the headers that it gives of a file's version.
+    """
     with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
         server.root, server.signature, server.has_ranges = root, signature, has_ranges
+        server.versions = versions
         server.url, server.bytes_sent, server.lock = (
             f"http://127.0.0.1:{server.server_port}",
             0,
@@ -37,6 +41,8 @@ class _Handler(BaseHTTPRequestHandler):
             self._reply(403, f"<Error><Code>AuthenticationFailed</Code>{self.path}</Error>".encode())
         elif query.get("comp") == "list":
             self._reply(200, _blob_listing(path, query.get("prefix", ""), query.get("marker", "")))
+        elif "list-type" in query:
+            self._reply(200, _first_objects(path))
         elif path.is_file():
             self._send_file(path)
         else:
@@ -66,7 +72,8 @@ class _Handler(BaseHTTPRequestHandler):
     def _reply(self, status, body, headers=None):
         self.send_response(status)
         for name, value in {"Content-Length": len(body), **(headers or {})}.items():
-            self.send_header(name, value)
+            if name in self.server.versions or name not in ("ETag", "Last-Modified"):
+                self.send_header(name, value)
         self.end_headers()
         if self.command != "HEAD":
             with self.server.lock:
@@ -79,6 +86,18 @@ class _Handler(BaseHTTPRequestHandler):
 
 def _version(path):
     return formatdate(path.stat().st_mtime, usegmt=True), hex(path.stat().st_mtime_ns)
+
+
+def _first_objects(bucket):
+    """Answers as an S3 store does that knows only the first version of ListObjects, and so gives no token."""
+    paths = sorted(bucket.iterdir())
+    objects = "".join(
+        f"<Contents><Key>{path.name}</Key><LastModified>2020-01-01T00:00:00Z</LastModified>"
+        f"<Size>{path.stat().st_size}</Size></Contents>"
+        for path in paths[:BLOBS_A_PAGE]
+    )
+    is_truncated = str(len(paths) > BLOBS_A_PAGE).lower()
+    return f"<ListBucketResult><IsTruncated>{is_truncated}</IsTruncated>{objects}</ListBucketResult>".encode()
 
 
 def _blob_listing(container, prefix, marker):

@@ -7,6 +7,9 @@
 //! Nodes treat this as the sample, so it stays compressed on the link and on disk. A trainer knows it by its
 //! first eight bytes, which depend on the key so that a user's own zstd files are left alone. Indexing makes
 //! sure that no other sample starts with them. See journal/rows-that-stay-compressed.md.
+//!
+//! The encoder is frozen. A sender that has lost its staged copies must make the same bytes again, under any later
+//! version, so zstd's release is pinned and a test holds it to its output.
 
 use std::{cell::RefCell, io};
 
@@ -68,6 +71,32 @@ fn tag(key: &[u8]) -> [u8; TAG_BYTES] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// If this fails, every running job on rows would be stranded. Mend the build, and not the digests. To take a newer
+    /// zstd for decoding, keep this one beside it for encoding.
+    #[test]
+    fn the_encoder_gives_the_same_bytes_as_ever() {
+        // zstd has other parameters for each of these sizes.
+        let digests = [200, 5000, 100_000, 200_000, 3_000_000].map(|bytes: usize| {
+            let mut noise = vec![0; bytes];
+            blake3::Hasher::new().finalize_xof().fill(&mut noise);
+            let text = String::from_iter(noise.iter().map(|byte| format!("w{} ", byte / 4 * (byte % 4))));
+            let numbers = noise.iter().flat_map(|&byte| u32::from(byte).pow(2).to_le_bytes());
+            let samples = [text.into_bytes(), numbers.collect(), noise[..bytes / 3].repeat(4)];
+            let stored = samples.map(|sample| compress(b"a#0", &sample[..bytes]).unwrap_or_default());
+            blake3::hash(&stored.concat()).to_hex()[..16].to_owned()
+        });
+        assert_eq!(
+            digests,
+            [
+                "c22806c55ee434fa",
+                "33965ede04af8a9f",
+                "041230bd99444590",
+                "0c57157e22b7b4da",
+                "d0c6392d632ed419"
+            ]
+        );
+    }
 
     #[test]
     fn a_compressed_sample_is_restored_only_under_its_own_key() {

@@ -74,23 +74,23 @@ impl FileCorpus {
         ))
     }
 
-    /// Makes the copy again if it is gone or cut short.
+    /// Makes the copy again if it is gone, cut short or unreadable.
     fn read_staged(&self, staged: &StagedFile, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
         let path = self.staging.path_of(&staged.copy);
         let mut read = || fs::File::open(&path)?.read_exact_at(into, offset);
+        if read().is_ok() {
+            return Ok(());
+        }
+        let meter = ProgressMeter::new(&|_| ());
+        let locked = self.staging.lock(self.source.location(), &meter)?;
+        // Another reader may have made it meanwhile.
         let Err(cause) = read() else { return Ok(()) };
         tracing::warn!(
             "staging {} again, since {} cannot be read: {cause}",
             self.source.name(&staged.file.path),
             shown(&path)
         );
-        restore(
-            &*self.source,
-            &self.files,
-            std::slice::from_ref(staged),
-            &self.staging,
-            &ProgressMeter::new(&|_| ()),
-        )?;
+        restore(&*self.source, &self.files, vec![staged], &locked, &meter)?;
         read().map_err(|cause| CorpusError::reading(&path, cause))
     }
 

@@ -102,8 +102,8 @@ impl SizeProfile {
         if runs == self.runs { self } else { Self { runs, uncompressed: self.runs, ..self } }
     }
 
-    /// The profile before compression. Slices may depend only on this one, since another version of the
-    /// compressor gives other stored sizes.
+    /// The profile before compression. Slices depend only on this one. A corpus that is ranked by its stored sizes
+    /// has no other.
     pub fn uncompressed(&self) -> Self {
         let runs = if self.uncompressed.is_empty() { &self.runs } else { &self.uncompressed };
         Self::of_runs(runs.clone())

@@ -3,10 +3,7 @@
 //! The library decodes each message. They are framed here, so that what a compressed one claims to unpack to is
 //! checked before it does, and so that a stream cut between two messages is noticed.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    io::BufRead,
-};
+use std::{collections::HashMap, io::BufRead};
 
 use arrow_array::ArrayRef;
 use arrow_buffer::Buffer;
@@ -18,6 +15,7 @@ use arrow_ipc::{
 use arrow_schema::SchemaRef;
 
 use super::{
+    Context,
     arrow_rows::{Projection, RowWriter},
     error::FormatError,
     input::{Input, read_u32, read_vec},
@@ -30,20 +28,20 @@ const TRAILER_BYTES: u64 = 10;
 /// Precedes a message's length, except in files from before Arrow 0.15.
 const CONTINUATION: u32 = u32::MAX;
 
-pub fn divide(input: Input, columns: &BTreeSet<String>, sink: &mut dyn Sink) -> Result<String, FormatError> {
+pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<String, FormatError> {
     if input.read(0..FILE_MAGIC.len() as u64)? == FILE_MAGIC {
-        divide_file(input, columns, sink)
+        divide_file(input, context, sink)
     } else {
-        divide_stream(input, columns, sink)
+        divide_stream(input, context, sink)
     }
 }
 
-fn divide_file(input: Input, columns: &BTreeSet<String>, sink: &mut dyn Sink) -> Result<String, FormatError> {
+fn divide_file(input: Input, context: Context, sink: &mut dyn Sink) -> Result<String, FormatError> {
     let trailer = input.read_before(input.size(), TRAILER_BYTES)?.try_into().expect("it has this length");
     let footer_bytes = read_footer_length(trailer).map_err(|_| FormatError::Truncated)?;
     let footer = input.read_before(input.size() - TRAILER_BYTES, footer_bytes as u64)?;
     let footer = root_as_footer(&footer).map_err(FormatError::damaged)?;
-    let mut decoder = Decoder::new(input, footer.schema(), columns, sink)?;
+    let mut decoder = Decoder::new(input, footer.schema(), context, sink)?;
     for block in [footer.dictionaries(), footer.recordBatches()].into_iter().flatten().flatten() {
         let bytes = (block.bodyLength() as u64).saturating_add(block.metaDataLength() as u64);
         let start = block.offset() as u64;
@@ -53,15 +51,11 @@ fn divide_file(input: Input, columns: &BTreeSet<String>, sink: &mut dyn Sink) ->
     Ok(decoder.projection.description)
 }
 
-fn divide_stream(
-    input: Input,
-    columns: &BTreeSet<String>,
-    sink: &mut dyn Sink,
-) -> Result<String, FormatError> {
+fn divide_stream(input: Input, context: Context, sink: &mut dyn Sink) -> Result<String, FormatError> {
     let mut reader = input.decompressed()?;
     let first = Message::read(&mut reader)?.ok_or_else(|| FormatError::damaged("it has no schema"))?;
     let schema = root_as_message(&first.header).map_err(FormatError::damaged)?.header_as_schema();
-    let mut decoder = Decoder::new(input, schema, columns, sink)?;
+    let mut decoder = Decoder::new(input, schema, context, sink)?;
     while let Some(message) = Message::read(&mut reader)? {
         decoder.decode(message)?;
     }
@@ -105,7 +99,7 @@ impl<'a> Decoder<'a> {
     fn new(
         input: Input<'a>,
         schema: Option<arrow_ipc::Schema>,
-        columns: &BTreeSet<String>,
+        context: Context,
         sink: &'a mut dyn Sink,
     ) -> Result<Self, FormatError> {
         let schema = schema.ok_or_else(|| FormatError::damaged("it has no schema"))?;
@@ -113,7 +107,8 @@ impl<'a> Decoder<'a> {
             return Err(FormatError::refused("is in another byte order", "write it again on this machine"));
         }
         let schema = SchemaRef::new(try_fb_to_schema(schema)?);
-        let (projection, writer) = (Projection::new(&schema, columns)?, RowWriter::new(sink));
+        let (projection, writer) =
+            (Projection::new(&schema, context, &input.file.path)?, RowWriter::new(sink));
         Ok(Self { input, schema, projection, dictionaries: HashMap::new(), unpacked_bytes: 0, writer })
     }
 
@@ -134,14 +129,8 @@ impl<'a> Decoder<'a> {
             batch.ok_or_else(|| FormatError::damaged("it holds a message that is no batch of rows"))?;
         self.check_expansion(batch, &body)?;
         let (schema, columns) = (self.schema.clone(), Some(&self.projection.indices[..]));
-        self.writer.write(&read_record_batch(
-            &body,
-            batch,
-            schema,
-            &self.dictionaries,
-            columns,
-            &header.version(),
-        )?)
+        let batch = read_record_batch(&body, batch, schema, &self.dictionaries, columns, &header.version())?;
+        self.writer.write(&batch, &self.projection)
     }
 
     /// A compressed buffer starts with its unpacked length, to which the library holds it.

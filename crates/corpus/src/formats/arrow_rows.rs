@@ -1,12 +1,11 @@
 //! Turns Arrow's record batches, from either Parquet or Arrow files, into packed rows.
 
-use std::collections::BTreeSet;
-
 use arrow_array::{Array, RecordBatch, cast::AsArray, downcast_dictionary_array, types::*};
 use arrow_schema::{DataType, Field, Fields, Schema, TimeUnit};
 use reshuffle_compression::MAX_SAMPLE_BYTES;
 
-use super::{error::FormatError, packed_row::PackedRow, sink::Sink};
+use super::{Context, error::FormatError, hive::PartitionValue, packed_row::PackedRow, sink::Sink};
+use crate::Rules;
 
 const NANOSECONDS_A_DAY: i128 = 86_400_000_000_000;
 
@@ -16,13 +15,22 @@ pub struct Projection {
     pub indices: Vec<usize>,
     /// The names and types, as far as a trainer could tell them apart.
     pub description: String,
+    /// Those that the file's path gives.
+    partition: Vec<(String, PartitionValue)>,
+    rules: Rules,
 }
 
 impl Projection {
-    pub fn new(schema: &Schema, columns: &BTreeSet<String>) -> Result<Self, FormatError> {
-        if let Some(missing) = columns.iter().find(|column| schema.index_of(column).is_err()) {
-            return Err(FormatError::no_column(missing, schema.fields().iter().map(|field| field.name())));
+    pub fn new(schema: &Schema, context: Context, path: &[u8]) -> Result<Self, FormatError> {
+        let (columns, rules) = (&context.selection.columns, context.selection.rules);
+        let mut partition = context.partitioning.values(path);
+        partition.retain(|(name, _)| schema.index_of(name).is_err());
+        let names =
+            || schema.fields().iter().map(|it| it.name()).chain(partition.iter().map(|(name, _)| name));
+        if let Some(missing) = columns.iter().find(|column| names().all(|name| name != *column)) {
+            return Err(FormatError::no_column(missing, names()));
         }
+        partition.retain(|(name, _)| columns.is_empty() || columns.contains(name));
         let (mut indices, mut described) = (Vec::new(), Vec::new());
         for (index, field) in schema.fields().iter().enumerate() {
             if columns.is_empty() || columns.contains(field.name()) {
@@ -37,7 +45,7 @@ impl Projection {
             }
         }
         described.sort();
-        Ok(Self { indices, description: described.join(", ") })
+        Ok(Self { indices, description: described.join(", "), partition, rules })
     }
 }
 
@@ -75,14 +83,22 @@ impl<'a> RowWriter<'a> {
         Self { sink, row: PackedRow::default(), rows: 0 }
     }
 
-    /// The batch must hold only columns that a [`Projection`] chose.
-    pub fn write(&mut self, batch: &RecordBatch) -> Result<(), FormatError> {
+    /// The batch must hold only columns that the projection chose.
+    pub fn write(&mut self, batch: &RecordBatch, projection: &Projection) -> Result<(), FormatError> {
         for index in 0..batch.num_rows() {
             self.row.clear();
-            self.row.map(batch.num_columns());
+            self.row.map(batch.num_columns() + projection.partition.len());
             for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
                 self.row.text(field.name());
-                pack(field, column, index, &mut self.row)?;
+                pack(field, column, index, projection.rules, &mut self.row)?;
+            }
+            for (name, value) in &projection.partition {
+                self.row.text(name);
+                match value {
+                    PartitionValue::Null => self.row.null(),
+                    PartitionValue::Integer(number) => self.row.signed(*number),
+                    PartitionValue::Text(text) => self.row.text(text),
+                }
             }
             self.sink.write_row(self.rows, self.row.bytes())?;
             self.rows += 1;
@@ -92,7 +108,13 @@ impl<'a> RowWriter<'a> {
 }
 
 /// Adds one value of `array` to the row. Times of all kinds are packed as nanoseconds, in decimal.
-fn pack(field: &Field, array: &dyn Array, index: usize, row: &mut PackedRow) -> Result<(), FormatError> {
+fn pack(
+    field: &Field,
+    array: &dyn Array,
+    index: usize,
+    rules: Rules,
+    row: &mut PackedRow,
+) -> Result<(), FormatError> {
     use DataType::*;
     macro_rules! value {
         ($type:ty) => {
@@ -113,6 +135,9 @@ fn pack(field: &Field, array: &dyn Array, index: usize, row: &mut PackedRow) -> 
         Null => row.null(),
         _ if array.is_null(index) => row.null(),
         Boolean => row.boolean(array.as_boolean().value(index)),
+        Int8 if rules == Rules::Current && field.extension_type_name() == Some("arrow.bool8") => {
+            row.boolean(value!(Int8Type) != 0);
+        }
         Int8 => row.signed(value!(Int8Type)),
         Int16 => row.signed(value!(Int16Type)),
         Int32 => row.signed(value!(Int32Type)),
@@ -175,16 +200,16 @@ fn pack(field: &Field, array: &dyn Array, index: usize, row: &mut PackedRow) -> 
             );
         }
 
-        List(item) => pack_list(item, &array.as_list::<i32>().value(index), row)?,
-        LargeList(item) => pack_list(item, &array.as_list::<i64>().value(index), row)?,
-        ListView(item) => pack_list(item, &array.as_list_view::<i32>().value(index), row)?,
-        LargeListView(item) => pack_list(item, &array.as_list_view::<i64>().value(index), row)?,
-        FixedSizeList(item, _) => pack_list(item, &array.as_fixed_size_list().value(index), row)?,
+        List(item) => pack_list(item, &array.as_list::<i32>().value(index), rules, row)?,
+        LargeList(item) => pack_list(item, &array.as_list::<i64>().value(index), rules, row)?,
+        ListView(item) => pack_list(item, &array.as_list_view::<i32>().value(index), rules, row)?,
+        LargeListView(item) => pack_list(item, &array.as_list_view::<i64>().value(index), rules, row)?,
+        FixedSizeList(item, _) => pack_list(item, &array.as_fixed_size_list().value(index), rules, row)?,
         Struct(fields) => {
             row.map(fields.len());
             for (field, column) in fields.iter().zip(array.as_struct().columns()) {
                 row.text(field.name());
-                pack(field, column, index, row)?;
+                pack(field, column, index, rules, row)?;
             }
         }
         Map(..) => {
@@ -193,13 +218,13 @@ fn pack(field: &Field, array: &dyn Array, index: usize, row: &mut PackedRow) -> 
             for entry in 0..entries.len() {
                 pairs.list(entries.num_columns());
                 for (field, column) in entries.fields().iter().zip(entries.columns()) {
-                    pack(field, column, entry, &mut pairs)?;
+                    pack(field, column, entry, rules, &mut pairs)?;
                 }
             }
             row.encoded("map", pairs.bytes());
         }
         Dictionary(..) => downcast_dictionary_array!(
-            array => pack(field, array.values(), array.key(index).expect("it is not null"), row)?,
+            array => pack(field, array.values(), array.key(index).expect("it is not null"), rules, row)?,
             _ => unreachable!("it is a dictionary")
         ),
         Interval(_) | Union(..) | RunEndEncoded(..) => unreachable!("a projection refuses these"),
@@ -207,9 +232,9 @@ fn pack(field: &Field, array: &dyn Array, index: usize, row: &mut PackedRow) -> 
     Ok(())
 }
 
-fn pack_list(item: &Field, items: &dyn Array, row: &mut PackedRow) -> Result<(), FormatError> {
+fn pack_list(item: &Field, items: &dyn Array, rules: Rules, row: &mut PackedRow) -> Result<(), FormatError> {
     row.list(items.len());
-    (0..items.len()).try_for_each(|index| pack(item, items, index, row))
+    (0..items.len()).try_for_each(|index| pack(item, items, index, rules, row))
 }
 
 fn nanoseconds(unit: &TimeUnit) -> i128 {

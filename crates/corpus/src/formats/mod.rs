@@ -3,12 +3,15 @@
 mod arrow_ipc;
 mod arrow_rows;
 mod error;
+mod hive;
 mod input;
 mod jsonl;
 mod mds;
 mod mds_index;
 mod packed_row;
 mod parquet;
+mod parquet_depth;
+mod parquet_types;
 mod sink;
 mod tar;
 mod tokens;
@@ -17,6 +20,7 @@ mod whole_file;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use error::FormatError;
+pub use hive::Partitioning;
 pub use input::Input;
 pub use mds_index::{ListedFile, MdsIndex};
 pub use sink::{Extent, InPlace, Sink};
@@ -27,14 +31,18 @@ use crate::{CorpusError, Selection, file_kind::FileKind, seal::seal};
 #[derive(Clone, Copy)]
 pub struct Context<'a> {
     pub selection: &'a Selection,
+    pub partitioning: &'a Partitioning,
     /// What `index.json` says of an MDS shard.
     pub listed: Option<&'a ListedFile>,
 }
 
 impl Context<'_> {
     /// Of the part that comes from other files. Zero if there is none.
-    pub fn hash(self) -> u64 {
-        self.listed.map_or(0, |listed| twox_hash::XxHash3_64::oneshot(&seal(listed, 0)))
+    pub fn hash(self, path: &[u8]) -> u64 {
+        match (self.listed, self.partitioning.values(path)) {
+            (None, values) if values.is_empty() => 0,
+            said => twox_hash::XxHash3_64::oneshot(&seal(&said, 0)),
+        }
     }
 }
 
@@ -54,13 +62,13 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
     let divide = || {
         let mut found = Found::default();
         match kind {
-            FileKind::Parquet => found.schema = Some(parquet::divide(input, columns, sink)?),
-            FileKind::Arrow => found.schema = Some(arrow_ipc::divide(input, columns, sink)?),
+            FileKind::Parquet => found.schema = Some(parquet::divide(input, context, sink)?),
+            FileKind::Arrow => found.schema = Some(arrow_ipc::divide(input, context, sink)?),
             FileKind::Mds => found.schema = Some(mds::divide(input, context.listed, columns, sink)?),
             FileKind::Jsonl => jsonl::divide(input.decompressed()?, columns, sink)?,
             FileKind::Tar => found.left_out = tar::divide(input.reader(), rules, sink)?,
             FileKind::CompressedTar => found.left_out = tar::divide(input.decompressed()?, rules, sink)?,
-            FileKind::Tokens => tokens::divide(input, window.expect("it was checked"), sink)?,
+            FileKind::Tokens => tokens::divide(input, window.expect("it was checked"), rules, sink)?,
             FileKind::Whole => whole_file::divide(input, format, sink)?,
         }
         Ok(found)

@@ -1,18 +1,20 @@
 //! Parquet, a row group at a time. Only the footer and the chosen columns are read, each byte once.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
 use parquet::{
     DecodeResult,
-    arrow::{ProjectionMask, push_decoder::ParquetPushDecoderBuilder},
-    basic::Compression,
+    arrow::{ProjectionMask, arrow_reader::ArrowReaderOptions, push_decoder::ParquetPushDecoderBuilder},
+    basic::{Compression, Type},
     file::metadata::{ParquetMetaData, ParquetMetaDataReader},
 };
 
 use super::{
+    Context,
     arrow_rows::{Projection, RowWriter},
     error::FormatError,
     input::Input,
+    parquet_depth, parquet_types,
     sink::Sink,
 };
 
@@ -22,10 +24,13 @@ const TRAILER_BYTES: u64 = 8;
 const BATCH_BYTES: u64 = 4 << 20;
 const MAX_BATCH_ROWS: u64 = 256;
 
-pub fn divide(input: Input, columns: &BTreeSet<String>, sink: &mut dyn Sink) -> Result<String, FormatError> {
-    let builder = ParquetPushDecoderBuilder::try_new_decoder(read_footer(input)?.into())?;
-    let projection = Projection::new(builder.schema(), columns)?;
-    let mask = ProjectionMask::roots(builder.parquet_schema(), projection.indices);
+pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<String, FormatError> {
+    let footer = read_footer(input)?;
+    let schema = parquet_types::schema(footer.file_metadata(), context.selection.rules)?;
+    let projection = Projection::new(&schema, context, &input.file.path)?;
+    let options = ArrowReaderOptions::new().with_schema(schema.into());
+    let builder = ParquetPushDecoderBuilder::try_new_decoder_with_options(footer.into(), options)?;
+    let mask = ProjectionMask::roots(builder.parquet_schema(), projection.indices.iter().copied());
     let rows = builder.metadata().file_metadata().num_rows() as u64;
     let unpacked_bytes = unpacked_bytes(builder.metadata(), &mask)?;
     input.check_expansion(unpacked_bytes)?;
@@ -41,7 +46,7 @@ pub fn divide(input: Input, columns: &BTreeSet<String>, sink: &mut dyn Sink) -> 
                     decoder.push_range(range.clone(), input.read(range)?.into())?;
                 }
             }
-            DecodeResult::Data(batch) => writer.write(&batch)?,
+            DecodeResult::Data(batch) => writer.write(&batch, &projection)?,
             DecodeResult::Finished if writer.rows == rows => return Ok(projection.description),
             DecodeResult::Finished => {
                 return Err(FormatError::damaged(format!("it holds {} of its {rows} rows", writer.rows)));
@@ -57,6 +62,9 @@ fn read_footer(input: Input) -> Result<ParquetMetaData, FormatError> {
         _ => return Err(FormatError::Truncated),
     };
     let footer = input.read_before(input.size() - TRAILER_BYTES, footer_bytes.into())?;
+    if !parquet_depth::is_shallow(&footer) {
+        return Err(FormatError::damaged("its footer cannot be read, or nests its schema too deeply"));
+    }
     Ok(ParquetMetaDataReader::decode_metadata(&footer)?)
 }
 
@@ -73,7 +81,12 @@ fn unpacked_bytes(metadata: &ParquetMetaData, mask: &ProjectionMask) -> Result<u
         }
         // Runs and dictionaries make pages far smaller than the values in them.
         let texts = chunk.unencoded_byte_array_data_bytes().unwrap_or(0);
-        bytes = bytes.saturating_add(chunk.uncompressed_size().max(chunk.num_values()).max(texts) as u64);
+        let width = match chunk.column_type() {
+            Type::FIXED_LEN_BYTE_ARRAY => chunk.column_descr().type_length().into(),
+            _ => 1,
+        };
+        let values = chunk.num_values().saturating_mul(width);
+        bytes = bytes.saturating_add(chunk.uncompressed_size().max(values).max(texts) as u64);
     }
     Ok(bytes)
 }

@@ -7,14 +7,48 @@ use super::{
     input::{Input, read_pieces, read_u32, read_vec},
     sink::Sink,
 };
-use crate::{TokenWindow, key::SampleName};
+use crate::{
+    Rules, TokenWindow,
+    file_kind::{FileKind, split_compression},
+    key::SampleName,
+};
 
 const NPY_MAGIC: &[u8] = b"\x93NUMPY";
+/// How files start that hold tokens, but not as a flat array: gzip, zstd, zip (as `.npz` and `.pt` are), xz, LZ4,
+/// Parquet, Arrow and HDF5.
+const CONTAINERS: [&[u8]; 9] = [
+    b"\x1f\x8b\x08\x00",
+    b"\x1f\x8b\x08\x08",
+    b"\x28\xb5\x2f\xfd",
+    b"PK\x03\x04",
+    b"\xfd7zXZ\0",
+    b"\x04\x22\x4d\x18",
+    b"PAR1\x15",
+    b"ARROW1\0\0",
+    b"\x89HDF\r\n",
+];
 
 /// Tokens after the last whole window are left out.
-pub fn divide(input: Input, window: TokenWindow, sink: &mut dyn Sink) -> Result<(), FormatError> {
+pub fn divide(
+    input: Input,
+    window: TokenWindow,
+    rules: Rules,
+    sink: &mut dyn Sink,
+) -> Result<(), FormatError> {
     let (mut reader, token_bytes) = (input.reader(), u64::from(window.token_bytes.get()));
-    let is_npy = reader.fill_buf()?.starts_with(NPY_MAGIC);
+    let first = reader.fill_buf()?;
+    let is_packed = split_compression(&input.file.path).1.is_some()
+        || input.file.path.ends_with(b".safetensors")
+        || FileKind::by_name(&input.file.path) != FileKind::Whole
+        || CONTAINERS.iter().any(|magic| first.starts_with(magic));
+    if is_packed && rules == Rules::Current {
+        let problem = "is compressed or in another format, and not a flat array of tokens";
+        return Err(FormatError::refused(
+            problem,
+            "unpack it to a .bin or .npy file, or leave it out with --exclude",
+        ));
+    }
+    let is_npy = first.starts_with(NPY_MAGIC);
     let start = if is_npy { skip_npy_header(&mut reader, input.size(), token_bytes)? } else { 0 };
     let bytes = input.size() - start;
     if !bytes.is_multiple_of(token_bytes) {

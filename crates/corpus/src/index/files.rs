@@ -14,7 +14,7 @@ use crate::{
     Change, CorpusError, IndexStage, Manifest, Rules, Selection,
     file_kind::FileKind,
     filter::Filter,
-    formats::{Context, Input},
+    formats::{Context, Input, Partitioning},
     key::printable,
     manifest::{FileNote, Files, Origin, StagedFile},
     parallel::on_threads,
@@ -63,13 +63,16 @@ pub fn index(
         }
     }
     // All rules make the same of a file that is one sample.
-    if old.is_some_and(|old| !old.follows(selection.rules)) {
+    let under_other_rules = old.filter(|old| !old.follows(selection.rules));
+    if under_other_rules.is_some() {
         known.retain(|path, _| FileKind::of(path, selection.format) == FileKind::Whole);
     }
     let checkpoint =
         Checkpoint::open(path, selection, |logged| _ = known.insert(logged.file.path.clone(), logged))?;
-    let context = |file: &File| Context { selection, listed: listed.get(&file.path) };
-    let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash());
+    let partitioning = Partitioning::of(files.iter().map(|file| &file.path[..]), selection);
+    let context =
+        |file: &File| Context { selection, partitioning: &partitioning, listed: listed.get(&file.path) };
+    let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash(&file.path));
 
     let is_staged = |file: &File| FileKind::of(&file.path, selection.format).is_staged();
     let folder = options.staging.as_deref().filter(|_| unknown.iter().any(is_staged)).map(StagingFolder::new);
@@ -118,6 +121,11 @@ pub fn index(
         classes,
         findings,
     };
+    // The same samples in another order are another job.
+    if under_other_rules.is_some() && !options.refresh && ranking::goes_by_stored_size(&indexed, &validation)
+    {
+        return Err(source.changed(b"", Change::Modified));
+    }
     if let Some(staging) = &staging {
         staging.keep_only(&files.staged);
     }
@@ -164,7 +172,7 @@ fn reuse(
 ) -> (Vec<IndexedFile>, Vec<File>) {
     let (mut indexed, mut unknown) = (Vec::new(), Vec::new());
     for file in files {
-        match known.remove(&file.path) {
+        match known.remove(&file.path).filter(|_| !file.stamp.version.is_empty()) {
             Some(earlier) if earlier.file == file && earlier.note.context == context(&file) => {
                 indexed.push(earlier)
             }

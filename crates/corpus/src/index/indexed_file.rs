@@ -31,14 +31,14 @@ impl IndexedFile {
     pub fn read(input: Input, context: Context, staging: Option<&LockedFolder>) -> Result<Self, CorpusError> {
         let file = input.file.clone();
         let (samples, copy, found) = if FileKind::of(&file.path, context.selection.format).is_staged() {
-            let staged = stage_file(input, context, staging)?;
+            let staged = stage_file(input, context, staging, |_| true)?;
             (staged.samples, Some(staged.copy), staged.found)
         } else {
             let mut sink = InPlace::new(&input.file.path);
             let found = formats::divide(input, context, &mut sink)?;
             (sink.samples, None, found)
         };
-        let note = FileNote { left_out: found.left_out, context: context.hash() };
+        let note = FileNote { left_out: found.left_out, context: context.hash(&file.path) };
         let indexed = Self { file, samples, copy, schema: found.schema, note };
         if let Some(key) =
             indexed.samples.iter().map(|sample| indexed.key(sample)).find(|key| !key::is_contained(key))

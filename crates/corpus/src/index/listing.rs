@@ -1,6 +1,9 @@
 //! Finds the files that hold a corpus's samples, and refuses a mixture that can hardly be meant.
 
-use std::sync::Mutex;
+use std::sync::{
+    Mutex,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use rayon::prelude::*;
 
@@ -97,7 +100,7 @@ impl<'a> Sieve<'a> {
         found: &(dyn Fn(File) + Sync),
     ) -> Result<(), CorpusError> {
         meter.begin(IndexStage::Listing, 0, 0);
-        source.list(&self.exclude, &|file| {
+        source.list(&self.exclude, self.selection.rules, &|file| {
             meter.add(1, file.stamp.bytes);
             found(file);
         })?;
@@ -115,12 +118,16 @@ pub fn is_unchanged(
     let (skips_metadata, ending) = (indexed.skips_metadata, indexed.findings.ending.clone());
     let (sieve, sum) =
         (Sieve { skips_metadata, ending, ..Sieve::new(&indexed.selection)? }, Mutex::new(0u128));
+    let is_in_question = AtomicBool::new(false);
     sieve.list(source, meter, &|file| {
         let fingerprint = sieve.fingerprint(&file);
+        if fingerprint != 0 && file.stamp.version.is_empty() {
+            is_in_question.store(true, Relaxed);
+        }
         let mut sum = sum.lock().unwrap();
         *sum = sum.wrapping_add(fingerprint);
     })?;
-    Ok(sum.into_inner().unwrap() == indexed.fingerprint)
+    Ok(!is_in_question.into_inner() && sum.into_inner().unwrap() == indexed.fingerprint)
 }
 
 impl Listing {
@@ -185,7 +192,7 @@ impl Listing {
             notices.extend(names(passed_over).map(|names| format!("leaving out {names}: it is hidden")));
             notices.extend(check_shards(source, &files, selection.format)?);
         }
-        let findings = Findings { ending: sieve.ending, notices, notes: Vec::new() };
+        let findings = Findings { ending: sieve.ending, notices, ..Findings::default() };
         Ok(Self { files, listed, unmatched, skips_metadata: sieve.skips_metadata, fingerprint, findings })
     }
 }

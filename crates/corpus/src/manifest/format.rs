@@ -71,6 +71,8 @@ pub struct Files {
 pub struct Findings {
     /// The ending of a file of rows or tokens.
     pub ending: Vec<u8>,
+    /// Whether ids go by the samples' stored sizes, and not by those before compression.
+    pub by_stored_size: bool,
     /// What was left out, in lines for the user.
     pub notices: Vec<String>,
     /// By path, for the files of which there is anything to note.

@@ -66,7 +66,11 @@ impl Draft<'_> {
             table.write_block(first, ids.into_par_iter().map(self.entry).collect())
         });
         let blocks: Vec<[u8; 32]> = blocks.collect::<io::Result<_>>()?;
-        let covered = [blocks.as_flattened(), &self.origin.selection().identity()].concat();
+        let mut covered = [blocks.as_flattened(), &self.origin.selection().identity()].concat();
+        // The ids may be the same either way, but the slices are not.
+        if matches!(&self.origin, Origin::Files(files) if files.findings.by_stored_size) {
+            covered.extend(b"\0by stored size");
+        }
         let digest = blake3::derive_key("reshuffle corpus digest 1", &covered);
 
         let summary =

@@ -14,7 +14,9 @@ use std::{
 use rayon::prelude::*;
 
 use super::interface::{File, Source, Stamp};
-use crate::{Change, CorpusError, Location, error::shown, file_kind::may_hold_many_samples, filter::Filter};
+use crate::{
+    Change, CorpusError, Location, Rules, error::shown, file_kind::may_hold_many_samples, filter::Filter,
+};
 
 pub struct Folder {
     location: Location,
@@ -58,12 +60,13 @@ impl Folder {
         self.root.join(OsStr::from_bytes(path))
     }
 
-    /// `above` holds the device and inode of each folder on the way here.
+    /// `above` holds the device and inode of each folder on the way here, and of those that hold them.
     fn walk(
         &self,
         path: Vec<u8>,
         above: &[(u64, u64)],
         filter: &Filter,
+        rules: Rules,
         found: &(dyn Fn(File) + Sync),
     ) -> Result<(), CorpusError> {
         let full_path = self.full_path(&path);
@@ -83,7 +86,12 @@ impl Folder {
         } else if above.contains(&identity) {
             tracing::warn!("skipping {}: it links back to a folder that holds it", shown(&full_path));
         } else {
-            let above = [above, &[identity]].concat();
+            let mut above = [above, &[identity]].concat();
+            if rules == Rules::Current && (path.is_empty() || full_path.is_symlink()) {
+                let real_path = full_path.canonicalize().map_err(failed)?;
+                let holders = real_path.ancestors().filter_map(|folder| fs::metadata(folder).ok());
+                above.extend(holders.map(|folder| (folder.dev(), folder.ino())));
+            }
             let names = fs::read_dir(&full_path).map_err(failed)?.map(|entry| Ok(entry?.file_name()));
             let names: Vec<_> = names.collect::<io::Result<_>>().map_err(failed)?;
             let separator: &[u8] = if path.is_empty() { b"" } else { b"/" };
@@ -91,7 +99,7 @@ impl Folder {
                 .into_par_iter()
                 .map(|name| [&path, separator, name.as_bytes()].concat())
                 .filter(|path| !filter.hides(path))
-                .try_for_each(|path| self.walk(path, &above, filter, found))?;
+                .try_for_each(|path| self.walk(path, &above, filter, rules, found))?;
         }
         Ok(())
     }
@@ -109,8 +117,8 @@ impl Source for Folder {
         &self.location
     }
 
-    fn list(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
-        self.walk(self.only.clone().unwrap_or_default(), &[], filter, found)
+    fn list(&self, filter: &Filter, rules: Rules, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
+        self.walk(self.only.clone().unwrap_or_default(), &[], filter, rules, found)
     }
 
     /// Compares the size but not the times, so that each sender may have its own copy of the corpus.

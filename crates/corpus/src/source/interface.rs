@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, CorpusError, Location, filter::Filter, seal::seal};
+use crate::{Change, CorpusError, Location, Rules, filter::Filter, seal::seal};
 
 /// A file or an object, as it was when listed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub struct File {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub bytes: u64,
-    /// A hash of a file's times, or an object's ETag.
+    /// A hash of a file's times, or an object's ETag. Empty if the storage gives none, and the contents may then be any.
     pub version: Vec<u8>,
 }
 
@@ -43,7 +43,7 @@ pub trait Source: Send + Sync {
     fn location(&self) -> &Location;
 
     /// Reports every file that passes the filter, in any order and from any thread.
-    fn list(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError>;
+    fn list(&self, filter: &Filter, rules: Rules, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError>;
 
     /// Fills all of `into`, or says how the file has changed.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError>;

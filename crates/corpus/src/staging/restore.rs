@@ -3,12 +3,12 @@
 use std::{fs, path::Path};
 
 use super::{
-    folder::StagingFolder,
+    folder::{LockedFolder, StagingFolder},
     writer::{FILES_AT_ONCE, stage_file},
 };
 use crate::{
     Change, CorpusError, IndexProgress, IndexStage, Location, Manifest,
-    formats::{Context, Input},
+    formats::{Context, Input, Partitioning},
     manifest::{Files, Origin, StagedFile},
     parallel::on_threads,
     progress::ProgressMeter,
@@ -23,52 +23,53 @@ pub fn stage(
     folder: &Path,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<(), CorpusError> {
-    match (source::connect(location)?, manifest.origin()) {
-        (Storage::Files(source), Origin::Files(files)) => restore(
-            &*source,
-            files,
-            &files.staged,
-            &StagingFolder::new(folder),
-            &ProgressMeter::new(progress),
-        ),
-        _ => Ok(()),
-    }
-}
-
-/// Like [`stage`], for just the `wanted` ones of `files`.
-pub fn restore(
-    source: &dyn Source,
-    files: &Files,
-    wanted: &[StagedFile],
-    folder: &StagingFolder,
-    meter: &ProgressMeter,
-) -> Result<(), CorpusError> {
+    let (Storage::Files(source), Origin::Files(files)) = (source::connect(location)?, manifest.origin())
+    else {
+        return Ok(());
+    };
+    let (folder, meter) = (StagingFolder::new(folder), ProgressMeter::new(progress));
     folder.close();
-    let missing = || wanted.iter().filter(|staged| !folder.holds(&staged.copy)).collect::<Vec<_>>();
+    let missing = || files.staged.iter().filter(|staged| !folder.holds(&staged.copy)).collect::<Vec<_>>();
     if missing().is_empty() {
         return Ok(());
     }
-    let locked = folder.lock(source.location(), meter)?;
+    let locked = folder.lock(location, &meter)?;
+    restore(&*source, files, missing(), &locked, &meter)?;
+    // Only now is this known to be the corpus as it is, and the other copies to be of an earlier state.
     locked.keep_only(&files.staged);
-    let missing = missing();
-    locked.check_room(missing.iter().map(|staged| staged.copy.bytes).sum())?;
+    Ok(())
+}
+
+/// Makes the copies of the `missing` ones of `files`. It deletes others only for want of room: they may be those of a
+/// later job on the same corpus.
+pub fn restore(
+    source: &dyn Source,
+    files: &Files,
+    missing: Vec<&StagedFile>,
+    locked: &LockedFolder,
+    meter: &ProgressMeter,
+) -> Result<(), CorpusError> {
+    let bytes = missing.iter().map(|staged| staged.copy.bytes).sum();
+    if locked.check_room(bytes).is_err() {
+        locked.keep_only(&files.staged);
+        for staged in &missing {
+            _ = fs::remove_file(locked.folder.path_of(&staged.copy));
+        }
+        locked.check_room(bytes)?;
+    }
     meter.begin(
         IndexStage::Staging,
         missing.len() as u64,
         missing.iter().map(|it| it.file.stamp.bytes).sum(),
     );
+    let partitioning = Partitioning::of(files.staged.iter().map(|it| &it.file.path[..]), &files.selection);
+    let context = Context { selection: &files.selection, partitioning: &partitioning, listed: None };
     on_threads(FILES_AT_ONCE, missing, |StagedFile { file, copy }| {
         let file = File { path: file.path.clone(), stamp: Stamp::of_any_version(file.stamp.bytes) };
-        let context = Context { selection: &files.selection, listed: None };
-        let made = stage_file(Input { source, file: &file, meter }, context, Some(&locked))?.copy;
+        let made =
+            stage_file(Input { source, file: &file, meter }, context, Some(locked), |made| made == copy)?;
         meter.add(1, 0);
-        if made == *copy {
-            return Ok(());
-        }
-        if files.staged.iter().all(|other| other.copy != made) {
-            _ = fs::remove_file(folder.path_of(&made));
-        }
-        Err(mismatch(source, files, &file.path))
+        if made.copy == *copy { Ok(()) } else { Err(mismatch(source, files, &file.path)) }
     })?;
     meter.report();
     Ok(())

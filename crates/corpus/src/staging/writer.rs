@@ -31,11 +31,13 @@ pub struct Staged {
     pub found: Found,
 }
 
-/// With no folder nothing is written, which is all that a master needs to make the manifest.
+/// With no folder nothing is written, which is all that a master needs to make the manifest. Nor is a copy kept
+/// unless it `is_wanted`.
 pub fn stage_file(
     input: Input,
     context: Context,
     folder: Option<&LockedFolder>,
+    is_wanted: impl Fn(&StagedCopy) -> bool,
 ) -> Result<Staged, CorpusError> {
     let Some(folder) = folder else { return write_copy(input, context, &mut |_| Ok(())) };
     let (name, unfinished) = (input.source.name(&input.file.path), folder.unfinished_path(input.file));
@@ -43,12 +45,16 @@ pub fn stage_file(
     let write_and_rename = || {
         let mut file = BufWriter::with_capacity(1 << 20, create_anew(&unfinished, 0o600).map_err(failed)?);
         let staged = write_copy(input, context, &mut |bytes| file.write_all(bytes).map_err(failed))?;
-        file.flush()
-            .and_then(|()| fs::rename(&unfinished, folder.folder.path_of(&staged.copy)))
-            .map_err(failed)?;
+        if is_wanted(&staged.copy) {
+            file.flush()
+                .and_then(|()| fs::rename(&unfinished, folder.folder.path_of(&staged.copy)))
+                .map_err(failed)?;
+        }
         Ok(staged)
     };
-    write_and_rename().inspect_err(|_| _ = fs::remove_file(&unfinished))
+    let staged = write_and_rename();
+    _ = fs::remove_file(&unfinished);
+    staged
 }
 
 type Output<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), CorpusError>;

@@ -44,6 +44,19 @@ fn links_are_followed_but_not_round_in_circles() {
 }
 
 #[test]
+fn a_link_to_a_folder_above_brings_in_nothing_from_beside_the_corpus() {
+    in_folder(|corpus| {
+        for path in ["own", "../beside", "../farm/class/x", "../farm/beside"] {
+            corpus.put(path, "x");
+        }
+        for (target, link) in [("..", "up"), ("../farm/class", "class"), ("..", "../farm/class/up")] {
+            symlink(target, corpus.root.join(link)).unwrap();
+        }
+        assert_eq!(keys(&corpus.samples()), ["class/x", "own"]);
+    });
+}
+
+#[test]
 fn a_fifo_blocks_nothing() {
     in_folder(|corpus| {
         corpus.put("file", "x");

@@ -1,6 +1,6 @@
 //! The staging folder: filled once, and mended whenever it is lost or damaged.
 
-use std::{fs, path::PathBuf, sync::Mutex};
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::Mutex};
 
 use reshuffle_corpus::{IndexOptions, IndexProgress, IndexStage, Manifest, stage};
 
@@ -87,6 +87,40 @@ fn a_copy_that_rots_is_made_again() {
     });
 }
 
+/// To a sender, a copy that it may not read is like one with a bad sector: there, and of the right size.
+#[test]
+fn a_copy_that_cannot_be_read_is_made_again() {
+    in_folder(|corpus| {
+        put_rows(&corpus, 1);
+        let (opened, label) = corpus.open("0.jsonl#0");
+        read(&*opened, &label).unwrap();
+        fs::set_permissions(&copies(&corpus)[0], fs::Permissions::from_mode(0o000)).unwrap();
+        let read_as_any_user = || {
+            let (header, no_capabilities) = ([0x2008_0522u32, 0], [0u32; 6]);
+            // SAFETY: both arrays have the sizes that this version of the call reads. It changes only this thread.
+            assert_eq!(unsafe { libc::syscall(libc::SYS_capset, &header, &no_capabilities) }, 0);
+            assert!(label.matches(&read(&*opened, &label).unwrap()));
+        };
+        std::thread::scope(|scope| _ = scope.spawn(read_as_any_user));
+    });
+}
+
+#[test]
+fn a_job_on_an_earlier_corpus_leaves_the_copies_of_the_present_one_alone() {
+    in_folder(|corpus| {
+        put_rows(&corpus, 1);
+        let (old_manifest, (old_job, label)) = (corpus.index().unwrap(), corpus.open("0.jsonl#0"));
+        let changed = fs::read_to_string(corpus.root.join("0.jsonl")).unwrap().replace("again", "later");
+        corpus.put("0.jsonl", changed);
+        corpus.put("1.jsonl", "{}");
+        let manifest = corpus.index_with(&staging_as_it_indexes(&corpus)).0.unwrap();
+
+        assert_refused(read(&*old_job, &label), &[corpus.name("0.jsonl")]);
+        assert!(stage(&corpus.location, &old_manifest, &corpus.staging_path(), &|_| ()).is_err());
+        assert_eq!((copies(&corpus).len(), files_staged(&corpus, &manifest)), (2, 0));
+    });
+}
+
 #[test]
 fn copies_of_an_earlier_corpus_are_deleted() {
     in_folder(|corpus| {
@@ -107,8 +141,7 @@ fn nothing_is_staged_inside_the_corpus() {
     });
 }
 
-/// If this fails after an update of zstd, slices are the same but jobs have new ids, so that no running job can
-/// take the update. Keep the old version, or say so in the release's notes.
+/// If this fails, jobs have new ids, so that no running job can take the update.
 #[test]
 fn rows_are_compressed_to_the_same_bytes_as_ever() {
     in_folder(|corpus| {

@@ -20,6 +20,7 @@ use object_store::{
 };
 use tokio::runtime::{Builder, Runtime};
 
+use super::truncation::Truncation;
 use crate::{ObjectUrl, object_url::Store};
 
 /// Keeps connections moving between calls. Started on first use, so jobs on local files pay nothing.
@@ -46,12 +47,13 @@ pub struct Client {
     pub objects: Arc<dyn ObjectStore>,
     /// A web server has no listing by pages.
     pub pages: Option<Arc<dyn PaginatedListStore>>,
+    pub truncation: Truncation,
 }
 
 impl Client {
-    fn of_cloud(store: impl ObjectStore + PaginatedListStore) -> Self {
+    fn of_cloud(store: impl ObjectStore + PaginatedListStore, truncation: Truncation) -> Self {
         let store = Arc::new(store);
-        Self { objects: store.clone(), pages: Some(store) }
+        Self { objects: store.clone(), pages: Some(store), truncation }
     }
 }
 
@@ -66,6 +68,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
         base: 3.0,
     };
     let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: Duration::from_secs(60) };
+    let truncation = Truncation::default();
     let client = match url.store {
         Store::S3 => {
             let is_endpoint =
@@ -74,27 +77,35 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             let builder = AmazonS3Builder::new().with_client_options(options).with_retry(retry);
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
-            builder.with_bucket_name(&url.bucket).build().map(Client::of_cloud)
+            builder
+                .with_http_connector(truncation.clone())
+                .with_bucket_name(&url.bucket)
+                .build()
+                .map(|store| Client::of_cloud(store, truncation))
         }
         Store::Google => {
             let (settings, options) = settings("GOOGLE_", |key| *key == GoogleConfigKey::BaseUrl, options)?;
             let builder = GoogleCloudStorageBuilder::new().with_client_options(options).with_retry(retry);
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
-            builder.with_bucket_name(&url.bucket).build().map(Client::of_cloud)
+            builder
+                .with_http_connector(truncation.clone())
+                .with_bucket_name(&url.bucket)
+                .build()
+                .map(|store| Client::of_cloud(store, truncation))
         }
         Store::Azure => {
             let (settings, options) = settings("AZURE_", |key| *key == AzureConfigKey::Endpoint, options)?;
             let builder = MicrosoftAzureBuilder::new().with_client_options(options).with_retry(retry);
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
-            builder.with_container_name(&url.bucket).build().map(Client::of_cloud)
+            builder.with_container_name(&url.bucket).build().map(|store| Client::of_cloud(store, truncation))
         }
         Store::Http | Store::Https => {
             let options = options.with_allow_http(url.store == Store::Http);
             let builder =
                 HttpBuilder::new().with_url(url.base()).with_client_options(options).with_retry(retry);
-            builder.build().map(|store| Client { objects: Arc::new(store), pages: None })
+            builder.build().map(|store| Client { objects: Arc::new(store), pages: None, truncation })
         }
     };
     client.map_err(|error| error.to_string())

@@ -5,5 +5,6 @@ mod failure;
 
 mod requests;
 mod source;
+mod truncation;
 
 pub use source::Objects;

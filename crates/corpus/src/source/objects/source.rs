@@ -15,7 +15,7 @@ use super::{
     requests::RequestLimiter,
 };
 use crate::{
-    Change, CorpusError, Location, ObjectUrl,
+    Change, CorpusError, Location, ObjectUrl, Rules,
     filter::Filter,
     key::printable,
     object_url::Store,
@@ -114,6 +114,7 @@ impl Objects {
         &self,
         pages: &dyn PaginatedListStore,
         filter: &Filter,
+        rules: Rules,
         found: Found<'_>,
     ) -> Result<(), CorpusError> {
         let (prefix, mut options) =
@@ -124,7 +125,16 @@ impl Objects {
                 page.map_err(|error| Failure::from(error).about(self.location.to_string(), self.store))?;
             self.report(page.result.objects, filter, found).await?;
             options.page_token = page.page_token.filter(|token| !token.is_empty());
-            if options.page_token.is_none() {
+            if options.page_token.is_none()
+                && rules == Rules::Current
+                && self.client.truncation.is_last_page_cut()
+            {
+                return Err(CorpusError::unusable(
+                    self.location.to_string(),
+                    "cannot be listed to its end, since the store lacks ListObjectsV2",
+                    "name the files, as in s3://bucket/train-{000..127}.tar, or copy them to a folder",
+                ));
+            } else if options.page_token.is_none() {
                 return Ok(());
             }
         }
@@ -208,7 +218,7 @@ impl Objects {
         let _permit = self.requests.permit().await;
         let reply = self.get(&self.object(&file.path)?, &options).await.map_err(failed)?;
         // Not every store honours If-Match.
-        if !file.stamp.admits(&stamp(&reply.meta)) {
+        if !without_weak_etag(file.stamp.clone()).admits(&without_weak_etag(stamp(&reply.meta))) {
             return Err(self.changed(&file.path, Change::Modified));
         }
         let wrong_length = || CorpusError::Unavailable {
@@ -267,11 +277,20 @@ impl RemoteSource for Objects {
 
 /// An object's size and version. The ETag loses its quotes, which some stores give in a header but not in a listing.
 fn stamp(meta: &ObjectMeta) -> Stamp {
-    let version = match meta.e_tag.as_deref().filter(|etag| !etag.starts_with("W/")) {
-        Some(etag) => etag.trim_matches('"').into(),
-        None => format!("{BY_TIME}{}", meta.last_modified.timestamp()),
+    let version = match (meta.e_tag.as_deref(), meta.last_modified.timestamp()) {
+        (Some(etag), _) if !etag.starts_with("W/") => etag.trim_matches('"').into(),
+        // The server gave no date. A weak ETag may stay the same when the bytes do not.
+        (_, 0) => String::new(),
+        (Some(weak), time) => format!("{BY_TIME}{time}\n{weak}"),
+        (None, time) => format!("{BY_TIME}{time}"),
     };
     Stamp { bytes: meta.size, version: version.into() }
+}
+
+/// A new weak ETag is a reason to hash a file again, but not to refuse a read: each server of a site may have its own.
+fn without_weak_etag(mut stamp: Stamp) -> Stamp {
+    stamp.version.truncate(stamp.version.iter().take_while(|&&byte| byte != b'\n').count());
+    stamp
 }
 
 impl Source for Objects {
@@ -279,10 +298,10 @@ impl Source for Objects {
         &self.location
     }
 
-    fn list(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
+    fn list(&self, filter: &Filter, rules: Rules, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
         match (&self.only, &self.client.pages) {
             (Some(names), _) => block_on(self.list_named(names, filter, found)),
-            (None, Some(pages)) => block_on(self.list_pages(&**pages, filter, found)),
+            (None, Some(pages)) => block_on(self.list_pages(&**pages, filter, rules, found)),
             (None, None) => block_on(self.list_webdav(filter, found)),
         }
     }

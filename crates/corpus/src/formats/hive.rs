@@ -1,0 +1,64 @@
+//! The columns that a partitioned dataset keeps in its folders' names, as in `label=cat/0.parquet`.
+
+use percent_encoding::percent_decode;
+use serde::Serialize;
+
+use crate::{
+    Rules, Selection,
+    file_kind::{FileKind, folder_of},
+};
+
+const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
+
+/// Each column's name, and whether all its values are 32-bit integers. So pyarrow infers them.
+pub struct Partitioning(Vec<(String, bool)>);
+
+#[derive(Serialize)]
+pub enum PartitionValue {
+    Null,
+    Integer(i32),
+    Text(String),
+}
+
+impl Partitioning {
+    /// `paths` are those of the whole corpus, sorted.
+    pub fn of<'a>(paths: impl Iterator<Item = &'a [u8]>, selection: &Selection) -> Self {
+        let has_columns = |path: &&[u8]| {
+            selection.rules == Rules::Current
+                && matches!(FileKind::of(path, selection.format), FileKind::Parquet | FileKind::Arrow)
+        };
+        let mut columns = Vec::<(String, bool)>::new();
+        for (name, value) in paths.filter(has_columns).flat_map(pairs) {
+            let is_integer = value == NULL || integer(&value).is_some();
+            match columns.iter_mut().find(|(known, _)| *known == name) {
+                Some((_, are_integers)) => *are_integers &= is_integer,
+                None => columns.push((name, is_integer)),
+            }
+        }
+        Self(columns)
+    }
+
+    /// For every row of one file.
+    pub fn values(&self, path: &[u8]) -> Vec<(String, PartitionValue)> {
+        let value = |name: &str, are_integers| match pairs(path).find(|pair| pair.0 == name && pair.1 != NULL)
+        {
+            Some((_, text)) => integer(&text)
+                .filter(|_| are_integers)
+                .map_or(PartitionValue::Text(text), PartitionValue::Integer),
+            None => PartitionValue::Null,
+        };
+        self.0.iter().map(|(name, are_integers)| (name.clone(), value(name, *are_integers))).collect()
+    }
+}
+
+fn pairs(path: &[u8]) -> impl Iterator<Item = (String, String)> {
+    let decoded = |text| percent_decode(text).decode_utf8_lossy().into_owned();
+    folder_of(path).split(|&byte| byte == b'/').filter_map(move |folder| {
+        let equals = folder.iter().position(|&byte| byte == b'=')?;
+        Some((decoded(&folder[..equals]), decoded(&folder[equals + 1..])))
+    })
+}
+
+fn integer(text: &str) -> Option<i32> {
+    text.parse().ok().filter(|_| !text.starts_with('+'))
+}

@@ -1,0 +1,17 @@
+# Rows that compress unevenly cost over half
+
+**How it showed.** With one row in six an image and the others padded, every fourth epoch cost 0.79 of uncoded, with no warning.
+
+**Cause.** Phases hold equal bytes before compression, so one held nearly all the stored bytes. The forecast sorted the stored sizes again, and so
+judged another job.
+
+**Fix.** If some quarter of the bytes before compression holds over 0.45 of the stored ones, samples are ranked by stored size, and the corpus's
+digest says so. Those epochs now all cost 0.19. Other corpora keep their slices: prose of four spreads of length, source code and padded tokens all
+did. The forecast keeps both sizes, and warns a job that has the old ranking.
+
+**Cost.** Such a corpus has other slices than under 0.1.0, whose jobs need `--corpus-rules 0.1.0`. Its slices depend on the frozen encoder.
+
+**Tests.** `test_epochs_cost_under_half_though_only_rows_of_some_sizes_compress` in test_formats.py, and
+`a_layout_is_judged_by_the_sizes_that_it_was_made_for` in caveat.rs.
+
+**Cases.** `corpus/uneven_rows_over_half`.
