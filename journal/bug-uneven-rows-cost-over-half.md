@@ -5,9 +5,10 @@
 **Cause.** Phases hold equal bytes before compression, so one held nearly all the stored bytes. The forecast sorted the stored sizes again, and so
 judged another job.
 
-**Fix.** If some quarter of the bytes before compression holds over 0.45 of the stored ones, samples are ranked by stored size, and the corpus's
-digest says so. Those epochs now all cost 0.19. Other corpora keep their slices: prose of four spreads of length, source code and padded tokens all
-did. The forecast keeps both sizes, and warns a job that has the old ranking.
+**Fix.** If a phase of the default ring holds over twice its share of the stored bytes, samples are ranked by stored size. Those epochs now all cost
+0.19. The digest says so, since the ids can be the same by either size while the slices are not. Other corpora keep their slices: prose of four
+spreads of length, source code and padded tokens all did. A first criterion, which weighed stretches of ids without the layout, changed the pinned
+slices. The forecast keeps both sizes, and warns a job that has the old ranking or another spare.
 
 **Cost.** Such a corpus has other slices than under 0.1.0, whose jobs need `--corpus-rules 0.1.0`. Its slices depend on the frozen encoder.
 

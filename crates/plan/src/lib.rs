@@ -32,6 +32,7 @@ pub use pace::Pace;
 pub use permutation::{Permutation, RandomKey};
 pub use reading_order::ReadingOrder;
 pub use rest::{Checkpoint, CheckpointError, CheckpointId, Portion, PortionId, Rest};
+pub use ring::is_unbalanced_by_compression;
 pub use scheme::{
     Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme, Stream, chain,
 };

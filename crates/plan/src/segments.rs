@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::{SEGMENTS, SampleId, SizeProfile, search::first_where};
 
 /// About what a sample costs on the link besides its bytes. It also spreads empty samples evenly.
-const HEADER_BYTES: u64 = 64;
+pub(crate) const HEADER_BYTES: u64 = 64;
 
 /// Samples of this many times the mean size are sent first, while disks have most room.
 const HUGE_SIZE_FACTOR: u64 = 32;

@@ -7,7 +7,7 @@
 use std::path::Path;
 
 use rayon::prelude::*;
-use reshuffle_plan::SizeProfile;
+use reshuffle_plan::{SizeProfile, is_unbalanced_by_compression};
 
 use super::indexed_file::IndexedFile;
 use crate::{
@@ -18,12 +18,6 @@ use crate::{
     manifest::{Draft, Entry, Files, Origin, Place},
     source::Stamp,
 };
-
-/// A ring with the default spare moves about a quarter of the ids' weight an epoch, and is to stay under half of uncoded.
-const MAX_SHARE_OF_A_QUARTER: f64 = 0.45;
-/// The ids are weighed in at most so many stretches, which must be long enough for chance to even out.
-const STRETCHES: usize = 256;
-const LEAST_STRETCH: usize = 64;
 
 pub fn write_manifest(
     corpus: &Location,
@@ -92,23 +86,10 @@ pub fn goes_by_stored_size(indexed: &[IndexedFile], validation: &Filter) -> bool
     compress_unevenly(&rank(indexed, validation, |sample| sample.uncompressed_size))
 }
 
-/// Whether some quarter of the training bytes before compression holds far more than its share of the stored ones. Slices
-/// depend on the answer, so it must never change.
 fn compress_unevenly(ranked: &[Ranked]) -> bool {
-    let ranked = &ranked[..ranked.partition_point(|((is_validation, ..), ..)| !is_validation)];
-    let bytes = |ranked: &[Ranked]| {
-        let sizes = ranked.iter().map(|(.., sample)| (sample.uncompressed_size, sample.size));
-        let (whole, stored) = sizes.fold((0, 0), |sum, sizes| (sum.0 + sizes.0, sum.1 + sizes.1));
-        (whole.max(1) as f64, stored as f64)
-    };
-    let mut stretches =
-        Vec::from_iter(ranked.rchunks((ranked.len() / STRETCHES).max(LEAST_STRETCH)).map(bytes));
-    stretches.sort_by(|a, b| (b.1 / b.0).total_cmp(&(a.1 / a.0)));
-    let (all_whole, all_stored) = bytes(ranked);
-    let (mut to_take, mut taken) = (all_whole / 4.0, 0.0);
-    for (whole, stored) in stretches {
-        taken += stored * (to_take / whole).clamp(0.0, 1.0);
-        to_take -= whole;
-    }
-    taken > MAX_SHARE_OF_A_QUARTER * all_stored
+    let training = &ranked[..ranked.partition_point(|((is_validation, ..), ..)| !is_validation)];
+    let is_compressed = training.iter().any(|(.., sample)| sample.size != sample.uncompressed_size);
+    let uncompressed =
+        || SizeProfile::of(training.len() as u32, |id| training[id as usize].2.uncompressed_size);
+    is_compressed && is_unbalanced_by_compression(&uncompressed(), |id| training[id as usize].2.size)
 }

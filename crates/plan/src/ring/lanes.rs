@@ -12,9 +12,9 @@ use super::{
     strata::strata,
 };
 use crate::{
-    Epoch, JobSpec, Permutation, RandomKey, SampleId, SizeProfile,
+    Epoch, JobSpec, Permutation, RandomKey, SampleId, SchemeKind, SizeProfile,
     seats::{Seat, Stratum},
-    segments::{Segments, link_bytes},
+    segments::{HEADER_BYTES, Segments, link_bytes},
 };
 
 /// The fraction of the spare that the layout fills. Workers' holdings are not exactly equal, and
@@ -45,6 +45,8 @@ struct Part {
 /// What tells one lane from the others of its part.
 struct LaneSpec {
     seats: Range<Seat>,
+    /// The samples from which its own are drawn.
+    like: Range<SampleId>,
     part: usize,
     first_phase: u32,
     mix: Option<BandOrder>,
@@ -70,7 +72,7 @@ impl Lanes {
                 for seats in equal_pieces(range.clone(), (range.len() as u32).div_ceil(MAX_LANE_LEN)) {
                     let like = if band.is_sorted { &seats } else { &band.samples };
                     let link_bytes = link_bytes(sizes, like.clone()) / like.len() as f64 * seats.len() as f64;
-                    lanes.push(LaneSpec { seats, part, first_phase, mix, link_bytes });
+                    lanes.push(LaneSpec { like: like.clone(), seats, part, first_phase, mix, link_bytes });
                 }
             }
         }
@@ -156,6 +158,35 @@ impl Lanes {
             route,
         }
     }
+}
+
+/// Whether the default ring, whose phases hold equal bytes before compression, has one that holds over twice its share
+/// of the stored bytes. Its epochs would come near to half of uncoded delivery, or exceed it.
+///
+/// Slices depend on the answer, so it must never change.
+pub fn is_unbalanced_by_compression(
+    uncompressed: &SizeProfile,
+    stored_size: impl Fn(SampleId) -> u64,
+) -> bool {
+    let lanes = Lanes::new(&JobSpec::of_sizes(SchemeKind::Ring, 2.0, uncompressed.clone()));
+    // Exact, since a profile's runs would hide what differs within them.
+    let mut stored_before = vec![0];
+    for sample in 0..uncompressed.samples() {
+        stored_before.push(stored_before[sample as usize] + HEADER_BYTES + stored_size(sample));
+    }
+    let excess = |bytes: &dyn Fn(Range<SampleId>) -> f64| {
+        let mut phases =
+            Vec::from_iter(lanes.parts.iter().map(|it| vec![0.0; it.shape.rotation_epochs() as usize]));
+        for LaneSpec { seats, like, part, first_phase, .. } in &lanes.lanes {
+            phases[*part][*first_phase as usize] +=
+                bytes(like.clone()) / like.len() as f64 * seats.len() as f64;
+        }
+        let if_all_were_heaviest =
+            |part: &Vec<f64>| part.iter().copied().fold(0.0, f64::max) * part.len() as f64;
+        phases.iter().map(if_all_were_heaviest).sum::<f64>() / bytes(0..uncompressed.samples())
+    };
+    excess(&|ids| (stored_before[ids.end as usize] - stored_before[ids.start as usize]) as f64)
+        > 2.0 * excess(&|ids| link_bytes(uncompressed, ids))
 }
 
 /// The segments of the steps that were lately asked for.

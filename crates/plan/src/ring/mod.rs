@@ -23,6 +23,7 @@ mod shape;
 mod strata;
 mod worker;
 
+pub use self::lanes::is_unbalanced_by_compression;
 pub(crate) use self::returns::excess_returns;
 use self::{
     cache::Cache,
