@@ -9,8 +9,7 @@ none was in the fingerprint that validates a cached manifest.
 **Fix.** `index/records.rs` holds the files to these records, and refuses tables. Records are in the fingerprint, and only an `--exclude` of their own
 name hides them. A shard is hashed as it is read, and the manifest notes what it was held to, so a new index has it read again.
 
-**Cost.** Such a corpus makes another job than under 0.1.0, whose jobs need `--corpus-rules 0.1.0`. BLAKE2 and SHA3-224 in an index are not checked. A
-folder inside a table is not known for one.
+**Cost.** Such a corpus makes another job than under 0.1.0, whose jobs need `--corpus-rules 0.1.0`. BLAKE2 and SHA3-224 in an index are not checked. In a bucket, a prefix inside a table is not known for one.
 
 **Tests.** `test_shards_that_an_earlier_save_to_disk_left_are_no_samples` in test_formats.py; those of MDS and of tables in test_bad_files.py.
 

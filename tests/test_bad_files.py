@@ -206,15 +206,24 @@ def test_an_unpacked_mds_shard_counts_once_without_its_index(tmp_path, folder, e
     ],
 )
 def test_a_table_with_a_log_is_refused_unless_the_log_is_excluded_by_name(folder, kind, log, globs):
-    (table := folder / "table").mkdir()
-    for path in (folder / "a.parquet", table / "a.parquet"):
+    (data := (table := folder / "table") / "data").mkdir(parents=True)
+    for path in (folder / "a.parquet", data / "a.parquet"):
         pq.write_table(TABLE, path)
-    assert indexed(folder)[0] == 40
+    assert (indexed(folder)[0], indexed(data)[0]) == (40, 20)
     write_files(table, log)
+    assert_refused(plan_of(data), table, kind)
+    assert indexed(data, "--exclude", globs[-1])[0] == 20
     assert_refused(plan_of(folder), table, kind, *globs)
     assert_refused(["index", folder, "--exclude", f"/table/{log[:3]}*"], table, kind)
     assert indexed(folder, *(f"--exclude={glob}" for glob in globs))[0] == 40
     assert indexed(folder, "--exclude", "table")[0] == 20
+
+
+def test_an_excluded_name_of_a_record_need_not_be_readable(folder):
+    write_files(folder, "a.jsonl")
+    for name in ("metadata", "index.json"):
+        (folder / name).symlink_to("absent")
+    assert indexed(folder, "--exclude", "metadata", "--exclude", "*.json")[0] == 1
 
 
 def test_what_is_not_read_is_refused_with_the_remedy(tmp_path):

@@ -147,6 +147,10 @@ impl Record {
         }
     }
 
+    pub fn is_log(self) -> bool {
+        matches!(self, Self::DeltaLog | Self::HudiLog | Self::IcebergLog)
+    }
+
     /// What to give `--exclude` for it not to be heeded.
     pub fn name(self) -> &'static str {
         match self {

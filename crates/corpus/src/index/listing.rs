@@ -93,6 +93,17 @@ impl<'a> Sieve<'a> {
         if self.is_data(file) || is_heeded() || self.is_in_doubt(file) { file.fingerprint() } else { 0 }
     }
 
+    /// Refuses Parquet files that are a part of a table. Returns the `--exclude` by which the user has allowed them.
+    fn refuse_table_above(&self, source: &dyn Source) -> Result<Option<&'static str>, CorpusError> {
+        let applies = self.selection.rules == Rules::Current && self.ending == b"parquet";
+        match applies.then(|| source.table_above()).flatten() {
+            Some((log, table)) if !self.selection.exclude.contains(log.name()) => {
+                Err(records::is_a_table(log, table))
+            }
+            above => Ok(above.map(|(log, _)| log.name())),
+        }
+    }
+
     fn list(
         &self,
         source: &dyn Source,
@@ -118,6 +129,7 @@ pub fn is_unchanged(
     let (skips_metadata, ending) = (indexed.skips_metadata, indexed.findings.ending.clone());
     let (sieve, sum) =
         (Sieve { skips_metadata, ending, ..Sieve::new(&indexed.selection)? }, Mutex::new(0u128));
+    sieve.refuse_table_above(source)?;
     let is_in_question = AtomicBool::new(false);
     sieve.list(source, meter, &|file| {
         let fingerprint = sieve.fingerprint(&file);
@@ -138,7 +150,6 @@ impl Listing {
     ) -> Result<Self, CorpusError> {
         let (mut sieve, files) = (Sieve::new(selection)?, Mutex::new(Vec::new()));
         sieve.list(source, meter, &|file| files.lock().unwrap().push(file))?;
-        let unmatched = sieve.exclude.unmatched().next().map(String::from);
         let mut files = files.into_inner().unwrap();
         files.par_sort_unstable_by(|a, b| a.path.cmp(&b.path));
         // An empty object `a` and a folder marker `a/` are listed under one name.
@@ -150,6 +161,8 @@ impl Listing {
         let example = candidates.min_by_key(|file| sieve.is_marked(&file.path, true)).cloned();
         sieve.skips_metadata = example.is_some() && selection.format != Format::Tar;
         sieve.ending = example.as_ref().map_or(&[][..], |file| extension(&file.path)).into();
+        let log_above = sieve.refuse_table_above(source)?;
+        let unmatched = sieve.exclude.unmatched().find(|&glob| Some(glob) != log_above).map(String::from);
         let fingerprint =
             files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
         let others: Vec<_> = files.extract_if(.., |file| !sieve.is_data(file)).collect();

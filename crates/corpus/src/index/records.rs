@@ -39,26 +39,14 @@ struct SavedFile {
 
 // In all of these, `files` is sorted by path.
 impl Records<'_> {
-    /// A table keeps the files of deleted and rewritten rows, and only its log says which those are.
     pub fn refuse_tables(&self, files: &[File]) -> Result<(), CorpusError> {
-        macro_rules! remedy {
-            ($log:literal) => {
-                concat!("write its rows to plain Parquet files or, if every row in its files counts, give --exclude ", $log)
-            };
-        }
-        for (record, folder) in self.found.iter().filter_map(|file| Record::of(&file.path)) {
-            let (kind, remedy) = match record {
-                Record::DeltaLog => ("a Delta", remedy!("_delta_log")),
-                Record::HudiLog => ("a Hudi", remedy!(".hoodie")),
-                Record::IcebergLog => ("an Iceberg", remedy!("metadata --exclude '*.metadata.json'")),
-                _ => continue,
-            };
-            if self.rules == Rules::Current && !under(files, folder).is_empty() {
-                let problem = format!("is {kind} table, whose files may hold deleted rows and repeat others");
-                return Err(CorpusError::unusable(self.source.name(folder), problem, remedy));
+        let mut records = self.found.iter().filter_map(|file| Record::of(&file.path));
+        match records.find(|(record, folder)| record.is_log() && !under(files, folder).is_empty()) {
+            Some((log, folder)) if self.rules == Rules::Current => {
+                Err(is_a_table(log, self.source.name(folder)))
             }
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// Keeps the Arrow files that `load_from_disk` would read, and returns those that an earlier save left.
@@ -178,6 +166,31 @@ impl Records<'_> {
         };
         CorpusError::unusable(self.source.name(path), problem, remedy)
     }
+}
+
+/// A table keeps the files of deleted and rewritten rows, and only its log says which those are.
+pub fn is_a_table(log: Record, name: String) -> CorpusError {
+    macro_rules! remedy {
+        ($log:literal) => {
+            concat!(
+                "write its rows to plain Parquet files or, if every row in its files counts, give --exclude ",
+                $log
+            )
+        };
+    }
+    let (kind, remedy) = match log {
+        Record::DeltaLog => ("a Delta", remedy!("_delta_log")),
+        Record::HudiLog => ("a Hudi", remedy!(".hoodie")),
+        _ => (
+            "an Iceberg",
+            remedy!("'*.metadata.json', and --exclude metadata if the corpus holds that folder"),
+        ),
+    };
+    CorpusError::unusable(
+        name,
+        format!("is {kind} table, whose files may hold deleted rows and repeat others"),
+        remedy,
+    )
 }
 
 fn has(files: &[File], path: &[u8]) -> bool {

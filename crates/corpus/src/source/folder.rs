@@ -15,7 +15,10 @@ use rayon::prelude::*;
 
 use super::interface::{File, Source, Stamp};
 use crate::{
-    Change, CorpusError, Location, Rules, error::shown, file_kind::may_hold_many_samples, filter::Filter,
+    Change, CorpusError, Location, Rules,
+    error::shown,
+    file_kind::{Record, may_hold_many_samples},
+    filter::Filter,
 };
 
 pub struct Folder {
@@ -99,7 +102,14 @@ impl Folder {
                 .into_par_iter()
                 .map(|name| [&path, separator, name.as_bytes()].concat())
                 .filter(|path| !filter.hides(path))
-                .try_for_each(|path| self.walk(path, &above, filter, rules, found))?;
+                .try_for_each(|path| {
+                    // What is excluded is looked into only for a record, and may be unreadable.
+                    let is_excluded = Record::at_or_under(&path).is_some() && filter.matches(&path);
+                    match self.walk(path, &above, filter, rules, found) {
+                        Err(error) if is_excluded && !error.is_transient() => Ok(()),
+                        walked => walked,
+                    }
+                })?;
         }
         Ok(())
     }
@@ -119,6 +129,18 @@ impl Source for Folder {
 
     fn list(&self, filter: &Filter, rules: Rules, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
         self.walk(self.only.clone().unwrap_or_default(), &[], filter, rules, found)
+    }
+
+    fn table_above(&self) -> Option<(Record, String)> {
+        let root = self.root.canonicalize().ok().filter(|_| self.only.is_none())?;
+        root.ancestors().skip(1).find_map(|folder| {
+            let logs = ["_delta_log", ".hoodie", "metadata"].into_iter().flat_map(|log| {
+                let entries = fs::read_dir(folder.join(log)).into_iter().flatten().flatten();
+                entries.map(move |entry| Path::new(log).join(entry.file_name()))
+            });
+            let mut records = logs.filter_map(|path| Some(Record::of(path.as_os_str().as_bytes())?.0));
+            Some((records.find(|record| record.is_log())?, shown(folder)))
+        })
     }
 
     /// Compares the size but not the times, so that each sender may have its own copy of the corpus.

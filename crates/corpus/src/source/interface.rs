@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, CorpusError, Location, Rules, filter::Filter, seal::seal};
+use crate::{Change, CorpusError, Location, Rules, file_kind::Record, filter::Filter, seal::seal};
 
 /// A file or an object, as it was when listed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +44,11 @@ pub trait Source: Send + Sync {
 
     /// Reports every file that passes the filter, in any order and from any thread.
     fn list(&self, filter: &Filter, rules: Rules, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError>;
+
+    /// The log and the name of a table that the corpus lies inside. A bucket's keys may not reach so far.
+    fn table_above(&self) -> Option<(Record, String)> {
+        None
+    }
 
     /// Fills all of `into`, or says how the file has changed.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError>;
