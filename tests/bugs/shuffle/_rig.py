@@ -77,58 +77,6 @@ def all_of(results):
     )
 
 
-def free_ports():
-    """A port that is free, as is the one below it."""
-    for port in range(21000 + os.getpid() % 4000 * 2, 32000, 2):
-        with contextlib.suppress(OSError), socket.socket() as one, socket.socket() as other:
-            one.bind(("127.0.0.1", port))
-            other.bind(("127.0.0.1", port - 1))
-            return port
-    raise RuntimeError("no free port")
-
-
-def run(root, machines, samples, size, epochs, flags):
-    """`reshuffle run` on so many machines. Returns the epochs after the first, all that was printed, and all
-    that was logged.
-    """
-    (root / "corpus").mkdir()
-    for number in range(samples):
-        (root / "corpus" / str(number)).write_bytes(os.urandom(size))
-    place = [
-        "--machines",
-        machines,
-        "--head",
-        "127.0.0.1",
-        "--port",
-        free_ports(),
-        "--metrics",
-        "127.0.0.1:0",
-    ]
-    with contextlib.ExitStack() as stack:
-        runs, deadline = [], time.monotonic() + 90
-        for rank in range(machines):
-            out = stack.enter_context((root / f"{rank}.out").open("w"))
-            argv = [
-                "reshuffle",
-                "run",
-                "--corpus",
-                root / "corpus",
-                "--dir",
-                root / f"d{rank}",
-                "--machine-rank",
-                rank,
-            ]
-            argv += [*place, *flags.split(), "--", sys.executable, "-c", TRAINER, epochs]
-            runs.append(stack.enter_context(started(argv, stdout=out, stderr=out)))
-        codes = [process.wait(max(1, deadline - time.monotonic())) for process in runs]
-    printed = "".join(path.read_text() for path in root.glob("*.out"))
-    if 2 in codes and "spare" in printed:
-        raise Refused(printed.strip())
-    assert not any(codes), printed
-    logged = "".join(path.read_text() for path in root.glob("d*/*/logs/*.log"))
-    return command(f"status {next(root.glob('d0/run-*'))}")[0]["epochs"][1:], printed, logged
-
-
 def main(case):
     """Runs `case(root)`, which returns (is_correct, what was seen). `--control` leaves its trigger out."""
     try:

@@ -12,8 +12,15 @@ use reshuffle_wire::{
 use super::rendezvous::protocol::LastLaunch;
 
 pub const ASK_WITHIN: Duration = Duration::from_secs(5);
+/// Each question costs a master a handshake, and all machines may be asking.
+const PAUSE_FOR_EACH_MACHINE: Duration = Duration::from_millis(4);
 
 impl LastLaunch {
+    /// The pause between two questions: the one that is `wanted`, or a longer one in a large launch.
+    pub fn pause(&self, wanted: Duration) -> Duration {
+        wanted.max(PAUSE_FOR_EACH_MACHINE * self.members.count())
+    }
+
     pub fn master_addresses(&self) -> Vec<String> {
         self.masters.iter().map(SocketAddr::to_string).collect()
     }

@@ -130,6 +130,7 @@ impl Launch {
             host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             rank: self.place.rank,
             settings: self.settings(),
+            marks: self.place.marks.clone(),
             address: self.own_address(head_address)?,
             head_address,
             may_run,
@@ -146,7 +147,6 @@ impl Launch {
             senders: args.senders.into(),
             relays: if args.job.transport == Transport::Relay { args.relays.into() } else { 0 },
             job: [corpus, self.corpus().selection.to_args(), args.job.to_args()].concat(),
-            job_mark: self.place.job_mark.clone(),
         }
     }
 

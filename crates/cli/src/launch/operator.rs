@@ -63,7 +63,7 @@ impl Lookout {
         thread::spawn(move || {
             let mut pause = FIRST_PAUSE;
             loop {
-                thread::sleep(pause);
+                thread::sleep(record.pause(pause));
                 pause = (pause * 5 / 4).min(LOOK_EVERY);
                 let now = shared.lock().expect("nothing panics under it").clone();
                 let is_needed = operator.is_some() || !now.has_begun || now.is_head_silent;

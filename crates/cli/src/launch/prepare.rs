@@ -9,7 +9,8 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, default_staging_root};
-use reshuffle_plan::Membership;
+use reshuffle_forecast::{KeyBytes, warnings};
+use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_wire::{access::Role, control::LaunchId};
 
 use super::{
@@ -47,15 +48,37 @@ impl Launch {
         let record = self.record_of(&start);
         let is_rival = |last: &&LastLaunch| last.job == start.job && last.id != start.launch;
         if let Some(last) = self.folder.last_launch().filter(is_rival).filter(|_| !found.is_clear) {
-            self.wait_while(&mut meeting.attendee, || self.objection_to(last))?;
+            self.wait_while(&mut meeting.attendee, last, || self.objection_to(last))?;
         }
         if self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master) {
             let awaited = format!("a master to answer, at {}", start.master_list());
             let unproved =
                 || Ok(record.ask_masters(&self.security, false).is_empty().then(|| awaited.clone()));
-            self.wait_while(&mut meeting.attendee, unproved)?;
+            self.wait_while(&mut meeting.attendee, &record, unproved)?;
+        }
+        if let Some(manifest) = found.manifest.filter(|_| start.roles.has_first_master()) {
+            self.show_warnings(&start, &manifest)?;
         }
         Ok(start)
+    }
+
+    /// As `up` does. They take a short forecast, which the launch does not wait for.
+    fn show_warnings(&self, start: &Start, manifest: &Manifest) -> Result<()> {
+        let (job, members) = (self.args.job.resuming(Some(start.job.scheme)), start.members.clone());
+        let (spec, transport) = (job.spec(manifest), job.transport_to_forecast()?);
+        let key_bytes = KeyBytes::of(&manifest.some_keys().unwrap_or_default());
+        let disk = match self.args.disk.limit() {
+            DiskLimit::OwnSpare(spare) => {
+                Some(((1.0 + spare) * spec.sizes.bytes() as f64 / f64::from(members.count())) as u64)
+            }
+            limit => limit.fixed_bytes(),
+        };
+        thread::spawn(move || {
+            for warning in warnings(&spec, key_bytes, &members, disk, transport) {
+                logging::warning(&warning.to_string());
+            }
+        });
+        Ok(())
     }
 
     fn await_the_others(&self, meeting: &mut Meeting, found: &mut Findings) -> Result<Start> {
@@ -105,7 +128,7 @@ impl Launch {
             // The head's words keep meanwhile, and none of them can be to start.
             while let Some(awaited) = self.objection_to(last)? {
                 wait.go_on(&awaited)?;
-                thread::sleep(ASK_AGAIN_AFTER);
+                thread::sleep(last.pause(ASK_AGAIN_AFTER));
             }
             found.is_clear = true;
         }
@@ -164,12 +187,13 @@ impl Launch {
     fn wait_while(
         &self,
         attendee: &mut Attendee,
+        asked: &LastLaunch,
         mut awaited: impl FnMut() -> Result<Option<String>>,
     ) -> Result<()> {
         let mut wait = Wait::new(self.args.launch_timeout);
         while let Some(awaited) = awaited()? {
             wait.go_on(&awaited)?;
-            thread::sleep(ASK_AGAIN_AFTER);
+            thread::sleep(asked.pause(ASK_AGAIN_AFTER));
             while let Some(news) = attendee.next() {
                 if let FromHead::Abort(line) = news {
                     bail!("{line}");

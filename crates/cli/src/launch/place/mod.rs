@@ -82,9 +82,22 @@ pub struct Place {
     pub master_port: u16,
     /// With fewer machines than the most, how long after the last one came the launch goes ahead.
     pub last_call: Duration,
-    /// What the launcher tells this job from others by. Jobs that differ in it may still meet at one port.
-    pub job_mark: String,
+    pub marks: JobMarks,
     torch_port: Option<u16>,
+}
+
+/// What launchers tell jobs apart by, in words, where this machine's has it. Jobs that differ in these may still meet
+/// at one port.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobMarks([Option<String>; 3]);
+
+impl JobMarks {
+    /// One that both have, and that differs: ours, and theirs.
+    pub fn difference<'a>(&'a self, theirs: &'a Self) -> Option<(&'a String, &'a String)> {
+        let mut pairs =
+            self.0.iter().zip(&theirs.0).filter_map(|(ours, theirs)| ours.as_ref().zip(theirs.as_ref()));
+        pairs.find(|(ours, theirs)| ours != theirs)
+    }
 }
 
 /// What one source says.
@@ -152,7 +165,7 @@ impl Place {
             head: head.unwrap_or_else(|| "127.0.0.1".into()),
             master_port: port.unwrap_or_else(|| master_port_beside(hints.torch_port)),
             last_call: torchrun.last_call()?,
-            job_mark: Vec::from_iter(marks.into_iter().flatten()).join(", "),
+            marks: JobMarks(marks),
             torch_port: hints.torch_port,
         })
     }

@@ -77,3 +77,18 @@ fn the_ports_that_follow_from_torchruns_are_never_that_one() {
         assert!(port != master && port != master - 1, "{port}");
     }
 }
+
+#[test]
+fn jobs_differ_only_in_what_both_launchers_say() {
+    let marks = |variables: &str| {
+        let environment = |name: &str| {
+            let mut pairs = variables.split(' ').filter_map(|pair| pair.split_once('='));
+            pairs.find(|(set, _)| *set == name).map(|(_, value)| value.into())
+        };
+        Place::find(&PlaceFlags::default(), &["t".into()], &environment).unwrap().marks
+    };
+    let step = marks(&format!("{SLURM} SLURM_JOB_ID=1"));
+    assert!(step.difference(&marks(&format!("{SLURM} SLURM_JOB_ID=2"))).is_some());
+    assert!(step.difference(&marks(&format!("{SLURM} SLURM_JOB_ID=2 MASTER_ADDR=r2gpu07"))).is_none());
+    assert!(step.difference(&marks("NNODES=9 MASTER_PORT=29500")).is_none());
+}

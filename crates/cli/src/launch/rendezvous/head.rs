@@ -21,6 +21,7 @@ use super::{
     protocol::{Arrival, FromHead, Job, NodeKind, Preparation, Roles, Settings, Stage, Start, ToHead},
     running::{Participant, Patience, Running},
 };
+use crate::launch::place::JobMarks;
 
 /// How long machines are given to read the last word.
 const CLOSE_WITHIN: Duration = Duration::from_secs(1);
@@ -31,6 +32,7 @@ pub struct Head {
     /// All times here are by this, but for `decide_at`.
     clock: AwakeClock,
     settings: Settings,
+    marks: JobMarks,
     last_call: Duration,
     patience: Patience,
     callers: BTreeMap<LinkId, Caller>,
@@ -53,6 +55,7 @@ impl Head {
             own: own.incarnation,
             clock: AwakeClock::default(),
             settings: own.settings.clone(),
+            marks: own.marks.clone(),
             last_call,
             patience,
             callers: BTreeMap::new(),
@@ -75,6 +78,11 @@ impl Head {
                 answers.push((link, FromHead::Abort("the head has begun another launch".into())));
             } else if caller.arrival.settings != self.settings {
                 answers.push((link, FromHead::Wait(self.objection_to(&caller.arrival.settings))));
+            } else if let Some((ours, theirs)) = self.marks.difference(&caller.arrival.marks) {
+                let line = format!(
+                    "a head with this machine's settings, {theirs}; it has {ours}, so give each job its own --port"
+                );
+                answers.push((link, FromHead::Wait(line)));
             } else {
                 fitting.push((link, caller));
             }
@@ -98,13 +106,12 @@ impl Head {
     }
 
     fn objection_to(&self, theirs: &Settings) -> String {
-        let describe = |Settings { machines, masters, senders, relays, job, job_mark }: &Settings| {
+        let describe = |Settings { machines, masters, senders, relays, job }: &Settings| {
             let nodes = format!("--masters {masters} --senders {senders} --relays {relays}");
-            let mark = if job_mark.is_empty() { String::new() } else { format!(" with {job_mark}") };
-            format!("`--machines {machines} {} {nodes}`{mark}", job.join(" "))
+            format!("--machines {machines} {} {nodes}", job.join(" "))
         };
         format!(
-            "a head with this machine's settings, {}; it has {}",
+            "a head with this machine's settings, `{}`; it has `{}`",
             describe(theirs),
             describe(&self.settings)
         )

@@ -12,7 +12,7 @@ use reshuffle_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::launch::place::MachineCount;
+use crate::launch::place::{JobMarks, MachineCount};
 
 #[derive(Serialize, Deserialize)]
 pub enum ToHead {
@@ -58,6 +58,7 @@ pub struct Arrival {
     pub host: String,
     pub rank: Option<u32>,
     pub settings: Settings,
+    pub marks: JobMarks,
     /// Its own address on the way to the head, and the head's as it has looked that up.
     pub address: IpAddr,
     pub head_address: IpAddr,
@@ -75,8 +76,6 @@ pub struct Settings {
     pub relays: usize,
     /// The corpus and the job's flags.
     pub job: Vec<String>,
-    /// As [`Place`](crate::launch::place::Place) has it.
-    pub job_mark: String,
 }
 
 /// The nodes that only some machines run.
