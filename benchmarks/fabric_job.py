@@ -110,7 +110,10 @@ class Job:
         self.await_status(lambda status: True)
         for number in range(options.senders):
             self.add(f"s{number}", SENDER, "sender", "--master", SENDER_ENDPOINT, *corpus_flags)
-        for worker in fabric.workers:
+        self.add_workers()
+
+    def add_workers(self):
+        for worker in self.fabric.workers:
             self.add(worker, worker, "worker", "--master", SENDER_ENDPOINT, "--dir", RUN / worker)
         self.await_status(lambda status: all(it["presence"] == "live" for it in status["workers"]))
 

@@ -4,6 +4,7 @@ Each runs in namespaces of its own, and fails by an exception: python tests/on_n
 """
 
 import sys
+import time
 from pathlib import Path
 
 import reshuffle
@@ -65,17 +66,24 @@ def slow_worker(transport):
     job.epoch(0)
 
 
+def with_a_standby(transport, address):
+    """Nothing listens there. But the sender looks, since its master has yet to hear from any worker."""
+
+    class SenderFirst(Job):
+        def add_workers(self):
+            self.add_sender(masters=f"{SENDER_ENDPOINT},{address}")
+            time.sleep(3)
+            super().add_workers()
+
+    SenderFirst(transport, 2, 20, 10_000).epoch(0)
+
+
 def standby_on_loopback(transport):
-    """Nothing listens there, but the sender looks."""
-    job = Job(transport, 2, 20, 10_000)
-    job.add_sender(masters=f"{SENDER_ENDPOINT},127.0.1.1:7399")
-    job.epoch(0)
+    with_a_standby(transport, "127.0.1.1:7399")
 
 
 def standby_with_no_route(transport):
-    job = Job(transport, 2, 20, 10_000)
-    job.add_sender(masters=f"{SENDER_ENDPOINT},192.0.2.1:7400")
-    job.epoch(0)
+    with_a_standby(transport, "192.0.2.1:7400")
 
 
 def new_address(transport):
