@@ -24,7 +24,7 @@ use super::{
 use crate::{LinkId, Outbox, Time, listener::Listener, machine::ms, pacer::Pacer};
 
 /// A caller that has no use for its place for this long loses it. If it lives, it dials again.
-const IDLE_CALLER_STAYS: Duration = ms(10_000);
+pub(super) const IDLE_CALLER_STAYS: Duration = ms(10_000);
 const IDLE_BUFFER_BYTES: usize = 8 << 20;
 
 pub struct PeerServer {

@@ -71,6 +71,8 @@ pub struct ExchangePlan {
     pub id: ExchangeId,
     /// How many take part.
     pub workers: usize,
+    /// How many had the last slices.
+    pub owners: usize,
     /// In the order in which to visit them.
     pub sources: Vec<Source>,
 }
@@ -162,7 +164,8 @@ impl PlanTask {
         sources.retain(|source| source.is_member || portion.checkpoint.is_none());
         sources.sort_by_key(|source| (source.round, source.name < self.worker));
         let named = postcard::to_stdvec(&(release, members, portion)).expect("writing to a Vec cannot fail");
-        Some(ExchangePlan { id: XxHash3_64::oneshot(&named), workers: members.names().len(), sources })
+        let (workers, owners) = (members.names().len(), release.members.names().len());
+        Some(ExchangePlan { id: XxHash3_64::oneshot(&named), workers, owners, sources })
     }
 
     fn released_slice(&mut self) -> Option<SlicePlan> {

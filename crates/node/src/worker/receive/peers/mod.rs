@@ -24,7 +24,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use reshuffle_plan::{JobId, Membership, SampleId};
+use reshuffle_plan::{JobId, Membership, SampleId, SizeProfile};
 use reshuffle_wire::{
     access::Role,
     peer::{MAX_CALLERS, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, PeerSettings, ToPeer},
@@ -33,7 +33,7 @@ use reshuffle_wire::{
 use self::{
     owner::Owner,
     speeds::Speeds,
-    visit::{Answer, Obstacle, Visit},
+    visit::{Answer, Heard, Obstacle, Visit},
     wanted::WantedList,
 };
 use super::upstream::Upstream;
@@ -60,6 +60,8 @@ const REQUEST_TAKES: Duration = ms(20);
 /// An owner keeps up if each answer takes no longer than this, plus its bytes at that rate.
 const ANSWER_MAY_TAKE: Duration = ms(200);
 const LEAST_BYTES_PER_SECOND: u64 = 512 << 10;
+/// About what a sample's label adds to it.
+const LABEL_BYTES: u64 = 128;
 /// A longer gap between two polls was our own pause, and not an owner's.
 const LONGEST_TURN: Duration = ms(500);
 
@@ -147,8 +149,14 @@ impl PeerTransport {
         let Some(exchange) = &mut self.exchange else { return };
         let Some(visit) = exchange.visits.get_mut(&link) else { return };
         match visit.receive(body, &exchange.wanted, cache) {
-            Ok(None) => {}
-            Ok(Some(answer)) => {
+            Ok(Heard::Welcome) => {}
+            Ok(Heard::Busy) => {
+                out.close(link);
+                let mut owner = exchange.visits.remove(&link).expect("it has just spoken").end();
+                owner.wait_for_a_place(now, time_for_a_slice(cache.sizes(), &exchange.plan, &self.pacer));
+                exchange.waiting.push_back(owner);
+            }
+            Ok(Heard::Answer(answer)) => {
                 self.received_bytes += body.len() as u64;
                 self.pacer.correct(now, answer.asked_bytes, body.len() as u64);
                 let due = time_for(answer.genuine_bytes, &exchange.plan, &self.pacer);
@@ -157,7 +165,7 @@ impl PeerTransport {
                 exchange.unwritten.push_back(answer);
             }
             Err(_) => {
-                tracing::debug!(owner = visit.owner.name, "a peer is busy, or broke the protocol");
+                tracing::debug!(owner = visit.owner.name, "a peer broke the protocol");
                 out.close(link);
                 self.closed(now, link);
             }
@@ -166,10 +174,11 @@ impl PeerTransport {
 
     pub fn closed(&mut self, now: Time, link: LinkId) {
         let Some(exchange) = &mut self.exchange else { return };
-        if let Some(mut owner) = exchange.visits.remove(&link).map(Visit::end) {
-            owner.put_off(now);
-            exchange.waiting.push_back(owner);
+        let Some(mut visit) = exchange.visits.remove(&link) else { return };
+        if !visit.has_idled(now) {
+            visit.owner.put_off(now);
         }
+        exchange.waiting.push_back(visit.end());
     }
 
     /// Leaves to the senders the last samples of a slow owner, about so many `bytes`. The owner goes on from the first,
@@ -365,7 +374,7 @@ impl Exchange {
             Some(address) => {
                 let link = out.dial(Role::Worker, address);
                 out.send(link, &ToPeer::Hello { job: self.job, exchange: self.plan.id });
-                self.visits.insert(link, Visit::new(owner, link));
+                self.visits.insert(link, Visit::new(now, owner, link));
             }
             None => {
                 owner.put_off(now);
@@ -418,4 +427,12 @@ fn time_for(bytes: u64, plan: &ExchangePlan, pacer: &Pacer) -> Duration {
     let callers = 2 * (OWNERS_AT_ONCE * plan.workers.saturating_sub(1)).clamp(1, MAX_CALLERS) as u64;
     let bytes_per_second = pacer.bytes_in(Duration::from_secs(1), callers * LEAST_BYTES_PER_SECOND) / callers;
     ANSWER_MAY_TAKE + Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64)
+}
+
+/// How long an owner with all its places taken may need to pass its whole slice on, at half of its cap.
+fn time_for_a_slice(sizes: &SizeProfile, plan: &ExchangePlan, pacer: &Pacer) -> Duration {
+    let all_bytes = sizes.bytes().saturating_add(LABEL_BYTES * u64::from(sizes.samples()));
+    let bytes_per_second =
+        pacer.bytes_in(Duration::from_secs(1), 2 * MAX_CALLERS as u64 * LEAST_BYTES_PER_SECOND) / 2;
+    Duration::from_secs(all_bytes / plan.owners.max(1) as u64 / bytes_per_second.max(1))
 }

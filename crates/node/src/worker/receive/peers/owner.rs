@@ -1,8 +1,10 @@
 //! What is still to be done with one last owner, and how long it is waited for.
 //!
-//! One rule covers an owner that is dead, paused, busy or slow. It *lags* by the time that we wait for it, less
+//! One rule covers an owner that is dead, paused or slow. It *lags* by the time that we wait for it, less
 //! what its answers would have taken at a low rate. Once it lags too far, its samples come from a sender.
 //! An owner that keeps to that rate is never given up, but [senders may help](super::speeds).
+//!
+//! Waiting our turn at an owner with too many callers is no lag, for as long as all of its slice may take.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -35,6 +37,8 @@ pub struct Owner {
     pub receipts: VecDeque<Receipt>,
     pub lag: Duration,
     most_lag: Duration,
+    /// The lag that has been forgiven, as it was busy.
+    busy_for: Duration,
     pause: Duration,
     pub visit_at: Time,
 }
@@ -71,6 +75,7 @@ impl Owner {
             receipts: held.chunks(MAX_REQUEST_SAMPLES).map(receipt).collect(),
             lag: Duration::ZERO,
             most_lag: if source.is_member { MEMBER_MAY_LAG } else { FORMER_MEMBER_MAY_LAG },
+            busy_for: Duration::ZERO,
             pause: Duration::ZERO,
             visit_at: Time::ZERO,
         }
@@ -90,6 +95,14 @@ impl Owner {
         self.pause = (2 * self.pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
         self.lag += self.pause;
         self.visit_at = now + self.pause;
+    }
+
+    /// It has turned us away, which it may do for `most` in all.
+    pub fn wait_for_a_place(&mut self, now: Time, most: Duration) {
+        self.put_off(now);
+        let forgiven = self.lag.min(most.saturating_sub(self.busy_for));
+        self.lag -= forgiven;
+        self.busy_for += forgiven;
     }
 
     pub fn has_unbegun_samples(&self) -> bool {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use reshuffle_plan::{JobSpec, SampleId, SchemeKind, Share, SizeProfile, Stream};
 use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
+    peer::FromPeer,
     relay::{FromRelay, ToRelay},
 };
 
@@ -31,6 +32,25 @@ struct Answered {
 
 /// Each owner has so many samples of one size to give. Fails if the taker turns to a sender for any.
 fn copy(each: SampleId, size: usize, taker_cap: Option<u64>, owner_cap: Option<u64>) -> Vec<Answered> {
+    copy_despite(Hindrance::None, each, size, taker_cap, owner_cap)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Hindrance {
+    None,
+    /// Until then, other callers take all of the server's places.
+    BusyUntil(Time),
+    /// Until then, the taker's own cap lets it ask for nothing.
+    IdleUntil(Time),
+}
+
+fn copy_despite(
+    hindrance: Hindrance,
+    each: SampleId,
+    size: usize,
+    taker_cap: Option<u64>,
+    owner_cap: Option<u64>,
+) -> Vec<Answered> {
     let samples = OWNERS * each;
     let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(samples, |_| size as u64));
     let (mut owner, mut server) = (Rig::new(disk_with(0..samples, size), samples, size), PeerServer::new());
@@ -48,10 +68,14 @@ fn copy(each: SampleId, size: usize, taker_cap: Option<u64>, owner_cap: Option<u
         samples: (nth * each..(nth + 1) * each).collect(),
     };
     let (workers, sources) = (OWNERS as usize + 1, (0..OWNERS).map(source).collect());
-    let plan = Arc::new(ExchangePlan { id: EXCHANGE, workers, sources });
+    let plan = Arc::new(ExchangePlan { id: EXCHANGE, workers, owners: OWNERS as usize, sources });
     taker.peers.configure(PeerSettings { bits_per_second: taker_cap });
     taker.peers.learn_addresses(plan.sources.iter().map(|it| (it.name.clone(), "address".into())).collect());
     taker.peers.follow(Time::ZERO, || spec.id(), Some(&plan), &mut rig.cache, &mut asked);
+
+    if let (Hindrance::IdleUntil(until), Some(cap)) = (hindrance, taker_cap) {
+        taker.peers.pacer.charge(Time::ZERO, until.as_secs() * cap / 8);
+    }
 
     let (mut now, mut answers) = (Time::ZERO, Vec::new());
     while !rig.cache.is_ready() {
@@ -71,6 +95,10 @@ fn copy(each: SampleId, size: usize, taker_cap: Option<u64>, owner_cap: Option<u
                         }
                         other => assert!(!matches!(other, Ok(ToRelay::Fetch { .. })), "a fetch at {now:?}"),
                     }
+                }
+                Action::Send { link, .. } if matches!(hindrance, Hindrance::BusyUntil(until) if now < until) =>
+                {
+                    served.send(link, &FromPeer::Busy);
                 }
                 Action::Send { link, head, .. } => {
                     server.receive(now, link, &head[LENGTH_BYTES..], Some(&spec), None, &mut served)
@@ -124,4 +152,25 @@ fn owners_are_asked_in_turn() {
     let links = Vec::from_iter(copy(10, 1000, Some(40_000), None).iter().map(|answer| answer.link));
     let has_all_owners = |links: &[LinkId]| BTreeSet::from_iter(links).len() == OWNERS as usize;
     assert!(links.len() == 40 && links.chunks(OWNERS as usize).all(has_all_owners), "{links:?}");
+}
+
+/// Its slice is 1 MB, which takes 20 s at the cap.
+fn copy_from_busy_owners(seconds: u64) {
+    copy_despite(Hindrance::BusyUntil(Time::from_secs(seconds)), 100, 10_000, Some(400_000), None);
+}
+
+#[test]
+fn an_owner_that_is_busy_with_other_callers_is_waited_for() {
+    copy_from_busy_owners(30);
+}
+
+#[test]
+#[should_panic(expected = "a fetch at")]
+fn an_owner_that_is_busy_for_far_longer_than_its_slice_takes_is_given_up() {
+    copy_from_busy_owners(60);
+}
+
+#[test]
+fn an_owner_that_hangs_up_on_an_idle_caller_again_and_again_is_not_given_up() {
+    copy_despite(Hindrance::IdleUntil(Time::from_secs(500)), 10, 1000, Some(400_000), None);
 }

@@ -18,6 +18,7 @@ use crate::{
     LinkId, Outbox, Time,
     worker::{
         cache::{Mark, SampleCache},
+        serve::IDLE_CALLER_STAYS,
         tasks::{ArrivedBlock, BlockBytes},
     },
 };
@@ -25,6 +26,7 @@ use crate::{
 pub struct Visit {
     pub owner: Owner,
     pub asked_at: Time,
+    began_at: Time,
     link: LinkId,
     phase: Phase,
     /// Unanswered, oldest first.
@@ -61,6 +63,14 @@ pub struct Answer {
     pub genuine_bytes: u64,
 }
 
+/// What a message from the owner comes to.
+pub enum Heard {
+    Welcome,
+    /// The visit must end.
+    Busy,
+    Answer(Answer),
+}
+
 /// Why the next part cannot be asked for.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Obstacle {
@@ -81,8 +91,14 @@ impl Part {
 }
 
 impl Visit {
-    pub fn new(owner: Owner, link: LinkId) -> Self {
-        Self { owner, asked_at: Time::ZERO, link, phase: Phase::Greeting, requests: VecDeque::new() }
+    pub fn new(now: Time, owner: Owner, link: LinkId) -> Self {
+        let (phase, requests) = (Phase::Greeting, VecDeque::new());
+        Self { owner, asked_at: Time::ZERO, began_at: now, link, phase, requests }
+    }
+
+    /// Whether the owner had reason to hang up, as we had no use for our place.
+    pub fn has_idled(&self, now: Time) -> bool {
+        !self.awaits_owner() && now >= self.began_at + IDLE_CALLER_STAYS / 2
     }
 
     /// The owner, with all that it left unanswered to be asked for again.
@@ -146,19 +162,20 @@ impl Visit {
         body: &Bytes,
         wanted: &WantedList,
         cache: &mut SampleCache,
-    ) -> Result<Option<Answer>, Malformed> {
+    ) -> Result<Heard, Malformed> {
         match message::decode_head(body).map_err(|_| Malformed("message from a peer"))? {
             (FromPeer::Welcome { needs_receipts }, []) if self.phase == Phase::Greeting => {
                 self.phase = Phase::Welcomed { needs_receipts };
-                Ok(None)
+                Ok(Heard::Welcome)
             }
+            (FromPeer::Busy, []) if self.phase == Phase::Greeting => Ok(Heard::Busy),
             (FromPeer::Blocks(lengths), tail)
                 if lengths.iter().map(|&it| it as usize).sum::<usize>() == tail.len() =>
             {
                 let request = self.requests.pop_front().ok_or(Malformed("answer"))?;
                 let mut tail = body.slice_ref(tail);
                 let blocks = lengths.into_iter().map(|length| tail.split_to(length as usize));
-                Ok(Some(self.take_blocks(request, blocks, wanted, cache)))
+                Ok(Heard::Answer(self.take_blocks(request, blocks, wanted, cache)))
             }
             _ => Err(Malformed("message from a peer")),
         }
