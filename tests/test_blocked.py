@@ -114,6 +114,24 @@ def test_a_changed_file_is_named_never_delivered_and_waited_for(up, tmp_path, co
     wait_until(lambda: "the job goes on" in cluster.log.read_text(), "`up` says so")
 
 
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_two_senders_that_each_lack_other_files_do_the_work_together(up, tmp_path, corpus, transport):
+    cluster = up(3, "--senders", 2, "--transport", transport, "--scheme", "uncoded", "--spare", 0)
+    for name in cluster.named("sender"):
+        cluster.kill(name)
+        copy = shutil.copytree(tmp_path / "corpus", tmp_path / name)
+        argv = cluster.nodes[name]["argv"]
+        argv[argv.index("--corpus") + 1] = copy
+        cluster.restart(name)
+    wait_until(
+        lambda: sum(node["role"] == "sender" for node in cluster.status()["nodes"]) == 2, "both are back"
+    )
+    for number, name in enumerate(cluster.named("sender")):
+        shutil.rmtree(tmp_path / name / f"class{number}")
+    for epoch in range(3):
+        assert_whole(cluster.epoch(epoch), corpus)
+
+
 def test_a_sample_of_several_blocks_is_read_from_its_start_once_it_is_put_back(up, tmp_path):
     corpus = write_corpus(tmp_path / "large", 1, 20_000_000)
     ((key, sample),) = corpus.items()

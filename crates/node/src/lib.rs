@@ -1,6 +1,7 @@
 //! The four kinds of node, each a [`Machine`]: messages and the time go in, messages come out. The same
 //! code runs on real sockets in `reshuffle-shell` and on simulated ones in `reshuffle-sim`.
 
+mod fruitless;
 mod listener;
 mod machine;
 pub mod master;

@@ -4,10 +4,11 @@
 use std::{
     cell::RefCell,
     collections::VecDeque,
+    ops::Range,
     rc::Rc,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -42,6 +43,7 @@ struct CountingCorpus {
     bytes: Vec<u8>,
     label: Label,
     reads: AtomicUsize,
+    is_down: AtomicBool,
 }
 
 impl Corpus for CountingCorpus {
@@ -54,6 +56,9 @@ impl Corpus for CountingCorpus {
     }
 
     fn read_at(&self, _: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+        if self.is_down.load(Ordering::Relaxed) {
+            return Err(CorpusError::Unavailable { name: "the corpus".into(), cause: "an outage".into() });
+        }
         self.reads.fetch_add(1, Ordering::Relaxed);
         into.copy_from_slice(&self.bytes[offset as usize..][..into.len()]);
         Ok(())
@@ -74,6 +79,10 @@ struct Tasks {
     finished: VecDeque<Task>,
     /// While this is present, plans stay here, as if they took long.
     held_plans: Option<Vec<Task>>,
+    /// Likewise for batches.
+    held_batches: Option<Vec<Task>>,
+    /// What those are said to have read meanwhile.
+    reads_made: u64,
 }
 
 struct AtOnce {
@@ -86,11 +95,15 @@ impl TaskPool for AtOnce {
         1
     }
 
+    fn reads_made(&self) -> Option<u64> {
+        Some(self.encoder.reads_made()? + self.tasks.borrow().reads_made)
+    }
+
     fn submit(&mut self, mut task: Task) {
         task.run(&mut self.encoder);
         let tasks = &mut *self.tasks.borrow_mut();
-        match (&task, &mut tasks.held_plans) {
-            (Task::Plan(_), Some(held)) => held.push(task),
+        match (&task, &mut tasks.held_plans, &mut tasks.held_batches) {
+            (Task::Plan(_), Some(held), _) | (Task::Encode(_), _, Some(held)) => held.push(task),
             _ => tasks.finished.push_back(task),
         }
     }
@@ -115,7 +128,8 @@ impl Rig {
 
     fn new(hello_takes: Duration) -> Self {
         let bytes: Vec<u8> = (0..SAMPLE_BYTES).map(|at| (at % 251) as u8).collect();
-        let corpus = Arc::new(CountingCorpus { label: Label::of(0, "", &bytes), bytes, reads: 0.into() });
+        let label = Label::of(0, "", &bytes);
+        let corpus = Arc::new(CountingCorpus { label, bytes, reads: 0.into(), is_down: false.into() });
         let (identity, tasks) = (Identity { name: "s0".into(), incarnation: 1 }, Rc::default());
         let pool = AtOnce { encoder: Encoder::new(corpus.clone(), 1), tasks: Rc::clone(&tasks) };
         let (sizes, memory) = (SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES), Memory { bytes: u64::MAX });
@@ -235,6 +249,10 @@ fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
     }
 }
 
+fn send(segments: Range<u32>) -> Order {
+    Order::SendSegments { segments, is_urgent: false, skips_unreadable: false }
+}
+
 fn pursue(id: u64, epoch: u64) -> Order {
     let members = Membership::numbered(1).unwrap();
     Order::StartGoal {
@@ -256,7 +274,7 @@ fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch(
     let mut rig = Rig::on_a_lossy_link();
     rig.order(pursue(1, 1001));
     rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    let sent = rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8, is_urgent: false });
+    let sent = rig.order(send(0..SEGMENTS / 8));
     assert!(matches!(sent[..], [ToRelay::CountTowards { serial: 4 }, ToRelay::Burst(_), ..]));
     assert!(rig.order(pursue(2, 1001)).is_empty());
     assert!(matches!(rig.order(pursue(3, 5))[..], [ToRelay::Withdraw]));
@@ -267,7 +285,7 @@ fn bursts_are_withdrawn_when_the_master_takes_their_segments_back() {
     let mut rig = Rig::on_a_lossy_link();
     rig.order(pursue(1, 1001));
     rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8, is_urgent: false });
+    rig.order(send(0..SEGMENTS / 8));
     assert!(matches!(rig.order(pursue(1, 1001))[..], [ToRelay::Withdraw]));
 }
 
@@ -277,7 +295,7 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
     rig.tasks.borrow_mut().held_plans = Some(Vec::new());
     rig.order(pursue(1, 1001));
     rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    assert_eq!(rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8, is_urgent: false }), []);
+    assert_eq!(rig.order(send(0..SEGMENTS / 8)), []);
 
     rig.now += Duration::from_millis(300);
     assert!(matches!(rig.reports_after(Order::Alive)[..], [ToMaster::Sender(_)]));
@@ -288,7 +306,7 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
     rig.order(pursue(2, 5));
     let needs = Needs { wanted: reshuffle_plan::Wanted::Only(vec![3]), lacks: Vec::new() };
     rig.order(Order::WorkerNeeds { worker: 0, needs });
-    assert_eq!(rig.order(Order::SendSegments { segments: 0..SEGMENTS, is_urgent: false }), []);
+    assert_eq!(rig.order(send(0..SEGMENTS)), []);
     let held = rig.tasks.borrow_mut().held_plans.take().unwrap();
     assert_eq!(held.len(), 1);
     rig.tasks.borrow_mut().finished.extend(held);
@@ -297,6 +315,69 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
         matches!(sent[..], [ToRelay::CountTowards { .. }, ToRelay::Burst(_), ToRelay::Burst(_)]),
         "{sent:?}"
     );
+}
+
+fn fetch(ticket: u64) -> FromRelay {
+    FromRelay::Fetch { from: 7, ticket, wanted: FetchList { samples: vec![0], span: None, is_urgent: false } }
+}
+
+impl Rig {
+    /// Lets time pass. Returns the fetches that end meanwhile, and the problem that is reported last.
+    fn wait(&mut self, seconds: u64) -> (Vec<u64>, Option<String>) {
+        let (mut ended, mut problem) = (Vec::new(), None);
+        for _ in 0..4 * seconds {
+            self.now += Duration::from_millis(250);
+            self.tell(MASTER, &FromMaster { term: 1, order: Order::Alive });
+            self.tell(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX });
+        }
+        for action in self.out.actions.drain(..) {
+            let Action::Send { link, head, .. } = action else { continue };
+            let body = &head[LENGTH_BYTES..];
+            match (link, message::decode(body), message::decode(body)) {
+                (MASTER, Ok(ToMaster::Sender(report)), _) => problem = report.problem,
+                (RELAY, _, Ok(ToRelay::Fetched { ticket })) => ended.push(ticket),
+                _ => {}
+            }
+        }
+        (ended, problem)
+    }
+}
+
+#[test]
+fn a_sender_whose_reads_hang_says_so_and_ends_its_fetches_but_not_one_that_is_slow() {
+    let mut rig = Rig::on_a_lossy_link();
+    rig.tasks.borrow_mut().held_batches = Some(Vec::new());
+    for ticket in [1, 2] {
+        rig.tell(RELAY, &fetch(ticket));
+    }
+    for _ in 0..5 {
+        assert_eq!(rig.wait(25), (vec![], None));
+        rig.tasks.borrow_mut().reads_made += 1;
+    }
+    let (ended, problem) = rig.wait(31);
+    assert_eq!(ended, [1, 2]);
+    assert!(problem.is_some_and(|it| it.contains("no read of the corpus has ended")));
+    assert_eq!(rig.replies(RELAY, &fetch(3)), [ToRelay::Fetched { ticket: 3 }]);
+
+    let held = rig.tasks.borrow_mut().held_batches.take().unwrap();
+    rig.tasks.borrow_mut().finished.extend(held);
+    assert_eq!(rig.wait(1), (vec![], None), "a fetch ends only once");
+    assert_eq!(rig.say(RELAY, &fetch(4)).len(), 2);
+}
+
+#[test]
+fn a_sender_whose_reads_fail_ends_its_fetches_so_that_another_can_be_asked() {
+    let mut rig = Rig::on_a_lossy_link();
+    rig.corpus.is_down.store(true, Ordering::Relaxed);
+    for ticket in 1..=3 {
+        rig.tell(RELAY, &fetch(ticket));
+        let (ended, problem) = rig.wait(2);
+        assert_eq!(ended, [ticket]);
+        assert!(problem.is_some_and(|it| it.contains("an outage")));
+    }
+    rig.corpus.is_down.store(false, Ordering::Relaxed);
+    assert_eq!(rig.say(RELAY, &fetch(4)).len(), 2);
+    assert_eq!(rig.wait(1), (vec![], None));
 }
 
 fn window_bytes_of(bursts: &[Bytes]) -> impl Iterator<Item = u64> {

@@ -18,6 +18,7 @@ const MOST_FINGERPRINT_THREADS: usize = 8;
 ///
 /// The channels need no bound: the sender never has more than one plan, and its width or its lead, under way.
 pub struct SenderThreads {
+    encoder: Encoder,
     encoders: usize,
     lead_bytes: u64,
     to_plan: Sender<Box<PlanTask>>,
@@ -50,7 +51,7 @@ impl SenderThreads {
             });
         }
         let lead_bytes = if encoder.reads_ahead() { LEAD_BYTES } else { 0 };
-        Self { encoders, lead_bytes, to_plan, to_encode, to_fingerprint, finished }
+        Self { encoder: encoder.clone(), encoders, lead_bytes, to_plan, to_encode, to_fingerprint, finished }
     }
 }
 
@@ -91,6 +92,10 @@ impl TaskPool for SenderThreads {
 
     fn lead_bytes(&self) -> u64 {
         self.lead_bytes
+    }
+
+    fn reads_made(&self) -> Option<u64> {
+        self.encoder.reads_made()
     }
 
     fn submit(&mut self, task: Task) {

@@ -247,6 +247,9 @@ pub enum Order {
         /// Reads wait for them, so they go ahead of the sender's other segments.
         #[serde(default)]
         is_urgent: bool,
+        /// No sender can read all of the corpus, so it leaves out what it cannot. Workers fetch that from another.
+        #[serde(default)]
+        skips_unreadable: bool,
     },
 
     /// To a relay.

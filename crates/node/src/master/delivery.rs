@@ -1,9 +1,9 @@
 //! Keeping the link busy: how far the stream may go, and who sends it.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use reshuffle_plan::{Needs, SEGMENTS, Stream};
-use reshuffle_wire::control::{Goal, GoalId, JobState, Order, Release};
+use reshuffle_wire::control::{Goal, GoalId, JobState, Order, Release, SenderReport};
 
 use super::{
     Master,
@@ -29,6 +29,8 @@ pub struct Delivery {
     /// How many times the stream has been sent before.
     pub repeats: u32,
     pub over_at: Option<Time>,
+    /// What senders were told with the segments that they have.
+    skips_unreadable: bool,
     /// Runs while the stream is held up by only a few workers.
     pub lagging: Stopwatch,
     /// Runs while a worker that missed much of the stream waits to hear what to do.
@@ -50,6 +52,7 @@ impl Delivery {
             segments,
             repeats,
             over_at,
+            skips_unreadable: false,
             lagging,
             undecided,
             late,
@@ -100,12 +103,18 @@ impl Master {
         let awaited: Vec<_> =
             self.members().filter_map(|(_, slot)| slot.progress(goal.id)?.awaited_segment).collect();
         self.follow_the_reads(now, &awaited);
+        let skips_unreadable = self.senders_lack_different_files();
+        if let Some(delivery) = &mut self.delivery
+            && mem::replace(&mut delivery.skips_unreadable, skips_unreadable) != skips_unreadable
+        {
+            self.take_work_back(|_| true);
+        }
+        let can_read =
+            |report: &SenderReport| report.problem.is_none() || (skips_unreadable && report.is_blocked);
         let mut able = Vec::new();
         for (&link, node) in self.nodes.iter().filter(|(_, node)| node.told.has_goal(goal.id)) {
             match &node.kind {
-                NodeKind::Sender(report) if report.reaches_a_relay && report.problem.is_none() => {
-                    able.push(link)
-                }
+                NodeKind::Sender(report) if report.reaches_a_relay && can_read(report) => able.push(link),
                 _ => {}
             }
         }
@@ -114,8 +123,15 @@ impl Master {
         let Some(delivery) = &mut self.delivery else { return };
         for (link, segments) in delivery.segments.hand_out(&able, segment_limit) {
             let is_urgent = awaited.iter().any(|segment| segments.contains(segment));
-            self.order(link, Order::SendSegments { segments, is_urgent }, out);
+            self.order(link, Order::SendSegments { segments, is_urgent, skips_unreadable }, out);
         }
+    }
+
+    /// Whether no sender can read all of the corpus, though together they may.
+    fn senders_lack_different_files(&self) -> bool {
+        let reports = self.senders().map(|(_, report)| report);
+        let blocked = reports.filter(|report| report.is_blocked).map(|report| &report.problem);
+        self.senders().all(|(_, report)| report.problem.is_some()) && BTreeSet::from_iter(blocked).len() > 1
     }
 
     /// Takes back the unsent segments of the chosen senders, which drop them on being told the goal again.

@@ -95,7 +95,7 @@ impl Master {
         is_behind || !slot.is_live(now) || slot.report.as_ref().is_some_and(|report| report.problem.is_some())
     }
 
-    fn senders(&self) -> impl Iterator<Item = (&String, &SenderReport)> {
+    pub(super) fn senders(&self) -> impl Iterator<Item = (&String, &SenderReport)> {
         self.nodes.values().filter_map(|node| match &node.kind {
             NodeKind::Sender(report) => Some((&node.name, report)),
             NodeKind::Relay { .. } => None,

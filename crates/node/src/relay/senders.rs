@@ -8,7 +8,7 @@ use reshuffle_wire::{
     relay::{FromRelay, MAX_UNCONFIRMED_BYTES},
 };
 
-use crate::{LinkId, Outbox, Time, machine::ms};
+use crate::{LinkId, Outbox, Time, fruitless::Fruitless, machine::ms};
 
 /// Senders ping twice a second, so one this quiet is paused or cut off.
 const GONE_AFTER: Duration = ms(3000);
@@ -30,6 +30,7 @@ pub struct SenderLink {
     /// Crossed or withdrawn.
     pub forwarded_bytes: u64,
     pub ack_is_due: bool,
+    fruitless: Fruitless,
 }
 
 pub struct OpenFetch {
@@ -37,6 +38,8 @@ pub struct OpenFetch {
     /// The worker's own number for it.
     pub number: u64,
     sender: LinkId,
+    /// That sender's, when it was asked.
+    received_bytes: u64,
 }
 
 impl SenderLink {
@@ -72,6 +75,7 @@ impl Senders {
             received_bytes: 0,
             forwarded_bytes: 0,
             ack_is_due: true,
+            fruitless: Fruitless::default(),
         };
         self.links.insert(link, sender);
     }
@@ -118,13 +122,21 @@ impl Senders {
             return None;
         }
         self.last_ticket += 1;
-        let sender = *self.links.keys().nth(self.last_ticket as usize % self.links.len())?;
-        self.fetches.insert(self.last_ticket, OpenFetch { worker, number, sender });
+        let in_turn = self.links.iter().cycle().skip(self.last_ticket as usize % self.links.len());
+        let (&sender, &SenderLink { received_bytes, .. }) =
+            in_turn.take(self.links.len()).min_by_key(|(_, it)| it.fruitless.rank(self.last_ticket))?;
+        self.fetches.insert(self.last_ticket, OpenFetch { worker, number, sender, received_bytes });
         Some((sender, self.last_ticket))
     }
 
     pub fn close_fetch(&mut self, ticket: u64) -> Option<OpenFetch> {
-        self.fetches.remove(&ticket)
+        let fetch = self.fetches.remove(&ticket)?;
+        if let Some(sender) = self.links.get_mut(&fetch.sender)
+            && sender.received_bytes == fetch.received_bytes
+        {
+            sender.fruitless = Fruitless::at(self.last_ticket);
+        }
+        Some(fetch)
     }
 
     pub fn forget_fetches_of(&mut self, worker: LinkId) {

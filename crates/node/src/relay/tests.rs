@@ -270,3 +270,18 @@ fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
         assert!(relay.senders.get(SENDER).is_some(), "hung up after {now:?}");
     }
 }
+
+#[test]
+fn a_sender_that_ends_a_fetch_with_nothing_is_passed_over_for_a_while() {
+    let (mut senders, failing, worker) = (Senders::default(), LinkId(1), LinkId(9));
+    for link in [failing, LinkId(2)] {
+        senders.add(Time::ZERO, link, link.0 as u32);
+    }
+    let goes_to_the_failing_one = |_: &u32| {
+        let (sender, ticket) = senders.open_fetch(worker, 0).unwrap();
+        senders.get(sender).unwrap().count_received(u64::from(sender != failing)).unwrap();
+        senders.close_fetch(ticket);
+        sender == failing
+    };
+    assert_eq!((0..100).filter(goes_to_the_failing_one).count(), 3);
+}

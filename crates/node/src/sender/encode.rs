@@ -6,7 +6,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering},
+        atomic::{AtomicU32, AtomicU64, Ordering},
     },
 };
 
@@ -164,6 +164,7 @@ pub struct Encoder {
     corpus: Arc<dyn Corpus>,
     sender: Incarnation,
     blocks_made: Arc<AtomicU32>,
+    reads_made: Arc<AtomicU64>,
     buffers: Pool,
     block: Vec<u8>,
     scratch: Vec<u8>,
@@ -171,8 +172,14 @@ pub struct Encoder {
 
 impl Encoder {
     pub fn new(corpus: Arc<dyn Corpus>, sender: Incarnation) -> Self {
-        let (blocks_made, block, scratch) = Default::default();
-        Self { corpus, sender, blocks_made, buffers: Pool::keeping(BUFFER_POOL_BYTES), block, scratch }
+        let (blocks_made, reads_made, block, scratch) = Default::default();
+        let buffers = Pool::keeping(BUFFER_POOL_BYTES);
+        Self { corpus, sender, blocks_made, reads_made, buffers, block, scratch }
+    }
+
+    /// By all clones together. Absent for a remote corpus, whose reads time out by themselves.
+    pub fn reads_made(&self) -> Option<u64> {
+        (!self.reads_ahead()).then(|| self.reads_made.load(Ordering::Relaxed))
     }
 
     pub(super) fn corpus(&self) -> &dyn Corpus {
@@ -250,6 +257,7 @@ impl Encoder {
                 Some(bytes) => into.copy_from_slice(bytes),
                 None => corpus.read_at(label, offset, into)?,
             }
+            self.reads_made.fetch_add(1, Ordering::Relaxed);
             let intact = match hashers.get_mut(sample) {
                 None => label.matches(into),
                 Some(hasher) => {

@@ -33,10 +33,6 @@ impl<T> FairQueue<T> {
         *self = Self::new(self.most_in_a_row);
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.urgent.iter().chain(&self.ordinary)
-    }
-
     fn urgent_is_next(&self) -> bool {
         !self.urgent.is_empty() && (self.urgent_in_a_row < self.most_in_a_row || self.ordinary.is_empty())
     }

@@ -1,6 +1,8 @@
 //! Answers single workers' fetches, with plain samples, in the order of asking. Those that reads wait for overtake
 //! the rest.
 
+use std::{collections::BTreeSet, mem};
+
 use reshuffle_plan::{SampleId, SizeProfile};
 use reshuffle_wire::relay::{Address, FetchList, Receivers};
 use smallvec::smallvec;
@@ -22,6 +24,8 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 const URGENT_IN_A_ROW: usize = 2;
 
 pub struct FetchServer {
+    /// All that have been accepted and not ended, wherever they are.
+    open: BTreeSet<FetchId>,
     /// Fetches that wait for the pool. They are kept as they were asked, at four bytes a sample, since a batch
     /// takes thirty times that.
     backlog: FairQueue<Fetch>,
@@ -61,6 +65,7 @@ impl Fetch {
 impl FetchServer {
     pub fn new() -> Self {
         Self {
+            open: BTreeSet::new(),
             backlog: FairQueue::new(URGENT_IN_A_ROW),
             backlog_bytes: 0,
             queue: SendQueue::new(URGENT_IN_A_ROW),
@@ -73,20 +78,19 @@ impl FetchServer {
             tracing::debug!(from = fetch.from, "turned a fetch away, as the backlog is full");
             return transport.end_fetch(fetch.id, out);
         }
+        self.open.insert(fetch.id);
         self.backlog_bytes += fetch.memory_bytes();
         let is_urgent = fetch.wanted.is_urgent;
         self.backlog.push(fetch, is_urgent);
     }
 
-    /// Ends all fetches at once, but for those that the pool has. Workers ask again for what they still want.
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// Ends all fetches at once. Workers ask again for what they still want.
     pub fn end_all(&mut self, transport: &mut dyn Transport, out: &mut Outbox) {
-        let encoded =
-            self.queue.ready().filter(|(_, answer)| matches!(answer, Answer::End)).map(|&(id, _)| id);
-        let waiting = self.queue.waiting().filter_map(|batch| match batch.kind {
-            BatchKind::Fetch { id, .. } => Some(id),
-            _ => None,
-        });
-        for id in encoded.chain(waiting).chain(self.backlog.iter().map(|fetch| fetch.id)) {
+        for id in mem::take(&mut self.open) {
             if transport.room_for_fetch(id) != Room::Closed {
                 transport.end_fetch(id, out);
             }
@@ -120,7 +124,8 @@ impl FetchServer {
         transport: &dyn Transport,
     ) {
         self.queue.take_back(&batch);
-        if transport.room_for_fetch(id) == Room::Closed {
+        if !self.open.contains(&id) || transport.room_for_fetch(id) == Room::Closed {
+            self.open.remove(&id);
             return;
         }
         for block in batch.encoded.drain(..) {
@@ -148,11 +153,13 @@ impl FetchServer {
             return None;
         }
         match self.queue.pop_ready()? {
-            _ if room == Room::Closed => Some(0),
             (id, Answer::End) => {
-                transport.end_fetch(id, out);
+                if self.open.remove(&id) && room != Room::Closed {
+                    transport.end_fetch(id, out);
+                }
                 Some(0)
             }
+            _ if room == Room::Closed => Some(0),
             (id, Answer::Samples(burst)) => {
                 let bytes = burst.frames.len();
                 transport.send_fetched(now, id, burst, out);

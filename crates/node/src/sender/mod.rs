@@ -25,6 +25,7 @@ mod repair;
 mod stream;
 mod transport;
 mod unicast;
+mod watchdog;
 mod worker_links;
 
 use std::time::Duration;
@@ -47,6 +48,7 @@ use self::{
     stream::StreamSender,
     transport::{Event, Transport},
     unicast::UnicastTransport,
+    watchdog::ReadWatchdog,
 };
 pub use self::{
     encode::{Batch, Encoder},
@@ -86,6 +88,7 @@ pub struct Sender {
     fingerprints: FingerprintServer,
     repairs: RepairCache,
     read_errors: ReadErrors,
+    watchdog: ReadWatchdog,
     /// How much of the stream goes before the next answer to a fetch.
     stream_turn_bytes: usize,
     stream_bytes: u64,
@@ -109,6 +112,7 @@ impl Sender {
             fingerprints: FingerprintServer::default(),
             repairs: RepairCache::default(),
             read_errors: ReadErrors::default(),
+            watchdog: ReadWatchdog::new(),
             stream_turn_bytes: 0,
             stream_bytes: 0,
             last_report: SenderReport::default(),
@@ -171,7 +175,10 @@ impl Sender {
                 self.stream.begin_goal(goal, serial, spec, members, &mut *self.transport, out);
             }
             Order::WorkerNeeds { worker, needs } => self.stream.set_needs(worker, needs),
-            Order::SendSegments { segments, is_urgent } => self.stream.assign(segments, is_urgent),
+            Order::SendSegments { segments, is_urgent, skips_unreadable } => {
+                self.read_errors.skips_unreadable = skips_unreadable;
+                self.stream.assign(segments, is_urgent);
+            }
             other => self.transport.obey(other, out),
         }
     }
@@ -182,6 +189,9 @@ impl Sender {
             match event {
                 Event::Crossed(chunk) => self.stream.crossed(chunk),
                 Event::Returned(chunk, burst) => self.stream.send_again(chunk, burst),
+                Event::Fetch { id, .. } if self.read_errors.is_failing() && !self.fetches.is_idle() => {
+                    transport.end_fetch(id, out)
+                }
                 Event::Fetch { id, from, wanted } => {
                     self.fetches.accept(Fetch { id, from, wanted }, transport, out)
                 }
@@ -221,6 +231,21 @@ impl Sender {
         }
     }
 
+    fn is_reading(&self) -> bool {
+        self.stream.is_encoding() || self.fetches.is_encoding() || self.repairs.is_reencoding()
+    }
+
+    /// Keeps no worker waiting for reads that fail or hang. The master takes the stream away on hearing of them.
+    fn give_up_reads(&mut self, now: Time, out: &mut Outbox) {
+        self.watchdog.watch(now, self.pool.reads_made().filter(|_| self.is_reading()));
+        if self.watchdog.hangs() {
+            self.repairs.end_waiting(&mut *self.transport, out);
+        }
+        if self.watchdog.hangs() || self.read_errors.is_paused(now) {
+            self.fetches.end_all(&mut *self.transport, out);
+        }
+    }
+
     /// Gives the transport all that it has room for, with the stream and the fetches taking turns.
     fn send(&mut self, now: Time, out: &mut Outbox) {
         // In an early start trainers wait for what is fetched just as they do for the stream.
@@ -247,11 +272,8 @@ impl Sender {
             return;
         }
         self.fetches.submit(pool, &self.sizes, self.read_errors.unreadable_sample());
-        if !self.read_errors.is_blocked() {
+        if !self.read_errors.holds_stream() {
             self.stream.submit(pool, &self.sizes);
-        }
-        if !self.stream.is_encoding() && !self.fetches.is_encoding() {
-            self.read_errors.forget_transient();
         }
     }
 
@@ -264,7 +286,7 @@ impl Sender {
             address: self.transport.address(),
             uses_its_rate: self.transport.uses_its_rate(),
             stream_bytes: self.stream_bytes,
-            problem: self.read_errors.problem(),
+            problem: self.read_errors.problem(now, self.is_reading()).or_else(|| self.watchdog.problem()),
             is_blocked: self.read_errors.is_blocked(),
         };
         // The count changes all the time, so it waits for a heartbeat.
@@ -306,6 +328,7 @@ impl Machine for Sender {
         self.handle_transport_events(out);
         self.collect_tasks(now, out);
         self.send(now, out);
+        self.give_up_reads(now, out);
         self.submit_tasks(now);
         self.report(now, out);
         wake.min(now + POLL_EVERY).min(self.transport.due_at(now).unwrap_or(Time::MAX))

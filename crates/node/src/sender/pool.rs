@@ -52,6 +52,11 @@ pub trait TaskPool {
         0
     }
 
+    /// As [`Encoder::reads_made`]. It shows that a long batch is getting on.
+    fn reads_made(&self) -> Option<u64> {
+        None
+    }
+
     fn submit(&mut self, task: Task);
 
     fn finished(&mut self) -> Option<Task>;

@@ -98,14 +98,6 @@ impl<T> SendQueue<T> {
         Some(item)
     }
 
-    pub fn waiting(&self) -> impl Iterator<Item = &Batch> {
-        self.waiting.iter()
-    }
-
-    pub fn ready(&self) -> impl Iterator<Item = &T> {
-        self.ready.iter().map(|(item, _)| item)
-    }
-
     /// Drops all that is waiting or ready. What the pool has is still counted, since it will come back.
     pub fn clear(&mut self) {
         self.waiting.clear();

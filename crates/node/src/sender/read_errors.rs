@@ -1,11 +1,13 @@
 //! What a sender does when the corpus cannot be read.
 //!
-//! After a transient error, such as a store that does not answer, it pauses for a second and tries again.
+//! After a transient error, such as a store that does not answer, it pauses for a second and tries again. It ends its
+//! fetches, since another sender may do better, and takes only one at a time until a read has succeeded.
 //!
 //! A sample that has changed or gone cannot be sent until somebody puts its file back. The sender then holds its
 //! stream, which the master gives to another sender if one has a good copy, and reads that sample once a second.
 //! It reports the problem until a read succeeds, even with no work left. Otherwise it would be given the same
-//! segments again, and send their first parts for ever.
+//! segments again, and send their first parts for ever. If no sender's copy is whole, the master may have it skip what
+//! it cannot read. Workers then fetch that, and ask every sender in turn.
 
 use std::{mem, time::Duration};
 
@@ -19,12 +21,16 @@ use super::{
 use crate::{Time, machine::ms};
 
 const READ_AGAIN_AFTER: Duration = ms(1000);
+/// With no read under way, a transient error is still reported for so long after its pause. Workers fetch again sooner.
+const REPORT_FOR: Duration = ms(1500);
 
 /// The two kinds are independent, and may stand at once.
 #[derive(Default)]
 pub struct ReadErrors {
     transient: Option<TransientError>,
     unreadable: Option<UnreadableSample>,
+    /// The master's word for the segments in hand.
+    pub skips_unreadable: bool,
 }
 
 struct TransientError {
@@ -56,7 +62,7 @@ impl ReadErrors {
                     self.unreadable = Some(UnreadableSample::new(now, &error, &batch.items[0]));
                 }
                 // Skip the sample, so that other fetches do not wait behind it. The worker will ask again.
-                if let BatchKind::Fetch { .. } = batch.kind {
+                if self.skips_unreadable || matches!(batch.kind, BatchKind::Fetch { .. }) {
                     batch.items.pop_front();
                 }
             }
@@ -75,13 +81,16 @@ impl ReadErrors {
         self.transient.as_ref().is_some_and(|error| now < error.paused_until)
     }
 
-    /// Forgets a transient error, because no read is left whose success would clear it. The master gives no work
-    /// to a sender that reports a problem.
-    pub fn forget_transient(&mut self) {
-        self.transient = None;
+    /// Whether no read has succeeded since a transient error.
+    pub fn is_failing(&self) -> bool {
+        self.transient.is_some()
     }
 
-    /// Whether the stream waits for a file to be put back.
+    pub fn holds_stream(&self) -> bool {
+        self.is_blocked() && !self.skips_unreadable
+    }
+
+    /// Whether a file has to be put back.
     pub fn is_blocked(&self) -> bool {
         self.unreadable.is_some()
     }
@@ -90,9 +99,11 @@ impl ReadErrors {
         self.unreadable.as_ref()?.sample
     }
 
-    /// What to report to the master.
-    pub fn problem(&self) -> Option<String> {
-        match (&self.unreadable, &self.transient) {
+    /// What to report to the master. That gives no work to a sender with a problem, so a transient one lapses when
+    /// no read is left whose success would clear it.
+    pub fn problem(&self, now: Time, is_reading: bool) -> Option<String> {
+        let transient = self.transient.as_ref().filter(|it| is_reading || now < it.paused_until + REPORT_FOR);
+        match (&self.unreadable, transient) {
             (Some(unreadable), _) => Some(unreadable.message.clone()),
             (None, Some(transient)) => Some(transient.message.clone()),
             (None, None) => None,

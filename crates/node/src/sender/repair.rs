@@ -120,6 +120,18 @@ impl RepairCache {
         self.waiting.push((asker, request));
     }
 
+    pub fn is_reencoding(&self) -> bool {
+        self.reencoding > 0
+    }
+
+    /// Answers with no frames all requests that wait for the corpus.
+    pub fn end_waiting(&mut self, transport: &mut dyn Transport, out: &mut Outbox) {
+        self.to_reencode.clear();
+        for (asker, request) in self.waiting.drain(..) {
+            transport.end_repair(asker, request.block, out);
+        }
+    }
+
     pub fn submit(&mut self, pool: &mut dyn TaskPool) {
         while self.reencoding < pool.width()
             && let Some(batch) = self.to_reencode.pop_front()

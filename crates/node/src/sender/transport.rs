@@ -32,7 +32,7 @@ pub struct Burst {
 pub struct ChunkId(pub u64);
 
 /// A worker's fetch. Its answer leaves by the link that brought it, so that its end cannot overtake its samples.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FetchId {
     pub link: LinkId,
     pub ticket: u64,

@@ -23,7 +23,10 @@ use reshuffle_wire::{
 };
 
 use super::multicast::{DatagramStream, GroupMember};
-use crate::{LinkId, Outbox, Time, machine::ms, relay_links::RelayLinks, worker::cache::SampleCache};
+use crate::{
+    LinkId, Outbox, Time, fruitless::Fruitless, machine::ms, relay_links::RelayLinks,
+    worker::cache::SampleCache,
+};
 
 const SAY_BUSY_EVERY: Duration = ms(200);
 const RELAYS_FIND_A_MASTER_WITHIN: Duration = ms(500);
@@ -62,6 +65,9 @@ struct Connection {
     /// One of each kind.
     probes: [Option<Request>; 2],
     fetches: Vec<Request>,
+    /// As `consumed_bytes` was when there last were none.
+    consumed_before_fetches: u64,
+    fruitless: Fruitless,
     /// The last request for fingerprints, with its answer once that has come.
     fingerprints: Option<(RequestId, Option<Vec<Fingerprint>>)>,
 }
@@ -201,7 +207,11 @@ impl Upstream {
         let (id, relays) = (self.last_request, self.links.confirmed().count());
         let mut links: Vec<_> = self.links.confirmed().collect();
         links.rotate_left(id as usize % relays);
-        let link = links.into_iter().min_by_key(|link| link.state.fetches.len()).expect("there is a relay");
+        let rank = |link: &Connection| (link.fruitless.rank(id), link.fetches.len());
+        let link = links.into_iter().min_by_key(|link| rank(&link.state)).expect("there is a relay");
+        if link.state.fetches.is_empty() {
+            link.state.consumed_before_fetches = link.state.consumed_bytes;
+        }
         link.state.fetches.push(Request { id, answered_at: None });
         out.send(link.id, &ToRelay::Fetch { number: id, wanted });
         id
@@ -292,9 +302,15 @@ impl Upstream {
             for request in requests {
                 out.send(link.id, &ToRelay::Repair(request));
             }
+            let ended_before = ended.len();
             ended.extend(fetches.extract_if(.., |fetch| fetch.has_ended(assembler, None)));
             for probe in probes {
                 probe.take_if(|probe| probe.has_ended(assembler, datagrams.as_ref()));
+            }
+            // A relay does this for its senders.
+            let has_brought_nothing = link.state.consumed_bytes == link.state.consumed_before_fetches;
+            if ended.len() > ended_before && has_brought_nothing && self.kind != TransportKind::Relays {
+                link.state.fruitless = Fruitless::at(self.last_request);
             }
         }
         ended.into_iter().map(|fetch| fetch.id).collect()
