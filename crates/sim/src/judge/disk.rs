@@ -59,15 +59,19 @@ impl DiskWatch {
     /// A worker that starts must vouch for nothing that it has not hashed, so earlier flips are no excuse.
     pub fn reopen(&mut self) {
         self.disk.take_peak_len(File::Data);
-        // Its first sync decides which of the two it goes by.
-        let (visible, durable) = (self.visible(), self.disk.snapshot());
-        let recorded = &self.recorded(&visible) | &self.recorded(&durable);
         *self = Self {
             faults: self.faults,
             has_failed: self.faults > 0,
-            inherited_damage: &recorded - &(&self.recover(&visible) & &self.recover(&durable)),
+            inherited_damage: self.recorded_but_not_intact(),
             ..Self::new(self.disk.clone(), self.name.clone(), self.job)
         };
+    }
+
+    /// A worker's opening sync decides whether it goes by what is visible or by what is durable.
+    fn recorded_but_not_intact(&self) -> BTreeSet<SampleId> {
+        let (visible, durable) = (self.visible(), self.disk.snapshot());
+        let recorded = &self.recorded(&visible) | &self.recorded(&durable);
+        &recorded - &(&self.recover(&visible) & &self.recover(&durable))
     }
 
     pub fn heard_of_a_release(&mut self) {
@@ -95,6 +99,10 @@ impl DiskWatch {
         report: &WorkerReport,
         goal: Option<GoalId>,
     ) -> Verdict {
+        // An opening sync that fails keeps some writes and loses others. The next opening starts from that mixture.
+        if self.has_failed && report.store_identity == 0 && report.problem.is_some() {
+            self.inherited_damage.extend(self.recorded_but_not_intact());
+        }
         self.healthy_since = (self.faults == 0).then(|| self.healthy_since.unwrap_or(running_for));
         let has_recovered = self.healthy_since.is_some_and(|since| running_for >= since + RECOVERS_WITHIN);
         let has_had_time = running_for >= *self.budget_since.get_or_insert(running_for) + RECOVERS_WITHIN;
