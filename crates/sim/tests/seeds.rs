@@ -108,6 +108,32 @@ fn seeds_that_have_failed_pass() {
     }
 }
 
+/// Every worker's first fetch went to the same relay.
+#[test]
+fn workers_that_all_fetch_at_once_use_all_relays() {
+    assert_eq!(run(7_102_521).err(), None);
+}
+
+/// One read waited for a fetch behind an earlier stream's turn, and one for a chunk that urgent ones overtook.
+#[test]
+fn nothing_that_a_read_waits_for_is_overtaken_for_long() {
+    for seed in [1_257_170_411, 1_007_080_486] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn announcements_to_many_workers_leave_room_on_a_slow_link() {
+    for seed in [1_007_030_435, 1_007_141_159] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_copy_that_a_failed_opening_has_torn_may_be_listed_before_it_is_hashed() {
+    assert_eq!(run(757_150_298).err(), None);
+}
+
 fn assert_all_pass(seeds: std::ops::Range<u64>) {
     assert_eq!(faults_of_passing(seeds), Fault::ALL);
 }

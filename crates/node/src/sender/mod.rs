@@ -89,8 +89,9 @@ pub struct Sender {
     repairs: RepairCache,
     read_errors: ReadErrors,
     watchdog: ReadWatchdog,
-    /// How much of the stream goes before the next answer to a fetch.
-    stream_turn_bytes: usize,
+    /// The last answer to a fetch, and how much of the stream has gone since.
+    fetched_bytes: usize,
+    streamed_since_bytes: usize,
     stream_bytes: u64,
     last_report: SenderReport,
 }
@@ -113,7 +114,8 @@ impl Sender {
             repairs: RepairCache::default(),
             read_errors: ReadErrors::default(),
             watchdog: ReadWatchdog::new(),
-            stream_turn_bytes: 0,
+            fetched_bytes: 0,
+            streamed_since_bytes: 0,
             stream_bytes: 0,
             last_report: SenderReport::default(),
         }
@@ -251,11 +253,12 @@ impl Sender {
         // In an early start trainers wait for what is fetched just as they do for the stream.
         let stream_share = if self.stream.is_in_reading_order() { 1 } else { STREAM_BYTES_PER_FETCH_BYTE };
         loop {
-            let is_fetches_turn = self.stream_turn_bytes == 0 || !self.stream.has_ready();
+            let is_fetches_turn =
+                self.streamed_since_bytes >= stream_share * self.fetched_bytes || !self.stream.has_ready();
             if is_fetches_turn && let Some(bytes) = self.fetches.send_next(now, &mut *self.transport, out) {
-                self.stream_turn_bytes = bytes * stream_share;
+                (self.fetched_bytes, self.streamed_since_bytes) = (bytes, 0);
             } else if let Some(bytes) = self.stream.send_next(now, &mut *self.transport, out) {
-                self.stream_turn_bytes = self.stream_turn_bytes.saturating_sub(bytes);
+                self.streamed_since_bytes += bytes;
                 self.stream_bytes += bytes as u64;
             } else {
                 return;

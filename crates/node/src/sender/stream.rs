@@ -17,6 +17,9 @@ use super::{
 };
 use crate::{Outbox, Time};
 
+/// A chunk is urgent if reads waited for it when it was assigned. They may have come to wait for any other since.
+const URGENT_IN_A_ROW: usize = 2;
+
 pub struct StreamSender {
     /// Absent until the master names its first goal.
     assignment: Option<Assignment>,
@@ -28,13 +31,7 @@ pub struct StreamSender {
 impl StreamSender {
     pub fn new(max_needs_bytes: u64) -> Self {
         let planner = Planner::new(max_needs_bytes);
-        Self {
-            assignment: None,
-            chunks_assigned: 0,
-            planner,
-            // Few chunks are urgent, and every trainer waits for them.
-            queue: SendQueue::new(usize::MAX),
-        }
+        Self { assignment: None, chunks_assigned: 0, planner, queue: SendQueue::new(URGENT_IN_A_ROW) }
     }
 
     /// Drops the last goal's work, and withdraws its bursts from the transport if they are of no more use.

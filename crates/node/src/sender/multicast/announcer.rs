@@ -1,16 +1,20 @@
 //! Holds each worker's announcements back for a moment, so that those of small blocks share a packet.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_wire::{
-    multicast::{ANNOUNCE_AT_BYTES, ANNOUNCE_WITHIN, Announcement},
+    multicast::{ANNOUNCE_AT_BYTES, ANNOUNCE_WITHIN, Announcement, MIN_MTU, connection_wire_bytes},
     relay::MAX_ANNOUNCEMENTS,
 };
 
-use crate::{LinkId, Time};
+use crate::{LinkId, Time, machine::ms};
+
+const LONGEST_HOLD: Duration = ms(100);
 
 #[derive(Default)]
 pub struct Announcer {
+    /// How long the link takes for one packet to each worker.
+    round_takes: Duration,
     held: BTreeMap<LinkId, Held>,
     /// Those that can take no more.
     full: Vec<(LinkId, Vec<Announcement>)>,
@@ -23,11 +27,18 @@ struct Held {
 }
 
 impl Announcer {
+    /// On a link that is slow for so many workers they are held longer, or their packets would crowd out the blocks.
+    pub fn set_link(&mut self, bits_per_second: Option<u64>, workers: usize) {
+        let round_bits = 8 * workers as u64 * connection_wire_bytes(size_of::<Announcement>(), MIN_MTU);
+        let seconds = bits_per_second.map_or(0.0, |rate| round_bits as f64 / rate.max(1) as f64);
+        self.round_takes = Duration::from_secs_f64(seconds);
+    }
+
     pub fn add(&mut self, now: Time, link: LinkId, block: Announcement) {
         let held = self.held.entry(link).or_insert(Held {
             blocks: Vec::new(),
             bytes: 0,
-            due_at: now + ANNOUNCE_WITHIN,
+            due_at: now + self.round_takes.clamp(ANNOUNCE_WITHIN, LONGEST_HOLD),
         });
         held.blocks.push(block);
         held.bytes += u64::from(block.block_bytes);

@@ -311,6 +311,7 @@ impl Transport for MulticastTransport {
 
     fn poll(&mut self, now: Time, _: &JobSpec, out: &mut Outbox) {
         self.rate.adjust(now);
+        self.announcer.set_link(self.rate.bits_per_second(), self.links.workers.len());
         self.send_due(now, out);
         self.announce_and_answer_probes(now, out);
         self.measure_share(now);

@@ -18,7 +18,7 @@ use reshuffle_wire::{
     control::{LinkSettings, RelayAddress, TransportKind},
     frame::{BlockId, frames},
     message::{self, DecodeError, Malformed},
-    relay::{ACK_BYTES, FetchList, FromRelay, ToRelay},
+    relay::{ACK_BYTES, FetchList, FromRelay, ToRelay, address_of},
     repair::Assembler,
 };
 
@@ -46,6 +46,8 @@ pub enum Probe {
 pub struct Upstream {
     links: RelayLinks<Connection>,
     last_request: RequestId,
+    /// Where this worker's turn of the relays begins. Workers' requests go in step, and would all choose the same.
+    first_turn: usize,
     /// Present under multicast.
     member: Option<GroupMember>,
     kind: TransportKind,
@@ -92,6 +94,7 @@ impl Upstream {
         Self {
             links: RelayLinks::new(),
             last_request: 0,
+            first_turn: 0,
             member: None,
             kind: TransportKind::Relays,
             say_busy_at: Time::ZERO,
@@ -101,6 +104,7 @@ impl Upstream {
 
     /// Takes a master's word on how the stream travels.
     pub fn configure(&mut self, link: &LinkSettings, worker: &str, out: &mut Outbox) {
+        self.first_turn = address_of(worker) as usize;
         if self.kind != link.transport() {
             if let Some(socket) = self.member.as_ref().and_then(GroupMember::link) {
                 out.close(socket);
@@ -206,7 +210,7 @@ impl Upstream {
         self.last_request += 1;
         let (id, relays) = (self.last_request, self.links.confirmed().count());
         let mut links: Vec<_> = self.links.confirmed().collect();
-        links.rotate_left(id as usize % relays);
+        links.rotate_left((self.first_turn + id as usize) % relays);
         let rank = |link: &Connection| (link.fruitless.rank(id), link.fetches.len());
         let link = links.into_iter().min_by_key(|link| rank(&link.state)).expect("there is a relay");
         if link.state.fetches.is_empty() {

@@ -1,0 +1,11 @@
+# Long waits that the simulation found
+
+Six of 312,180 fresh seeds failed for five causes. Each is a test in `crates/sim/tests/seeds.rs`.
+
+| seed | how it showed | the cause | the fix, and its cost |
+|---|---|---|---|
+| 7102521 | One of two relays carried all fetches. | A worker chose its relay by the number of its request, and workers number theirs in step. | Each begins its turns at a place given by its name. |
+| 1257170411 | A read waited 50 s. | After a fetch, the stream has a turn 16 times as long. That was kept in bytes, so it outlived the change to even shares in an early start. | The turn is worked out anew from the present share. |
+| 1007080486 | A read waited a quarter of a pass. | A chunk is urgent if reads wait for it when it is assigned. Urgent chunks overtook without bound one that reads had come to wait for later. | Two urgent blocks go, and then one other. An urgent chunk may take half as long again. |
+| 1007030435, 1007141159 | 64 workers under multicast missed the deadline. | On so slow a link each announcement went in a packet of its own: 5 MB with the repairs, for a corpus of 19 kB. | Announcements wait as long as one packet to every worker takes, up to 100 ms. That changes nothing above about 35 kbit/s a worker. |
+| 757150298 | The judge saw wrong bytes listed. | A restarted worker may list a copy before it has hashed it, and the trainer's read checks it. The judge noted the bad copies only as the process started. A failed opening sync had torn another, which was never acknowledged. | The judge also notes them while a worker reports that it cannot open its failing disk. A second request must still get right bytes. |
