@@ -20,8 +20,8 @@ from fabric_job import RUN
 class Job(fabric_job.Job):
     """It starts with no sender. A relay, if one is needed, runs on the last worker's machine."""
 
-    def __init__(self, transport, workers, samples, sample_size, *master_flags):
-        flags = f"--workers {workers} --samples {samples} --sample-size {sample_size} --senders 0 --mtu 1500"
+    def __init__(self, transport, workers, samples, sample_size, *master_flags, network="--mtu 1500"):
+        flags = f"--workers {workers} --samples {samples} --sample-size {sample_size} --senders 0 {network}"
         self.options = fabric_job.argument_parser("").parse_args(flags.split())
         fabric = fabric_job.build_fabric(self.options)
         fabric.connect_workers()
@@ -84,6 +84,13 @@ def standby_on_loopback(transport):
 
 def standby_with_no_route(transport):
     with_a_standby(transport, "192.0.2.1:7400")
+
+
+def black_hole(transport):
+    """One port drops the jumbo packets that every machine is set up for."""
+    job = Job(transport, 3, 30, 100_000, network="--mtu 9000 --port-mtu w0=1500")
+    job.add_sender()
+    job.epoch(0)
 
 
 def new_address(transport):

@@ -21,6 +21,11 @@ def test_a_worker_is_served_though_each_block_takes_it_long(transport):
     run_case("slow_worker", transport)
 
 
+@pytest.mark.parametrize("transport", ["peers", "relay"])
+def test_a_worker_is_served_though_its_port_drops_large_packets(transport):
+    run_case("black_hole", transport)
+
+
 @pytest.mark.parametrize("case", ["standby_on_loopback", "standby_with_no_route"])
 def test_the_way_to_a_standby_has_no_say_in_where_a_sender_listens(case):
     run_case(case, "peers")

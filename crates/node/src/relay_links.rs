@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 
 use reshuffle_wire::{access::Role, control::RelayAddress, relay::ToRelay};
 
-use crate::{LinkId, Outbox, Time, machine::ms};
+use crate::{Action, LinkId, Outbox, Time, machine::ms};
 
 const REDIAL_AFTER: Duration = ms(100);
 const PING_AFTER: Duration = ms(500);
@@ -16,6 +16,11 @@ const GIVE_UP_AFTER: Duration = ms(4000);
 /// How long an unlisted relay is still heard. It is time enough for the relay to give up on two silent masters,
 /// and find the one that leads.
 const OVERHEAR_FOR: Duration = ms(10_000);
+/// A relay that is given up twice within this time, and is still listed, is neither dead nor paused. It may be
+/// that a switch drops large packets and tells nobody.
+const STALLS_AGAIN_WITHIN: Duration = ms(30_000);
+/// Far longer than the master takes to leave a dead relay off its list.
+const OUT_OF_REACH_AFTER: Duration = ms(20_000);
 const MAX_RELAYS: usize = 256;
 
 /// `S` is what the owner keeps for each link. It starts afresh with every connection, and is handed back
@@ -32,6 +37,10 @@ pub(crate) struct RelayLinks<S> {
 struct Relay<S> {
     listed: RelayAddress,
     connection: Connection<S>,
+    /// When a link to it was last given up.
+    stalled_at: Option<Time>,
+    /// The first dial since it was last heard.
+    unanswered_since: Option<Time>,
 }
 
 enum Connection<S> {
@@ -115,7 +124,8 @@ impl<S: Default> RelayLinks<S> {
         }
         for listed in listed {
             if self.relays.iter().all(|relay| relay.listed != listed) {
-                self.relays.push(Relay { listed, connection: Connection::Down { dial_at: Time::ZERO } });
+                let connection = Connection::Down { dial_at: Time::ZERO };
+                self.relays.push(Relay { listed, connection, stalled_at: None, unanswered_since: None });
             }
         }
     }
@@ -151,6 +161,7 @@ impl<S: Default> RelayLinks<S> {
                 Connection::Down { dial_at } if now >= *dial_at => {
                     let id = out.dial(self.peer, &relay.listed.address);
                     out.send(id, &hello());
+                    relay.unanswered_since.get_or_insert(now);
                     let phase = Phase::Greeting { dialled_at: now };
                     relay.connection = Connection::Up(RelayLink { id, state: S::default(), phase });
                 }
@@ -160,6 +171,9 @@ impl<S: Default> RelayLinks<S> {
                         if now >= at + GIVE_UP_AFTER =>
                     {
                         tracing::warn!(address = relay.listed.address, "no answer from a {}", self.peer);
+                        if relay.stalled_at.replace(now).is_some_and(|at| now < at + STALLS_AGAIN_WITHIN) {
+                            out.actions.push(Action::TrySmallPackets);
+                        }
                         self.lost.extend(relay.hang_up(out));
                     }
                     Phase::Heard { at } if now >= at + PING_AFTER && is_awaited(&link.state) => {
@@ -182,7 +196,9 @@ impl<S: Default> RelayLinks<S> {
 
     /// Records that a message has come, and returns the link's state if it is one of ours.
     pub fn heard(&mut self, now: Time, id: LinkId) -> Option<&mut S> {
-        let link = self.relay_on(id)?.link_mut()?;
+        let relay = self.relay_on(id)?;
+        relay.unanswered_since = None;
+        let link = relay.link_mut()?;
         link.phase = Phase::Heard { at: now };
         Some(&mut link.state)
     }
@@ -251,6 +267,13 @@ impl<S: Default> RelayLinks<S> {
     pub fn is_greeting(&self, now: Time) -> bool {
         self.links()
             .any(|it| matches!(it.phase, Phase::Greeting { dialled_at } if now < dialled_at + GREETING_TAKES))
+    }
+
+    /// Names one that the master hears, and that has long not answered this node.
+    pub fn problem(&self, now: Time) -> Option<String> {
+        let is_lost = |it: &&Relay<S>| it.unanswered_since.is_some_and(|at| now >= at + OUT_OF_REACH_AFTER);
+        let (address, role) = (&self.relays.iter().find(is_lost)?.listed.address, self.peer);
+        Some(format!("cannot reach the {role} at {address}; check the firewall, and that address"))
     }
 
     pub fn all_confirmed(&self) -> bool {

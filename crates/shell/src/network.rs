@@ -39,6 +39,8 @@ const CHECK_WORK_EVERY: Duration = Duration::from_millis(20);
 /// How often the machine hears of the messages that are on their way in.
 const TELL_OF_PARTS_EVERY: Duration = Duration::from_millis(250);
 const CHECK_ADDRESS_EVERY: Duration = Duration::from_secs(1);
+/// A link that was dialled before the network came back has been given up by then.
+const NETWORK_IS_BACK_AFTER: Duration = Duration::from_secs(5);
 /// Keeps peers with the wrong credentials from filling the log.
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
@@ -64,6 +66,9 @@ pub struct Network {
     interface_options: InterfaceOptions,
     /// Of the master that the node follows. By default, workers are reached the same way.
     master_host: Option<IpAddr>,
+    /// The link to that master, and when it was welcomed.
+    followed: Option<(LinkId, Time)>,
+    uses_small_packets: bool,
     out: Outbox,
     /// The same moment by the monotonic clock and as Unix time.
     started: (Instant, Time),
@@ -100,6 +105,8 @@ impl Network {
             multicast_socket: None,
             interface_options: InterfaceOptions::default(),
             master_host: None,
+            followed: None,
+            uses_small_packets: false,
             out: Outbox::default(),
             started: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
             next_warning_at: Time::ZERO,
@@ -420,6 +427,17 @@ impl Network {
         }
     }
 
+    /// The master's link has small packets, so if that has held, the node was not simply cut off.
+    fn try_small_packets(&mut self, now: Time) {
+        let has_held = |(link, since)| self.links.is_open(link) && now >= since + NETWORK_IS_BACK_AFTER;
+        if !self.uses_small_packets && self.followed.is_some_and(has_held) {
+            tracing::warn!(
+                "links keep stalling; using packets of {CONNECTION_MTU} bytes, in case a switch drops larger"
+            );
+            self.uses_small_packets = true;
+        }
+    }
+
     fn warn_now_and_then(&mut self, now: Time, line: impl std::fmt::Display) {
         if now >= self.next_warning_at {
             self.next_warning_at = now + WARN_EVERY;
@@ -457,7 +475,11 @@ impl Network {
                     self.listen_link.take_if(|own| *own == link);
                     self.links.close(now, link);
                 }
-                Action::Follow(link) => self.master_host = self.links.host(link).or(self.master_host),
+                Action::Follow(link) => {
+                    self.master_host = self.links.host(link).or(self.master_host);
+                    self.followed = Some((link, now));
+                }
+                Action::TrySmallPackets => self.try_small_packets(now),
                 Action::Listen(link) => self.answer_listen(link),
                 Action::OpenMulticast { link, socket } => {
                     let opened = self.open_multicast(link, socket.clone());
@@ -496,7 +518,8 @@ impl Network {
 
     fn connect(&mut self, dial: &Dial, address: io::Result<SocketAddr>) {
         // Only a master can say whether the job multicasts, and its link carries little.
-        let mtu = (dial.peer == Role::Master || self.multicast.is_some()).then_some(CONNECTION_MTU);
+        let is_small = dial.peer == Role::Master || self.multicast.is_some() || self.uses_small_packets;
+        let mtu = is_small.then_some(CONNECTION_MTU);
         let connected = address.and_then(|address| {
             let stream = socket::connect(dial, address, mtu, &self.security)?;
             Ok((address.ip(), self.register(dial.link, stream)?))

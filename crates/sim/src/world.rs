@@ -299,7 +299,7 @@ impl World {
             match action {
                 Action::Dial { link, address, .. } => self.dial(host, link, &address),
                 Action::Send { link, head, tail } => self.send(host, link, head, &tail)?,
-                Action::Follow(_) => {}
+                Action::Follow(_) | Action::TrySmallPackets => {}
                 Action::Listen(link) => {
                     let body = message::encode(&Listening(Ok(host.to_string()))).slice(LENGTH_BYTES..);
                     self.processes.entry(host).and_modify(|it| it.listening = Some((link, body)));

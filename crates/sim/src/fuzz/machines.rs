@@ -104,7 +104,10 @@ pub fn feed(host: Host, pieces: &Pieces) {
                     machine.receive(now, link, body_of(&Listening(Ok(host.to_string()))).into(), &mut out);
                 }
                 Action::Close(closed) => open.retain(|&link| link != closed),
-                Action::Send { .. } | Action::Multicast { .. } | Action::Follow(_) => {}
+                Action::Send { .. }
+                | Action::Multicast { .. }
+                | Action::Follow(_)
+                | Action::TrySmallPackets => {}
                 Action::Exit(why) => {
                     // A master's word can end a node; nobody's may end a master.
                     assert!(!matches!(host, Host::Master(_)), "the master gave up: {why}");

@@ -60,7 +60,11 @@ impl Worker {
             disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
             disk_capacity_bytes: cache.and_then(SampleCache::disk_capacity_bytes),
             damaged_samples: cache.map_or(0, SampleCache::damaged_samples),
-            problem: shortfall.clone().or_else(|| self.storage.problem(now)).or_else(|| self.pool.problem()),
+            problem: shortfall
+                .clone()
+                .or_else(|| self.storage.problem(now))
+                .or_else(|| self.pool.problem())
+                .or_else(|| self.receiver.transport.problem(now)),
             is_blocked: shortfall.is_some(),
             unicast_cause: self.receiver.transport.unicast_cause(),
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),

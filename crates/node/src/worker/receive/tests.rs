@@ -269,3 +269,16 @@ fn a_stream_is_not_over_before_a_relay_that_was_just_dialled_has_had_time_to_ans
         assert_eq!(listener.links_told(|it| matches!(it, ToRelay::Probe { .. })).len(), probes);
     }
 }
+
+#[test]
+fn a_listed_relay_that_never_answers_is_named() {
+    let rig = &mut awaiting_sample_0(100);
+    let (mut receiver, out) = (Receiver::connected(rig), &mut Outbox::default());
+    receiver.transport.closed(Time::ZERO, RELAY);
+    let mut problem_at = |second| {
+        receiver.turn(Time::from_secs(second), rig, out);
+        receiver.transport.problem(Time::from_secs(second))
+    };
+    assert_eq!((1..=20).find_map(&mut problem_at), None);
+    assert!(problem_at(21).is_some_and(|line| line.starts_with("cannot reach the relay at r0")));
+}

@@ -142,6 +142,10 @@ impl Upstream {
         }
     }
 
+    pub fn problem(&self, now: Time) -> Option<String> {
+        self.links.problem(now)
+    }
+
     pub fn unicast_cause(&self) -> Option<String> {
         let member = self.member.as_ref()?;
         member.forgery.problem().or_else(|| member.reach.problem())

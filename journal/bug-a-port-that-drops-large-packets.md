@@ -1,0 +1,13 @@
+# A port that drops large packets stopped the job
+
+**How it showed.** With an MTU of 9000 on every machine and 1500 at one worker's switch port, that worker never got its slice under `relay` or `peers`, and `status` gave no cause.
+
+**The cause.** Such a port tells nobody, so TCP sends the same large packet for ever. Each new link stalled again, at its first block or already in the TLS handshake.
+Links to the master, and all links under multicast, already kept to 1500 bytes.
+
+**The fix.** A node that gives up one listed relay or sender twice within 30 s, while its link to the master holds, keeps to 1500 bytes on all that it dials from then on, and logs that. To do so always would
+add 4% to the link's bytes on a jumbo network. And a worker that has had no answer from a listed relay or sender for 20 s names it in `status`.
+
+**What it cost.** About 10 s, once for each start of that node. A cut between just those two nodes causes it too. Under `peers`, others still cannot copy from that worker, and turn to a sender after 8 s.
+
+**Tests.** `test_a_worker_is_served_though_its_port_drops_large_packets` in `tests/test_networks.py`; `a_listed_relay_that_never_answers_is_named` in `crates/node/src/worker/receive/tests.rs`.
