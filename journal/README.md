@@ -133,5 +133,6 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Healthy owners were given up](bug-healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller
 - [Long waits that the simulation found](bug-long-waits-in-the-simulation.md): turns at relays and senders, announcements, and one mistake of the judge's
 - [A port that drops large packets stopped the job](bug-a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
+- [An exchange that trickled never counted as stalled](bug-an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
 
 ### Bytes and forecasts

@@ -1,8 +1,12 @@
 """Jobs whose workers pass samples on to each other. Bytes are judged, and no speed."""
 
+import contextlib
+import random
 import shutil
 import signal
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 
@@ -86,6 +90,24 @@ def test_samples_larger_than_the_spare_cost_sends_and_no_deadlock(tmp_path):
     with Cluster(tmp_path / "corpus", tmp_path / "run", 4, *PEERS, "--spare", 0) as cluster:
         for epoch in range(3):
             assert_whole(cluster.epoch(epoch), corpus)
+
+
+@pytest.mark.parametrize("spare", [0, 0.1])
+def test_an_exchange_does_not_take_a_slow_sync_for_every_few_samples(up, tmp_path, disks, spare):
+    rng, syncs = random.Random(1), []
+    corpus = {str(number): rng.randbytes(1 + int(rng.lognormvariate(7.5, 1))) for number in range(4003)}
+    (tmp_path / "uneven").mkdir()
+    for key, sample in corpus.items():
+        (tmp_path / "uneven" / key).write_bytes(sample)
+    cluster = up(4, *PEERS, "--spare", spare, corpus=tmp_path / "uneven", environment=disks.environment)
+    cluster.epoch(0)
+    with contextlib.ExitStack() as slow:
+        for name in cluster.workers:
+            folder = Path(cluster.nodes[name]["dir"])
+            slow.enter_context(disks.intercepting_syncs(folder, lambda: syncs.append(time.sleep(0.1))))
+        assert_whole(cluster.epoch(1), corpus)
+    assert len(syncs) < 4 * 100
+    assert spare == 0 or figures(cluster, 1)["payload_bytes"] == 0
 
 
 def test_the_cap_on_each_worker_holds(tmp_path):

@@ -172,6 +172,9 @@ pub struct GoalProgress {
     /// In an exchange: nothing is on its way, and there is no room to ask for more.
     #[serde(default)]
     pub awaits_room: bool,
+    /// In an exchange: it has so little room, with all that is on its way, that it takes a sync for every few samples.
+    #[serde(default)]
+    pub is_cramped: bool,
     /// Of a stream in reading order: the segment that a read waits for, or that trainers will read first.
     #[serde(default)]
     pub awaited_segment: Option<u32>,

@@ -39,6 +39,8 @@ pub struct Delivery {
     pub late: Stopwatch,
     /// Since when an exchange has stood still for want of room, and how many samples workers held then.
     pub stalled_since: Option<(Time, u64)>,
+    /// Likewise, while every worker that lacks samples has next to no room.
+    pub cramped_since: Option<(Time, u64)>,
 }
 
 impl Delivery {
@@ -57,6 +59,7 @@ impl Delivery {
             undecided,
             late,
             stalled_since,
+            cramped_since: None,
         }
     }
 }

@@ -4,13 +4,18 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_plan::Stream;
-use reshuffle_wire::control::{Goal, Order};
+use reshuffle_wire::control::{Goal, GoalProgress, Order};
 
-use super::{Master, callers::WorkerSlot};
+use super::{Master, callers::WorkerSlot, delivery::Delivery};
 use crate::{Outbox, Time, machine::ms};
 
 /// Time for a receipt to arrive, and for a heartbeat to tell of it.
 const STUCK_AFTER: Duration = ms(700);
+/// An exchange with next to no room trickles if, for this long, it brings each worker less than an owner must give:
+/// so much, or that share of the cap.
+const TRICKLES_AFTER: Duration = ms(2000);
+const LEAST_BITS_PER_SECOND: u64 = 4 << 20;
+const LEAST_PARTS_OF_THE_CAP: u64 = 64;
 
 /// Workers' addresses. Each change is numbered, so that a link carries it only once.
 #[derive(Default)]
@@ -54,27 +59,51 @@ impl Master {
         self.send_orders(orders, out);
     }
 
-    /// Lets workers give up what they keep for each other, once nothing else can bring them room. That takes a
+    /// Lets workers give up what they keep for each other, once nothing else can bring them room, or only a trickle. That takes a
     /// spare too small for the samples, or receipts that were lost in a fault.
     pub(super) fn watch_exchange(&mut self, now: Time, goal: Goal, out: &mut Outbox) {
-        let is_stuck = |slot: &WorkerSlot| {
-            (self.record.state.is_filling || self.asks_for_the_goal(slot))
-                && slot.progress(goal.id).is_some_and(|progress| progress.awaits_room)
-        };
-        let is_stalled = self.members().all(|(_, slot)| slot.is_ready(goal.id) || is_stuck(slot));
-        let held = is_stalled.then(|| self.exchange_progress(goal).0);
-        let Some(delivery) = &mut self.delivery else { return };
-        let since = delivery.stalled_since.filter(|&(_, held_then)| Some(held_then) == held);
-        delivery.stalled_since = since.or(held.map(|held| (now, held)));
-        if since.is_none_or(|(since, _)| now < since + STUCK_AFTER) {
+        if !(self.has_stalled(now, goal) | self.trickles(now, goal)) {
             return;
         }
-        delivery.stalled_since = None;
         let stuck = self.members().filter(|(_, slot)| !slot.is_ready(goal.id));
         for link in stuck.filter_map(|(_, slot)| slot.link).collect::<Vec<_>>() {
             tracing::debug!(goal = goal.id, ?link, "the exchange has stalled for want of room");
             self.order(link, Order::StopOwing { goal: goal.id }, out);
         }
+    }
+
+    /// How many samples workers hold, if every one has its slice or else waits as `test` says.
+    fn held_if_all_wait(&self, goal: Goal, test: impl Fn(GoalProgress) -> bool) -> Option<u64> {
+        let waits = |slot: &WorkerSlot| {
+            (self.record.state.is_filling || self.asks_for_the_goal(slot))
+                && slot.progress(goal.id).is_some_and(&test)
+        };
+        let all_wait = self.members().all(|(_, slot)| slot.is_ready(goal.id) || waits(slot));
+        all_wait.then(|| self.exchange_progress(goal).0)
+    }
+
+    fn has_stalled(&mut self, now: Time, goal: Goal) -> bool {
+        let held = self.held_if_all_wait(goal, |progress| progress.awaits_room);
+        let Some(Delivery { stalled_since, .. }) = &mut self.delivery else { return false };
+        let since = stalled_since.filter(|&(_, held_then)| Some(held_then) == held);
+        *stalled_since = since.or(held.map(|held| (now, held)));
+        stalled_since.take_if(|(since, _)| now >= *since + STUCK_AFTER).is_some()
+    }
+
+    fn trickles(&mut self, now: Time, goal: Goal) -> bool {
+        let held = self.held_if_all_wait(goal, |progress| progress.is_cramped);
+        let Some(Delivery { cramped_since, .. }) = &mut self.delivery else { return false };
+        *cramped_since = held.map(|held| cramped_since.unwrap_or((now, held)));
+        let span = cramped_since.take_if(|(since, _)| now >= *since + TRICKLES_AFTER);
+        let Some(((since, held_then), held)) = span.zip(held) else { return false };
+
+        let sizes = &self.record.state.spec.sizes;
+        let bits =
+            8.0 * held.saturating_sub(held_then) as f64 * sizes.bytes() as f64 / f64::from(sizes.samples());
+        let workers = self.members().filter(|(_, slot)| !slot.is_ready(goal.id)).count();
+        let cap = self.record.link.peers.and_then(|peers| peers.bits_per_second);
+        let least = cap.map_or(u64::MAX, |cap| cap / LEAST_PARTS_OF_THE_CAP).min(LEAST_BITS_PER_SECOND);
+        bits < least as f64 * workers as f64 * (now - since).as_secs_f64()
     }
 
     /// (held, all) samples of the members' coming slices, as far as they have reported.

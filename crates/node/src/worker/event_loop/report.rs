@@ -90,6 +90,7 @@ impl Worker {
             missed_much: self.receiver.missed_much(),
             set_back: cache.plan().was_set_back(),
             awaits_room: self.receiver.awaits_room(cache),
+            is_cramped: self.receiver.is_cramped(cache),
             awaited_segment: self
                 .trainers
                 .awaited_position(state, cache)

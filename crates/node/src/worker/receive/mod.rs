@@ -98,6 +98,10 @@ impl Receiver {
         is_idle && (self.peers.lacks_room() || self.fetcher.lacks_room(cache))
     }
 
+    pub fn is_cramped(&self, cache: &SampleCache) -> bool {
+        self.peers.is_cramped(self.fetcher.reserved_bytes(), cache)
+    }
+
     /// The master will not send the stream again.
     pub fn fetch_the_rest(&mut self) {
         if self.missed_much() {

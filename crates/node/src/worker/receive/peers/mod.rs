@@ -60,6 +60,8 @@ const REQUEST_TAKES: Duration = ms(20);
 /// An owner keeps up if each answer takes no longer than this, plus its bytes at that rate.
 const ANSWER_MAY_TAKE: Duration = ms(200);
 const LEAST_BYTES_PER_SECOND: u64 = 512 << 10;
+/// A worker with room for less than one such part of a slice is cramped. With a spare of 0.1, some worker never is.
+const CRAMPED_SLICE_PARTS: u64 = 32;
 /// About what a sample's label adds to it.
 const LABEL_BYTES: u64 = 128;
 /// A longer gap between two polls was our own pause, and not an owner's.
@@ -206,6 +208,17 @@ impl PeerTransport {
 
     pub fn lacks_room(&self) -> bool {
         self.exchange.as_ref().is_some_and(|exchange| exchange.lacks_room)
+    }
+
+    /// Whether the free room, with what fetches and copies take and what receipts will free elsewhere, is next to none.
+    pub fn is_cramped(&self, fetching_bytes: u64, cache: &SampleCache) -> bool {
+        let Some(exchange) = &self.exchange else { return false };
+        let owners = exchange.visits.values().map(|visit| &visit.owner).chain(&exchange.waiting);
+        let receipts = owners.flat_map(|owner| &owner.receipts).map(|receipt| receipt.bytes);
+        let moving_bytes =
+            receipts.chain([exchange.reserved_bytes()]).fold(fetching_bytes, u64::saturating_add);
+        let least_bytes = cache.sizes().bytes() / exchange.plan.workers.max(1) as u64 / CRAMPED_SLICE_PARTS;
+        moving_bytes < least_bytes && !cache.plan().has_room_to_spare(least_bytes)
     }
 
     /// `fetching_bytes` is the room that fetches have been promised. Returns when to be polled again, if nothing
