@@ -114,15 +114,36 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 ### Trainers
 
+- [A saved position counted batches that had not reached the weights](bug-position-counted-batches-handed-out.md)
+- [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
+- [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
+- [Short passes trained on the same batches](bug-short-passes-repeated.md)
+- [The Trainer's `eval_loss` was too high](bug-eval-loss-weighed-twice.md)
+- [The validation split was divided again behind a wrapper](bug-validation-divided-behind-a-wrapper.md)
+- [Spawned ranks shared one dataset's memory](bug-spawned-ranks-shared-a-cursor.md)
+
 ### The corpus
+
+- [Held-out data was trained on](bug-held-out-data-was-trained-on.md)
+- [Files that the format had dropped were samples](bug-stale-files-were-samples.md)
+- [Image labels were wrong](bug-image-labels-were-wrong.md)
+- [Junk was trained on, and data was passed over](bug-junk-was-samples.md)
+- [Damaged tar shards lost samples](bug-damaged-shards-lost-samples.md)
+- [The manifest's summary was trusted too much, and too little](bug-the-manifests-summary.md)
 
 ### Masters
 
 ### Security
 
+- [Any user of the machine could join a job](bug-other-users-on-loopback.md)
+- [Writes followed another user's links](bug-planted-folders.md)
+- [A staged corpus was open to all](bug-staged-corpus-was-public.md)
+
 ### `reshuffle run`
 
 ### A worker and its disk
+
+- [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
 
 ### Senders and transports
 

@@ -8,6 +8,7 @@ use std::{
 };
 
 use rayon::prelude::*;
+use reshuffle_folder::create_anew;
 use reshuffle_plan::{SampleId, SizeProfile};
 
 use super::{
@@ -53,12 +54,12 @@ impl Draft<'_> {
         let samples = self.sizes.all_samples();
         let slot_bytes = self.slot_bytes.clamp(MIN_SLOT_BYTES, MAX_ENTRY_BYTES);
         let table = Table {
-            file: fs::File::create(path)?,
+            file: create_anew(path, 0o664)?,
             slot_bytes,
             salt: twox_hash::XxHash3_64::oneshot(&seal(&self.origin, 0)),
             end: slot_offset(samples, slot_bytes).into(),
         };
-        table.file.write_all_at(MAGIC, 0)?;
+        table.file.write_all_at(&[&MAGIC[..], &[self.origin.selection().rules.version()]].concat(), 0)?;
         let blocks = (0..samples.div_ceil(BLOCK_SAMPLES)).into_par_iter().map(|block| {
             let first = block * BLOCK_SAMPLES;
             let ids = first..first.saturating_add(BLOCK_SAMPLES).min(samples);
@@ -70,7 +71,7 @@ impl Draft<'_> {
 
         let summary =
             Summary { digest, sizes: self.sizes, slot_bytes, salt: table.salt, origin: self.origin };
-        let sealed = seal(&summary, 0);
+        let sealed = summary.seal();
         table.append(&sealed)?;
         table.append(&(sealed.len() as u64).to_le_bytes())?;
         table.file.sync_all()
