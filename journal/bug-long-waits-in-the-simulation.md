@@ -1,6 +1,7 @@
 # Long waits that the simulation found
 
-Six of 312,180 fresh seeds failed for five causes. Each is a test in `crates/sim/tests/seeds.rs`.
+Six of 312,180 fresh seeds failed for five causes. Each is a test in `crates/sim/tests/seeds.rs`. A seed's story drifts as the code changes, so the second and third
+causes also have tests of their own, at the end of `crates/node/tests/sent_bursts.rs`.
 
 | seed | how it showed | the cause | the fix, and its cost |
 |---|---|---|---|

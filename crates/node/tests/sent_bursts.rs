@@ -28,7 +28,7 @@ use reshuffle_wire::{
     frame::{BlockId, frames},
     message::{self, LENGTH_BYTES, Message},
     pool::Pool,
-    relay::{FetchList, FromRelay, ToRelay},
+    relay::{FetchList, FromRelay, Purpose, ToRelay},
     repair::{Assembler, RepairRequest},
 };
 
@@ -448,4 +448,66 @@ fn a_queue_at_a_relay_nearby_is_not_taken_for_distance() {
         rig.now += Duration::from_millis(20);
         waiting.extend(rig.say(RELAY, &FromRelay::Forwarded { bytes, window_bytes }));
     }
+}
+
+impl Rig {
+    /// Lets the bursts that have left cross, and then one more leave, again and again until none does. Returns why
+    /// each was sent, and the chunks that were reported.
+    fn let_cross(&mut self, bytes: &mut u64) -> (Vec<Purpose>, Vec<Range<u32>>) {
+        let (mut purposes, mut chunks) = (Vec::new(), Vec::new());
+        while !self.out.actions.is_empty() {
+            for action in std::mem::take(&mut self.out.actions) {
+                let Action::Send { link, head, tail } = action else { continue };
+                let body = &head[LENGTH_BYTES..];
+                match (link, message::decode(body), message::decode_head(body)) {
+                    (MASTER, Ok(ToMaster::Sent { segments, .. }), _) => chunks.push(segments),
+                    (RELAY, _, Ok((ToRelay::Burst(envelope), _))) => {
+                        purposes.push(envelope.purpose);
+                        *bytes += tail[0].len() as u64;
+                        self.tell(RELAY, &FromRelay::Forwarded { bytes: *bytes, window_bytes: 1 });
+                    }
+                    _ => {}
+                }
+            }
+        }
+        (purposes, chunks)
+    }
+
+    fn obey_all(&mut self, orders: impl IntoIterator<Item = Order>) {
+        for order in orders {
+            self.tell(MASTER, &FromMaster { term: 1, order });
+        }
+    }
+}
+
+fn pursue_early() -> [Order; 2] {
+    let mut early = pursue(2, 5);
+    let Order::StartGoal { goal, .. } = &mut early else { unreachable!() };
+    goal.early_start = Some(EarlyStart::Released);
+    [early, Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS }]
+}
+
+#[test]
+fn an_urgent_chunk_does_not_overtake_another_without_end() {
+    let mut rig = Rig::new(Duration::from_millis(1));
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
+    let (first, rest) = (0..SEGMENTS / 10, SEGMENTS / 10..SEGMENTS);
+    let urgent = Order::SendSegments { segments: rest.clone(), is_urgent: true, skips_unreadable: false };
+    rig.obey_all(pursue_early().into_iter().chain([send(first.clone()), urgent]));
+    assert_eq!(rig.let_cross(&mut 0).1, [first, rest]);
+}
+
+#[test]
+fn in_an_early_start_a_fetch_does_not_wait_out_the_long_turn_of_an_earlier_stream() {
+    let (mut rig, bytes) = (Rig::new(Duration::from_millis(1)), &mut 0);
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
+    // The relay has yet to take the first stripe when trainers ask for an early start, which ends the fetch.
+    rig.tell(RELAY, &fetch(1));
+    let mut orders = pursue_early();
+    let Order::StartGoal { goal, .. } = &mut orders[0] else { unreachable!() };
+    goal.early_start = Some(EarlyStart::Asked);
+    rig.obey_all(orders.into_iter().chain([send(0..SEGMENTS)]));
+    rig.tell(RELAY, &fetch(2));
+    let (purposes, _) = rig.let_cross(bytes);
+    assert_eq!(purposes[..7].iter().filter(|&&it| it == Purpose::Fetch).count(), 3, "{purposes:?}");
 }
