@@ -511,3 +511,12 @@ fn in_an_early_start_a_fetch_does_not_wait_out_the_long_turn_of_an_earlier_strea
     let (purposes, _) = rig.let_cross(bytes);
     assert_eq!(purposes[..7].iter().filter(|&&it| it == Purpose::Fetch).count(), 3, "{purposes:?}");
 }
+
+#[test]
+fn a_fetchs_end_leaves_with_its_last_burst_though_that_fills_the_window() {
+    let mut rig = Rig::new(Duration::from_millis(1));
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
+    let bytes = window_bytes_of(&rig.say(RELAY, &fetch(1))).sum();
+    let replies = rig.replies(RELAY, &FromRelay::Forwarded { bytes, window_bytes: 1 });
+    assert!(matches!(replies[..], [ToRelay::Burst(_), ToRelay::Fetched { ticket: 1 }]), "{replies:?}");
+}

@@ -1,7 +1,7 @@
 //! Answers single workers' fetches, with plain samples, in the order of asking. Those that reads wait for overtake
 //! the rest.
 
-use std::{collections::BTreeSet, mem};
+use std::collections::BTreeSet;
 
 use reshuffle_plan::{SampleId, SizeProfile};
 use reshuffle_wire::relay::{Address, FetchList, Receivers};
@@ -90,10 +90,8 @@ impl FetchServer {
 
     /// Ends all fetches at once. Workers ask again for what they still want.
     pub fn end_all(&mut self, transport: &mut dyn Transport, out: &mut Outbox) {
-        for id in mem::take(&mut self.open) {
-            if transport.room_for_fetch(id) != Room::Closed {
-                transport.end_fetch(id, out);
-            }
+        while let Some(&id) = self.open.first() {
+            self.end(id, transport, out);
         }
         self.backlog.clear();
         self.backlog_bytes = 0;
@@ -152,19 +150,26 @@ impl FetchServer {
         if room == Room::Full {
             return None;
         }
+        let mut bytes = 0;
         match self.queue.pop_ready()? {
-            (id, Answer::End) => {
-                if self.open.remove(&id) && room != Room::Closed {
-                    transport.end_fetch(id, out);
-                }
-                Some(0)
-            }
-            _ if room == Room::Closed => Some(0),
+            (id, Answer::End) => self.end(id, transport, out),
+            _ if room == Room::Closed => {}
             (id, Answer::Samples(burst)) => {
-                let bytes = burst.frames.len();
+                bytes = burst.frames.len();
                 transport.send_fetched(now, id, burst, out);
-                Some(bytes)
             }
+        }
+        // An end needs no room and no turn. Until it comes, a worker that has lost the samples cannot ask again.
+        while let Some(&(id, Answer::End)) = self.queue.first_ready() {
+            self.queue.pop_ready();
+            self.end(id, transport, out);
+        }
+        Some(bytes)
+    }
+
+    fn end(&mut self, id: FetchId, transport: &mut dyn Transport, out: &mut Outbox) {
+        if self.open.remove(&id) && transport.room_for_fetch(id) != Room::Closed {
+            transport.end_fetch(id, out);
         }
     }
 }
