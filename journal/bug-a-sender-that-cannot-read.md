@@ -9,7 +9,7 @@ for ever, and its worker asked nobody else. And a sender holds its whole stream 
 
 **The fixes.**
 - A sender reports a problem once no read has ended for 30 s (`sender/watchdog.rs`). It counts single reads and not batches, so a slow store does not trip it. If one does all the same,
-  the patience doubles, up to 8 minutes. Remote stores have timeouts of their own.
+  the patience doubles, up to 8 minutes. Remote stores have timeouts of their own. The manifest, from which fingerprints come under `peers`, is watched apart.
 - While reads hang, and after one has failed, it ends all its fetches. After a failure it takes one at a time until a read succeeds. Relays, and workers that dial senders, pass a sender over
   for 32 fetches once it has ended one with nothing.
 - If every sender has a problem and they name different files, the master has them skip what they cannot read. Workers fetch that, and come to each sender in turn.
@@ -18,5 +18,5 @@ for ever, and its worker asked nobody else. And a sender holds its whole stream 
 **What it cost.** A hang costs 30 s. A transient error drops the answers that were ready, and workers ask again. What is skipped is sent plain, so if the whole corpus vanishes under several
 senders, that epoch may cost a pass. `status` says that the job waits for you while every sender lacks a file, even if together they keep it going. `SendSegments` has a new field.
 
-**Tests.** `a_sender_whose_reads_hang_says_so_and_ends_its_fetches_but_not_one_that_is_slow` and `a_sender_whose_reads_fail_ends_its_fetches_so_that_another_can_be_asked` in
+**Tests.** `a_sender_whose_manifest_hangs_answers_with_no_fingerprints`, `a_sender_whose_reads_hang_says_so_and_ends_its_fetches_but_not_one_that_is_slow` and `a_sender_whose_reads_fail_ends_its_fetches_so_that_another_can_be_asked` in
 `crates/node/tests/sent_bursts.rs`; `test_two_senders_that_each_lack_other_files_do_the_work_together` in `tests/test_blocked.py`.

@@ -1,9 +1,9 @@
-//! Keeps fetches away from a sender that cannot read the corpus. It ends them at once, so it always looks idle.
+//! Keeps requests away from a sender that cannot read the corpus. It ends them at once, so it always looks idle.
 
-/// How many fetches pass such a sender over before it gets another try.
+/// How many requests pass such a sender over before it gets another try.
 const PASSED_OVER_FOR: u64 = 32;
 
-/// The asker's count of requests when this sender last ended a fetch with nothing.
+/// The asker's count of requests when this sender last answered one with nothing.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Fruitless(Option<u64>);
 

@@ -24,7 +24,9 @@ use reshuffle_plan::{
 };
 use reshuffle_wire::{
     block::Block,
-    control::{EarlyStart, FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, ToMaster},
+    control::{
+        EarlyStart, FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, RelayAssignment, ToMaster,
+    },
     frame::{BlockId, frames},
     message::{self, LENGTH_BYTES, Message},
     pool::Pool,
@@ -79,7 +81,7 @@ struct Tasks {
     finished: VecDeque<Task>,
     /// While this is present, plans stay here, as if they took long.
     held_plans: Option<Vec<Task>>,
-    /// Likewise for batches.
+    /// Likewise for the tasks that read.
     held_batches: Option<Vec<Task>>,
     /// What those are said to have read meanwhile.
     reads_made: u64,
@@ -103,7 +105,9 @@ impl TaskPool for AtOnce {
         task.run(&mut self.encoder);
         let tasks = &mut *self.tasks.borrow_mut();
         match (&task, &mut tasks.held_plans, &mut tasks.held_batches) {
-            (Task::Plan(_), Some(held), _) | (Task::Encode(_), _, Some(held)) => held.push(task),
+            (Task::Plan(_), Some(held), _) | (Task::Encode(_) | Task::Fingerprint(_), _, Some(held)) => {
+                held.push(task)
+            }
             _ => tasks.finished.push_back(task),
         }
     }
@@ -363,6 +367,28 @@ fn a_sender_whose_reads_hang_says_so_and_ends_its_fetches_but_not_one_that_is_sl
     rig.tasks.borrow_mut().finished.extend(held);
     assert_eq!(rig.wait(1), (vec![], None), "a fetch ends only once");
     assert_eq!(rig.say(RELAY, &fetch(4)).len(), 2);
+}
+
+#[test]
+fn a_sender_whose_manifest_hangs_answers_with_no_fingerprints() {
+    let (mut rig, worker) = (Rig::on_a_lossy_link(), LinkId(99));
+    let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES));
+    let hello = ToRelay::hello_worker(spec.id(), "w0".into());
+    let link = LinkSettings { peers: Some(Default::default()), ..LinkSettings::default() };
+    let assignment = RelayAssignment { bits_per_second: None, serial: 1, epoch: None, workers: 1, relays: 1 };
+    rig.obey_all([Order::Welcome { spec: Box::new(spec), link }, Order::RelayAssignment(assignment)]);
+    rig.tasks.borrow_mut().held_batches = Some(Vec::new());
+    rig.tell(worker, &hello);
+    rig.tell(worker, &ToRelay::AskFingerprints { number: 1, samples: vec![0] });
+    assert_eq!(rig.wait(29).1, None);
+
+    for _ in 0..3 {
+        rig.now += Duration::from_secs(1);
+        rig.obey_all([Order::Alive]);
+    }
+    let none = message::encode(&FromRelay::Fingerprints { number: 1, fingerprints: Vec::new() });
+    assert!(rig.out.actions.contains(&Action::Send { link: worker, head: none, tail: Default::default() }));
+    assert!(rig.wait(1).1.is_some_and(|it| it.contains("no read of the manifest")));
 }
 
 #[test]

@@ -115,10 +115,10 @@ impl Sender {
             stream: StreamSender::new(config.memory.bytes / 2),
             partial_needs: PartialNeeds::default(),
             fetches: FetchServer::new(),
-            fingerprints: FingerprintServer::default(),
+            fingerprints: FingerprintServer::new(),
             repairs: RepairCache::default(),
             read_errors: ReadErrors::default(),
-            watchdog: ReadWatchdog::new(),
+            watchdog: ReadWatchdog::new("corpus"),
             fetched_bytes: 0,
             streamed_since_bytes: 0,
             stream_bytes: 0,
@@ -253,6 +253,7 @@ impl Sender {
     /// Keeps no worker waiting for reads that fail or hang. The master takes the stream away on hearing of them.
     fn give_up_reads(&mut self, now: Time, out: &mut Outbox) {
         self.watchdog.watch(now, self.pool.reads_made().filter(|_| self.is_reading()));
+        self.fingerprints.give_up_if_hung(now, &mut *self.transport, out);
         if self.watchdog.hangs() {
             self.repairs.end_waiting(&mut *self.transport, out);
         }
@@ -302,7 +303,11 @@ impl Sender {
             address: self.transport.address(),
             uses_its_rate: self.transport.uses_its_rate(),
             stream_bytes: self.stream_bytes,
-            problem: self.read_errors.problem(now, self.is_reading()).or_else(|| self.watchdog.problem()),
+            problem: self
+                .read_errors
+                .problem(now, self.is_reading())
+                .or_else(|| self.watchdog.problem())
+                .or_else(|| self.fingerprints.problem()),
             is_blocked: self.read_errors.is_blocked(),
         };
         // The count changes all the time, so it waits for a heartbeat.

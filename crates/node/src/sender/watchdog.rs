@@ -1,4 +1,4 @@
-//! Notices that reads of the corpus hang, as on a dead mount. The event loop would go on for ever, and look healthy.
+//! Notices that reads hang, as on a dead mount. The event loop would go on for ever, and look healthy.
 
 use std::time::Duration;
 
@@ -8,6 +8,8 @@ const FIRST_PATIENCE: Duration = ms(30_000);
 const MOST_PATIENCE: Duration = ms(480_000);
 
 pub struct ReadWatchdog {
+    /// What is read.
+    subject: &'static str,
     /// It doubles whenever a hang ends by itself. Two very slow senders would otherwise lose their work to each
     /// other for ever.
     patience: Duration,
@@ -18,8 +20,8 @@ pub struct ReadWatchdog {
 }
 
 impl ReadWatchdog {
-    pub fn new() -> Self {
-        Self { patience: FIRST_PATIENCE, reads_made: 0, waiting_since: None, hangs: false }
+    pub fn new(subject: &'static str) -> Self {
+        Self { subject, patience: FIRST_PATIENCE, reads_made: 0, waiting_since: None, hangs: false }
     }
 
     /// Takes the count of reads that have ended. It is absent while none is under way.
@@ -29,9 +31,11 @@ impl ReadWatchdog {
         self.reads_made = reads_made.unwrap_or(self.reads_made);
         let hangs = self.waiting_since.is_some_and(|since| now >= since + self.patience);
         match (std::mem::replace(&mut self.hangs, hangs), hangs) {
-            (false, true) => tracing::warn!("no read of the corpus has ended for {:?}", self.patience),
+            (false, true) => {
+                tracing::warn!("no read of the {} has ended for {:?}", self.subject, self.patience)
+            }
             (true, false) => {
-                tracing::info!("reads of the corpus end again");
+                tracing::info!("reads of the {} end again", self.subject);
                 self.patience = (2 * self.patience).min(MOST_PATIENCE);
             }
             _ => {}
@@ -44,7 +48,8 @@ impl ReadWatchdog {
 
     /// What to report to the master.
     pub fn problem(&self) -> Option<String> {
-        let seconds = self.patience.as_secs();
-        self.hangs.then(|| format!("no read of the corpus has ended for over {seconds} s; check its storage"))
+        let (subject, seconds) = (self.subject, self.patience.as_secs());
+        self.hangs
+            .then(|| format!("no read of the {subject} has ended for over {seconds} s; check its storage"))
     }
 }

@@ -282,3 +282,25 @@ fn a_listed_relay_that_never_answers_is_named() {
     assert_eq!((1..=20).find_map(&mut problem_at), None);
     assert!(problem_at(21).is_some_and(|line| line.starts_with("cannot reach the relay at r0")));
 }
+
+#[test]
+fn fingerprints_that_one_sender_does_not_give_are_asked_of_another() {
+    let (rig, mut senders, out) = (&mut awaiting_sample_0(100), Upstream::new(), &mut Outbox::default());
+    let listed = (0..2).map(|incarnation| RelayAddress { address: format!("s{incarnation}"), incarnation });
+    senders.set_relays(Time::ZERO, listed.collect(), out);
+    senders.poll(Time::ZERO, || ToRelay::Ping, out);
+    let mut tell = |senders: &mut Upstream, link, answer: FromRelay| {
+        let body = &message::encode(&answer)[LENGTH_BYTES..];
+        senders.receive(Time::ZERO, link, body, &mut rig.cache, &mut Outbox::default());
+    };
+    for link in [1, 2] {
+        tell(&mut senders, LinkId(link), FromRelay::Probed { number: 0 });
+    }
+    let asked = [(); 3].map(|()| {
+        let number = senders.ask_fingerprints(vec![0], out);
+        let Some(Action::Send { link, .. }) = out.actions.pop() else { panic!("nothing was asked") };
+        tell(&mut senders, link, FromRelay::Fingerprints { number, fingerprints: Vec::new() });
+        link.0
+    });
+    assert_eq!(asked, [1, 2, 1]);
+}

@@ -229,8 +229,9 @@ impl Upstream {
     pub fn ask_fingerprints(&mut self, samples: Vec<SampleId>, out: &mut Outbox) -> RequestId {
         self.last_request += 1;
         let (id, senders) = (self.last_request, self.links.confirmed().count());
-        let link =
-            self.links.confirmed().nth(samples[0] as usize % senders).expect("there are so many senders");
+        let mut links: Vec<_> = self.links.confirmed().collect();
+        links.rotate_left(samples[0] as usize % senders);
+        let link = links.into_iter().min_by_key(|it| it.state.fruitless.rank(id)).expect("there is a sender");
         link.state.fingerprints = Some((id, None));
         out.send(link.id, &ToRelay::AskFingerprints { number: id, samples });
         id
@@ -370,6 +371,9 @@ impl Connection {
             (FromRelay::Fetched { number }, _) => mark_answered(now, number, &mut self.fetches),
             (FromRelay::Fingerprints { number, fingerprints }, _) => {
                 if let Some((_, answer)) = self.fingerprints.as_mut().filter(|(asked, _)| *asked == number) {
+                    if fingerprints.is_empty() {
+                        self.fruitless = Fruitless::at(number);
+                    }
                     *answer = Some(fingerprints);
                 }
             }
