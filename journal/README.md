@@ -130,6 +130,12 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Junk was trained on, and data was passed over](bug-junk-was-samples.md)
 - [Damaged tar shards lost samples](bug-damaged-shards-lost-samples.md)
 - [The manifest's summary was trusted too much, and too little](bug-the-manifests-summary.md)
+- [Rows differed from pyarrow's](bug-rows-differed-from-pyarrows.md)
+- [A small Parquet file aborted indexing](bug-parquet-aborted-indexing.md)
+- [Archives were cut into tokens](bug-archives-were-tokens.md)
+- [A listing was not the corpus](bug-listings-were-not-the-corpus.md)
+- [Staging stalled jobs](bug-staging-stalled-jobs.md)
+- [Rows that compress unevenly cost over half](bug-uneven-rows-cost-over-half.md)
 
 ### Masters
 
@@ -138,6 +144,13 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Any user of the machine could join a job](bug-other-users-on-loopback.md)
 - [Writes followed another user's links](bug-planted-folders.md)
 - [A staged corpus was open to all](bug-staged-corpus-was-public.md)
+- [A folder stood for whoever had its port](bug-folder-stood-for-another-job.md)
+- [One message stalled the master](bug-one-message-stalled-the-master.md)
+- [Secrets in errors, and a password outside TLS](bug-secrets-in-the-clear.md)
+- [A stranger stopped a node that restarted](bug-stranger-stopped-a-restarted-node.md)
+- [Made-up names filled memory and cut links](bug-made-up-names.md)
+- [A worker's report steered terminals](bug-report-steered-terminals.md)
+- [A stolen name made the real worker exit](bug-stolen-name.md), which is fixed in part
 
 ### `reshuffle run`
 

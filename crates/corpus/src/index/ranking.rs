@@ -1,18 +1,19 @@
 //! Gives the samples their ids, and writes the manifest.
 //!
 //! Ids go by size, so that a scheme can match sizes without a table of the corpus. It is the size before
-//! compression, so that no slice depends on the compressor. The validation split comes last, so the training samples
+//! compression, unless that misleads so much that some epochs would move most of the stored bytes. The validation split comes last, so the training samples
 //! have the ids that they would have without it.
 
 use std::path::Path;
 
 use rayon::prelude::*;
-use reshuffle_plan::SizeProfile;
+use reshuffle_plan::{SizeProfile, is_unbalanced_by_compression};
 
 use super::indexed_file::IndexedFile;
 use crate::{
-    CorpusError, Location, Manifest,
+    CorpusError, Location, Manifest, Rules,
     filter::Filter,
+    formats::Extent,
     key,
     manifest::{Draft, Entry, Files, Origin, Place},
     source::Stamp,
@@ -22,19 +23,15 @@ pub fn write_manifest(
     corpus: &Location,
     indexed: &[IndexedFile],
     validation: &Filter,
-    files: Files,
+    mut files: Files,
     path: &Path,
 ) -> Result<Manifest, CorpusError> {
-    let mut ranked: Vec<_> = indexed
-        .par_iter()
-        .flat_map_iter(|file| {
-            let is_validation = validation.matches(&file.file.path);
-            file.samples.iter().map(move |sample| {
-                ((is_validation, sample.uncompressed_size, key::tie_break(&file.key(sample))), file, sample)
-            })
-        })
-        .collect();
-    ranked.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.key(a.2).cmp(&b.1.key(b.2))));
+    let mut ranked = rank(indexed, validation, |sample| sample.uncompressed_size);
+    files.findings.by_stored_size = files.selection.rules == Rules::Current && compress_unevenly(&ranked);
+    if files.findings.by_stored_size {
+        drop(ranked);
+        ranked = rank(indexed, validation, |sample| sample.size);
+    }
     let corpus = corpus.to_string();
     let training = ranked.partition_point(|((is_validation, ..), ..)| !is_validation);
     let samples = match u32::try_from(ranked.len()) {
@@ -60,10 +57,39 @@ pub fn write_manifest(
     let slot_bytes = widest.min(total / ranked.len() * 3 / 2);
 
     let [sizes, split] = [&ranked[..training], &ranked[training..]].map(|ranked| {
-        let sample = |id: u32| ranked[id as usize].2;
-        SizeProfile::of(ranked.len() as u32, |id| sample(id).uncompressed_size)
-            .compressed(|id| sample(id).size)
+        SizeProfile::of(ranked.len() as u32, |id| ranked[id as usize].0.1)
+            .compressed(|id| ranked[id as usize].2.size)
     });
     let sizes = sizes.with_validation(split);
     Draft { origin: Origin::Files(files), sizes, slot_bytes, entry: &entry }.write(path)
+}
+
+/// A sample behind what it is sorted by: whether it is for validation, its size, and a tie-break.
+type Ranked<'a> = ((bool, u64, u64), &'a IndexedFile, &'a Extent);
+
+fn rank<'a>(indexed: &'a [IndexedFile], validation: &Filter, size: fn(&Extent) -> u64) -> Vec<Ranked<'a>> {
+    let mut ranked: Vec<_> = indexed
+        .par_iter()
+        .flat_map_iter(|file| {
+            let is_validation = validation.matches(&file.file.path);
+            file.samples.iter().map(move |sample| {
+                ((is_validation, size(sample), key::tie_break(&file.key(sample))), file, sample)
+            })
+        })
+        .collect();
+    ranked.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.key(a.2).cmp(&b.1.key(b.2))));
+    ranked
+}
+
+/// Whether the current rules rank these samples otherwise than those of 0.1.0.
+pub fn goes_by_stored_size(indexed: &[IndexedFile], validation: &Filter) -> bool {
+    compress_unevenly(&rank(indexed, validation, |sample| sample.uncompressed_size))
+}
+
+fn compress_unevenly(ranked: &[Ranked]) -> bool {
+    let training = &ranked[..ranked.partition_point(|((is_validation, ..), ..)| !is_validation)];
+    let is_compressed = training.iter().any(|(.., sample)| sample.size != sample.uncompressed_size);
+    let uncompressed =
+        || SizeProfile::of(training.len() as u32, |id| training[id as usize].2.uncompressed_size);
+    is_compressed && is_unbalanced_by_compression(&uncompressed(), |id| training[id as usize].2.size)
 }

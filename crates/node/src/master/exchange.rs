@@ -16,6 +16,8 @@ const STUCK_AFTER: Duration = ms(700);
 const TRICKLES_AFTER: Duration = ms(2000);
 const LEAST_BITS_PER_SECOND: u64 = 4 << 20;
 const LEAST_PARTS_OF_THE_CAP: u64 = 64;
+/// Even the addresses of the most workers that a job can have then fit in one message.
+const MAX_ADDRESS_BYTES: usize = 100;
 
 /// Workers' addresses. Each change is numbered, so that a link carries it only once.
 #[derive(Default)]
@@ -28,7 +30,8 @@ pub struct Directory {
 impl Directory {
     pub fn set(&mut self, name: &str, address: &str) {
         let latest = self.latest.get(name);
-        if latest.is_some_and(|number| self.changes[number].1 == address) {
+        if address.len() > MAX_ADDRESS_BYTES || latest.is_some_and(|number| self.changes[number].1 == address)
+        {
             return;
         }
         let number = self.next_number();

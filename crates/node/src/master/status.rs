@@ -11,6 +11,7 @@ use reshuffle_wire::{
 use super::{
     Master,
     callers::{Caller, NodeKind, SILENT_AFTER, WorkerSlot, clipped},
+    namesakes::CONTESTED,
 };
 use crate::{LinkId, Outbox, Time, machine::ms, names::some_of};
 
@@ -24,6 +25,7 @@ impl Master {
 
     pub(super) fn status(&self, now: Time) -> Status {
         let mut status = self.record.status();
+        status.master_incarnation = Some(self.ballot().master);
         status.leads = self.election.is_won() && self.hears_quorum(now);
         let goal = self.goal();
         let last_release_s = status.epochs.last().map(|last| last.released_unix_s);
@@ -55,7 +57,7 @@ impl Master {
                 slice_samples: progress.map_or(0, |progress| progress.slice_samples),
                 disk_used_bytes: report.disk_used_bytes,
                 damaged_samples: report.damaged_samples,
-                problem: report.problem,
+                problem: (now < slot.contested_until).then(|| CONTESTED.into()).or(report.problem),
                 unicast_cause: report.unicast_cause,
             });
         }

@@ -2,6 +2,7 @@
 
 use std::{
     env,
+    error::Error,
     panic::AssertUnwindSafe,
     process,
     str::FromStr,
@@ -20,7 +21,11 @@ use object_store::{
 };
 use tokio::runtime::{Builder, Runtime};
 
+use super::truncation::Truncation;
 use crate::{ObjectUrl, object_url::Store};
+
+/// A shorter value, such as `true`, may be part of any sentence.
+const SHORTEST_SECRET_BYTES: usize = 8;
 
 /// Keeps connections moving between calls. Started on first use, so jobs on local files pay nothing.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -46,12 +51,13 @@ pub struct Client {
     pub objects: Arc<dyn ObjectStore>,
     /// A web server has no listing by pages.
     pub pages: Option<Arc<dyn PaginatedListStore>>,
+    pub truncation: Truncation,
 }
 
 impl Client {
-    fn of_cloud(store: impl ObjectStore + PaginatedListStore) -> Self {
+    fn of_cloud(store: impl ObjectStore + PaginatedListStore, truncation: Truncation) -> Self {
         let store = Arc::new(store);
-        Self { objects: store.clone(), pages: Some(store) }
+        Self { objects: store.clone(), pages: Some(store), truncation }
     }
 }
 
@@ -66,6 +72,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
         base: 3.0,
     };
     let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: Duration::from_secs(60) };
+    let truncation = Truncation::default();
     let client = match url.store {
         Store::S3 => {
             let is_endpoint =
@@ -74,30 +81,59 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             let builder = AmazonS3Builder::new().with_client_options(options).with_retry(retry);
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
-            builder.with_bucket_name(&url.bucket).build().map(Client::of_cloud)
+            builder
+                .with_http_connector(truncation.clone())
+                .with_bucket_name(&url.bucket)
+                .build()
+                .map(|store| Client::of_cloud(store, truncation))
         }
         Store::Google => {
             let (settings, options) = settings("GOOGLE_", |key| *key == GoogleConfigKey::BaseUrl, options)?;
             let builder = GoogleCloudStorageBuilder::new().with_client_options(options).with_retry(retry);
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
-            builder.with_bucket_name(&url.bucket).build().map(Client::of_cloud)
+            builder
+                .with_http_connector(truncation.clone())
+                .with_bucket_name(&url.bucket)
+                .build()
+                .map(|store| Client::of_cloud(store, truncation))
         }
         Store::Azure => {
             let (settings, options) = settings("AZURE_", |key| *key == AzureConfigKey::Endpoint, options)?;
             let builder = MicrosoftAzureBuilder::new().with_client_options(options).with_retry(retry);
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
-            builder.with_container_name(&url.bucket).build().map(Client::of_cloud)
+            builder.with_container_name(&url.bucket).build().map(|store| Client::of_cloud(store, truncation))
         }
         Store::Http | Store::Https => {
             let options = options.with_allow_http(url.store == Store::Http);
             let builder =
                 HttpBuilder::new().with_url(url.base()).with_client_options(options).with_retry(retry);
-            builder.build().map(|store| Client { objects: Arc::new(store), pages: None })
+            builder.build().map(|store| Client { objects: Arc::new(store), pages: None, truncation })
         }
     };
-    client.map_err(|error| error.to_string())
+    client.map_err(|error| without_values(&error))
+}
+
+/// object_store quotes a setting that it cannot use, and serde a part of it.
+fn without_values(error: &(dyn Error + 'static)) -> String {
+    let mut chain = std::iter::successors(Some(error), |&error| error.source());
+    if let Some(json) = chain.find_map(|error| error.downcast_ref::<serde_json::Error>()) {
+        let (line, column) = (json.line(), json.column());
+        return format!(
+            "the account's key is not the JSON that is expected, at line {line}, column {column}"
+        );
+    }
+    let mut text = error.to_string();
+    for (name, value) in env::vars_os() {
+        let (name, value) = (name.to_string_lossy(), value.to_string_lossy());
+        let is_setting = ["AWS_", "GOOGLE_", "AZURE_"].iter().any(|prefix| name.starts_with(prefix));
+        if is_setting && value.len() >= SHORTEST_SECRET_BYTES {
+            let escaped = value.escape_debug().to_string();
+            text = text.replace(&*value, &format!("${name}")).replace(&escaped, &format!("${name}"));
+        }
+    }
+    text
 }
 
 /// The settings in the variables that start with `prefix`, and `options` as their endpoint needs them.
