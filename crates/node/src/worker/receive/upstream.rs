@@ -18,12 +18,15 @@ use reshuffle_wire::{
     control::{LinkSettings, RelayAddress, TransportKind},
     frame::{BlockId, frames},
     message::{self, DecodeError, Malformed},
-    relay::{ACK_BYTES, FetchList, FromRelay, ToRelay},
+    relay::{ACK_BYTES, FetchList, FromRelay, ToRelay, address_of},
     repair::Assembler,
 };
 
 use super::multicast::{DatagramStream, GroupMember};
-use crate::{LinkId, Outbox, Time, machine::ms, relay_links::RelayLinks, worker::cache::SampleCache};
+use crate::{
+    LinkId, Outbox, Time, fruitless::Fruitless, machine::ms, relay_links::RelayLinks,
+    worker::cache::SampleCache,
+};
 
 const SAY_BUSY_EVERY: Duration = ms(200);
 const RELAYS_FIND_A_MASTER_WITHIN: Duration = ms(500);
@@ -43,6 +46,8 @@ pub enum Probe {
 pub struct Upstream {
     links: RelayLinks<Connection>,
     last_request: RequestId,
+    /// Where this worker's turn of the relays begins. Workers' requests go in step, and would all choose the same.
+    first_turn: usize,
     /// Present under multicast.
     member: Option<GroupMember>,
     kind: TransportKind,
@@ -62,6 +67,9 @@ struct Connection {
     /// One of each kind.
     probes: [Option<Request>; 2],
     fetches: Vec<Request>,
+    /// As `consumed_bytes` was when there last were none.
+    consumed_before_fetches: u64,
+    fruitless: Fruitless,
     /// The last request for fingerprints, with its answer once that has come.
     fingerprints: Option<(RequestId, Option<Vec<Fingerprint>>)>,
 }
@@ -86,6 +94,7 @@ impl Upstream {
         Self {
             links: RelayLinks::new(),
             last_request: 0,
+            first_turn: 0,
             member: None,
             kind: TransportKind::Relays,
             say_busy_at: Time::ZERO,
@@ -95,6 +104,7 @@ impl Upstream {
 
     /// Takes a master's word on how the stream travels.
     pub fn configure(&mut self, link: &LinkSettings, worker: &str, out: &mut Outbox) {
+        self.first_turn = address_of(worker) as usize;
         if self.kind != link.transport() {
             if let Some(socket) = self.member.as_ref().and_then(GroupMember::link) {
                 out.close(socket);
@@ -130,6 +140,10 @@ impl Upstream {
                 return;
             }
         }
+    }
+
+    pub fn problem(&self, now: Time) -> Option<String> {
+        self.links.problem(now)
     }
 
     pub fn unicast_cause(&self) -> Option<String> {
@@ -200,8 +214,12 @@ impl Upstream {
         self.last_request += 1;
         let (id, relays) = (self.last_request, self.links.confirmed().count());
         let mut links: Vec<_> = self.links.confirmed().collect();
-        links.rotate_left(id as usize % relays);
-        let link = links.into_iter().min_by_key(|link| link.state.fetches.len()).expect("there is a relay");
+        links.rotate_left((self.first_turn + id as usize) % relays);
+        let rank = |link: &Connection| (link.fruitless.rank(id), link.fetches.len());
+        let link = links.into_iter().min_by_key(|link| rank(&link.state)).expect("there is a relay");
+        if link.state.fetches.is_empty() {
+            link.state.consumed_before_fetches = link.state.consumed_bytes;
+        }
         link.state.fetches.push(Request { id, answered_at: None });
         out.send(link.id, &ToRelay::Fetch { number: id, wanted });
         id
@@ -211,8 +229,9 @@ impl Upstream {
     pub fn ask_fingerprints(&mut self, samples: Vec<SampleId>, out: &mut Outbox) -> RequestId {
         self.last_request += 1;
         let (id, senders) = (self.last_request, self.links.confirmed().count());
-        let link =
-            self.links.confirmed().nth(samples[0] as usize % senders).expect("there are so many senders");
+        let mut links: Vec<_> = self.links.confirmed().collect();
+        links.rotate_left(samples[0] as usize % senders);
+        let link = links.into_iter().min_by_key(|it| it.state.fruitless.rank(id)).expect("there is a sender");
         link.state.fingerprints = Some((id, None));
         out.send(link.id, &ToRelay::AskFingerprints { number: id, samples });
         id
@@ -292,9 +311,15 @@ impl Upstream {
             for request in requests {
                 out.send(link.id, &ToRelay::Repair(request));
             }
+            let ended_before = ended.len();
             ended.extend(fetches.extract_if(.., |fetch| fetch.has_ended(assembler, None)));
             for probe in probes {
                 probe.take_if(|probe| probe.has_ended(assembler, datagrams.as_ref()));
+            }
+            // A relay does this for its senders.
+            let has_brought_nothing = link.state.consumed_bytes == link.state.consumed_before_fetches;
+            if ended.len() > ended_before && has_brought_nothing && self.kind != TransportKind::Relays {
+                link.state.fruitless = Fruitless::at(self.last_request);
             }
         }
         ended.into_iter().map(|fetch| fetch.id).collect()
@@ -346,6 +371,9 @@ impl Connection {
             (FromRelay::Fetched { number }, _) => mark_answered(now, number, &mut self.fetches),
             (FromRelay::Fingerprints { number, fingerprints }, _) => {
                 if let Some((_, answer)) = self.fingerprints.as_mut().filter(|(asked, _)| *asked == number) {
+                    if fingerprints.is_empty() {
+                        self.fruitless = Fruitless::at(number);
+                    }
                     *answer = Some(fingerprints);
                 }
             }
