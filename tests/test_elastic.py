@@ -306,7 +306,9 @@ def test_a_checkpoint_is_refused_by_a_job_that_shuffles_differently(up):
     ours, other = up(1), up(1, "--seed", 1)
     part = ours.epoch(0)["w0"]
     rest = list(part.keys)[20:]
-    for saved in reshuffle.checkpoint(part.members, 20), reshuffle.checkpoint(["w0"], 20, job=part.job):
+    assert reshuffle.checkpoint(["w0"], 20) == "w0:20"
+    for members, job in [(part.members, None), (sorted(part.members), None), (["w0"], part.job)]:
+        saved = reshuffle.checkpoint(members, 20, job=job)
         with pytest.raises(reshuffle.StateMismatch, match=part.job):
             other.epoch(0, checkpoint=saved)
         resumed = ours.epoch(0, checkpoint=saved)["w0"]

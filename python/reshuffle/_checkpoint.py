@@ -8,14 +8,21 @@ from reshuffle.errors import StateMismatch
 
 MAX_COUNT = 2**32 - 1
 
-# The `members` of the latest slices, each with its job. Counts of samples mean nothing in another shuffle,
-# so a checkpoint names its job. They stay plain lists, since programs save them with their models.
-_handed_out: deque[tuple[list[str], str]] = deque(maxlen=16)
+# Counts of samples mean nothing in another shuffle, so a checkpoint names its job. It learns that from the
+# names in a slice's `members`: from the very objects, which outlast `list` and `sorted`. They stay plain
+# strings in a plain list, since programs save them with their models.
+_handed_out: deque[tuple[str, str]] = deque(maxlen=16)
 
 
 def remember_job(members: list[str], job: str) -> list[str]:
-    _handed_out.appendleft((members, job))
+    # Python has only one object for each string of one letter, so that could have come from anywhere.
+    if len(name := max(members, key=len)) > 1:
+        _handed_out.appendleft((name, job))
     return members
+
+
+def _job_of(names: list[str]) -> str | None:
+    return next((job for known, job in _handed_out.copy() if any(name is known for name in names)), None)
 
 
 def checkpoint(
@@ -34,14 +41,13 @@ def checkpoint(
             stands for all. A count beyond the end of a slice means all of it.
         after: The slice's own `checkpoint`, which is None unless the epoch has been resumed before.
         pad: If fewer samples are left than there are members, gives each of the others one to repeat.
-        job: The slice's `job`. Any other job refuses the checkpoint. Give it if `members` is a list of
-            your own making, since the slice's own brings it along.
+        job: The slice's `job`. Any other job refuses the checkpoint. It is known without this if the
+            names in `members` come straight from the slice, and one has more than one letter.
     """
     earlier, earlier_job = split(after)
-    job = job or next((of for given, of in _handed_out.copy() if given is members), earlier_job)
-    if job:
-        check_job(after, job)
     names = sorted(members)
+    if job := job or _job_of(names) or earlier_job:
+        check_job(after, job)
     counts = [trained[name] for name in names] if isinstance(trained, Mapping) else [trained]
     stages = _native.checkpoint(earlier, names, [min(count, MAX_COUNT) for count in counts], pad)
     return f"{stages}@{job}" if job else stages

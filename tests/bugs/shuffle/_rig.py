@@ -4,20 +4,14 @@ import contextlib
 import json
 import os
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
-import time
 import traceback
 from pathlib import Path
 
 CONTROL = "--control" in sys.argv
 HALF_WARNING = "half of uncoded"
-TRAINER = (
-    "import sys, reshuffle; w = reshuffle.connect(); [w.epoch(e, 60, "
-    "progress=False) for e in range(int(sys.argv[1]))]"
-)
 
 
 class Refused(Exception):
