@@ -129,7 +129,7 @@ BUGS = {
         ),
     ],
     "count a restarted worker before it has caught up": [
-        ("node/src/master/quorum.rs", "self == Self::Ledger || slot.votes.is_caught_up", "true"),
+        ("node/src/master/quorum.rs", "slot.votes.is_caught_up() || self ==", "true || self =="),
     ],
     "release before a quorum has voted": [
         (
@@ -189,10 +189,14 @@ BUGS = {
         (LAUNCH, "theirs < recorded.max(own.unwrap_or(0))", "theirs == 0")
     ],
     "take an earlier launch's later release": [
-        ("node/src/master/restore.rs", "(state.roster.launch.id, state.serial());", "state.serial();"),
+        (
+            "node/src/master/restore.rs",
+            "if theirs.progress() > ours.progress()",
+            "if theirs.serial() > ours.serial()",
+        ),
     ],
     "keep a release from before a launch": [
-        ("node/src/worker/epoch.rs", "if roster.launch != self.job.roster.launch {", "if false {"),
+        ("node/src/worker/epoch.rs", " || roster.launch != self.job.roster.launch {", " {"),
     ],
     "overrun the disk budget": [
         (

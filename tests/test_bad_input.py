@@ -198,7 +198,8 @@ def test_up_under_nohup_outlives_its_terminal(start, corpus, tmp_path):
             for node in json.loads((run / "cluster.json").read_text())["nodes"][-2:]:
                 os.kill(node["pid"], signal.SIGKILL)
                 wait_until(lambda node=node: not os.path.exists(f"/proc/{node['pid']}"), "it is reaped")
-                subprocess.run(["reshuffle", "members", run, "add", "w0"], check=True, timeout=PATIENCE_S)
+                status = subprocess.check_output(["reshuffle", "status", run, "--json"], timeout=PATIENCE_S)
+                assert json.loads(status)["next"], "the master no longer answers"
             assert job.poll() is None
         finally:
             job.terminate()

@@ -6,12 +6,14 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 import trustme
 
-from cluster import PATIENCE_S, Cluster, free_port, in_parallel, wait_until
+from cluster import PATIENCE_S, Cluster, assert_whole, free_port, in_parallel, wait_until
 from etcd_server import Etcd
 from reshuffle import Timeout
 
@@ -53,6 +55,7 @@ def log_of(cluster, name):
 def hangs_up(cluster, name):
     host, port = cluster.nodes[name]["address"].split(":")
     with socket.create_connection((host, int(port)), PATIENCE_S) as link:
+        link.sendall(b"\1\0\0\0\0")  # A leader would answer with its version.
         return link.recv(1) == b""
 
 
@@ -134,12 +137,12 @@ def test_losing_etcd_only_pauses_the_job(job, etcd, corpus, fault):
         assert history(job) == [0, 1, 2, 3]
 
 
-def test_after_a_wipe_a_stale_copy_and_empty_workers_evict_nobody(up, etcd, corpus, tmp_path):
+@pytest.mark.parametrize("copy", ["stale", "stale, and put into etcd", "lost"])
+def test_after_a_wipe_a_stale_copy_and_empty_workers_evict_nobody(up, etcd, corpus, tmp_path, copy):
     job = up(3, "--etcd", etcd.url, "--evict-after", "2s")
 
     def folder(name):
-        argv = job.nodes[name]["argv"]
-        return argv[argv.index("--dir") + 1]
+        return job.nodes[name]["dir"]
 
     check_epoch(job, corpus, 0)
     # A standby's copy of the record lags like this.
@@ -152,7 +155,17 @@ def test_after_a_wipe_a_stale_copy_and_empty_workers_evict_nobody(up, etcd, corp
     job.signal("w2", signal.SIGSTOP)
     etcd.wipe()
     etcd.start()
-    shutil.copytree(tmp_path / "stale", folder("m0"))
+    if copy == "lost":
+        # They would give the loss away.
+        lost += ["r0", "s0"]
+        job.kill("r0")
+        job.kill("s0")
+    else:
+        shutil.copytree(tmp_path / "stale", folder("m0"))
+    if copy == "stale, and put into etcd":
+        job.restart("m0")
+        wait_until(lambda: etcd.value("/record/job"), "the master is elected")
+        job.kill("m0")
     for name in lost:
         job.restart(name)
 
@@ -160,6 +173,54 @@ def test_after_a_wipe_a_stale_copy_and_empty_workers_evict_nobody(up, etcd, corp
         in_parallel(lambda name: job.connect(name).epoch(1, timeout=12), ["w0", "w1"])
     job.signal("w2", signal.SIGCONT)
     check_epoch(job, corpus, 1)
+
+
+def test_a_leader_notices_that_etcd_has_gone_back_under_its_lease(job, etcd, corpus):
+    record = [key for key in etcd.list_keys() if "/record/" in key]
+    snapshot = {key: etcd.ctl("get", key, "--print-value-only").removesuffix("\n") for key in record}
+    job.command("members", "remove", "w2")
+    check_epoch(job, corpus, 2, ["w0", "w1"])
+    for key, value in snapshot.items():
+        etcd.ctl("put", key, value)
+    check_epoch(job, corpus, 3, ["w0", "w1"])
+    assert json.loads(etcd.value("/record/released-members")) == ["w0", "w1"]
+
+
+def test_restarted_workers_wait_for_a_silent_standby_since_etcd_may_have_gone_back(job, corpus):
+    job.signal("m2", signal.SIGSTOP)
+    for name in job.workers:
+        job.kill(name)
+    for name in job.workers:
+        job.restart(name)
+    with pytest.raises(Timeout):
+        in_parallel(lambda name: job.connect(name).epoch(2, timeout=5), job.workers)
+    job.signal("m2", signal.SIGCONT)
+    check_epoch(job, corpus, 2)
+
+
+def test_a_standby_with_the_record_of_another_run_is_refused_before_it_is_needed(job, up, etcd):
+    longer = up(3, "--etcd", etcd.url)
+    for epoch in range(4):
+        longer.epoch(epoch)
+    longer.stop()
+    job.kill("m1")
+    argv = job.nodes["m1"]["argv"]
+    argv[argv.index("--dir") + 1] = longer.nodes["m0"]["dir"]
+    job.restart("m1")
+    assert wait_until(lambda: job.exit_status("m1"), "the standby exits") == 2
+    assert "left from another run" in job.log.read_text()
+
+
+def test_a_disk_that_hangs_does_not_cost_the_leader_its_lease(up, etcd, corpus, disks):
+    is_over = threading.Event()
+    with up(2, "--etcd", etcd.url, environment=disks.environment) as cluster:
+        cluster.epoch(0)
+        with disks.intercepting_syncs(Path(cluster.nodes["m0"]["dir"]), lambda: is_over.wait() and 0):
+            try:
+                for epoch in (1, 2):
+                    assert_whole(cluster.epoch(epoch), corpus)
+            finally:
+                is_over.set()
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])

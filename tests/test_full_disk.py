@@ -3,6 +3,7 @@
 import errno
 import itertools
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -56,6 +57,13 @@ def test_side_information_makes_way_for_the_slice_of_another_worker(up, disks, l
             assert_whole(cluster.epoch(epoch), large_corpus)
 
 
+def add_unconfirmed(cluster, name):
+    """While no quorum is there, the master makes the change, and the command waits."""
+    with subprocess.Popen([cluster.program, "members", cluster.run, "add", name]) as command:
+        wait_until(lambda: name in cluster.status()["members"], f"{name} is a member")
+        command.kill()
+
+
 def test_a_wipe_during_a_join_needs_room_for_one_epoch_only(up, disks, large_corpus, tmp_path):
     corpus_bytes = sum(map(len, large_corpus.values()))
     with up(3, corpus=tmp_path / "large", environment=disks.environment) as cluster:
@@ -64,7 +72,7 @@ def test_a_wipe_during_a_join_needs_room_for_one_epoch_only(up, disks, large_cor
         disks.set_capacity(cluster.run.resolve(), corpus_bytes * 107 // 100)
         cluster.kill("w1")
         shutil.rmtree(folder_of(cluster, "w1"))
-        cluster.command("members", "add", "w2")
+        add_unconfirmed(cluster, "w2")
         cluster.restart("w1")
         for name in ["w0", "w2"]:
             with pytest.raises(reshuffle.Timeout):
@@ -83,7 +91,7 @@ def test_a_joiner_makes_way_for_a_wiped_worker_while_another_still_reads(up, dis
         disks.set_capacity(cluster.run.resolve(), corpus_bytes * 107 // 100)
         cluster.kill("w1")
         shutil.rmtree(folder_of(cluster, "w1"))
-        cluster.command("members", "add", "w2")
+        add_unconfirmed(cluster, "w2")
         wait_until(lambda: cluster.worker_status("w2")["ready"], "w2 holds its third")
         cluster.restart("w1")
         for name in ["w1", "w0"]:

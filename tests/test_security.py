@@ -168,7 +168,7 @@ def test_a_master_on_every_address_is_found_through_its_folder(corpus, tmp_path,
     job = ("--corpus", tmp_path / "corpus", "--manifest", tmp_path / "manifest", "--workers", 2)
     with running("master", "--dir", tmp_path / "m0", *job, "--listen", "0.0.0.0:0", "--credentials", ours):
         change = ("members", tmp_path / "m0", "add", "w2", "--credentials", ours)
-        wait_until(lambda: reshuffle(*change).stdout == "w0,w1,w2\n", "the master answers")
+        wait_until(lambda: "hears 0 of 2 workers" in reshuffle(*change).stderr, "the master answers")
     assert (tmp_path / "m0/master.address").read_text().startswith(f"{socket.gethostname()}:")
 
 

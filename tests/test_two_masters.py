@@ -1,11 +1,15 @@
 """With no etcd, only the workers keep two masters apart, and a master that is cut off from evicting them."""
 
+import contextlib
 import json
+import os
 import re
 import shlex
 import shutil
 import signal
+import socket
 import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
@@ -54,6 +58,23 @@ def describe_second_master(cluster, address=None):
 def status_of(cluster, master):
     argv = [cluster.program, "status", flag(cluster, master, "--listen"), "--json"]
     return json.loads(subprocess.run(argv, capture_output=True, timeout=PATIENCE_S).stdout or "{}")
+
+
+def list_masters(cluster, *addresses, wiped=()):
+    """Restarts every other node at once, with these in its --master."""
+    names = ["r0", "s0", *cluster.workers]
+    for name in names:
+        cluster.kill(name)
+        set_flag(cluster, name, "--master", ",".join(addresses))
+    for name in wiped:
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    for name in names:
+        cluster.restart(name)
+
+
+def members(cluster, *arguments):
+    argv = [cluster.program, "members", cluster.run, *arguments]
+    return subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
 
 
 def await_advice(cluster, master="m0"):
@@ -297,8 +318,9 @@ def test_a_worker_that_is_added_back_has_the_whole_time_again(up):
 
 
 def test_a_standby_that_has_met_a_leftover_folder_still_takes_over(up, corpus):
-    earlier = up(2)
-    earlier.epoch(0)
+    earlier = up(3)
+    earlier.command("members", "remove", "w2")
+    earlier.epoch(0, ["w0", "w1"])
     earlier.stop()
     cluster = up(3)
     cluster.epoch(0)
@@ -306,7 +328,7 @@ def test_a_standby_that_has_met_a_leftover_folder_still_takes_over(up, corpus):
     cluster.restart("m1")
     describe_copy(cluster, "w0", "leftover", name="w0", dir=earlier.nodes["w0"]["dir"], master=second)
     cluster.restart("leftover")
-    wait_until(lambda: status_of(cluster, "m1").get("members") == earlier.workers, "m1 believes the leftover")
+    wait_until(lambda: status_of(cluster, "m1").get("members") == ["w0", "w1"], "m1 believes the leftover")
     cluster.kill("leftover")
     cluster.kill("m0")
     for name in ("r0", "s0", *cluster.workers):
@@ -322,8 +344,9 @@ def test_a_wiped_worker_takes_no_old_release_from_a_master_that_has_no_quorum(up
     cluster.kill("m0")
     cluster.restart("m1")
     for name in ("r0", "s0", *cluster.workers):
-        set_flag(cluster, name, "--master", f"{first},{second}" if name == "w0" else second)
+        set_flag(cluster, name, "--master", second)
         restart(cluster, name)
+    set_flag(cluster, "w0", "--master", f"{first},{second}")
     part = cluster.epoch(1)["w0"]
     cluster.signal("m1", signal.SIGSTOP)
     cluster.restart("m0")
@@ -331,3 +354,191 @@ def test_a_wiped_worker_takes_no_old_release_from_a_master_that_has_no_quorum(up
     restart(cluster, "w0", wiped=True)
     threading.Timer(6, cluster.signal, ["m1", signal.SIGCONT]).start()
     assert list(part) == [corpus[key] for key in part.keys]
+
+
+def test_a_change_that_no_quorum_has_saved_fails_and_can_be_repeated(up, corpus):
+    cluster = up(3)
+    cluster.epoch(0)
+    for name in ("w0", "w1"):
+        cluster.signal(name, signal.SIGSTOP)
+    done = members(cluster, "remove", "w2")
+    assert (done.returncode, done.stdout) == (1, "")
+    assert "not confirmed" in done.stderr
+    for name in ("w0", "w1"):
+        cluster.signal(name, signal.SIGCONT)
+    assert cluster.command("members", "remove", "w2") == "w0,w1\n"
+
+    for name in ("m0", *cluster.workers):
+        cluster.kill(name)
+    shutil.rmtree(cluster.nodes["m0"]["dir"])
+    for name in ("m0", *cluster.workers):
+        cluster.restart(name)
+    assert_whole(cluster.epoch(1, ["w0", "w1"]), corpus)
+
+
+@pytest.mark.parametrize("remedy", ["the standby", "the operator"])
+def test_restarted_workers_wait_for_a_silent_standby_that_may_know_better(up, corpus, remedy):
+    cluster = up(3, *EVICTING)
+    cluster.epoch(0)
+    list_masters(
+        cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster), wiped=["w0", "w1"]
+    )
+    assert_not_released(cluster, 1, cluster.workers)
+    if remedy == "the standby":
+        cluster.restart("m1")
+    else:
+        advice = await_advice(cluster)
+        assert advice[-2:] == ["keep", "--force"]
+        subprocess.run(advice, check=True)
+    assert_whole(cluster.epoch(1), corpus)
+
+
+def test_a_blank_standby_begins_no_job_while_the_first_master_is_silent(up, corpus):
+    cluster = up(2)
+    cluster.signal("m0", signal.SIGSTOP)
+    standby = describe_second_master(cluster)
+    cluster.restart("m1")
+    list_masters(cluster, f"127.0.0.1:{free_port()}", standby, wiped=cluster.workers)
+    assert_not_released(cluster, 0, cluster.workers)
+    list_masters(cluster, standby, f"127.0.0.1:{free_port()}")
+    assert_whole(cluster.epoch(0), corpus)
+
+
+def test_removing_a_majority_while_a_standby_is_silent_takes_force(up, corpus):
+    cluster = up(3, *EVICTING)
+    list_masters(cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster))
+    cluster.epoch(0)
+    cluster.kill("w1")
+    cluster.kill("w2")
+    advice = await_advice(cluster)
+    done = members(cluster, "remove", "w1", "w2")
+    assert done.returncode == 2
+    assert "--force" in done.stderr
+    assert cluster.status()["members"] == cluster.workers
+    subprocess.run(advice, check=True)
+    assert_whole(cluster.epoch(1, ["w0"]), corpus)
+
+
+def test_a_standby_with_the_record_of_a_longer_run_lures_no_worker(up, corpus):
+    earlier = up(3)
+    for epoch in range(4):
+        earlier.epoch(epoch)
+    earlier.stop()
+    cluster = up(3)
+    cluster.epoch(0)
+    standby = describe_second_master(cluster)
+    set_flag(cluster, "m1", "--dir", earlier.nodes["m0"]["dir"])
+    cluster.restart("m1")
+    wait_until(lambda: status_of(cluster, "m1"), "the standby listens")
+    list_masters(cluster, flag(cluster, "m0", "--listen"), standby)
+    assert_whole(cluster.epoch(1), corpus)
+    assert "moving to another master" not in cluster.log.read_text()
+
+
+def test_the_folder_of_a_launch_that_released_nothing_does_not_rewrite_the_job(up, corpus, tmp_path):
+    argv = ["reshuffle", "run", "--corpus", tmp_path / "corpus", "--dir", tmp_path / "trial"]
+    connect = "import reshuffle; reshuffle.connect().job()"
+    argv += ["--transport", "relay", "--port", str(free_port()), "--", sys.executable, "-c", connect]
+    subprocess.run(argv, env=os.environ | {"XDG_CACHE_HOME": str(tmp_path)}, check=True, timeout=PATIENCE_S)
+    cluster = up(3)
+    cluster.epoch(0)
+    set_flag(cluster, "w0", "--dir", tmp_path / "trial/run-0/worker")
+    restart(cluster, "w0")
+
+    def has_met_it():
+        return "another run of this job" in cluster.log.read_text() or cluster.status()["epoch"] is None
+
+    wait_until(has_met_it, "the master has met the folder")
+    assert (cluster.status()["epoch"], cluster.status()["members"]) == (0, cluster.workers)
+
+
+def test_a_new_job_does_not_take_its_members_from_a_leftover_folder(up, corpus):
+    earlier = up(1)
+    earlier.epoch(0)
+    earlier.stop()
+    cluster = up(3)
+    for name in cluster.nodes:
+        cluster.kill(name)
+    for name in ("m0", *cluster.workers):
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    shutil.move(earlier.nodes["w0"]["dir"], cluster.nodes["w0"]["dir"])
+    for name in cluster.nodes:
+        cluster.restart(name)
+    assert_not_released(cluster, 0, cluster.workers)
+    wait_until(lambda: "another run of this job" in cluster.log.read_text(), "the worker says why")
+    restart(cluster, "w0", wiped=True)
+    assert_whole(cluster.epoch(0), corpus)
+
+
+def test_followers_find_the_master_that_their_one_address_has_come_to_lead_to(up, corpus):
+    cluster = up(4)
+    target = [flag(cluster, "m0", "--listen")]
+
+    def pump(source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                sink.sendall(data)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def forward(listener):
+        with contextlib.suppress(OSError):
+            while near := listener.accept()[0]:
+                far = socket.create_connection(target[0].split(":"))
+                for ends in (near, far), (far, near):
+                    threading.Thread(target=pump, args=ends, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", free_port())) as listener:
+        threading.Thread(target=forward, args=[listener], daemon=True).start()
+        list_masters(cluster, f"127.0.0.1:{listener.getsockname()[1]}")
+        cluster.epoch(0)
+        second = describe_second_master(cluster)
+        cluster.restart("m1")
+        wait_until(lambda: status_of(cluster, "m1"), "the replacement listens")
+        target[0] = second
+        for name in ("w2", "w3"):
+            restart(cluster, name)
+        assert_whole(cluster.epoch(1), corpus)
+
+
+@pytest.mark.parametrize("fault", ["deleted", "unreadable"])
+def test_a_master_outlives_the_loss_of_its_folder(up, corpus, fault):
+    cluster = up(2)
+    cluster.epoch(0)
+    folder = Path(cluster.nodes["m0"]["dir"])
+    if fault == "deleted":
+        shutil.rmtree(folder)
+    else:
+        # Neither file can be read or written while it is a folder.
+        names = ["job.json", "job.json.next"]
+        for name in names:
+            (folder / name).rename(folder.with_name(name))
+            (folder / name).mkdir()
+        with pytest.raises(reshuffle.Timeout):
+            in_parallel(lambda name: cluster.connect(name).epoch(1, 3), cluster.workers)
+        for name in names:
+            (folder / name).rmdir()
+            folder.with_name(name).rename(folder / name)
+    assert_whole(cluster.epoch(1), corpus)
+    assert cluster.status()["leads"]
+
+
+@pytest.mark.parametrize("job", ["under way", "new"])
+def test_a_master_with_no_record_takes_over_while_a_file_is_changed_but_begins_no_job(
+    up, corpus, tmp_path, job
+):
+    cluster = up(2)
+    cluster.epoch(0)
+    key = min(corpus)
+    (tmp_path / "corpus" / key).write_bytes(b"changed")
+    cluster.kill("m0")
+    if job == "new":
+        list_masters(cluster, flag(cluster, "m0", "--listen"), wiped=cluster.workers)
+    shutil.rmtree(cluster.nodes["m0"]["dir"])
+    cluster.restart("m0")
+    wait_until(lambda: cluster.exit_status("m0") or status_of(cluster, "m0").get("leads"), "it decides")
+    assert cluster.exit_status("m0") == (2 if job == "new" else None)
+    assert key in cluster.log.read_text()
+    if job == "under way":
+        (tmp_path / "corpus" / key).write_bytes(corpus[key])
+        assert_whole(cluster.epoch(1), corpus)

@@ -87,6 +87,8 @@ fn run_master(mut network: Network, job: Job, observer: Observer) -> Result<()> 
         link: Default::default(),
         corpus: Default::default(),
         evict_after: Duration::from_secs(24 * 3600),
+        sealer: Default::default(),
+        objection_to_founding: None,
     };
     let master = Master::take_over(config, None, Box::new(UnsavedLedger), network.now())?;
     let exit = network.run(&mut MasterWithStandIns::new(master, job, observer))?;

@@ -99,7 +99,7 @@ fn main() -> ExitCode {
         return ExitCode::SUCCESS;
     }
     logging::fatal(&format!("{error:#}"));
-    ExitCode::from(REFUSED)
+    if error.is::<run_argument::Unconfirmed>() { ExitCode::FAILURE } else { ExitCode::from(REFUSED) }
 }
 
 fn parse() -> anyhow::Result<Cli> {

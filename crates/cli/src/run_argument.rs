@@ -1,6 +1,7 @@
 //! The `RUN` argument: the folder of `reshuffle up` or `run`, a master's own folder, or masters' addresses.
 
 use std::{
+    fmt,
     io::ErrorKind,
     path::{Path, PathBuf},
     time::Duration,
@@ -22,6 +23,18 @@ use crate::{cluster::RunFolder, flags, launch::MachineFolder, security::Security
 
 /// How long a master is waited for: enough for one that has just started to hear from its workers first.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+
+/// A change of membership may last or not, for this reason.
+#[derive(Debug)]
+pub struct Unconfirmed(String);
+
+impl fmt::Display for Unconfirmed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "the change is not confirmed, and may yet be made or lost, so repeat it: {}", self.0)
+    }
+}
+
+impl std::error::Error for Unconfirmed {}
 
 #[derive(clap::Args)]
 pub struct RunArgument {
@@ -49,6 +62,9 @@ impl RunArgument {
         ) {
             Ok(status) => Ok(Ok(status.with_run(&self.as_typed()))),
             Err(OperatorError::Refused(line)) => Err(anyhow!(with_run(&line, &self.as_typed()))),
+            Err(OperatorError::Unconfirmed(cause)) => {
+                Err(Unconfirmed(with_run(&cause, &self.as_typed())).into())
+            }
             Err(OperatorError::Unreachable(cause)) => Ok(Err(anyhow!(
                 "no master of {} answers ({cause}); start one, or give the folder of a job that has ended",
                 self.run

@@ -69,7 +69,7 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
         early_start: None,
     });
     let mut directive =
-        Directive { roster: None, release: Some((1, epoch.into(), None)), goal, checkpoint: None };
+        Directive { roster: None, release: Some((1, epoch.into(), None)), goal, ..Directive::default() };
     let proposal = Some((
         1,
         Some(ProposedRelease {
@@ -81,7 +81,7 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
             is_early: false,
         }),
     ));
-    let poll = Poll { round: 1, master: u32::MAX, proposal };
+    let poll = Poll { round: 1, master: u32::MAX, proposal, ..Poll::default() };
     let mut orders = vec![Order::StreamOver { goal: 1 }, Order::Poll(poll)];
     if epoch == 0 {
         directive.roster = Some(Roster::first(job.members.clone()));

@@ -16,8 +16,8 @@ fn remembered(name_bytes: usize) -> usize {
     stage.say(W0, &ToMaster::Worker(Default::default()));
     let names: Vec<_> = (0..2000).map(|number| format!("{number:0name_bytes$}")).collect();
     for some in names.chunks(100) {
-        stage.say(OPERATOR, &ToMaster::ChangeMembers { add: some.into(), remove: Vec::new() });
-        stage.say(OPERATOR, &ToMaster::ChangeMembers { add: Vec::new(), remove: some.into() });
+        stage.say(OPERATOR, &ToMaster::ChangeMembers { add: some.into(), remove: Vec::new(), force: false });
+        stage.say(OPERATOR, &ToMaster::ChangeMembers { add: Vec::new(), remove: some.into(), force: false });
     }
     let rosters = stage.orders_to(W0).filter_map(|order| match order {
         Order::Direct(directive) => directive.roster,
@@ -36,18 +36,28 @@ fn former_members_never_outgrow_a_workers_bookkeeping() {
 #[test]
 fn an_operator_hears_that_a_worker_is_back_once_that_worker_knows_or_is_given_up_on() {
     const W1: LinkId = LinkId(3);
+    const W2: LinkId = LinkId(5);
     let knowing = |roster_version| ToMaster::Worker(WorkerReport { roster_version, ..Default::default() });
     for (w1_version, ticks) in [(3, 1), (2, 10)] {
-        let mut stage = Stage::new(2, Default::default());
-        for (link, name) in [(W0, "w0"), (W1, "w1")] {
+        let mut stage = Stage::new(3, Default::default());
+        for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
             stage.greet(link, name, WORKER);
             stage.say(link, &knowing(1));
         }
-        stage.say(LinkId(4), &ToMaster::ChangeMembers { add: Vec::new(), remove: vec!["w1".into()] });
-        stage.say(OPERATOR, &ToMaster::ChangeMembers { add: vec!["w1".into()], remove: Vec::new() });
-        stage.say(W0, &knowing(3));
+        stage.answer_polls(&[W0, W1, W2]);
+        stage.say(
+            LinkId(4),
+            &ToMaster::ChangeMembers { add: Vec::new(), remove: vec!["w1".into()], force: false },
+        );
+        stage.say(
+            OPERATOR,
+            &ToMaster::ChangeMembers { add: vec!["w1".into()], remove: Vec::new(), force: false },
+        );
+        for worker in [W0, W2] {
+            stage.say(worker, &stage.having_saved(worker));
+        }
         assert_eq!(stage.orders_to(OPERATOR).count(), 0);
         (0..ticks).for_each(|_| stage.say(W1, &knowing(w1_version)));
-        assert_eq!(stage.orders_to(OPERATOR).count(), 1);
+        assert!(matches!(Vec::from_iter(stage.orders_to(OPERATOR))[..], [Order::Status(_)]));
     }
 }

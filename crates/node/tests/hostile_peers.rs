@@ -124,7 +124,13 @@ impl Victim {
         let roster = Some(Roster::first(members(workers)));
         let release = released_to.map(|count| (1, 0.into(), Some(members(count))));
         let goal = Some(first_goal(stream));
-        self.order(Order::Direct(Box::new(Directive { roster, release, goal, checkpoint: None })));
+        self.order(Order::Direct(Box::new(Directive {
+            roster,
+            release,
+            goal,
+            checkpoint: None,
+            seal: None,
+        })));
         // The plan comes back from the worker's pool at its next turn.
         self.order(Order::Alive);
     }

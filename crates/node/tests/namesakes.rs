@@ -41,7 +41,11 @@ fn a_second_that_has_served_the_job_keeps_trying_and_the_status_shows_the_clash(
     stage.greet(FIRST, "w0", WORKER);
     let job = status(&mut stage);
     let remembered = Some(JobState::new(job.spec, Roster { run: 1, ..Roster::first(job.members) }, None));
-    stage.greet(SECOND, "w0", RoleInfo::Worker { disk: Default::default(), remembered, launch: None });
+    stage.greet(
+        SECOND,
+        "w0",
+        RoleInfo::Worker { disk: Default::default(), remembered, seal: None, launch: None },
+    );
     stage.say(FIRST, &ToMaster::Pong { number: SECOND.0 });
     assert!(matches!(stage.orders_to(SECOND).last(), Some(Order::WrongJob(_))));
     assert!(status(&mut stage).workers[0].problem.as_ref().unwrap().contains("claims this name"));

@@ -4,12 +4,17 @@
 
 mod common;
 
-use common::{AnyLedger, Stage, WORKER};
-use reshuffle_node::LinkId;
+use std::time::Duration;
+
+use common::{AnyLedger, Stage, WORKER, config, remembering};
+use reshuffle_node::{
+    LinkId,
+    master::{MasterConfig, Record},
+};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{GoalProgress, Order, ToMaster, WorkerReport},
-    election::{Ballot, Proposal, ProposedRelease, Voter},
+    control::{GoalProgress, JobState, Order, Release, Roster, ToMaster, WorkerReport},
+    election::{Ballot, Proposal, ProposedRelease, Restart, RollCall, RoundId, Voter},
 };
 
 const W0: LinkId = LinkId(10);
@@ -26,27 +31,12 @@ fn send_heartbeats(stage: &mut Stage, workers: &[LinkId], times: usize) {
     }
 }
 
-/// For long enough that an election or an eviction can run its course.
-fn answer_polls(stage: &mut Stage, workers: &[LinkId]) {
-    for &worker in workers.iter().cycle().take(10 * workers.len()) {
-        let rounds = stage.orders_to(worker).filter_map(|order| match order {
-            Order::Poll(poll) => Some(poll.round),
-            _ => None,
-        });
-        stage.say(worker, &ToMaster::Vote { round: rounds.last().unwrap_or(0) });
-    }
-}
-
 fn is_caught_up(stage: &Stage, worker: LinkId) -> bool {
     stage.orders_to(worker).any(|order| order == Order::CaughtUp)
 }
 
 fn members_told_to(stage: &Stage, worker: LinkId) -> Vec<String> {
-    let rosters = stage.orders_to(worker).filter_map(|order| match order {
-        Order::Direct(directive) => directive.roster,
-        _ => None,
-    });
-    rosters.last().unwrap().members.into()
+    stage.roster_of(worker).members.into()
 }
 
 /// Three workers have come and caught up. The first `members` of them are the job's.
@@ -56,9 +46,34 @@ fn elected(members: usize) -> Stage {
         stage.greet(link, name, WORKER);
     }
     send_heartbeats(&mut stage, &[W0, W1, W2], 1);
-    answer_polls(&mut stage, &[W0, W1, W2]);
+    stage.answer_polls(&[W0, W1, W2]);
     assert!([W0, W1, W2].iter().all(|&worker| is_caught_up(&stage, worker)));
     stage
+}
+
+const RUN: u32 = 7;
+
+/// Of three workers, with one release.
+fn record() -> Record {
+    let members = Membership::numbered(3).unwrap();
+    let release = Release { serial: 1, epoch: 0, checkpoint: None, members: members.clone() };
+    Record::new(
+        1,
+        JobState::new(config(3).spec, Roster { run: RUN, ..Roster::first(members) }, Some(release)),
+    )
+}
+
+fn with_record(is_shared: bool) -> Stage {
+    Stage::start(config(3), Some(record()), AnyLedger { is_shared })
+}
+
+fn caught_up_in(run: u32, round: u64) -> Voter {
+    Voter { is_caught_up: true, caught_up_in: (run, RoundId(1, 9, round)), ..Voter::default() }
+}
+
+fn change(add: &[&str], remove: &[&str], force: bool) -> ToMaster {
+    let [add, remove] = [add, remove].map(|names| names.iter().map(|&name| name.into()).collect());
+    ToMaster::ChangeMembers { add, remove, force }
 }
 
 fn restart_w1(stage: &mut Stage, others: &[LinkId]) {
@@ -70,9 +85,9 @@ fn restart_w1(stage: &mut Stage, others: &[LinkId]) {
 fn a_restarted_worker_catches_up_only_when_a_majority_has_voted_since() {
     let mut stage = elected(3);
     restart_w1(&mut stage, &[W0, W2]);
-    answer_polls(&mut stage, &[RESTARTED, W0]);
+    stage.answer_polls(&[RESTARTED, W0]);
     assert!(!is_caught_up(&stage, RESTARTED));
-    answer_polls(&mut stage, &[RESTARTED, W0, W2]);
+    stage.answer_polls(&[RESTARTED, W0, W2]);
     assert!(is_caught_up(&stage, RESTARTED));
 }
 
@@ -81,7 +96,7 @@ fn an_eviction_waits_for_votes_since_heartbeats_may_be_old() {
     let mut stage = elected(3);
     send_heartbeats(&mut stage, &[W0, W1], UNTIL_OVERDUE);
     assert_eq!(members_told_to(&stage, W0), ["w0", "w1", "w2"]);
-    answer_polls(&mut stage, &[W0, W1]);
+    stage.answer_polls(&[W0, W1]);
     assert_eq!(members_told_to(&stage, W0), ["w0", "w1"]);
 }
 
@@ -89,11 +104,12 @@ fn an_eviction_waits_for_votes_since_heartbeats_may_be_old() {
 fn an_eviction_waits_for_a_new_member_whose_disk_may_be_too_small() {
     let mut stage = elected(3);
     send_heartbeats(&mut stage, &[W0, W1], UNTIL_OVERDUE);
-    stage.say(OPERATOR, &ToMaster::ChangeMembers { add: vec!["w3".into()], remove: Vec::new() });
-    answer_polls(&mut stage, &[W0, W1]);
+    stage
+        .say(OPERATOR, &ToMaster::ChangeMembers { add: vec!["w3".into()], remove: Vec::new(), force: false });
+    stage.answer_polls(&[W0, W1]);
     assert_eq!(members_told_to(&stage, W0), ["w0", "w1", "w2", "w3"]);
     stage.greet(LinkId(13), "w3", WORKER);
-    answer_polls(&mut stage, &[W0, W1]);
+    stage.answer_polls(&[W0, W1]);
     assert_eq!(members_told_to(&stage, W0), ["w0", "w1", "w3"]);
 }
 
@@ -127,21 +143,25 @@ fn a_request_that_was_taken_back_during_a_silence_releases_nothing() {
 fn an_evicted_worker_keeps_its_vote_until_an_operator_removes_it() {
     let mut stage = elected(3);
     send_heartbeats(&mut stage, &[W0, W1], UNTIL_OVERDUE);
-    answer_polls(&mut stage, &[W0, W1]);
+    stage.answer_polls(&[W0, W1]);
     restart_w1(&mut stage, &[W0]);
-    answer_polls(&mut stage, &[W0, RESTARTED]);
+    stage.answer_polls(&[W0, RESTARTED]);
     assert!(!is_caught_up(&stage, RESTARTED));
-    stage.say(OPERATOR, &ToMaster::ChangeMembers { add: Vec::new(), remove: vec!["w2".into()] });
-    answer_polls(&mut stage, &[W0, RESTARTED]);
+    stage
+        .say(OPERATOR, &ToMaster::ChangeMembers { add: Vec::new(), remove: vec!["w2".into()], force: false });
+    stage.answer_polls(&[W0, RESTARTED]);
     assert!(is_caught_up(&stage, RESTARTED));
 }
 
 #[test]
 fn workers_added_before_the_first_release_cannot_outvote_the_first_members() {
     let mut stage = elected(1);
-    stage.say(OPERATOR, &ToMaster::ChangeMembers { add: vec!["w1".into(), "w2".into()], remove: Vec::new() });
+    stage.say(
+        OPERATOR,
+        &ToMaster::ChangeMembers { add: vec!["w1".into(), "w2".into()], remove: Vec::new(), force: false },
+    );
     send_heartbeats(&mut stage, &[W1, W2], UNTIL_OVERDUE);
-    answer_polls(&mut stage, &[W1, W2]);
+    stage.answer_polls(&[W1, W2]);
     assert_eq!(members_told_to(&stage, W1), ["w0", "w1", "w2"]);
 }
 
@@ -160,32 +180,190 @@ fn a_new_master_completes_a_release_that_a_single_worker_had_accepted() {
     for (link, name, accepted) in
         [(W0, "w0", None), (W1, "w1", Some(Proposal { ballot, serial: 1, release }))]
     {
-        let voter =
-            Voter { promised: ballot, accepted, is_caught_up: true, knows_other_masters: true }.into();
+        let voter = Voter {
+            promised: ballot,
+            accepted,
+            is_caught_up: true,
+            knows_other_masters: true,
+            caught_up_in: (7, Default::default()),
+            ..Voter::default()
+        }
+        .into();
         stage.say(
             link,
             &ToMaster::Hello { term_seen: 1, name: name.into(), incarnation: 1, role: WORKER.into(), voter },
         );
     }
-    answer_polls(&mut stage, &[W0, W1]);
+    stage.answer_polls(&[W0, W1]);
     let is_released = |order| matches!(order, Order::Direct(it) if matches!(&it.release, Some((1, portion, _)) if *portion == 5.into()));
     assert!(stage.orders_to(W0).any(is_released));
 }
 
 #[test]
-fn a_shared_ledger_vouches_for_restarted_workers_unless_it_has_lost_a_term() {
-    for term_seen in [0, 2] {
-        let mut stage = Stage::with_ledger(3, Default::default(), AnyLedger { is_shared: true });
+fn a_shared_ledger_vouches_for_restarted_workers_unless_it_is_blank_or_has_lost_a_term() {
+    for (found, term_seen) in [(Some(record()), 0), (Some(record()), 2), (None, 0)] {
+        let is_whole = found.is_some() && term_seen == 0;
+        let mut stage = Stage::start(config(3), found, AnyLedger { is_shared: true });
         for (link, name, term_seen) in [(W0, "w0", term_seen), (W1, "w1", 0)] {
             let (name, role, voter) = (name.into(), WORKER.into(), Box::default());
             stage.say(link, &ToMaster::Hello { term_seen, name, incarnation: 1, role, voter });
         }
-        answer_polls(&mut stage, &[W0, W1]);
+        stage.answer_polls(&[W0, W1]);
         let was_polled = stage.orders_to(W0).any(|order| matches!(order, Order::Poll(_)));
-        assert_eq!(was_polled, term_seen == 0);
+        assert_eq!(was_polled, is_whole);
 
         stage.greet(W2, "w2", WORKER);
-        answer_polls(&mut stage, &[W0, W1, W2]);
+        stage.answer_polls(&[W0, W1, W2]);
         assert!([W0, W1, W2].iter().all(|&worker| is_caught_up(&stage, worker)));
     }
+}
+
+#[test]
+fn restarted_workers_are_a_quorum_only_once_the_masters_that_they_list_are_ruled_out() {
+    let other = || Some("m1".to_owned());
+    for is_shared in [false, true] {
+        for (silent, ahead, is_forced, leads) in [
+            (None, None, false, true),
+            (other(), None, false, false),
+            (None, other(), false, false),
+            (other(), None, true, true),
+        ] {
+            let mut stage = with_record(is_shared);
+            let roll_call = Some(RollCall { masters: 2, is_first: true, silent, ahead }.into());
+            for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
+                stage.greet_as(link, name, WORKER, Voter { knows_other_masters: true, ..Voter::default() });
+            }
+            for link in [W0, W1, W2] {
+                stage.say(
+                    link,
+                    &ToMaster::Worker(WorkerReport { roll_call: roll_call.clone(), ..Default::default() }),
+                );
+            }
+            if is_forced {
+                stage.say(OPERATOR, &change(&[], &[], true));
+            }
+            stage.answer_polls(&[W0, W1, W2]);
+            assert_eq!(stage.status().leads, leads, "{roll_call:?}");
+        }
+    }
+}
+
+#[test]
+fn a_worker_that_caught_up_in_another_run_must_do_so_again() {
+    for run in [RUN, RUN + 1] {
+        let mut stage = Stage::new(3, Default::default());
+        stage.greet_as(W0, "w0", WORKER, caught_up_in(run, 1));
+        stage.greet_as(W2, "w2", remembering(Some(record().state), None), caught_up_in(RUN, 1));
+        stage.answer_polls(&[W0, W2]);
+        assert_eq!(stage.status().leads, run == RUN);
+    }
+}
+
+#[test]
+fn a_process_whose_name_another_has_taken_since_has_no_vote() {
+    let mut stage = elected(3);
+    restart_w1(&mut stage, &[W0, W2]);
+    let is_told = |order| matches!(order, Order::Poll(poll) if poll.restarts.iter().any(|it| it.0 == "w1" && it.1 == RESTARTED.0 as u32));
+    assert!(stage.orders_to(W2).any(is_told));
+
+    for (w1, caught_up_by, leads) in [(W1, 1, false), (RESTARTED, 2, true), (W1, 3, true)] {
+        let mut stage = with_record(false);
+        stage.greet_as(w1, "w1", WORKER, caught_up_in(RUN, caught_up_by));
+        let restarts = vec![Restart("w1".into(), RESTARTED.0 as u32, RoundId(1, 9, 2))];
+        stage.greet_as(W2, "w2", WORKER, Voter { restarts, ..caught_up_in(RUN, 1) });
+        stage.answer_polls(&[w1, W2]);
+        assert_eq!(stage.status().leads, leads);
+    }
+}
+
+#[test]
+fn a_proposal_is_withdrawn_if_one_of_its_members_is_removed() {
+    let mut stage = elected(2);
+    let progress = Some(GoalProgress { goal: 1, ready: Some(0), ..Default::default() });
+    let ready = WorkerReport { roster_version: 1, asking: Some(0), progress, ..Default::default() };
+    for worker in [W0, W1].repeat(3) {
+        stage.say(worker, &ToMaster::Worker(ready.clone()));
+    }
+    let is_release =
+        |order| matches!(order, Order::Poll(poll) if matches!(poll.proposal, Some((_, Some(_)))));
+    assert!(stage.orders_to(W0).any(is_release));
+    stage.answer_polls(&[W0]);
+    stage.say(OPERATOR, &change(&[], &["w1"], false));
+    stage.answer_polls(&[W0]);
+    assert_eq!((stage.status().leads, stage.status().epoch), (true, None));
+}
+
+#[test]
+fn a_change_is_confirmed_only_once_a_quorum_has_saved_it() {
+    for savers in [&[W0][..], &[W0, W1]] {
+        let mut stage = elected(3);
+        stage.say(OPERATOR, &change(&["w3"], &[], false));
+        for &worker in [W0, W1, W2].iter().cycle().take(60) {
+            let heard =
+                WorkerReport { roster_version: stage.roster_of(worker).version, ..Default::default() };
+            stage.say(
+                worker,
+                &if savers.contains(&worker) { stage.having_saved(worker) } else { ToMaster::Worker(heard) },
+            );
+        }
+        match Vec::from_iter(stage.orders_to(OPERATOR))[..] {
+            [Order::Status(_)] => assert_eq!(savers.len(), 2),
+            [Order::Unconfirmed(_)] => assert_eq!(savers.len(), 1),
+            ref answers => panic!("{answers:?}"),
+        }
+    }
+}
+
+#[test]
+fn no_changes_at_a_master_that_does_not_lead_outbid_a_confirmed_one() {
+    let mut leader = with_record(false);
+    for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
+        leader.greet(link, name, WORKER);
+    }
+    leader.answer_polls(&[W0, W1, W2]);
+    leader.say(OPERATOR, &change(&["w3"], &[], false));
+    let confirmed = JobState { roster: leader.roster_of(W0), ..record().state };
+
+    let mut stale =
+        Stage::start(config(3), Some(Record { term: 2, ..record() }), AnyLedger { is_shared: false });
+    for name in ["w4", "w5", "w6"].repeat(4) {
+        stale.say(OPERATOR, &change(&[name], &[], false));
+    }
+    stale.greet(W0, "w0", remembering(Some(confirmed), None));
+    assert_eq!(stale.status().members.names(), ["w0", "w1", "w2", "w3"]);
+}
+
+#[test]
+fn a_minority_that_an_operator_has_left_is_not_overruled_by_the_releases_of_the_rest() {
+    let mut stage = with_record(false);
+    stage.greet(W0, "w0", WORKER);
+    stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
+    stage.answer_polls(&[W0]);
+    stage.answer_polls(&[W0]);
+    stage.say(W0, &stage.having_saved(W0));
+    assert!(stage.orders_to(OPERATOR).any(|order| matches!(order, Order::Status(_))));
+
+    let mut further = record().state;
+    further.release.as_mut().unwrap().serial = 5;
+    stage.greet(W1, "w1", remembering(Some(further), None));
+    assert_eq!(stage.status().members.names(), ["w0"]);
+}
+
+#[test]
+fn a_restarted_worker_is_not_charged_for_a_stall_at_whose_end_it_was_heard() {
+    let config = MasterConfig { evict_after: Duration::from_millis(1500), ..config(3) };
+    let mut stage = Stage::start(config, None, AnyLedger { is_shared: false });
+    for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
+        stage.greet(link, name, WORKER);
+    }
+    stage.answer_polls(&[W0, W1, W2]);
+    stage.greet(RESTARTED, "w1", WORKER);
+    stage.stall(Duration::from_millis(900), &[W0, W2, RESTARTED]);
+    let polls = |stage: &Stage| stage.orders_to(W0).filter(|order| matches!(order, Order::Poll(_))).count();
+    let before = polls(&stage);
+    // An eviction begins with a poll.
+    send_heartbeats(&mut stage, &[W0, W2], 3);
+    assert_eq!(polls(&stage), before);
+    send_heartbeats(&mut stage, &[W0, W2], 1);
+    assert_eq!(polls(&stage), before + 1);
 }

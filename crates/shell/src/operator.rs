@@ -10,7 +10,7 @@ use std::{
 
 use reshuffle_wire::{
     access::Role,
-    control::{FromMaster, Order, ToMaster},
+    control::{CONFIRM_WITHIN, FromMaster, Order, ToMaster},
     message::{self, DecodeError},
     status::{Presence, Status},
 };
@@ -30,6 +30,8 @@ pub enum OperatorError {
     /// No leading master answered, for this reason.
     Unreachable(String),
     Refused(String),
+    /// A change of membership may last or not, for this reason. It can be asked for again.
+    Unconfirmed(String),
 }
 
 /// Asks whichever of the masters leads.
@@ -63,7 +65,10 @@ pub fn ask_among(
     }
     // Only one master gets a change: one left waiting at a paused master might be made much later. It goes
     // over the link that brought the status, so that it cannot reach another that has taken the port since.
-    ask_one(&mut leader, request, security, timeout)
+    ask_one(&mut leader, request, security, timeout + CONFIRM_WITHIN).map_err(|error| match error {
+        OperatorError::Unreachable(cause) => OperatorError::Unconfirmed(cause),
+        error => error,
+    })
 }
 
 /// All are asked at once, so that a paused master delays nobody. If none leads, the newest will do.
@@ -99,7 +104,7 @@ fn find_leader(
             (Ok(found), _) if found.1.leads => return Ok(found),
             (Ok(found), _) => best = best.into_iter().chain([found]).max_by_key(|(_, status)| status.term),
             (Err(error), OperatorError::Unreachable(_)) => failure = error,
-            (Err(_), OperatorError::Refused(_)) => {}
+            (Err(_), _) => {}
         }
     }
     best.ok_or(failure)
@@ -116,6 +121,9 @@ fn ask_one(
     let cause = match answer.map(|body| message::decode(&body)) {
         Ok(Ok(FromMaster { order: Order::Status(status), .. })) => return Ok(*status),
         Ok(Ok(FromMaster { order: Order::Refused(line), .. })) => return Err(OperatorError::Refused(line)),
+        Ok(Ok(FromMaster { order: Order::Unconfirmed(line), .. })) => {
+            return Err(OperatorError::Unconfirmed(line));
+        }
         Ok(Err(DecodeError::OtherVersion(other))) => {
             return Err(OperatorError::Refused(format!("cannot ask {master}: {other}")));
         }

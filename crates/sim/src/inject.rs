@@ -132,7 +132,7 @@ impl World {
                 // An operator may well turn to a master that no longer leads.
                 let any_master = Host::Master(self.random.below(self.scenario.masters));
                 let master = if self.random.one_in(4) { any_master } else { master };
-                let requests = [ToMaster::ChangeMembers { add, remove }, ToMaster::AskStatus];
+                let requests = [ToMaster::ChangeMembers { add, remove, force: false }, ToMaster::AskStatus];
                 self.requests.borrow_mut().extend(requests.map(|request| (master, request)));
                 self.wake(Host::Operator, self.now);
             }

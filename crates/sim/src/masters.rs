@@ -4,12 +4,16 @@
 use std::time::Duration;
 
 use reshuffle_node::{Vitals, master::Master};
+use reshuffle_wire::{
+    control::{FromMaster, Order, ToMaster},
+    message::{self, LENGTH_BYTES},
+};
 
 use crate::{
     faults::Repair,
     judge::Verdict,
     ledger::LedgerStore,
-    network::Host,
+    network::{End, Host, Packet},
     world::{Event, Process, World},
 };
 
@@ -37,6 +41,22 @@ impl World {
         let host = self.random.pick(&standbys);
         self.leader = Some(host);
         self.take_over(host)
+    }
+
+    pub fn stands_by(&self, host: Host) -> bool {
+        self.scenario.shares_a_ledger
+            && self.processes.get(&host).is_some_and(|it| self.now >= it.paused_until)
+    }
+
+    /// As a [`Standby`](reshuffle_node::master::Standby) does, that has no copy of the record.
+    pub fn answer_as_standby(&mut self, end: End, packet: Packet) {
+        let Packet::Message(body) = packet else { return };
+        if let Ok(ToMaster::AskStanding) = message::decode(&body) {
+            let order = Order::Standing(self.scenario.master_config(end.host, 0).standing_by(None));
+            let answer = message::encode(&FromMaster { term: 0, order }).slice(LENGTH_BYTES..);
+            self.transmit(end.other(), Packet::Message(answer));
+        }
+        self.transmit(end.other(), Packet::Close);
     }
 
     fn take_over(&mut self, host: Host) -> Verdict {

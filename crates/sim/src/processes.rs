@@ -7,7 +7,7 @@ use std::{
 
 use reshuffle_node::{
     Exit, Follower, Identity, Machine, Memory, Vitals,
-    master::MasterConfig,
+    master::{MasterConfig, Sealer},
     relay::{Relay, RelayConfig},
     sender::SenderConfig,
     worker::{DiskPool, TrainerFiles, Worker, WorkerConfig},
@@ -48,6 +48,8 @@ impl Scenario {
             link: self.link.clone(),
             corpus: Default::default(),
             evict_after: self.evict_after,
+            sealer: Sealer::new(b"the masters' key"),
+            objection_to_founding: None,
         }
     }
 

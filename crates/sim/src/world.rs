@@ -185,7 +185,7 @@ impl World {
                 return self.after(until - self.now + resend_after, Event::Arrive(end));
             }
         };
-        let is_open = self.network.link(end).is_some();
+        let (is_open, stands_by) = (self.network.link(end).is_some(), self.stands_by(end.host));
         match (self.processes.get_mut(&end.host).filter(|process| process.machine.is_some()), packet) {
             (Some(process), Packet::Open) => {
                 let link = process.out.new_link();
@@ -197,6 +197,7 @@ impl World {
                 process.inbox.push_back((end, packet));
                 self.wake(end.host, self.now);
             }
+            (None, packet) if stands_by => self.answer_as_standby(end, packet),
             _ => self.transmit(end.other(), Packet::Close),
         }
     }

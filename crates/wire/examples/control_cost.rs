@@ -31,7 +31,8 @@ fn main() {
     });
     let directive = |roster| {
         order(Order::Direct(
-            Directive { roster, release: Some((400, 399.into(), None)), goal, checkpoint: None }.into(),
+            Directive { roster, release: Some((400, 399.into(), None)), goal, checkpoint: None, seal: None }
+                .into(),
         ))
     };
     let roster = Roster::first(Membership::numbered(1000).unwrap());

@@ -14,16 +14,19 @@ use reshuffle_plan::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    election::{Poll, Standing, Voter},
+    election::{Poll, RollCall, Standing, Voter},
     frame::Incarnation,
     message::{DecodeError, Message, read_named, write_named},
     status::{LaunchReport, Status},
     version,
 };
 pub use crate::{
-    job_state::{JobState, Launch, LaunchId, Release, Roster, RunId, Term},
+    job_state::{JobState, Launch, LaunchId, Progress, Release, Roster, RosterKey, RunId, Seal, Term},
     shared_link::{LinkSettings, Loss, Tally, TransportKind},
 };
+
+/// How long a master tries to have a change of membership confirmed, before it answers that it has not.
+pub const CONFIRM_WITHIN: Duration = Duration::from_secs(10);
 
 /// Numbers a master's goals, so that a report on an old goal is never taken for the present one.
 pub type GoalId = u64;
@@ -88,8 +91,15 @@ pub enum ToMaster {
     Tallies([(u64, Tally); 2]),
     /// From an operator. Answered by `Status`.
     AskStatus,
-    /// From an operator. Answered by `Status` once the change is durable, or by `Refused`.
-    ChangeMembers { add: Vec<String>, remove: Vec<String> },
+    /// From an operator. Answered by `Status` once a quorum of the workers has saved the change, or else by
+    /// `Unconfirmed` or `Refused`.
+    ChangeMembers {
+        add: Vec<String>,
+        remove: Vec<String>,
+        /// The operator's word that the workers and masters that cannot be heard are stopped.
+        #[serde(default)]
+        force: bool,
+    },
     /// A worker's answer to `Ping`.
     Pong { number: u64 },
     /// Said again and again while a relay cannot use its part of the cap: its workers' queues are long, or
@@ -124,9 +134,18 @@ pub struct NeedsPage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a hello holds it in a box")]
 pub enum RoleInfo {
-    Worker { disk: DiskLimit, remembered: Option<JobState>, launch: Option<LaunchId> },
-    Sender { corpus: [u8; 32] },
-    Relay { address: String },
+    Worker {
+        disk: DiskLimit,
+        remembered: Option<JobState>,
+        seal: Option<(Term, Seal)>,
+        launch: Option<LaunchId>,
+    },
+    Sender {
+        corpus: [u8; 32],
+    },
+    Relay {
+        address: String,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -134,6 +153,12 @@ pub struct WorkerReport {
     /// The release and the roster that `asking` was worked out under.
     pub release_serial: u64,
     pub roster_version: u64,
+    /// The [digest](Roster::digest) of the roster that its disk holds durably.
+    #[serde(default)]
+    pub saved_roster: u64,
+    /// Present if it lists other masters, while this one lacks a quorum.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub roll_call: Option<Box<RollCall>>,
     /// The epoch that all its local ranks have asked for.
     pub asking: Option<Epoch>,
     /// Present if they ask only for the rest of it. The checkpoint lists the workers, so it is too long to repeat.
@@ -297,11 +322,14 @@ pub enum Order {
     StopOwing { goal: GoalId },
     /// To a worker whose trainer waits for one of these segments: they have crossed the link.
     Crossed { goal: GoalId, segments: Range<u32> },
+
+    /// To an operator: the change may last or not, for this reason. It can be asked for again.
+    Unconfirmed(String),
 }
 
 /// The job's state and goal, as a worker is told them. Names are the bulk of it, so a roster or a release that
 /// this link has carried already is left out.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Directive {
     pub roster: Option<Roster>,
     /// Serial, portion, and the members if they are not the roster's.
@@ -310,6 +338,10 @@ pub struct Directive {
     /// Present if the goal is the rest of its epoch. Senders have no use for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<Checkpoint>,
+    /// On that term, and on the roster and the release that the worker then has. Only with one of those, and only
+    /// in a job with credentials.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal: Option<(Term, Seal)>,
 }
 
 impl Directive {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     frame::Incarnation,
-    job_state::{RunId, Term},
+    job_state::{Progress, RunId, Seal, Term},
 };
 
 /// A term, and who claims it. Two masters that cannot hear each other may choose the same term.
@@ -56,36 +56,81 @@ pub struct Voter {
     /// It answers no poll with a lower ballot.
     pub promised: Ballot,
     pub accepted: Option<Proposal>,
+    /// What came with that proposal.
+    #[serde(default)]
+    pub seal: Option<Seal>,
     /// It knows all that an earlier process under its name may have voted for.
     pub is_caught_up: bool,
+    /// In which run of the job, and by which round.
+    #[serde(default)]
+    pub caught_up_in: (RunId, RoundId),
+    /// The last that it has been told of, for each name.
+    #[serde(default)]
+    pub restarts: Vec<Restart>,
     /// It was given several addresses, so it may have followed another master before it restarted.
     pub knows_other_masters: bool,
 }
 
-/// Asks a worker to promise the order's term, and to accept the proposal if there is one.
+/// A poll's ballot and round. Of two, the greater is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RoundId(pub Term, pub Incarnation, pub u64);
+
+/// A worker's name, the process that took it over, and the round that was to catch that one up. Any other that
+/// caught up earlier may still run, and must not vote under the name as well.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Restart(pub String, pub Incarnation, pub RoundId);
+
+/// What a worker has lately heard from the other masters that it lists.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RollCall {
+    /// How many it lists, with the one that it tells.
+    pub masters: u32,
+    /// That one comes first among them.
+    pub is_first: bool,
+    /// The address of one that has not answered.
+    pub silent: Option<String>,
+    /// The address of one that has a quorum, or knows of a later release.
+    pub ahead: Option<String>,
+}
+
+/// Asks a worker to promise the order's term, and to accept the proposal if there is one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Poll {
     pub round: u64,
     pub master: Incarnation,
     /// The proposal's serial and release.
     pub proposal: Option<(u64, Option<ProposedRelease>)>,
+    /// On the proposal, in a job with credentials.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal: Option<Seal>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restarts: Vec<Restart>,
 }
 
 /// How a master stands, so that nodes can choose between several.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
     pub job: JobId,
+    /// Absent until a release has settled it, and under a launch, which takes workers of any run.
+    pub run: Option<RunId>,
+    /// It waits for etcd to elect it, and takes no nodes. The rest tells of its own copy of the record.
+    pub is_standby: bool,
     pub has_quorum: bool,
     /// Some members have stayed with it for longer than they would if they could reach a better one.
     pub has_settled_workers: bool,
-    /// Of its last release.
-    pub serial: u64,
+    #[serde(flatten)]
+    pub progress: Progress,
     pub ballot: Ballot,
 }
 
 impl Standing {
     /// All nodes prefer the master with the greater rank, so they gather at one even if none has a quorum yet.
-    pub fn rank(&self) -> (bool, u64, Ballot) {
-        (self.has_quorum, self.serial, self.ballot)
+    pub fn rank(&self) -> (bool, Progress, Ballot) {
+        (self.has_quorum, self.progress, self.ballot)
+    }
+
+    /// Whether the two have no history in common, so that neither's progress says anything of the other's.
+    pub fn is_unrelated_to(&self, other: &Self) -> bool {
+        self.job != other.job || self.run.zip(other.run).is_some_and(|(ours, theirs)| ours != theirs)
     }
 }

@@ -3,6 +3,7 @@
 
 use reshuffle_plan::{Checkpoint, Epoch, JobSpec, Membership, Portion};
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 /// Numbers a master's time as leader. Each that takes over has a higher one, and nodes refuse older ones.
 pub type Term = u64;
@@ -12,6 +13,19 @@ pub type RunId = u32;
 
 /// Tells the launches of a job by `reshuffle run` apart. A later one has a higher id.
 pub type LaunchId = u64;
+
+/// Proves that a master said something, to another master. Workers keep it, and cannot make one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal(pub [u64; 2]);
+
+/// How far a job has got. Of two, the greater is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    pub launch: LaunchId,
+    pub generation: u64,
+    /// Of the last release.
+    pub serial: u64,
+}
 
 /// What the master decides and must not forget. Workers keep a copy, from which it can be restored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,9 +61,18 @@ impl JobState {
         self.serial() + u64::from(!self.is_filling)
     }
 
-    /// Of two copies, the one with the greater key is the later.
-    pub fn key(&self) -> (LaunchId, u64, Term, u64) {
-        (self.roster.launch.id, self.serial(), self.roster.term, self.roster.version)
+    pub fn progress(&self) -> Progress {
+        Progress { launch: self.roster.launch.id, generation: self.roster.generation, serial: self.serial() }
+    }
+
+    /// Of two copies of one run, the one with the greater key is the later.
+    pub fn key(&self) -> (Progress, RosterKey) {
+        (self.progress(), self.roster.key())
+    }
+
+    /// The run, once a release has settled it.
+    pub fn run(&self) -> Option<RunId> {
+        self.release.as_ref().map(|_| self.roster.run)
     }
 
     /// Applies the release in a [directive](crate::control::Directive), if it has one. The directive's roster
@@ -85,9 +108,9 @@ impl JobState {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Roster {
     pub run: RunId,
-    /// The term in which it was last changed. Two masters may each make the same `version`.
+    /// The term of the last master that signed it off, which only one that leads does.
     pub term: Term,
-    /// Rises with each change.
+    /// Rises with each change. Two masters may each make the same.
     pub version: u64,
     pub members: Membership,
     /// Former members, whose trainers are told so instead of being left to wait.
@@ -98,7 +121,19 @@ pub struct Roster {
     pub first_members: Option<Membership>,
     #[serde(default)]
     pub launch: Launch,
+    /// How often it has been signed off. So a master that does not lead cannot outbid one that does.
+    #[serde(default)]
+    pub sign_offs: u64,
+    /// Rises when a minority goes on at an operator's word. What the others have released since is overruled.
+    #[serde(default)]
+    pub generation: u64,
+    /// A digest of the job's first members. Absent if version 0.1.0 began it.
+    #[serde(default)]
+    pub founders: Option<u64>,
 }
+
+/// A roster's term, sign-offs and version.
+pub type RosterKey = (Term, u64, u64);
 
 /// The last launch that has taken effect. It is all zeroes if there has been none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,13 +159,33 @@ impl Roster {
             run: 0,
             term: 0,
             version: 1,
+            founders: Some(digest_of(&members)),
             members,
             removed: Vec::new(),
             evicted: Vec::new(),
             first_members: None,
             launch: Launch::default(),
+            sign_offs: 0,
+            generation: 0,
         }
     }
+
+    pub fn key(&self) -> RosterKey {
+        (self.term, self.sign_offs, self.version)
+    }
+
+    /// Names this very roster, whichever master made it.
+    pub fn digest(&self) -> u64 {
+        digest_of(self)
+    }
+
+    pub fn may_have_begun_with(&self, members: &Membership) -> bool {
+        self.founders.is_none_or(|founders| founders == digest_of(members))
+    }
+}
+
+fn digest_of(value: &impl Serialize) -> u64 {
+    XxHash3_64::oneshot(&postcard::to_stdvec(value).expect("writing to a Vec cannot fail"))
 }
 
 /// The decision that trainers may start an epoch, with these members.

@@ -59,7 +59,9 @@ fn directive() -> FromMaster {
     });
     FromMaster {
         term: 1,
-        order: Order::Direct(Directive { roster: None, release: None, goal, checkpoint: None }.into()),
+        order: Order::Direct(
+            Directive { roster: None, release: None, goal, checkpoint: None, seal: None }.into(),
+        ),
     }
 }
 

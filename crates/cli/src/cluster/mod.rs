@@ -23,7 +23,10 @@ use reshuffle_corpus::Manifest;
 use reshuffle_folder::overwrite;
 use reshuffle_forecast::{KeyBytes, warnings};
 use reshuffle_plan::JobId;
-use reshuffle_shell::{operator, security::Security};
+use reshuffle_shell::{
+    operator::{self, OperatorError},
+    security::Security,
+};
 use reshuffle_store::{FolderDisk, Header};
 use reshuffle_wire::{
     access::Role,
@@ -114,7 +117,8 @@ impl Cluster {
             let add = nodes.workers.names().to_vec();
             let remove =
                 voters_and_members(&status).filter(|name| !nodes.workers.contains(name)).cloned().collect();
-            cluster.ask(&ToMaster::ChangeMembers { add, remove }).context("cannot change the membership")?;
+            // We hold the folder, so no other node of the job runs.
+            cluster.change_members(&ToMaster::ChangeMembers { add, remove, force: true })?;
         }
         // Until the master is elected, losing one worker would stop the job.
         cluster.await_status(|status| {
@@ -217,12 +221,22 @@ impl Cluster {
         }
     }
 
-    fn ask(&self, request: &ToMaster) -> Option<Status> {
-        operator::ask(&self.masters, request, &self.security, ASK_WITHIN).ok()
+    /// Repeats the change until it is confirmed.
+    fn change_members(&mut self, change: &ToMaster) -> Result<()> {
+        loop {
+            match operator::ask(&self.masters, change, &self.security, ASK_WITHIN) {
+                Ok(_) => return Ok(()),
+                Err(OperatorError::Refused(line)) => bail!("cannot change the membership: {line}"),
+                Err(OperatorError::Unconfirmed(cause) | OperatorError::Unreachable(cause)) => {
+                    logging::notice(&format!("the change of membership is not confirmed yet: {cause}"));
+                }
+            }
+            self.await_status(|_| true)?;
+        }
     }
 
     pub fn status(&self) -> Option<Status> {
-        self.ask(&ToMaster::AskStatus)
+        operator::ask(&self.masters, &ToMaster::AskStatus, &self.security, ASK_WITHIN).ok()
     }
 
     pub fn announce_when_blocked(&self) {

@@ -1,18 +1,24 @@
-use std::{path::PathBuf, thread, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, Manifest, Rules};
 use reshuffle_forecast::{KeyBytes, warnings};
 use reshuffle_node::{
-    Exit,
-    master::{Master, MasterConfig},
+    Exit, Time,
+    master::{Master, MasterConfig, Standby},
 };
 use reshuffle_plan::Membership;
 use reshuffle_shell::{
     Network,
     ledger::{
         FileLedger,
-        etcd::{Candidate, Etcd, Leadership, WhileLeading},
+        etcd::{Candidate, Etcd, Leadership, Mirror, WhileLeading},
     },
 };
 use reshuffle_wire::{access::Role, control::LaunchId};
@@ -95,8 +101,16 @@ pub fn run(args: Args) -> Result<()> {
             }
         }),
     };
-    let manifest =
-        if etcd_urls.is_empty() { open_manifest() } else { network.reject_callers_during(open_manifest)? }?;
+    let opened =
+        if etcd_urls.is_empty() { open_manifest() } else { network.reject_callers_during(open_manifest)? };
+    let (manifest, objection_to_founding) = match opened {
+        // The job may be under way, with its record in etcd or on the workers. Then it waits for the file.
+        Err(error @ CorpusError::Changed { .. }) if recorded.is_none() => {
+            tracing::warn!("this master can take a job over, but cannot begin one: {error}");
+            (Manifest::open(&manifest_path)?, Some(error.to_string()))
+        }
+        opened => (opened?, None),
+    };
     ensure!(
         !is_recorded(&manifest) || recorded.is_some_and(|it| it.classes == manifest.classes()),
         "the corpus now has other classes than the job record; start a new job in another --dir; {}",
@@ -112,6 +126,8 @@ pub fn run(args: Args) -> Result<()> {
         spec,
         corpus: corpus.to_record(&manifest_path),
         evict_after: job.evict_after,
+        sealer: network.security().sealer(),
+        objection_to_founding,
     };
     // A damaged label is for the senders to report. It must not keep a replacement from taking over.
     let key_bytes = KeyBytes::of(&manifest.some_keys().unwrap_or_default());
@@ -127,23 +143,24 @@ pub fn run(args: Args) -> Result<()> {
     retry_while_disk_is_full(|| ledger.post_address(address, identity.incarnation).with_context(unreadable))?;
 
     if etcd_urls.is_empty() {
-        return lead_alone(network, &config, &ledger, unreadable);
+        return lead_alone(network, &config, ledger, &args.dir, address);
     }
     let job = args.etcd_job.unwrap_or_else(|| format!("{:032x}", u128::from_be_bytes(config.spec.id().0)));
     let etcd = Etcd::new(etcd_urls, &job).map_err(|line| anyhow!(line))?;
     tracing::info!("the job's keys in etcd are under /reshuffle/{job}/");
-    lead_when_elected(network, &config, Candidate::new(etcd, args.name, &config, ledger))
+    let mirror = Mirror::of(ledger);
+    lead_when_elected(network, &config, Candidate::new(etcd, args.name, &config, mirror.clone()), &mirror)
 }
 
 fn lead_alone(
     mut network: Network,
     config: &MasterConfig,
-    ledger: &FileLedger,
-    unreadable: impl Fn() -> String,
+    mut ledger: FileLedger,
+    dir: &Path,
+    address: SocketAddr,
 ) -> Result<()> {
     loop {
-        let found = ledger.load().with_context(&unreadable)?;
-        let exit = match Master::take_over(config.clone(), found, Box::new(ledger.clone()), network.now()) {
+        let exit = match take_over_folder(config, &mut ledger, dir, address, network.now()) {
             Ok(mut master) => network.run(&mut master)?,
             Err(exit) => exit,
         };
@@ -151,9 +168,36 @@ fn lead_alone(
     }
 }
 
-fn lead_when_elected(mut network: Network, config: &MasterConfig, mut candidate: Candidate) -> Result<()> {
+/// A disk that fails may work again, and a folder that was deleted is made anew, for the workers to restore.
+fn take_over_folder(
+    config: &MasterConfig,
+    ledger: &mut FileLedger,
+    dir: &Path,
+    address: SocketAddr,
+    now: Time,
+) -> Result<Master, Exit> {
+    let failed = |error: io::Error| {
+        let line = format!("cannot use the job record in {}: {error}", dir.display());
+        if error.kind() == io::ErrorKind::Unsupported { Exit::Fatal(line) } else { Exit::Deposed(line) }
+    };
+    if ledger.is_lost() {
+        let anew = FileLedger::lock(dir).map_err(Exit::Deposed)?;
+        anew.post_address(address, config.incarnation).map_err(failed)?;
+        *ledger = anew;
+    }
+    Master::take_over(config.clone(), ledger.load().map_err(failed)?, Box::new(ledger.clone()), now)
+}
+
+fn lead_when_elected(
+    mut network: Network,
+    config: &MasterConfig,
+    mut candidate: Candidate,
+    mirror: &Mirror,
+) -> Result<()> {
+    let mut standby = Standby(|| mirror.with(|copy| config.standing_by(copy)));
     loop {
-        let Leadership { lease, ledger, found } = network.reject_callers_during(|| candidate.win())??;
+        let Leadership { lease, ledger, found } =
+            network.answer_callers_during(&mut standby, || candidate.win())??;
         let exit = match Master::take_over(config.clone(), found, Box::new(ledger), network.now()) {
             Ok(master) => network.run(&mut WhileLeading { lease: &lease, master })?,
             Err(exit) => exit,

@@ -1,6 +1,6 @@
 use std::io::{Write, stdout};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use reshuffle_wire::control::ToMaster;
 
 use crate::{flags, run_argument::RunArgument};
@@ -12,24 +12,33 @@ pub struct Args {
     /// Whether they join or leave
     change: Change,
     /// The workers' names
-    #[arg(value_name = "NAME", required = true, value_parser = flags::node_name)]
+    #[arg(
+        value_name = "NAME",
+        required_if_eq_any = [("change", "add"), ("change", "remove")],
+        value_parser = flags::node_name
+    )]
     names: Vec<String>,
+    /// Go on without the workers and masters that do not answer. They must be stopped, or the job may go on twice
+    #[arg(long)]
+    force: bool,
 }
 
 #[derive(clap::ValueEnum, Clone, Copy)]
 enum Change {
     Add,
     Remove,
+    /// Neither; for --force alone
+    Keep,
 }
 
-pub fn run(Args { run, change, names }: Args) -> Result<()> {
-    let status = run.ask(&match change {
-        Change::Add => ToMaster::ChangeMembers { add: names, remove: Vec::new() },
-        Change::Remove => ToMaster::ChangeMembers { add: Vec::new(), remove: names },
-    })?;
-    if !status.leads {
-        eprintln!("warning: the master hears too few workers, so only its own record holds this change");
-    }
+pub fn run(Args { run, change, names, force }: Args) -> Result<()> {
+    let (add, remove) = match change {
+        Change::Add => (names, Vec::new()),
+        Change::Remove => (Vec::new(), names),
+        Change::Keep if names.is_empty() => Default::default(),
+        Change::Keep => bail!("`keep` keeps all the members; give it no names"),
+    };
+    let status = run.ask(&ToMaster::ChangeMembers { add, remove, force })?;
     writeln!(stdout(), "{}", status.members.names().join(","))?;
     Ok(())
 }

@@ -96,6 +96,8 @@ pub struct Operator {
     members: Vec<(String, bool)>,
     /// Those that ceased to be members while they were away.
     evicted: BTreeSet<String>,
+    /// Those whose joining has yet to be confirmed, though the master may list them.
+    unconfirmed: Vec<String>,
 }
 
 impl Operator {
@@ -106,18 +108,34 @@ impl Operator {
             let run = [vec![start.master_list()], flags.to_args(Role::Operator)?].concat().join(" ");
             announce_when_blocked(record.master_addresses(), security.clone(), run);
         }
-        let (added, members, evicted) = Default::default();
-        Ok(Self { launch: record, security, count: launch.place.machines, added, members, evicted })
+        let (added, members, evicted, unconfirmed) = Default::default();
+        Ok(Self {
+            launch: record,
+            security,
+            count: launch.place.machines,
+            added,
+            members,
+            evicted,
+            unconfirmed,
+        })
     }
 
     fn look(&mut self, roll: &Roll) -> Option<Status> {
         let status = self.launch.ask_leader(&self.security, &ToMaster::AskStatus)?;
-        let add = self.newcomers(&status, roll);
+        let mut add = self.newcomers(&status, roll);
+        let is_live =
+            |name: &String| status.workers.iter().any(|it| it.name == *name && it.presence == Presence::Live);
+        add.extend(self.unconfirmed.drain(..).filter(is_live));
+        add.sort();
+        add.dedup();
         if add.is_empty() {
             return Some(status);
         }
-        let request = ToMaster::ChangeMembers { add, remove: Vec::new() };
+        let request = ToMaster::ChangeMembers { add: add.clone(), remove: Vec::new(), force: false };
         let changed = self.launch.ask_leader(&self.security, &request);
+        if changed.is_none() {
+            self.unconfirmed = add;
+        }
         Some(changed.unwrap_or(status))
     }
 

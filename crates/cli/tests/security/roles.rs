@@ -61,7 +61,7 @@ fn workers_senders_and_relays_cannot_read_the_status() {
 #[test]
 fn a_long_message_of_a_role_that_has_none_is_refused_without_being_decoded() {
     let job = Job::start();
-    let long = ToMaster::ChangeMembers { add: vec!["w".repeat(2 << 20)], remove: Vec::new() };
+    let long = ToMaster::ChangeMembers { add: vec!["w".repeat(2 << 20)], remove: Vec::new(), force: false };
     for role in all_but(&[Role::Worker, Role::Operator]) {
         assert_refused(job.dial(insider(role), &job.master).say(&long), role, "send so long a message");
     }
@@ -82,7 +82,8 @@ fn a_relay_or_a_sender_takes_no_worker_whose_name_is_none() {
 #[test]
 fn only_an_operator_changes_the_membership() {
     let job = Job::start();
-    let change = ToMaster::ChangeMembers { add: vec!["guest".into()], remove: vec!["w1".into()] };
+    let change =
+        ToMaster::ChangeMembers { add: vec!["guest".into()], remove: vec!["w1".into()], force: false };
     for role in all_but(&[Role::Operator]) {
         assert_refused(job.dial(insider(role), &job.master).say(&change), role, "change the membership");
     }

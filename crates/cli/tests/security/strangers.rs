@@ -45,7 +45,8 @@ fn a_stranger_cannot_join_or_see_the_status() {
 #[test]
 fn a_stranger_cannot_change_the_membership() {
     let job = Job::start();
-    let change = ToMaster::ChangeMembers { add: vec!["guest".into()], remove: vec!["w1".into()] };
+    let change =
+        ToMaster::ChangeMembers { add: vec!["guest".into()], remove: vec!["w1".into()], force: false };
     for stranger in strangers(Role::Operator) {
         assert!(job.dial(stranger, &job.master).say(&change).learns_nothing(), "{stranger:?}");
     }

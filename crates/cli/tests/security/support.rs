@@ -166,6 +166,7 @@ impl Job {
                 control::RoleInfo::Worker {
                     disk: reshuffle_plan::DiskLimit::JobSpare,
                     remembered: None,
+                    seal: None,
                     launch: None,
                 },
             ),

@@ -73,10 +73,7 @@ impl Accounts {
 #[cfg(test)]
 mod tests {
     use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
-    use reshuffle_wire::{
-        control::{JobState, Release, Roster},
-        status::CorpusPaths,
-    };
+    use reshuffle_wire::control::{JobState, Release, Roster};
 
     use super::*;
 
@@ -90,8 +87,7 @@ mod tests {
         let state = JobState::new(spec, Roster::first(members), release);
         let mut figures = EpochFigures { serial: 1, control_bytes: CONTROL_BYTES, ..Default::default() };
         figures.set_tally(Tally { link_bytes, ..Tally::default() });
-        let corpus = CorpusPaths::default();
-        Record { term: 2, state, link: Default::default(), corpus, epochs: vec![figures], events: vec![] }
+        Record { epochs: vec![figures], ..Record::new(2, state) }
     }
 
     /// Whether a new master saves, and the bytes that it shows, after each of two relays reports 500.

@@ -41,10 +41,12 @@ impl Master {
                 self.deferred.retain(|(asker, _)| *asker != link);
                 self.deferred.push((link, request));
             }
-            ToMaster::ChangeMembers { add, remove } => match self.change_members(now, &add, &remove, out) {
-                Ok(()) => _ = self.unconfirmed.insert(link, PendingChange { made_at: now, added: add }),
-                Err(line) => self.answer_and_close(now, link, Order::Refused(line), out),
-            },
+            ToMaster::ChangeMembers { add, remove, force } => {
+                match self.change_members(now, &add, &remove, force, out) {
+                    Ok(()) => _ = self.unconfirmed.insert(link, PendingChange::new(now, add, remove)),
+                    Err(line) => self.answer_and_close(now, link, Order::Refused(line), out),
+                }
+            }
             ToMaster::AskStatus => self.send_status(now, link, out),
             ToMaster::AskStanding => {
                 self.answer_and_close(now, link, Order::Standing(self.standing(now)), out)
@@ -102,23 +104,27 @@ impl Master {
                     difference(&state.spec, spec)
                 )))
             }
-            RoleInfo::Worker { remembered, launch, .. } => self
-                .objection_to_launch(name, *launch, remembered.as_ref())
-                .or_else(|| self.objection_to_run(now, name, remembered.as_ref()?, out)),
+            RoleInfo::Worker { remembered, seal, launch, .. } => {
+                self.objection_to_launch(now, name, *launch, remembered.as_ref()).or_else(|| {
+                    self.objection_to_copy(now, name, &self.examine(remembered.as_ref()?, *seal), out)
+                })
+            }
             _ => None,
         }
     }
 
     fn on_hello(&mut self, now: Time, link: LinkId, hello: Hello, out: &mut Outbox) {
         let Hello { term_seen, name, incarnation, role, voter } = hello;
-        self.observe_term(now, term_seen);
         let kind = match role {
-            RoleInfo::Worker { disk, remembered, .. } => {
+            RoleInfo::Worker { disk, remembered, seal, .. } => {
                 let knows_the_job = remembered.is_some();
-                if let Some(state) = remembered {
-                    self.restore_if_later(now, &name, state, out);
+                let copy = remembered.as_ref().map(|state| self.examine(state, seal));
+                self.observe_proven_term(now, copy.as_ref().map_or(0, |copy| copy.proven_term));
+                self.observe_term(now, term_seen);
+                if let Some(copy) = copy {
+                    self.restore_if_later(now, &name, &copy, term_seen, out);
                 }
-                let votes = Votes::new(voter.is_caught_up, voter.knows_other_masters);
+                let votes = Votes::of(&voter);
                 self.merge_votes(now, voter);
                 let applicant = Applicant { name, incarnation, disk, knows_the_job, votes, heard_at: now };
                 return self.admit_or_challenge(now, link, applicant, out);
@@ -126,6 +132,7 @@ impl Master {
             RoleInfo::Sender { .. } => NodeKind::Sender(SenderReport::default()),
             RoleInfo::Relay { address } => NodeKind::Relay { address: clipped(address) },
         };
+        self.observe_proven_term(now, term_seen);
         if self.record.link.uses_relays() != matches!(kind, NodeKind::Sender(_)) {
             self.relay_rates.join(link);
         }

@@ -4,8 +4,11 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use reshuffle_plan::{Checkpoint, DiskLimit, Needs, WorkerIx};
 use reshuffle_wire::{
-    control::{GoalId, GoalProgress, RelayAddress, RelayAssignment, SenderReport, WorkerReport},
-    election::Ballot,
+    control::{
+        GoalId, GoalProgress, Progress, RelayAddress, RelayAssignment, RosterKey, RunId, SenderReport,
+        WorkerReport,
+    },
+    election::{Ballot, RoundId, Voter},
     frame::Incarnation,
     status::Presence,
 };
@@ -60,6 +63,8 @@ pub struct WorkerSlot {
     pub contested_until: Time,
     /// How much of the time since it was heard counts towards its eviction.
     pub silence: Duration,
+    /// When that count last began anew.
+    pub silent_since: Time,
     pub rights: VotingRights,
     /// These last no longer than the link. So nothing is ever coded against a disk but on the word
     /// of the process that has it open, which has hashed what it reports.
@@ -82,16 +87,29 @@ pub struct VotingRights {
 /// One worker's votes. They last no longer than its link.
 #[derive(Default)]
 pub struct Votes {
-    pub is_caught_up: bool,
+    /// In which run and by which round, if it has.
+    pub caught_up_in: Option<(RunId, RoundId)>,
     pub knows_other_masters: bool,
+    /// While it has been here, the other masters were found to be no further, or an operator has answered for them.
+    pub is_cleared: bool,
     /// The last rounds in which it was polled, and has answered.
     pub polled: u64,
     pub answered: u64,
 }
 
 impl Votes {
-    pub fn new(is_caught_up: bool, knows_other_masters: bool) -> Self {
-        Self { is_caught_up, knows_other_masters, ..Self::default() }
+    pub fn of(voter: &Voter) -> Self {
+        let caught_up_in = voter.is_caught_up.then_some(voter.caught_up_in);
+        Self { caught_up_in, knows_other_masters: voter.knows_other_masters, ..Self::default() }
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up_in.is_some()
+    }
+
+    /// Whether no other master that the worker lists can know better than this one.
+    pub fn rules_out_other_masters(&self) -> bool {
+        self.is_cleared || !self.knows_other_masters
     }
 
     pub fn answer(&mut self, round: u64) {
@@ -105,8 +123,8 @@ pub struct Told {
     /// When the node said hello.
     pub hello_at: Time,
     pub welcome: bool,
-    /// The ballot of the last standing, and its serial if it lacked a quorum.
-    pub standing: Option<(Ballot, Option<u64>)>,
+    /// The ballot, run and generation of the last standing, and its progress if it lacked a quorum.
+    pub standing: Option<(Ballot, Option<RunId>, u64, Option<Progress>)>,
     pub relays: Vec<RelayAddress>,
     /// The number of the first change of a worker's address that it has not carried.
     pub addresses: u64,
@@ -128,8 +146,9 @@ pub struct Told {
 /// A node is sent a new directive whenever one of these changes.
 #[derive(Clone, Copy, PartialEq)]
 pub struct DirectiveKey {
-    pub roster_version: u64,
-    pub release_serial: u64,
+    /// And whether it is sealed.
+    pub roster: (RosterKey, bool),
+    pub progress: Progress,
     pub goal: Option<GoalId>,
 }
 
@@ -176,6 +195,7 @@ impl WorkerSlot {
             noted_silent: false,
             contested_until: Time::ZERO,
             silence: Duration::ZERO,
+            silent_since: now,
             rights: VotingRights::default(),
             report: None,
             needs: None,
@@ -196,6 +216,11 @@ impl WorkerSlot {
 
     pub fn is_live(&self, now: Time) -> bool {
         self.presence(now) == Presence::Live
+    }
+
+    /// No time before now counts towards its eviction, not even what this master has yet to count.
+    pub fn forgive_silence(&mut self, now: Time) {
+        (self.silence, self.silent_since) = (Duration::ZERO, now);
     }
 
     /// The worker or this master has been away. A wait that has begun is not prolonged, so it ends however slow they are.

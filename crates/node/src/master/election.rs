@@ -4,9 +4,11 @@
 //! worker, which refuses the older master and tells the newer what the older had proposed.
 //! [`reshuffle_wire::election`] has the messages, and `journal/two-masters.md` the argument.
 
+use std::collections::BTreeMap;
+
 use reshuffle_wire::{
     control::{Order, Term},
-    election::{Ballot, Poll, Proposal, ProposedRelease, Standing, Voter},
+    election::{Ballot, Poll, Proposal, ProposedRelease, Restart, RoundId, Standing, Voter},
     frame::Incarnation,
     status::EventKind,
 };
@@ -20,19 +22,26 @@ use crate::{Outbox, Time, master_link::SETTLED_AFTER};
 
 /// No honest term, serial or version gets this far, and believing one would leave no room to count on.
 pub const MAX_COUNT: u64 = u64::MAX / 2;
+/// How far a worker's bare word can take the term beyond one that a master is known to have claimed. It must count
+/// for something, since a disk's seal may be missing, older than its term, or of other credentials.
+const MAX_UNSEALED_TERMS: u64 = 1 << 16;
 
 pub struct Election {
     incarnation: Incarnation,
     phase: Phase,
     /// Of the record and of every node heard. Above the record's, another master has led since.
     highest_term: Term,
+    /// The highest that a seal, a sender or a relay has vouched for.
+    proven_term: Term,
     /// The latest that this master has made or heard of.
     proposal: Option<Proposal>,
+    /// The last of its own that it has taken back.
+    withdrawn: Option<(u64, Ballot, bool)>,
+    /// The last that it knows of, for each voter.
+    restarts: BTreeMap<String, Restart>,
     round: Round,
     /// The number and the start of the last round that showed this master to lead.
     confirmed: Option<(u64, Time)>,
-    /// Some node, or this master's own copy, has known a term or a release that the record lacked, and no election has been won since.
-    record_was_behind: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,10 +78,12 @@ impl Election {
             incarnation,
             phase,
             highest_term: recorded_term,
+            proven_term: 0,
             proposal: None,
+            withdrawn: None,
+            restarts: BTreeMap::new(),
             round,
             confirmed: None,
-            record_was_behind: false,
         }
     }
 
@@ -82,10 +93,6 @@ impl Election {
 
     pub fn is_won(&self) -> bool {
         self.phase == Phase::Leading
-    }
-
-    pub fn distrust_record(&mut self) {
-        self.record_was_behind = true;
     }
 
     pub fn forget_proposal(&mut self) {
@@ -114,13 +121,9 @@ impl Master {
         self.election.highest_term > self.record.term
     }
 
-    /// A shared ledger that was wiped or put back from a snapshot may lack more than the nodes so far have shown.
+    /// A shared ledger that is blank, or was put back from a snapshot, may lack more than the nodes so far have shown.
     pub(super) fn witness(&self) -> Witness {
-        if self.ledger.is_shared() && !self.election.record_was_behind {
-            Witness::Ledger
-        } else {
-            Witness::Workers
-        }
+        if self.ledger.is_shared() && !self.record.is_in_doubt { Witness::Ledger } else { Witness::Workers }
     }
 
     pub(super) fn hears_quorum(&self, now: Time) -> bool {
@@ -135,11 +138,13 @@ impl Master {
     pub(super) fn standing(&self, now: Time) -> Standing {
         Standing {
             job: self.job,
+            run: self.record.state.run().filter(|_| self.launch.is_none()),
+            is_standby: false,
             has_quorum: self.hears_quorum(now),
             has_settled_workers: self
                 .members()
                 .any(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER),
-            serial: self.record.state.serial(),
+            progress: self.record.state.progress(),
             ballot: self.ballot(),
         }
     }
@@ -153,8 +158,22 @@ impl Master {
         self.election.proposal.as_ref().filter(|proposal| proposal.serial == self.record.state.serial() + 1)
     }
 
-    /// Steps down if the term is news.
+    /// Takes in a term that some master has surely claimed.
+    pub(super) fn observe_proven_term(&mut self, now: Time, term: Term) {
+        if term < MAX_COUNT {
+            self.election.proven_term = self.election.proven_term.max(term);
+        }
+        self.observe_term(now, term);
+    }
+
+    /// Steps down if the term is news. One that is out of all proportion is a lie if a quorum has just told us
+    /// theirs, and is otherwise approached an election at a time.
     pub(super) fn observe_term(&mut self, now: Time, term: Term) {
+        let limit = self.record.term.max(self.election.proven_term).saturating_add(MAX_UNSEALED_TERMS);
+        if term > limit && self.election.is_won() {
+            return;
+        }
+        let term = term.min(limit);
         if term <= self.election.highest_term || term >= MAX_COUNT {
             return;
         }
@@ -166,12 +185,13 @@ impl Master {
             self.record.note(now, line);
         }
         self.election.highest_term = term;
-        self.election.distrust_record();
+        self.record.is_in_doubt = true;
         self.election.resign();
     }
 
     /// Takes in what a worker has promised and accepted elsewhere.
-    pub(super) fn merge_votes(&mut self, now: Time, Voter { promised, accepted, .. }: Voter) {
+    pub(super) fn merge_votes(&mut self, now: Time, voter: Voter) {
+        let Voter { promised, accepted, seal, restarts, .. } = voter;
         self.observe_term(now, promised.term);
         if promised.term == self.record.term && promised > self.ballot() {
             self.election.resign();
@@ -181,10 +201,56 @@ impl Master {
                 && proposal.ballot <= promised
                 && promised.term < MAX_COUNT
                 && self.election.proposal.as_ref().is_none_or(|known| known.key() < proposal.key())
+                && self.election.withdrawn != Some(proposal.key())
+                && proposal
+                    .release
+                    .as_ref()
+                    .zip(self.record.state.run())
+                    .is_none_or(|(it, run)| it.run == run)
+                && self.sealer.accepts_proposal(self.job, proposal, seal)
         };
         if let Some(proposal) = accepted.filter(is_news) {
             self.election.proposal = Some(proposal);
         }
+        for restart in restarts {
+            let Restart(name, _, round) = &restart;
+            let is_later = self.election.restarts.get(name).is_none_or(|known| known.2 < *round);
+            if is_later && round.0 <= self.election.highest_term && self.electorate.voters().contains(name) {
+                self.election.restarts.insert(name.clone(), restart);
+            }
+        }
+    }
+
+    /// Has a worker catch up again if it did so in another run, or if another process has taken its name since.
+    pub(super) fn review_catch_ups(&mut self) {
+        let run = self.record.state.run();
+        for (name, slot) in &mut self.workers {
+            let successor = self.election.restarts.get(name).filter(|it| Some(it.1) != slot.incarnation);
+            slot.votes.caught_up_in.take_if(|(theirs, round)| {
+                run.is_some_and(|run| run != *theirs) || successor.is_some_and(|it| it.2 > *round)
+            });
+        }
+    }
+
+    /// Takes back this master's own proposal, if it has a member that is one no longer.
+    ///
+    /// Nobody has released it, unless another master has won a later term. If so, the election that follows here
+    /// learns of that master's proposal. If not, it has a quorum accept that the release is still open.
+    pub(super) fn withdraw_outdated_proposal(&mut self) {
+        let members = &self.record.state.roster.members;
+        let proposed = self.pending_release().and_then(|release| release.members.as_ref());
+        if self.election.is_won()
+            && proposed.is_some_and(|it| it.names().iter().any(|it| !members.contains(it)))
+        {
+            self.election.withdrawn = self.election.proposal.as_ref().map(Proposal::key);
+            self.restate_proposal(None);
+            self.election.resign();
+        }
+    }
+
+    /// Whether a quorum has vouched for the record under these credentials.
+    pub(super) fn is_sealed(&self) -> bool {
+        self.record.sealed_under == self.sealer.id()
     }
 
     /// Puts a release to the vote. [`Self::count_votes`] makes it once a quorum has accepted.
@@ -214,6 +280,11 @@ impl Master {
         if self.election.phase != Phase::Waiting || !self.hears_quorum(now) {
             return;
         }
+        // Nothing has been restored, and no node has had a master.
+        if let Some(line) = self.objection_to_founding.clone().filter(|_| self.election.highest_term == 0) {
+            self.deposed = true;
+            return out.fail(line);
+        }
         self.election.highest_term += 1;
         self.record.term = self.election.highest_term;
         if self.record.term > 1 {
@@ -233,6 +304,10 @@ impl Master {
         match (phase, release) {
             (Phase::Waiting, _) => unreachable!("a waiting master has no round open"),
             (Phase::Campaigning, release) => {
+                if !self.is_sealed() {
+                    self.record.sealed_under = self.sealer.id();
+                    self.save(out);
+                }
                 self.restate_proposal(release);
                 self.election.enter(Phase::Recovering, RoundState::Due);
             }
@@ -250,7 +325,9 @@ impl Master {
                 }
                 self.election.enter(Phase::Leading, RoundState::Closed);
                 self.election.confirmed = Some((number, began));
-                self.election.record_was_behind = false;
+                if std::mem::take(&mut self.record.is_in_doubt) && self.ledger.is_shared() {
+                    self.save(out);
+                }
             }
         }
     }
@@ -259,10 +336,12 @@ impl Master {
     /// A worker has caught up once it has answered in a round that a quorum answered too.
     pub(super) fn catch_workers_up(&mut self, out: &mut Outbox) {
         let Some((confirmed, _)) = self.election.confirmed else { return };
-        let mut links = Vec::new();
-        for slot in self.workers.values_mut().filter(|slot| slot.told.welcome && !slot.votes.is_caught_up) {
+        let (run, mut links) = (self.record.state.roster.run, Vec::new());
+        let round = RoundId(self.record.term, self.election.incarnation, confirmed);
+        let lags = |slot: &WorkerSlot| slot.votes.caught_up_in.is_none_or(|(theirs, _)| theirs != run);
+        for slot in self.workers.values_mut().filter(|slot| slot.told.welcome && lags(slot)) {
             if slot.votes.answered == confirmed {
-                slot.votes.is_caught_up = true;
+                slot.votes.caught_up_in = Some((run, round));
                 links.extend(slot.link);
             } else if slot.votes.polled != confirmed && self.election.round.state == RoundState::Closed {
                 self.election.round.state = RoundState::Due;
@@ -289,15 +368,38 @@ impl Master {
         }
         let round = number + 1;
         self.election.round = Round { number: round, state: RoundState::OpenSince(now) };
-        let poll = Poll { round, master: self.election.incarnation, proposal: self.proposal_to_send() };
-        let mut links = Vec::new();
+        let (master, proposal) = (self.election.incarnation, self.proposal_to_send());
+        let sent = self.next_proposal().filter(|_| proposal.is_some());
+        let seal = sent.and_then(|proposal| self.sealer.seal_proposal(self.job, proposal));
+        let poll = Poll { round, master, proposal, seal, restarts: self.note_restarts(round) };
+        let mut orders = Vec::new();
         for slot in self.workers.values_mut().filter(|slot| slot.told.welcome) {
             slot.votes.polled = round;
-            links.extend(slot.link);
+            let mut poll = poll.clone();
+            // It must come to know all that its predecessor did.
+            if !slot.votes.is_caught_up() {
+                poll.restarts = self.election.restarts.values().cloned().collect();
+            }
+            orders.extend(slot.link.map(|link| (link, Order::Poll(poll))));
         }
-        for link in links {
-            self.order(link, Order::Poll(poll.clone()), out);
+        self.send_orders(orders, out);
+    }
+
+    /// The voters that this round is to catch up. None if all have restarted, as at the start of a job: then
+    /// their predecessors would meet nobody who knows.
+    fn note_restarts(&mut self, round: u64) -> Vec<Restart> {
+        self.election.restarts.retain(|name, _| self.electorate.voters().contains(name));
+        let round = RoundId(self.record.term, self.election.incarnation, round);
+        let voters = self.workers.iter().filter(|(_, slot)| slot.told.welcome && slot.rights.is_voter);
+        if !voters.clone().any(|(_, slot)| slot.votes.is_caught_up()) {
+            return Vec::new();
         }
+        let restarted = voters.filter(|(_, slot)| !slot.votes.is_caught_up());
+        let restarts: Vec<_> = restarted
+            .filter_map(|(name, slot)| Some(Restart(name.clone(), slot.incarnation?, round)))
+            .collect();
+        self.election.restarts.extend(restarts.iter().map(|restart| (restart.0.clone(), restart.clone())));
+        restarts
     }
 
     fn proposal_to_send(&self) -> Option<(u64, Option<ProposedRelease>)> {

@@ -33,7 +33,7 @@ impl Master {
         let has_majority = self.hears_majority(now);
         if std::mem::replace(&mut self.had_majority, has_majority) && has_majority {
             for slot in self.workers.values_mut() {
-                slot.silence += elapsed.min(now.saturating_sub(slot.heard_at));
+                slot.silence += elapsed.min(now.saturating_sub(slot.heard_at.max(slot.silent_since)));
             }
         }
     }
@@ -60,6 +60,7 @@ impl Master {
         if may_evict && knows_the_rest && self.pending_release().is_none() && self.confirm_lead(now) {
             let mut roster = self.changed_roster(&[], &overdue).expect("a majority remains");
             roster.evicted.extend(overdue.into_iter().filter(|name| self.electorate.voters().contains(name)));
+            self.sign_off(&mut roster);
             self.adopt_roster(now, roster, "--evict-after", out);
         }
     }
@@ -91,7 +92,7 @@ impl Master {
             "cannot evict {}: slices may need {needed} bytes, and the {what} of {name} is {bytes}; \
              bring back what is lost, add workers, or give them more; or, to go on regardless, run {}",
             some_of(overdue.iter()),
-            removal_command(overdue.iter()),
+            removal_command(overdue.iter(), ""),
         ))
     }
 
@@ -106,12 +107,25 @@ impl Master {
             true => "but too few of those can vouch for what happened before they started",
             false => "which is no majority",
         };
-        let remedy = match members.iter().all(|name| missing.contains(name)) {
-            true => "start the workers, or mend the network".into(),
-            false => format!(
+        let names = missing.iter().copied();
+        let remedy = match self.doubt_about_other_masters(now) {
+            _ if members.iter().all(|name| missing.contains(name)) => {
+                "start the workers, or mend the network".into()
+            }
+            Some(doubt) if missing.is_empty() => format!(
+                "{doubt}; start it, or mend the network; or, once it is stopped for good, go on from this \
+                 master's record by `reshuffle members RUN keep --force`"
+            ),
+            Some(doubt) => format!(
+                "{doubt}; bring back {}; or, once they are stopped, go on without them by {}",
+                some_of(names.clone()),
+                removal_command(names, " --force")
+            ),
+            None if missing.is_empty() => "an election is under way".into(),
+            None => format!(
                 "bring back {}; or, once they are stopped or can reach no other master, go on without them by {}",
-                some_of(missing.iter().copied()),
-                removal_command(missing.iter().copied())
+                some_of(names.clone()),
+                removal_command(names, "")
             ),
         };
         format!("this master hears {heard} of {} workers, {cause}; {remedy}", voters.len())
@@ -119,6 +133,9 @@ impl Master {
 }
 
 /// Commands that print it put what they were given in the place of `RUN`.
-fn removal_command<'a>(names: impl Iterator<Item = &'a String>) -> String {
-    format!("`reshuffle members RUN remove {}`", names.map(String::as_str).collect::<Vec<_>>().join(" "))
+fn removal_command<'a>(names: impl Iterator<Item = &'a String>, flag: &str) -> String {
+    format!(
+        "`reshuffle members RUN{flag} remove {}`",
+        names.map(String::as_str).collect::<Vec<_>>().join(" ")
+    )
 }

@@ -8,7 +8,7 @@
 //! The machines that were left out may still be running. Their nodes are turned away, and what their disks
 //! remember no longer counts, even if they went on to later releases. See `journal/a-launch-is-an-act.md`.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
@@ -93,6 +93,7 @@ impl Master {
     /// The answer for a worker of another launch. One that was started by hand has none, and may join any.
     pub(super) fn objection_to_launch(
         &mut self,
+        now: Time,
         name: &str,
         theirs: Option<LaunchId>,
         remembered: Option<&JobState>,
@@ -110,7 +111,7 @@ impl Master {
         }
         // It is not silent, and to evict it would let this launch go on beside the later one.
         if let Some(slot) = self.workers.get_mut(name) {
-            slot.silence = Duration::ZERO;
+            slot.forgive_silence(now);
         }
         Some(Order::WrongJob(format!(
             "it is of an earlier launch than worker {name}; stop its `reshuffle run`"
@@ -133,6 +134,7 @@ impl Master {
         let has_other_members = state.release.as_ref().is_some_and(|release| release.members != *members);
         roster.launch = Launch { id: *id, after_serial: state.serial(), has_other_members };
         (roster.evicted, roster.first_members) = (Vec::new(), None);
+        self.record.sealed_under = self.sealer.id();
         self.adopt_roster(now, roster, "a launch", out);
     }
 }

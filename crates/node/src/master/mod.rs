@@ -8,7 +8,7 @@
 //! | modules | their part |
 //! |---|---|
 //! | `admission`, `namesakes`, `reports` | what comes in. It is kept in the types of `callers` |
-//! | `election`, `quorum` | whether this master leads, and the vote on each release |
+//! | `election`, `quorum`, `roll_call` | whether this master leads, and the vote on each release |
 //! | `roster`, `eviction`, `launch` | who the members are |
 //! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is released |
 //! | `early_start` | a release that does not wait for the slices, and the stream that goes on after it |
@@ -17,6 +17,8 @@
 //! | `repeat`, `outage` | when a stream is sent again |
 //! | `orders`, `status`, `waits` | what goes out |
 //! | `record`, `accounts`, `restore` | what is saved, and how it is got back from the workers |
+//! | `seals` | how a master knows that what workers hand back is a master's word |
+//! | `standby` | what a master says until etcd elects it |
 
 mod accounts;
 mod admission;
@@ -38,8 +40,11 @@ mod relay_rates;
 mod repeat;
 mod reports;
 mod restore;
+mod roll_call;
 mod roster;
+mod seals;
 mod segments;
+mod standby;
 mod status;
 mod waits;
 
@@ -54,7 +59,6 @@ use reshuffle_wire::{
     status::CorpusPaths,
 };
 
-pub use self::record::{Ledger, Record};
 use self::{
     accounts::Accounts,
     callers::{Caller, Node, WorkerSlot},
@@ -66,6 +70,11 @@ use self::{
     quorum::Electorate,
     relay_rates::RelayRates,
     roster::PendingChange,
+};
+pub use self::{
+    record::{Ledger, Record},
+    seals::Sealer,
+    standby::Standby,
 };
 use crate::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals, machine::ms};
 
@@ -88,12 +97,19 @@ pub struct MasterConfig {
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
     pub evict_after: Duration,
+    pub sealer: Sealer,
+    /// Why it may only take over a job that has begun, if so. It fails with this line where it would begin one.
+    pub objection_to_founding: Option<String>,
 }
 
 pub struct Master {
     record: Record,
     ledger: Box<dyn Ledger>,
     job: JobId,
+    sealer: Sealer,
+    objection_to_founding: Option<String>,
+    /// Those that it was started with.
+    given_members: Membership,
     launch: Option<OwnLaunch>,
     election: Election,
     electorate: Electorate,
@@ -137,26 +153,41 @@ impl Master {
         mut ledger: Box<dyn Ledger>,
         now: Time,
     ) -> Result<Self, Exit> {
-        let MasterConfig { incarnation, spec, members, launch, link, corpus, evict_after } = config;
+        let MasterConfig {
+            incarnation,
+            spec,
+            members,
+            launch,
+            link,
+            corpus,
+            evict_after,
+            sealer,
+            objection_to_founding,
+        } = config;
         let own_launch = launch.map(|id| OwnLaunch::new(id, members.clone()));
-        let (term, state, epochs, events) = match found {
+        let mut record = match found {
             Some(record) => {
                 record.check_job(&spec)?;
                 record.check_launch(launch)?;
                 // Term 1 is the first master's, even if it died before it had won that.
-                (record.term.max(1), record.state, record.epochs, record.events)
+                Record { term: record.term.max(1), ..record }
             }
             None => {
-                let roster = Roster { run: incarnation, ..Roster::first(members) };
-                (0, JobState::new(spec, roster, None), Vec::new(), Vec::new())
+                let roster = Roster { run: incarnation, ..Roster::first(members.clone()) };
+                Record { is_in_doubt: true, ..Record::new(0, JobState::new(spec, roster, None)) }
             }
         };
-        let record = Record { term, state, link, corpus, epochs, events };
+        (record.link, record.corpus) = (link, corpus);
+        record.is_in_doubt |= ledger.was_found_behind();
+        let found_term = record.term;
         ledger.save(&record).map_err(Exit::Deposed)?;
         let mut master = Self {
             job: record.state.spec.id(),
+            sealer,
+            objection_to_founding,
+            given_members: members,
             launch: own_launch,
-            election: Election::new(incarnation, term),
+            election: Election::new(incarnation, found_term),
             electorate: Electorate::default(),
             record,
             ledger,
@@ -182,9 +213,6 @@ impl Master {
             decided_at: now,
             heartbeat_at: now,
         };
-        if master.ledger.was_found_behind() {
-            master.election.distrust_record();
-        }
         master.update_slots(now);
         Ok(master)
     }
@@ -236,12 +264,14 @@ impl Master {
         let all_have_reported = self.members().all(|(_, slot)| slot.report.is_some());
         self.gathering_until.take_if(|until| now >= *until || all_have_reported);
         if self.is_ready_to_act() {
-            self.campaign_if_followed(now, out);
             for (link, request) in std::mem::take(&mut self.deferred) {
                 self.on_first_message(now, link, request, out);
             }
+            self.call_the_roll(now, out);
+            self.campaign_if_followed(now, out);
             self.count_votes(now, out);
             self.evict(now, out);
+            self.sign_off_changes(now, out);
             if !self.is_superseded() {
                 self.direct_the_job(now, out);
             }

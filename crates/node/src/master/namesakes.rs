@@ -41,7 +41,7 @@ impl Master {
         let Some(Caller::Challenger(applicant)) = self.callers.get_mut(&link) else { return };
         applicant.heard_at = now;
         if let Some(slot) = self.workers.get_mut(&applicant.name) {
-            slot.silence = Duration::ZERO;
+            slot.forgive_silence(now);
         }
     }
 
@@ -57,7 +57,8 @@ impl Master {
         (slot.link, slot.disk, slot.heard_at) = (Some(link), disk, heard_at);
         slot.contested_until = Time::ZERO;
         (slot.told, slot.votes) = (Told::nothing(now), votes);
-        (slot.rights, slot.silence) = (self.electorate.rights(&name), Duration::ZERO);
+        slot.rights = self.electorate.rights(&name);
+        slot.forgive_silence(now);
         let rivals = self
             .callers
             .iter()
@@ -66,6 +67,7 @@ impl Master {
             self.order(link, Order::Ping { number }, out);
         }
         self.callers.insert(link, Caller::Worker(name));
+        self.review_catch_ups();
     }
 
     /// Refuses the second of two processes with one name.

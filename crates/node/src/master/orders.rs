@@ -1,6 +1,11 @@
 //! Sending each node what has changed since it was last told. Its [`Told`] records what that was.
 
-use reshuffle_wire::control::{Directive, Order, RelayAddress, RelayAssignment, Release};
+use std::cell::LazyCell;
+
+use reshuffle_wire::{
+    control::{Directive, Order, RelayAddress, RelayAssignment, Release},
+    election::Standing,
+};
 
 use super::{
     Master,
@@ -48,7 +53,8 @@ impl Master {
     pub(super) fn announce_standing(&mut self, now: Time, out: &mut Outbox) {
         let (standing, mut links) = (self.standing(now), Vec::new());
         // Workers see each release anyway, so a quorum's serial is not worth a message of its own.
-        let gist = (standing.ballot, (!standing.has_quorum).then_some(standing.serial));
+        let Standing { ballot, run, progress, has_quorum, .. } = standing;
+        let gist = (ballot, run, progress.generation, (!has_quorum).then_some(progress));
         for (link, told) in self.links_told() {
             if told.standing.replace(gist) != Some(gist) {
                 links.push(link);
@@ -111,7 +117,7 @@ impl Master {
 
     fn directive_key(&self) -> DirectiveKey {
         let (state, goal) = (&self.record.state, self.goal().map(|goal| goal.id));
-        DirectiveKey { roster_version: state.roster.version, release_serial: state.serial(), goal }
+        DirectiveKey { roster: (state.roster.key(), self.is_sealed()), progress: state.progress(), goal }
     }
 
     /// Sends workers the relays, the roster, the release, the goal, and the end of the stream.
@@ -119,22 +125,30 @@ impl Master {
         let (goal, key) = (self.goal(), self.directive_key());
         let over = goal.filter(|_| self.delivery.as_ref().is_some_and(|delivery| delivery.over_at.is_some()));
         let (state, mut orders) = (&self.record.state, Vec::new());
+        let (term, sealer) = (self.record.term, Some(&self.sealer).filter(|_| self.is_sealed()));
+        let seal = LazyCell::new(|| sealer?.seal_state(term, state));
         for slot in self.workers.values_mut() {
             let Some(link) = slot.link.filter(|_| slot.told.welcome) else { continue };
             orders.extend(news_of_relays(&mut slot.told, &self.relays).map(|order| (link, order)));
             let told = slot.told.directive.replace(key);
             if told != Some(key) {
-                // A directive makes a worker expect the stream anew, and an early release keeps the goal's id.
-                (slot.told.stream_over, slot.told.fetch_the_rest, slot.told.crossed) = Default::default();
-                let lacks_roster = told.is_none_or(|told| told.roster_version != key.roster_version);
-                let lacks_release = told.is_none_or(|told| told.release_serial != key.release_serial);
+                // A new goal makes a worker expect the stream anew. So does an early release, which keeps its id.
+                if told
+                    .is_none_or(|told| (told.goal, told.progress.serial) != (key.goal, key.progress.serial))
+                {
+                    (slot.told.stream_over, slot.told.fetch_the_rest, slot.told.crossed) = Default::default();
+                }
+                let lacks_roster = told.is_none_or(|told| told.roster != key.roster);
+                let lacks_release = told.is_none_or(|told| told.progress != key.progress);
                 let roster = lacks_roster.then(|| state.roster.clone());
                 let release = state.release.as_ref().filter(|_| lacks_release);
                 let release = release.map(|release @ Release { serial, members, .. }| {
                     (*serial, release.portion(), (*members != state.roster.members).then(|| members.clone()))
                 });
                 let checkpoint = goal.and_then(|_| state.coming()?.checkpoint);
-                orders.push((link, Order::Direct(Box::new(Directive { roster, release, goal, checkpoint }))));
+                let seal = if lacks_roster || lacks_release { *seal } else { None };
+                let directive = Directive { roster, release, goal, checkpoint, seal };
+                orders.push((link, Order::Direct(Box::new(directive))));
             }
             if let Some(goal) =
                 over.filter(|goal| !slot.is_ready(goal.id) && slot.told.stream_over != Some(goal.id))

@@ -2,9 +2,9 @@
 //!
 //! The voters are the members of the last release, or else the first members of the job or of its last launch.
 //! A quorum is more than half of them, counting only those that have caught up. After a power cut none has, so
-//! hearing every one of them is a quorum too.
+//! hearing every one of them is a quorum too, once [the other masters](super::roll_call) are ruled out.
 
-use std::collections::BTreeSet;
+use std::{cmp::Ordering, collections::BTreeSet};
 
 use reshuffle_wire::control::JobState;
 
@@ -13,14 +13,15 @@ use super::callers::{VotingRights, WorkerSlot};
 /// Who can tell a master what earlier ones have released.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Witness {
-    /// All masters share it, and it has lost nothing. So it does not matter what a worker has forgotten.
+    /// All masters share it, and it is not known to have lost anything. So it does not matter what a worker has
+    /// forgotten, once the other masters' own copies are ruled out.
     Ledger,
     Workers,
 }
 
 impl Witness {
     pub fn vouches_for(self, slot: &WorkerSlot) -> bool {
-        self == Self::Ledger || slot.votes.is_caught_up
+        slot.votes.is_caught_up() || self == Self::Ledger && slot.votes.rules_out_other_masters()
     }
 }
 
@@ -65,7 +66,29 @@ impl Electorate {
         workers: impl Iterator<Item = &'a WorkerSlot> + Clone,
         witness: Witness,
     ) -> bool {
-        self.is_majority(workers.clone(), witness)
-            || workers.filter(|slot| slot.rights.is_required).count() == self.required.len()
+        if self.is_majority(workers.clone(), witness) {
+            return true;
+        }
+        let mut required = workers.filter(|slot| slot.rights.is_required);
+        if required.clone().count() < self.required.len() {
+            return false;
+        }
+        // Half of all the voters have one in common with every majority that there has been.
+        let caught_up = required.clone().filter(|slot| slot.votes.is_caught_up()).count();
+        self.is_whole() && caught_up * 2 >= self.voters.len()
+            || required.all(|slot| {
+                slot.votes.rules_out_other_masters()
+                    || witness == Witness::Ledger && slot.votes.is_caught_up()
+            })
+    }
+
+    /// Whether no operator has removed a voter.
+    pub fn is_whole(&self) -> bool {
+        self.required == self.voters
+    }
+
+    /// How many of the voters an operator has left, against half of them.
+    pub fn kept_against_half(&self) -> Ordering {
+        (self.required.intersection(&self.voters).count() * 2).cmp(&self.voters.len())
     }
 }

@@ -2,7 +2,7 @@
 
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
-    control::{JobState, LaunchId, LinkSettings, Term},
+    control::{JobState, LaunchId, LinkSettings, Seal, Term},
     status::{CorpusPaths, EpochFigures, EventKind, JobEvent, Status},
 };
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,12 @@ const KEPT_EVENTS: usize = 200;
 pub struct Record {
     pub term: Term,
     pub state: JobState,
+    /// It was blank, or has been found to lack something, and no election has been won since.
+    #[serde(default)]
+    pub is_in_doubt: bool,
+    /// Names the credentials under which a quorum has vouched for it. Under those, only sealed copies count.
+    #[serde(default)]
+    pub sealed_under: Option<Seal>,
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
     pub epochs: Vec<EpochFigures>,
@@ -40,6 +46,12 @@ pub trait Ledger {
 }
 
 impl Record {
+    /// With no figures and no events.
+    pub fn new(term: Term, state: JobState) -> Self {
+        let (is_in_doubt, sealed_under, link, corpus, epochs, events) = Default::default();
+        Self { term, state, is_in_doubt, sealed_under, link, corpus, epochs, events }
+    }
+
     pub fn check_job(&self, spec: &JobSpec) -> Result<(), Exit> {
         if self.state.spec.id() == spec.id() {
             return Ok(());

@@ -1,12 +1,13 @@
 //! Restoring the job record from the copies that workers keep.
 //!
 //! A worker knows more than the record if that was lost or put back from a copy, or if another master has led
-//! since. But its folder may also be left over from an earlier run with the same corpus and settings.
+//! since. But its folder may also be left over from an earlier run with the same corpus and settings, and its
+//! word may be made up.
 
 use std::time::Duration;
 
 use reshuffle_wire::{
-    control::{JobState, Order},
+    control::{JobState, Order, Progress, Seal, Term},
     status::EventKind,
 };
 
@@ -16,64 +17,158 @@ use crate::{Outbox, Time, machine::ms, names::some_of};
 /// A worker that is turned away calls again sooner than this, even if other addresses are silent.
 const CALLS_AGAIN_WITHIN: Duration = ms(10_000);
 
+/// What a worker says that it remembers.
+pub struct WorkersCopy<'a> {
+    state: &'a JobState,
+    /// It has a master's seal, or the job has no credentials.
+    is_sealed: bool,
+    /// The term of that seal, or 0.
+    pub proven_term: Term,
+}
+
 impl Master {
-    /// The answer for a worker of another run, whose releases would pass for later ones of this run.
-    ///
-    /// A master that has released nothing may have taken its own run from a leftover folder. So it changes
-    /// to the run that more workers remember, and then there is no objection.
-    pub(super) fn objection_to_run(
+    pub(super) fn examine<'a>(&self, state: &'a JobState, seal: Option<(Term, Seal)>) -> WorkersCopy<'a> {
+        let is_sealed = self.sealer.accepts_state(state, seal);
+        let proven_term = seal.filter(|_| is_sealed).map_or(0, |(term, _)| term);
+        WorkersCopy { state, is_sealed, proven_term }
+    }
+
+    /// Disks from 0.1.0, or from before the credentials were replaced, have no seal that holds. They are believed
+    /// until a quorum or a sealed copy has vouched for the record.
+    fn believes(&self, copy: &WorkersCopy) -> bool {
+        is_plausible(copy.state) && (copy.is_sealed || !self.is_sealed())
+    }
+
+    /// The answer for a worker whose copy can neither replace the record nor be replaced by it.
+    pub(super) fn objection_to_copy(
         &mut self,
         now: Time,
         name: &str,
-        remembered: &JobState,
+        copy: &WorkersCopy,
         out: &mut Outbox,
     ) -> Option<Order> {
-        let (theirs, ours) = (remembered.release.as_ref()?.epoch, self.record.state.release.as_ref()?.epoch);
-        let run = remembered.roster.run;
-        // A launch settles which run goes on, and the samples of any other serve it just as well.
-        let is_overruled = remembered.roster.launch.id < self.record.state.roster.launch.id;
-        if run == self.record.state.roster.run || is_overruled || self.pending_launch().is_some() {
-            return None;
-        }
-        if self.record.epochs.is_empty() && !self.hears_quorum(now) && is_plausible(remembered) {
-            self.of_other_runs.retain(|_, (_, at)| now < *at + CALLS_AGAIN_WITHIN);
-            self.of_other_runs.insert(name.into(), (run, now));
-            let remembers = |slot: &WorkerSlot| slot.report.as_ref().is_none_or(|it| it.release_serial > 0);
-            let with_ours = self.workers.values().filter(|slot| slot.is_live(now) && remembers(slot)).count();
-            if self.of_other_runs.values().filter(|(other, _)| *other == run).count() > with_ours {
-                self.change_run(now, name, remembered.clone(), out);
-                return None;
-            }
-        }
-        Some(Order::WrongJob(format!(
-            "the folder of worker {name} belongs to another run of this job, at epoch {theirs}, than the master's, \
-             at epoch {ours}; give whichever is left over an empty --dir"
-        )))
+        let line = self.objection_to_run(now, name, copy, out).or_else(|| {
+            let is_ahead =
+                copy.state.release.is_some() && copy.state.progress() > self.record.state.progress();
+            (is_ahead && !self.believes(copy)).then(|| {
+                format!(
+                    "worker {name} remembers a release that no master with these credentials has made; \
+                     give it an empty --dir"
+                )
+            })
+        });
+        line.map(Order::WrongJob)
     }
 
-    fn change_run(&mut self, now: Time, name: &str, state: JobState, out: &mut Outbox) {
+    /// Objects to a worker of another run, whose releases would pass for later ones of this run.
+    ///
+    /// A master with no release takes the run of the first worker that fits the members that it was given. That
+    /// too may be a leftover, so until it has released an epoch it changes to the run that more workers remember.
+    fn objection_to_run(
+        &mut self,
+        now: Time,
+        name: &str,
+        copy: &WorkersCopy,
+        out: &mut Outbox,
+    ) -> Option<String> {
+        let (theirs, ours) = (copy.state, &self.record.state);
+        let run = theirs.roster.run;
+        // A launch settles which run goes on, and the samples of any other serve it just as well.
+        let is_overruled = theirs.roster.launch.id < ours.roster.launch.id;
+        if run == ours.roster.run || is_overruled || self.pending_launch().is_some() {
+            return None;
+        }
+        let is_harmless = theirs.release.is_none() && theirs.key() <= ours.key();
+        if is_harmless || ours.release.is_none() && self.fits_given_members(theirs) {
+            return None;
+        }
+        let place = |state: &JobState| match &state.release {
+            Some(release) => format!("at epoch {}", release.epoch),
+            None => "before its first epoch".into(),
+        };
+        let line = format!(
+            "the folder of worker {name} belongs to another run of this job, {} with {}, than the master's, {} \
+             with {}; give whichever is left over an empty --dir, or the master the right --workers",
+            place(theirs),
+            some_of(theirs.roster.members.names().iter()),
+            place(ours),
+            some_of(ours.roster.members.names().iter()),
+        );
+        if !self.record.epochs.is_empty() || self.hears_quorum(now) || !self.believes(copy) {
+            return Some(line);
+        }
+        self.of_other_runs.retain(|_, (_, at)| now < *at + CALLS_AGAIN_WITHIN);
+        self.of_other_runs.insert(name.into(), (run, now));
+        let with_theirs = self.of_other_runs.values().filter(|(other, _)| *other == run).count();
+        let is_outvoted = if ours.release.is_some() {
+            let remembers = |slot: &WorkerSlot| slot.report.as_ref().is_none_or(|it| it.release_serial > 0);
+            let with_ours = self.workers.values().filter(|slot| slot.is_live(now) && remembers(slot)).count();
+            theirs.release.is_some() && with_theirs > with_ours
+        } else {
+            with_theirs * 2 > self.given_members.names().len()
+        };
+        if !is_outvoted {
+            return Some(line);
+        }
+        self.change_run(now, name, copy, out);
+        None
+    }
+
+    /// Whether a master that was started with these members can have been meant for that job.
+    fn fits_given_members(&self, state: &JobState) -> bool {
+        let given = &self.given_members;
+        state.roster.may_have_begun_with(given)
+            || state.roster.members == *given
+            || state.release.as_ref().is_some_and(|release| release.members == *given)
+    }
+
+    fn change_run(&mut self, now: Time, name: &str, copy: &WorkersCopy, out: &mut Outbox) {
         for link in self.workers.values().filter_map(|slot| slot.link).collect::<Vec<_>>() {
             self.hang_up(now, link, out);
         }
         self.of_other_runs.clear();
         self.election.forget_proposal();
-        self.restore(now, name, state, out);
+        self.restore_all(now, name, copy, out);
     }
 
     /// Takes a worker's copy of the job's state, if that is later than the record's.
-    pub(super) fn restore_if_later(&mut self, now: Time, name: &str, remembered: JobState, out: &mut Outbox) {
-        let state = &self.record.state;
-        if !is_plausible(&remembered) {
+    pub(super) fn restore_if_later(
+        &mut self,
+        now: Time,
+        name: &str,
+        copy: &WorkersCopy,
+        term_seen: Term,
+        out: &mut Outbox,
+    ) {
+        let (theirs, ours) = (copy.state, &self.record.state);
+        if !self.believes(copy) {
             return;
         }
-        let progress = |state: &JobState| (state.roster.launch.id, state.serial());
-        if progress(&remembered) > progress(state) {
-            self.election.distrust_record();
-            self.restore(now, name, remembered, out);
+        // This master may have saved a release that nobody heard of, and a later one made another in its place.
+        let is_remade = theirs.progress() == ours.progress() && theirs.release != ours.release;
+        // What the record has on a worker's bare word may be made up, however late it seems.
+        let is_hearsay = self.record.is_in_doubt && self.record.sealed_under.is_none() && !self.is_sealed();
+        let is_surer = is_hearsay && copy.is_sealed && theirs.release.is_some();
+        if theirs.progress() > ours.progress() || is_remade && term_seen > self.record.term || is_surer {
+            self.restore_all(now, name, copy, out);
         // A roster that a quorum has not heard of was never confirmed, and must not overrule a leader's.
-        } else if remembered.key() > state.key() && !self.election.is_won() {
-            self.restore(now, name, JobState { roster: remembered.roster, ..state.clone() }, out);
+        } else if theirs.key() > ours.key() && !self.election.is_won() {
+            if copy.is_sealed {
+                self.record.sealed_under = self.sealer.id();
+            }
+            self.restore(
+                now,
+                name,
+                JobState { roster: theirs.roster.clone(), ..self.record.state.clone() },
+                out,
+            );
         }
+    }
+
+    fn restore_all(&mut self, now: Time, name: &str, copy: &WorkersCopy, out: &mut Outbox) {
+        self.record.is_in_doubt = true;
+        self.record.sealed_under = self.sealer.id().filter(|_| copy.is_sealed);
+        self.restore(now, name, copy.state.clone(), out);
     }
 
     fn restore(&mut self, now: Time, name: &str, restored: JobState, out: &mut Outbox) {
@@ -93,6 +188,8 @@ impl Master {
             self.record.note(now, line);
         }
         self.update_slots(now);
+        self.clear_workers(false);
+        self.review_catch_ups();
         self.save(out);
 
         // Those who were told of the old state must say hello again, and others may know of a later one still.
@@ -106,6 +203,6 @@ impl Master {
 }
 
 fn is_plausible(state: &JobState) -> bool {
-    let (launch, serial, term, version) = state.key();
-    launch.max(serial).max(term).max(version) < MAX_COUNT
+    let (Progress { launch, generation, serial }, (term, sign_offs, version)) = state.key();
+    [launch, generation, serial, term, sign_offs, version].iter().all(|&count| count < MAX_COUNT)
 }

@@ -1,25 +1,49 @@
 //! Joining and leaving. A change touches only epochs that are not yet released.
+//!
+//! Any master makes an operator's change, since it may be just what gives it a quorum. The operator hears of success
+//! only when a master that leads has signed the roster off, and a quorum of the workers has saved that. Every later
+//! master then hears of it, and no roster from before can outbid it.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{JobState, Roster},
+    control::{CONFIRM_WITHIN, JobState, Order, Roster, Term},
     status::EventKind,
 };
 
-use super::{Master, callers::WorkerSlot, quorum::Electorate};
+use super::{
+    Master,
+    callers::WorkerSlot,
+    quorum::{Electorate, Witness},
+};
 use crate::{Outbox, Time, names::some_of};
 
 const REMEMBERED_REMOVALS: usize = 1024;
 /// Each worker saves these names, and has them twice as it does, within its 256 KiB for bookkeeping.
 const REMEMBERED_NAMES_BYTES: usize = 64 << 10;
-const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
+const AWAIT_THE_ADDED_FOR: Duration = Duration::from_secs(2);
 
 /// A change of the roster that is made, but whose operator has no answer yet.
 pub struct PendingChange {
-    pub made_at: Time,
-    pub added: Vec<String>,
+    made_at: Time,
+    added: Vec<String>,
+    removed: Vec<String>,
+    /// The last term in which it was signed off, and whether that began a generation.
+    signed_off: Option<(Term, bool)>,
+}
+
+impl PendingChange {
+    pub fn new(made_at: Time, added: Vec<String>, removed: Vec<String>) -> Self {
+        Self { made_at, added, removed, signed_off: None }
+    }
+
+    /// Not if the roster has since been restored from a worker, or changed back.
+    fn is_part_of(&self, roster: &Roster) -> bool {
+        let is_removed = |name: &String| !roster.members.contains(name) && !roster.evicted.contains(name);
+        self.removed.iter().all(is_removed)
+            && self.added.iter().all(|name| roster.members.contains(name) || self.removed.contains(name))
+    }
 }
 
 impl Master {
@@ -30,6 +54,7 @@ impl Master {
         now: Time,
         add: &[String],
         remove: &[String],
+        force: bool,
         out: &mut Outbox,
     ) -> Result<(), String> {
         if let Some(awaited) = self.awaited_by_launch(now) {
@@ -47,19 +72,34 @@ impl Master {
         }
         let mut roster = self.changed_roster(add, remove)?;
         roster.evicted.retain(|name| !remove.contains(name));
-        if (&roster.members, &roster.evicted) == (&old.members, &old.evicted) {
-            return Ok(());
+        if (&roster.members, &roster.evicted) != (&old.members, &old.evicted) {
+            let after = Electorate::of(&JobState { roster: roster.clone(), ..self.record.state.clone() });
+            if self.is_superseded() && !after.required().iter().all(|name| self.hears(now, name)) {
+                return Err(format!("this master does not lead: {}", self.advice_without_quorum(now)));
+            }
+            let takes_votes = after.required() != self.electorate.required();
+            let may_split =
+                takes_votes && after.kept_against_half().is_le() && self.witness() == Witness::Workers;
+            if may_split
+                && !force
+                && !self.hears_quorum(now)
+                && let Some(doubt) = self.doubt_about_other_masters(now)
+            {
+                return Err(format!(
+                    "that leaves no majority, and {doubt}, so the job may be going on there; once that master or \
+                     the workers that you remove are stopped, repeat this with --force"
+                ));
+            }
+            if takes_votes {
+                self.clear_workers(false);
+            }
+            self.adopt_roster(now, roster, "an operator", out);
+            self.withdraw_outdated_proposal();
         }
-        if self.is_superseded() && !self.would_hear_everybody(now, &roster) {
-            return Err(format!("this master does not lead: {}", self.advice_without_quorum(now)));
+        if force {
+            self.clear_workers(true);
         }
-        self.adopt_roster(now, roster, "an operator", out);
         Ok(())
-    }
-
-    fn would_hear_everybody(&self, now: Time, roster: &Roster) -> bool {
-        let electorate = Electorate::of(&JobState { roster: roster.clone(), ..self.record.state.clone() });
-        electorate.required().iter().all(|name| self.hears(now, name))
     }
 
     /// The next version of the roster.
@@ -75,17 +115,36 @@ impl Master {
         let evicted = old.evicted.iter().filter(gone).filter(has_a_vote).cloned().collect();
         let first_members = old.first_members.as_ref().unwrap_or(&old.members);
         let first_members = self.record.state.release_since_launch().is_none().then(|| first_members.clone());
-        let (term, version) = (self.election.highest_term(), old.version + 1);
-        Ok(Roster {
-            run: old.run,
-            term,
-            version,
-            members,
-            removed,
-            evicted,
-            first_members,
-            launch: old.launch,
-        })
+        Ok(Roster { version: old.version + 1, members, removed, evicted, first_members, ..*old })
+    }
+
+    /// Makes the roster later than any that another master has made so far, or makes without leading.
+    pub(super) fn sign_off(&self, roster: &mut Roster) {
+        (roster.term, roster.sign_offs) = (self.record.term, roster.sign_offs + 1);
+    }
+
+    /// Signs the roster off for operators who wait, once this master leads. Even for a change that was so
+    /// already: another master may have been asked for the opposite.
+    pub(super) fn sign_off_changes(&mut self, now: Time, out: &mut Outbox) {
+        if !self.election.is_won() || self.unconfirmed.is_empty() {
+            return;
+        }
+        // If those that are left can go on by themselves, the removed must not overrule them with more releases.
+        let left = self.workers.values().filter(|slot| slot.rights.is_required && slot.is_live(now));
+        let is_minority =
+            self.electorate.kept_against_half().is_lt() && self.electorate.is_quorum(left, self.witness());
+        let signature = Some((self.record.term, is_minority));
+        if self.unconfirmed.values().all(|change| change.signed_off >= signature) {
+            return;
+        }
+        for change in self.unconfirmed.values_mut() {
+            change.signed_off = signature;
+        }
+        let mut roster = self.record.state.roster.clone();
+        self.sign_off(&mut roster);
+        roster.generation += u64::from(is_minority);
+        self.record.state.roster = roster;
+        self.save(out);
     }
 
     pub(super) fn adopt_roster(&mut self, now: Time, roster: Roster, by: &str, out: &mut Outbox) {
@@ -101,27 +160,49 @@ impl Master {
         self.save(out);
     }
 
-    /// Answers operators whose changes the workers have heard of.
-    /// A lost record is restored from a quorum of the workers, so a change is safe only once a quorum knows.
-    /// And a worker that was added back turns its trainers away until it knows.
+    /// Answers operators whose changes a quorum has saved, or has had long enough to.
     pub(super) fn confirm_changes(&mut self, now: Time, out: &mut Outbox) {
         if self.unconfirmed.is_empty() {
             return;
         }
-        let version = self.record.state.roster.version;
-        let knows =
-            |slot: &WorkerSlot| slot.report.as_ref().is_some_and(|report| report.roster_version == version);
-        let is_safe =
-            self.electorate.is_quorum(self.workers.values().filter(|slot| knows(slot)), self.witness());
-        let is_unaware =
-            |name: &String| self.workers.get(name).is_some_and(|slot| slot.report.is_some() && !knows(slot));
-        let is_done = |change: &PendingChange| {
-            now >= change.made_at + CONFIRM_WITHIN || is_safe && !change.added.iter().any(is_unaware)
-        };
-        let done = self.unconfirmed.iter().filter(|(_, change)| is_done(change));
-        for link in done.map(|(&link, _)| link).collect::<Vec<_>>() {
+        let (roster, witness) = (&self.record.state.roster, self.witness());
+        let digest = roster.digest();
+        let savers = self
+            .workers
+            .values()
+            .filter(|slot| slot.report.as_ref().is_some_and(|it| it.saved_roster == digest));
+        let is_safe = self.election.is_won() && self.electorate.is_quorum(savers, witness);
+        // A worker that was added back turns its trainers away until it knows.
+        let lags =
+            |slot: &WorkerSlot| slot.report.as_ref().is_some_and(|it| it.roster_version != roster.version);
+        let is_unaware = |name: &String| self.workers.get(name).is_some_and(lags);
+        let mut answers = Vec::new();
+        for (&link, change) in &self.unconfirmed {
+            let is_awaited =
+                now < change.made_at + AWAIT_THE_ADDED_FOR && change.added.iter().any(is_unaware);
+            if !change.is_part_of(roster) {
+                answers.push((link, Some("a later record or change has replaced it".into())));
+            } else if is_safe
+                && change.signed_off.is_some_and(|(term, _)| term == self.record.term)
+                && !is_awaited
+            {
+                answers.push((link, None));
+            } else if now >= change.made_at + CONFIRM_WITHIN && self.hears_quorum(now) {
+                answers.push((link, Some("too few workers have saved it".into())));
+            } else if now >= change.made_at + CONFIRM_WITHIN {
+                answers.push((link, Some(self.advice_without_quorum(now))));
+            }
+        }
+        for (link, failure) in answers {
             self.unconfirmed.remove(&link);
-            self.send_status(now, link, out);
+            match failure {
+                Some(cause) => self.order(link, Order::Unconfirmed(cause), out),
+                None => {
+                    // Those that are left need the others no longer, since a quorum knows of their removal.
+                    self.clear_workers(true);
+                    self.send_status(now, link, out);
+                }
+            }
         }
     }
 
@@ -133,7 +214,7 @@ impl Master {
         }
         self.workers.retain(|name, slot| {
             if slot.index.is_none() {
-                slot.silence = Duration::ZERO;
+                slot.forgive_silence(now);
             }
             (slot.index, slot.needs) = (members.index_of(name), None);
             slot.index.is_some() || slot.link.is_some()

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use reshuffle_plan::{JobId, Membership};
 use reshuffle_wire::{
-    control::{FromMaster, Order, RoleInfo, Term, ToMaster},
-    election::{Standing, Voter},
+    control::{FromMaster, Order, RoleInfo, RunId, Term, ToMaster},
+    election::{RollCall, RoundId, Standing, Voter},
     message::{self, DecodeError},
 };
 
@@ -56,6 +56,8 @@ struct Session {
     is_welcomed: bool,
     /// The members of the last roster that it carried.
     roster: Option<Membership>,
+    /// That roster's run, and the last round that the node has answered.
+    answered: (RunId, RoundId),
 }
 
 impl MasterLink {
@@ -111,6 +113,11 @@ impl MasterLink {
         format!("the master at {}{why}", self.addresses.join(", "))
     }
 
+    /// What the other masters have said, while the present one lacks a quorum.
+    pub fn roll_call(&self, now: Time) -> Option<RollCall> {
+        self.search.roll_call(now, &self.addresses, self.session.as_ref()?.address)
+    }
+
     pub fn will_dial(&self, now: Time) -> bool {
         now >= self.deadline
     }
@@ -141,7 +148,8 @@ impl MasterLink {
         let Identity { name, incarnation } = self.identity.clone();
         let (term_seen, role, voter) = (self.term, role.into(), self.voter.clone().into());
         out.send(link, &ToMaster::Hello { term_seen, name, incarnation, role, voter });
-        self.session = Some(Session { link, address, is_welcomed: false, roster: None });
+        self.session =
+            Some(Session { link, address, is_welcomed: false, roster: None, answered: Default::default() });
         (self.deadline, self.heartbeat_at) = (now + GIVE_UP_AFTER, now);
     }
 
@@ -151,6 +159,7 @@ impl MasterLink {
         if let Some(address) = self.search.end(link) {
             out.close(link);
             if let Ok(FromMaster { order: Order::Standing(standing), .. }) = message {
+                self.search.note_answer(now, address, standing);
                 self.move_if_better(now, address, standing, out);
             }
             return None;
@@ -218,14 +227,17 @@ impl MasterLink {
             }
             Order::Direct(directive) => {
                 if let Some(roster) = &directive.roster {
-                    session.roster = Some(roster.members.clone());
+                    (session.roster, session.answered.0) = (Some(roster.members.clone()), roster.run);
                 }
                 if let Some((serial, ..)) = directive.release {
                     self.search.set_serial(serial);
                 }
             }
-            Order::Poll(poll) => self.send(&ToMaster::Vote { round: poll.round }, out),
-            Order::CaughtUp => self.voter.is_caught_up = true,
+            Order::Poll(poll) => {
+                session.answered.1 = RoundId(term, poll.master, poll.round);
+                self.send(&ToMaster::Vote { round: poll.round }, out);
+            }
+            Order::CaughtUp => (self.voter.is_caught_up, self.voter.caught_up_in) = (true, session.answered),
             _ => {}
         }
         Some(order)

@@ -3,7 +3,7 @@
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
     control::Term,
-    election::{Ballot, Poll, Proposal, Voter},
+    election::{Ballot, Poll, Proposal, Restart, Voter},
 };
 
 /// Promises the poll's ballot and accepts its proposal, unless a higher ballot was promised.
@@ -18,7 +18,14 @@ pub fn vote(voter: &mut Voter, term: Term, poll: &Poll, roster: &Membership) -> 
         if let Some(release) = &mut release {
             release.members.get_or_insert_with(|| roster.clone());
         }
-        voter.accepted = Some(Proposal { ballot, serial, release });
+        (voter.accepted, voter.seal) = (Some(Proposal { ballot, serial, release }), poll.seal);
+    }
+    if !poll.restarts.is_empty() {
+        let restarts = &mut voter.restarts;
+        restarts.retain(|Restart(name, ..)| roster.contains(name));
+        restarts.extend(poll.restarts.iter().cloned());
+        restarts.sort_by(|one, other| (&one.0, other.2).cmp(&(&other.0, one.2)));
+        restarts.dedup_by(|earlier, latest| earlier.0 == latest.0);
     }
     true
 }
@@ -31,7 +38,7 @@ mod tests {
     fn of_two_masters_with_one_term_only_the_higher_is_answered_once_it_has_asked() {
         let (mut voter, roster) = (Voter::default(), Membership::numbered(1).unwrap());
         let answered = [(3, 1), (3, 2), (3, 1), (3, 2), (4, 1)].map(|(term, master)| {
-            vote(&mut voter, term, &Poll { round: 1, master, proposal: None }, &roster)
+            vote(&mut voter, term, &Poll { round: 1, master, ..Poll::default() }, &roster)
         });
         assert_eq!(answered, [true, true, false, true, true]);
     }

@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use reshuffle_plan::{Budget, DiskLimit, Portion, SampleId, Share};
 use reshuffle_wire::{
-    control::{Directive, EarlyStart, Goal, GoalId, JobState, Release},
+    control::{Directive, EarlyStart, Goal, GoalId, JobState, Release, Seal, Term},
     local::{Lease, NO_LEASE, RestHeader},
     peer::ExchangeId,
 };
@@ -30,6 +30,10 @@ pub struct EpochState {
     disk: DiskLimit,
     memory: Memory,
     pub job: JobState,
+    /// A master's seal on that roster and release.
+    pub seal: Option<(Term, Seal)>,
+    /// No trainer gets a slice while the release waits to be saved.
+    pub awaits_save: bool,
     /// The release before the last, if this process has seen it.
     earlier_release: Option<Release>,
     in_hand: InHand,
@@ -100,6 +104,8 @@ impl EpochState {
             memory,
             in_hand: job.release.clone().map_or(InHand::Nothing, InHand::Perhaps),
             job,
+            seal: None,
+            awaits_save: true,
             earlier_release: None,
             goal: None,
             target: None,
@@ -256,10 +262,15 @@ impl EpochState {
     /// `must_plan_anew` asks for a new plan even if the target is the same.
     pub fn take_directive(&mut self, directive: Directive, must_plan_anew: bool) {
         let coming = directive.coming();
-        let Directive { roster, release, goal, .. } = directive;
+        let Directive { roster, release, goal, seal, .. } = directive;
+        if roster.is_some() || release.is_some() {
+            self.seal = seal;
+        }
         if let Some(roster) = roster {
-            // What an earlier launch released may be no part of this one's history. If it is, it comes again here.
-            if roster.launch != self.job.roster.launch {
+            // What an earlier launch or generation released may be no part of this one's history. If it is, it
+            // comes again here.
+            let is_void = roster.generation != self.job.roster.generation && release.is_none();
+            if is_void || roster.launch != self.job.roster.launch {
                 self.job = JobState::new(self.job.spec.clone(), roster.clone(), None);
                 self.in_hand = InHand::Nothing;
             }

@@ -79,6 +79,7 @@ impl Worker {
             spec: record.as_ref().map(|record| record.state.spec.clone()),
             state: record.map(|record| {
                 let mut state = EpochState::new(name.clone(), limit, memory, record.state);
+                state.seal = record.seal;
                 state.restore_held_over(record.held_over);
                 state
             }),
@@ -152,6 +153,17 @@ impl Worker {
         let turns = directive.coming().is_some_and(|coming| Some(coming) != state.job.coming());
         if directive.roster.is_some() || directive.release.is_some() || turns {
             self.record.note_change();
+        }
+        // The roster has only been signed off or sealed, and the stream goes on as it was.
+        let is_same_release =
+            directive.release.as_ref().is_none_or(|(serial, ..)| *serial == state.job.serial());
+        if let Some(roster) = &directive.roster
+            && roster.version == state.job.roster.version
+            && is_same_release
+            && directive.goal.is_some_and(|goal| state.goal == Some(goal))
+        {
+            (state.job.roster, state.seal) = (roster.clone(), directive.seal);
+            return;
         }
         let open_serial = state.job.open_serial();
         // Trainers that went back to their old slice may have evicted what the stream had brought. If so, plan
@@ -259,9 +271,11 @@ impl Worker {
             term: self.master.term(),
             state: state.job.clone(),
             discards: discards.clone(),
+            seal: state.seal,
             held_over: state.held_over().cloned(),
         };
         self.record.save_if_due(now, record, cache.store(), pool);
+        state.awaits_save = !self.record.has_dealt_with(state.job.release.as_ref());
         if !state.is_directed() {
             return None;
         }
@@ -390,7 +404,9 @@ impl Machine for Worker {
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         let remembered = || self.state.as_ref().map(|state| state.job.clone());
-        let role = || RoleInfo::Worker { disk: self.disk, remembered: remembered(), launch: self.launch };
+        let seal = self.state.as_ref().and_then(|state| state.seal);
+        let role =
+            || RoleInfo::Worker { disk: self.disk, remembered: remembered(), seal, launch: self.launch };
         let master_due = self.master.poll(now, out, role);
         self.pool.set_time(now);
         while let Some(done) = self.pool.finished() {

@@ -3,8 +3,9 @@
 
 use std::{io, time::Duration};
 
+use reshuffle_plan::{JobSpec, Membership, Portion};
 use reshuffle_store::{Disk, Header, OpenError, Store};
-use reshuffle_wire::control::{JobState, Release, Term};
+use reshuffle_wire::control::{JobState, Launch, Release, Roster, RunId, Seal, Term};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -14,7 +15,7 @@ use super::{
 use crate::{Time, machine::ms};
 
 /// Comes first in every version's record. Raise it whenever [`JobRecord`] or a type in it changes shape.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const TRY_AGAIN_AFTER: Duration = ms(1000);
 
 #[derive(Serialize, Deserialize)]
@@ -22,8 +23,8 @@ pub struct JobRecord {
     pub term: Term,
     pub state: JobState,
     pub discards: SavedDiscards,
-    /// The release that trainers have, unless that is the last. It is stored behind the rest, and may be missing.
-    #[serde(skip)]
+    pub seal: Option<(Term, Seal)>,
+    /// The release that trainers have, unless that is the last.
     pub held_over: Option<Release>,
 }
 
@@ -32,40 +33,82 @@ impl JobRecord {
     pub fn read(disk: &dyn Disk) -> Result<Option<Self>, OpenError> {
         let Some(header) = Header::read(disk)? else { return Ok(None) };
         let Ok((version, fields)) = postcard::take_from_bytes(&header.worker_record) else { return Ok(None) };
-        if version != VERSION {
-            return Err(OpenError::UnknownVersion { what: "job record", found: version, known: VERSION });
-        }
-        let record = postcard::take_from_bytes::<Self>(fields)
-            .ok()
-            .map(|(record, rest)| Self { held_over: postcard::from_bytes(rest).unwrap_or(None), ..record });
+        let record = match version {
+            VERSION => postcard::from_bytes::<Self>(fields).ok(),
+            3 => Self::from_version_3(fields),
+            found => return Err(OpenError::UnknownVersion { what: "job record", found, known: VERSION }),
+        };
         Ok(record.filter(|record| record.state.spec.is_valid() && record.state.spec.id() == header.job))
     }
 
+    /// What 0.1.0 stored.
+    fn from_version_3(fields: &[u8]) -> Option<Self> {
+        type OldRoster = (RunId, Term, u64, Membership, Vec<String>, Vec<String>, Option<Membership>, Launch);
+        type OldRecord = (Term, JobSpec, OldRoster, Option<Release>, Option<Portion>, bool, SavedDiscards);
+        let (term, spec, roster, release, jump, is_filling, discards): OldRecord =
+            postcard::from_bytes(fields).ok()?;
+        let (run, changed_in, version, members, removed, evicted, first_members, launch) = roster;
+        let roster = Roster {
+            run,
+            term: changed_in,
+            version,
+            removed,
+            evicted,
+            first_members,
+            launch,
+            founders: None,
+            ..Roster::first(members)
+        };
+        Some(Self {
+            term,
+            state: JobState { spec, roster, release, jump, is_filling },
+            discards,
+            seal: None,
+            held_over: None,
+        })
+    }
+
     fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(VERSION, self, &self.held_over)).expect("writing to a Vec cannot fail")
+        postcard::to_stdvec(&(VERSION, self)).expect("writing to a Vec cannot fail")
     }
 }
 
 /// Keeps the copy on disk up to date, with one save at a time.
 #[derive(Default)]
-pub enum RecordSaver {
-    #[default]
-    Saved,
-    Due {
-        at: Time,
-    },
-    Saving {
-        has_changed_since: bool,
-    },
+pub struct RecordSaver {
+    /// Present if the record has changed since the last save began.
+    due_at: Option<Time>,
+    saving: Option<Contents>,
+    /// Of this process's last save that succeeded. What it read as it started may never have been synced.
+    saved: Contents,
+    /// Why the last save failed, if it did.
+    failure: Option<String>,
+}
+
+/// What others wait to have saved.
+#[derive(Default)]
+struct Contents {
+    roster_digest: u64,
+    release: Option<Release>,
 }
 
 impl RecordSaver {
     pub fn note_change(&mut self) {
-        match self {
-            Self::Saved => *self = Self::Due { at: Time::ZERO },
-            Self::Due { .. } => {}
-            Self::Saving { has_changed_since } => *has_changed_since = true,
-        }
+        self.due_at.get_or_insert(Time::ZERO);
+    }
+
+    pub fn saved_roster(&self) -> u64 {
+        self.saved.roster_digest
+    }
+
+    /// Whether trainers may have this release. If they had it before the disk does, a crash could undo it under
+    /// them. But a disk that is full may get room only once they have moved on, so they wait for no second try.
+    pub fn has_dealt_with(&self, release: Option<&Release>) -> bool {
+        self.saved.release.as_ref() == release || self.failure.is_some()
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        self.failure.clone()
     }
 
     pub fn save_if_due(
@@ -75,24 +118,24 @@ impl RecordSaver {
         store: &Store,
         pool: &mut dyn DiskPool,
     ) {
-        if matches!(self, Self::Due { at } if now >= *at) {
-            *self = Self::Saving { has_changed_since: false };
-            pool.submit(Task::SaveRecord(Header {
-                worker_record: record().encode(),
-                ..store.header().clone()
-            }));
+        if self.saving.is_none() && self.due_at.take_if(|at| now >= *at).is_some() {
+            let record = record();
+            let header = Header { worker_record: record.encode(), ..store.header().clone() };
+            let JobState { roster, release, .. } = record.state;
+            self.saving = Some(Contents { roster_digest: roster.digest(), release });
+            pool.submit(Task::SaveRecord(header));
         }
     }
 
     pub fn finish(&mut self, now: Time, outcome: io::Result<()>) {
-        let Self::Saving { has_changed_since } = *self else { unreachable!("no save was begun") };
-        *self = match outcome {
-            Ok(()) if has_changed_since => Self::Due { at: now },
-            Ok(()) => Self::Saved,
+        let contents = self.saving.take().expect("a save was begun");
+        match outcome {
+            Ok(()) => (self.saved, self.failure) = (contents, None),
             Err(error) => {
                 tracing::warn!(%error, "cannot save this worker's copy of the job record");
-                Self::Due { at: now + TRY_AGAIN_AFTER }
+                self.failure = Some(format!("cannot save its copy of the job record: {error}"));
+                self.due_at = Some(now + TRY_AGAIN_AFTER);
             }
-        };
+        }
     }
 }

@@ -134,6 +134,7 @@ impl Stage {
             release: Some((1, 7.into(), None)),
             goal,
             checkpoint: None,
+            seal: None,
         })));
     }
 
@@ -240,6 +241,32 @@ fn a_restarted_worker_serves_its_slice_before_it_has_verified_it_but_is_not_read
 }
 
 #[test]
+fn trainers_get_a_release_only_once_it_is_saved_or_cannot_be() {
+    for fails in [false, true] {
+        let disk = disk_with_the_corpus();
+        let mut stage = Stage::start(&disk, |task| matches!(task, Task::SaveRecord(_))).unwrap();
+        stage.welcome();
+        stage.release_epoch_7(None);
+        stage.ask_for(7);
+        let has_slice = |stage: &Stage| {
+            stage.sent_on(TRAINER).any(|body| matches!(message::decode(body), Ok(Response::Slice(_))))
+        };
+        assert!(!has_slice(&stage));
+        assert_eq!(stage.last_report().saved_roster, 0);
+
+        disk.fail_writes(fails);
+        stage.is_stuck = |_| false;
+        stage.wait(200);
+        stage.wait(200);
+        assert!(has_slice(&stage));
+        assert_eq!(
+            (stage.last_report().saved_roster == 0, stage.last_report().problem.is_some()),
+            (fails, fails)
+        );
+    }
+}
+
+#[test]
 fn a_hello_tells_of_a_release_that_waits_for_the_store_to_open() {
     let disk = MemoryDisk::new();
     let mut stage = Stage::start(&disk, |_| false).unwrap();
@@ -265,6 +292,7 @@ fn trainers_let_go_of_their_slice_though_a_new_master_has_set_no_goal() {
         roster,
         release: Some((1, 7.into(), alone)),
         checkpoint: None,
+        seal: None,
         goal: to_epoch_8(),
     })));
     stage.welcome();
@@ -284,7 +312,7 @@ fn trainers_let_go_of_their_slice_again_if_they_went_back_to_it_during_planning(
     // The next slice becomes another worker's.
     stage.is_stuck = |task| matches!(task, Task::Plan(_));
     let roster = Some(Roster { version: 2, ..Roster::first(Membership::new(["w1".to_owned()]).unwrap()) });
-    let directive = Directive { roster, release: None, checkpoint: None, goal: to_epoch_8() };
+    let directive = Directive { roster, release: None, checkpoint: None, seal: None, goal: to_epoch_8() };
     stage.order(Order::Direct(Box::new(directive)));
     stage.ask_for(7);
     stage.ask_for(8);
@@ -304,6 +332,7 @@ fn a_master_that_has_yet_to_name_a_goal_costs_no_side_information() {
         release: Some((1, 7.into(), None)),
         goal: None,
         checkpoint: None,
+        seal: None,
     })));
     stage.wait(1000);
     assert_eq!(stage.last_report().disk_used_bytes, u64::from(SAMPLES));
@@ -381,7 +410,13 @@ fn long_needs_go_to_the_master_a_page_at_a_time() {
     stage.order(Order::Welcome { spec: Box::new(spec), link: Default::default() });
     let (roster, release) =
         (Some(Roster::first(Membership::numbered(3).unwrap())), Some((1, 7.into(), None)));
-    stage.order(Order::Direct(Box::new(Directive { roster, release, goal: to_epoch_8(), checkpoint: None })));
+    stage.order(Order::Direct(Box::new(Directive {
+        roster,
+        release,
+        goal: to_epoch_8(),
+        checkpoint: None,
+        seal: None,
+    })));
     stage.wait(1000);
     assert!(stage.sent_on(stage.master()).all(|body| body.len() < 1_400_000));
 
@@ -406,7 +441,13 @@ fn a_look_that_waits_through_a_release_does_not_send_the_trainer_back() {
     assert_eq!(stage.last_report().asking, Some(8));
 
     let release = Some((2, 8.into(), None));
-    stage.order(Order::Direct(Box::new(Directive { roster: None, release, goal: None, checkpoint: None })));
+    stage.order(Order::Direct(Box::new(Directive {
+        seal: None,
+        roster: None,
+        release,
+        goal: None,
+        checkpoint: None,
+    })));
     assert_eq!(stage.last_report().asking, None);
     let last_answer = |link| stage.sent_on(link).last().map(|body| message::decode(body).unwrap());
     assert!(matches!(last_answer(TRAINER), Some(Response::Entries(_))));

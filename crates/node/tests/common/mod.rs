@@ -1,19 +1,42 @@
 //! A master, with the test playing every other node.
 
+#![allow(dead_code, reason = "each test file uses a part")]
+
 use std::time::Duration;
 
 use reshuffle_node::{
-    Action, LinkId, Machine, Outbox, Time,
+    Action, LinkId, Machine, Outbox, Time, Vitals,
     master::{Ledger, Master, MasterConfig, Record},
 };
 use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
 use reshuffle_wire::{
-    control::{FromMaster, LinkSettings, Order, RoleInfo, ToMaster},
+    control::{
+        FromMaster, JobState, LinkSettings, Order, RoleInfo, Roster, Seal, Term, ToMaster, WorkerReport,
+    },
+    election::Voter,
     message::{self, LENGTH_BYTES},
+    status::Status,
 };
 
-pub const WORKER: RoleInfo =
-    RoleInfo::Worker { disk: reshuffle_plan::DiskLimit::JobSpare, remembered: None, launch: None };
+pub const WORKER: RoleInfo = remembering(None, None);
+
+pub const fn remembering(remembered: Option<JobState>, seal: Option<(Term, Seal)>) -> RoleInfo {
+    RoleInfo::Worker { disk: reshuffle_plan::DiskLimit::JobSpare, remembered, seal, launch: None }
+}
+
+pub fn config(workers: usize) -> MasterConfig {
+    MasterConfig {
+        incarnation: 1,
+        spec: JobSpec::of_sizes(SchemeKind::Ring, 0.5, SizeProfile::of(4, |_| 1)),
+        members: Membership::numbered(workers).unwrap(),
+        launch: None,
+        link: Default::default(),
+        corpus: Default::default(),
+        evict_after: Duration::from_secs(600),
+        sealer: Default::default(),
+        objection_to_founding: None,
+    }
+}
 
 pub struct AnyLedger {
     pub is_shared: bool,
@@ -37,32 +60,70 @@ pub struct Stage {
 
 impl Stage {
     pub fn new(workers: usize, link: LinkSettings) -> Self {
-        Self::with_ledger(workers, link, AnyLedger { is_shared: false })
+        Self::start(MasterConfig { link, ..config(workers) }, None, AnyLedger { is_shared: false })
     }
 
-    pub fn with_ledger(workers: usize, link: LinkSettings, ledger: AnyLedger) -> Self {
-        let sizes = SizeProfile::of(4, |_| 1);
-        let config = MasterConfig {
-            incarnation: 1,
-            spec: JobSpec::of_sizes(SchemeKind::Ring, 0.5, sizes),
-            members: Membership::numbered(workers).unwrap(),
-            launch: None,
-            link,
-            corpus: Default::default(),
-            evict_after: Duration::from_secs(600),
-        };
-        let master = Master::take_over(config, None, Box::new(ledger), Time::ZERO).unwrap();
+    pub fn start(config: MasterConfig, found: Option<Record>, ledger: AnyLedger) -> Self {
+        let master = Master::take_over(config, found, Box::new(ledger), Time::ZERO).unwrap();
         Self { master, out: Outbox::default(), now: Time::ZERO }
     }
 
     pub fn greet(&mut self, link: LinkId, name: &str, role: RoleInfo) {
-        let (name, incarnation, role) = (name.into(), link.0 as u32, role.into());
-        self.say(link, &ToMaster::Hello { term_seen: 0, name, incarnation, role, voter: Box::default() });
+        self.greet_as(link, name, role, Voter::default());
+    }
+
+    /// The process is told by its link, and has seen the term that it has promised.
+    pub fn greet_as(&mut self, link: LinkId, name: &str, role: RoleInfo, voter: Voter) {
+        let (name, incarnation, role, term_seen) =
+            (name.into(), link.0 as u32, role.into(), voter.promised.term);
+        self.say(link, &ToMaster::Hello { term_seen, name, incarnation, role, voter: voter.into() });
+    }
+
+    /// For long enough that an election or an eviction can run its course.
+    pub fn answer_polls(&mut self, workers: &[LinkId]) {
+        for &worker in workers.iter().cycle().take(10 * workers.len()) {
+            let rounds = self.orders_to(worker).filter_map(|order| match order {
+                Order::Poll(poll) => Some(poll.round),
+                _ => None,
+            });
+            self.say(worker, &ToMaster::Vote { round: rounds.last().unwrap_or(0) });
+        }
+    }
+
+    /// The last that the worker was told.
+    pub fn roster_of(&self, worker: LinkId) -> Roster {
+        let rosters = self.orders_to(worker).filter_map(|order| match order {
+            Order::Direct(directive) => directive.roster,
+            _ => None,
+        });
+        rosters.last().unwrap()
+    }
+
+    /// The report of a worker that has saved that.
+    pub fn having_saved(&self, worker: LinkId) -> ToMaster {
+        let roster = self.roster_of(worker);
+        let (roster_version, saved_roster) = (roster.version, roster.digest());
+        ToMaster::Worker(WorkerReport { roster_version, saved_roster, ..Default::default() })
+    }
+
+    pub fn status(&self) -> Status {
+        let Some(Vitals::Leader(status)) = self.master.vitals(self.now) else { unreachable!() };
+        *status
     }
 
     pub fn say(&mut self, link: LinkId, message: &ToMaster) {
         self.master.receive(self.now, link, message::encode(message).slice(LENGTH_BYTES..), &mut self.out);
         self.wait();
+    }
+
+    /// The master stands still, and then reads a heartbeat from each of these.
+    pub fn stall(&mut self, lasts: Duration, workers: &[LinkId]) {
+        self.now += lasts;
+        for &link in workers {
+            let heartbeat = message::encode(&ToMaster::Worker(Default::default()));
+            self.master.receive(self.now, link, heartbeat.slice(LENGTH_BYTES..), &mut self.out);
+        }
+        self.master.poll(self.now, &mut self.out);
     }
 
     pub fn wait(&mut self) {

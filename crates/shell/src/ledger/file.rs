@@ -94,6 +94,14 @@ impl FileLedger {
         Incarnation::from_str_radix(&posted_line(dir, 1)?, 16).ok()
     }
 
+    /// Whether the folder that was locked has been deleted or moved, so that no save can succeed again.
+    pub fn is_lost(&self) -> bool {
+        self.files
+            .folder
+            .is_at(&self.dir)
+            .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |is_at| !is_at)
+    }
+
     fn replace(&self, record: &Record) -> io::Result<()> {
         // The lock is on the folder, not its name. If the name now leads elsewhere, another master may be there.
         if !self.files.folder.is_at(&self.dir)? {
@@ -134,8 +142,20 @@ mod tests {
         let sizes = SizeProfile::of(4, |_| 10);
         let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes);
         let roster = Roster::first(Membership::numbered(2).unwrap());
-        let (link, corpus, epochs, events) = Default::default();
-        Record { term, state: JobState::new(spec, roster, None), link, corpus, epochs, events }
+        Record::new(term, JobState::new(spec, roster, None))
+    }
+
+    #[test]
+    fn no_flipped_bit_changes_what_the_record_decides() {
+        let (record, mut text) = (record(1), format::encode(&record(1)));
+        for bit in 0..text.len() * 8 {
+            text[bit / 8] ^= 1 << (bit % 8);
+            match format::decode(&text) {
+                Ok(read) => assert_eq!((read.term, read.state), (record.term, record.state.clone())),
+                Err(error) => assert!(matches!(error, RecordError::Damaged(_)), "bit {bit}: {error}"),
+            }
+            text[bit / 8] ^= 1 << (bit % 8);
+        }
     }
 
     #[test]

@@ -17,6 +17,7 @@ use rcgen::{
     KeyUsagePurpose,
 };
 use reshuffle_folder::create_folder;
+use reshuffle_node::master::Sealer;
 use reshuffle_wire::access::Role;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
@@ -38,6 +39,7 @@ const ANY_NODE_NAME: &str = "node.reshuffle.invalid";
 pub struct Credentials {
     role: Role,
     part: PathBuf,
+    pub(super) sealer: Sealer,
     pub(super) client: Arc<ClientConfig>,
     pub(super) server: Arc<ServerConfig>,
 }
@@ -109,12 +111,13 @@ impl Credentials {
         }
         let authority = read(part, AUTHORITY).map_err(unusable)?;
         let certificate = read(part, CERTIFICATE).map_err(unusable)?;
-        let key = read(part, KEY).map_err(unusable)?;
+        let key: PrivateKeyDer = read(part, KEY).map_err(unusable)?;
+        let sealer = Sealer::new(key.secret_der());
         let role = role_in(&certificate)
             .ok_or_else(|| unusable("they name no role, as those of earlier versions did not".into()))?;
         let (client, server) = configure(authority, certificate, key)
             .map_err(|error| unusable(format!("its files do not belong together ({error})")))?;
-        Ok(Self { role, part: part.to_owned(), client: client.into(), server: server.into() })
+        Ok(Self { role, part: part.to_owned(), sealer, client: client.into(), server: server.into() })
     }
 }
 

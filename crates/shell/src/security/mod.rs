@@ -14,6 +14,7 @@ use std::{
 };
 
 use mio::net::TcpStream;
+use reshuffle_node::master::Sealer;
 use reshuffle_wire::access::{self, Forbidden, Permission, Role};
 use socket2::SockRef;
 
@@ -65,6 +66,14 @@ impl Security {
                 resolve_within(address, EARLY_LOOKUP_TIMEOUT).map_or(Ok(()), |address| self.permit(address))
             }
             _ => Ok(()),
+        }
+    }
+
+    /// For a master. All of a job's masters have one key.
+    pub fn sealer(&self) -> Sealer {
+        match self {
+            Self::Mutual(credentials) => credentials.sealer.clone(),
+            Self::Loopback | Self::Insecure => Sealer::default(),
         }
     }
 

@@ -71,6 +71,7 @@ fn binds(order: &Order) -> bool {
             | Order::Refused(_)
             | Order::WrongJob(_)
             | Order::Status(_)
+            | Order::Unconfirmed(_)
             | Order::Launch(_)
             | Order::Standing(_)
             | Order::Ping { .. }

@@ -19,7 +19,8 @@ impl Worker {
             let progress =
                 report.progress.map(|it| (it.goal, it.segment_limit, it.ready, it.missed_much, it.set_back));
             let ask = (report.asking, report.resuming, report.asks_early);
-            (report.release_serial, report.roster_version, ask, progress, report.address.is_some())
+            let known = (report.release_serial, report.roster_version, report.saved_roster);
+            (known, ask, progress, report.address.is_some(), report.roll_call.clone())
         };
         if let Some(checkpoint) = self.asking().and_then(|asked| asked.checkpoint)
             && self.checkpoint_sent.replace(checkpoint.id()) != Some(checkpoint.id())
@@ -49,6 +50,8 @@ impl Worker {
         WorkerReport {
             release_serial: state.map_or(0, |state| state.job.serial()),
             roster_version: state.map_or(0, |state| state.job.roster.version),
+            saved_roster: self.record.saved_roster(),
+            roll_call: self.master.roll_call(now).map(Box::new),
             asking,
             resuming: resuming.flatten(),
             asks_early: self.trainers.early_start().is_some(),
@@ -60,7 +63,11 @@ impl Worker {
             disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
             disk_capacity_bytes: cache.and_then(SampleCache::disk_capacity_bytes),
             damaged_samples: cache.map_or(0, SampleCache::damaged_samples),
-            problem: shortfall.clone().or_else(|| self.storage.problem(now)).or_else(|| self.pool.problem()),
+            problem: shortfall
+                .clone()
+                .or_else(|| self.storage.problem(now))
+                .or_else(|| self.pool.problem())
+                .or_else(|| self.record.problem()),
             is_blocked: shortfall.is_some(),
             unicast_cause: self.receiver.transport.unicast_cause(),
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),

@@ -28,6 +28,7 @@ impl TrainerSessions {
         let refuse = |refusal| Some(Answer::Message(Response::Refused(refusal)));
         let open = self.open_lease(state);
         let (release, lease) = match &waiter.request {
+            Request::Epoch { .. } if state.awaits_save => return None,
             Request::Epoch { .. } => {
                 let ask = Ask::of(&waiter.request)?;
                 let Some(open) = open.filter(|_| ask.is_met(state)) else {

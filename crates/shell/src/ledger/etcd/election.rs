@@ -14,9 +14,8 @@ use reshuffle_plan::JobSpec;
 use reshuffle_wire::control::LaunchId;
 
 use super::{
-    ANSWER_WITHIN, Etcd, EtcdLedger, FileLedger,
+    ANSWER_WITHIN, Etcd, EtcdLedger, Mirror,
     lease::{LEASE, Lease},
-    mirror,
     parts::{self, Parts},
 };
 
@@ -28,7 +27,7 @@ pub struct Candidate {
     name: String,
     spec: JobSpec,
     launch: Option<LaunchId>,
-    folder: FileLedger,
+    mirror: Mirror,
     /// Nobody has been seen to lead since we did, so our copy of the record is the newest.
     led_last: bool,
     /// Set while etcd has neither a leader nor a record.
@@ -51,12 +50,12 @@ pub struct Leadership {
 }
 
 impl Candidate {
-    pub fn new(etcd: Etcd, name: String, config: &MasterConfig, folder: FileLedger) -> Self {
+    pub fn new(etcd: Etcd, name: String, config: &MasterConfig, mirror: Mirror) -> Self {
         let (spec, launch) = (config.spec.clone(), config.launch);
-        Self { etcd, name, spec, launch, folder, led_last: false, vacant_since: None, mirrored_at: None }
+        Self { etcd, name, spec, launch, mirror, led_last: false, vacant_since: None, mirrored_at: None }
     }
 
-    /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another job or
+    /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another job, run or
     /// version, or of a later launch.
     pub fn win(&mut self) -> Result<Leadership, Exit> {
         self.newest(None)?;
@@ -107,7 +106,7 @@ impl Candidate {
         let shared_key = key_of(&shared);
         let found = self.newest(shared).map_err(Failure::Fatal)?;
         let was_found_behind = shared_key < key_of(&found);
-        let (etcd, mirror) = (self.etcd.clone(), self.folder.clone());
+        let (etcd, mirror) = (self.etcd.clone(), self.mirror.clone());
         Ok(Some(Leadership {
             ledger: EtcdLedger { etcd, lease: lease.clone(), stored, mirror, was_found_behind },
             lease,
@@ -124,7 +123,7 @@ impl Candidate {
         if let Some(record) =
             self.newest(shared).map_err(Failure::Fatal)?.filter(|record| Some(record) != own.as_ref())
         {
-            mirror(&mut self.folder, &record);
+            self.mirror.replace(&record);
             self.led_last = false;
         }
         self.mirrored_at = Some(Instant::now());
@@ -147,16 +146,34 @@ impl Candidate {
     }
 
     fn local_record(&self) -> Option<Record> {
-        self.folder.load().ok().flatten()
+        self.mirror.with(|record| record.cloned())
     }
 
     /// The later of the local record and etcd's, with the higher of their terms. The local one is ahead if etcd
     /// was wiped, or put back from a snapshot.
     fn newest(&self, shared: Option<Record>) -> Result<Option<Record>, Exit> {
-        let records: Vec<_> = self.local_record().into_iter().chain(shared).collect();
+        let mut records: Vec<_> = self.local_record().into_iter().chain(shared).collect();
         records.iter().try_for_each(|record| record.check_job(&self.spec))?;
         records.iter().try_for_each(|record| record.check_launch(self.launch))?;
         let term = records.iter().map(|record| record.term).max().unwrap_or(0);
+        // A launch settles which run goes on. Otherwise neither run's progress says anything of the other's.
+        if let [own, shared] = &records[..]
+            && self.launch.is_none()
+            && own.state.roster.run != shared.state.roster.run
+        {
+            let is_blank = shared.is_in_doubt && shared.state.release.is_none();
+            match own.state.release {
+                _ if is_blank => {}
+                None => drop(records.remove(0)),
+                Some(_) => {
+                    return Err(Exit::Fatal(format!(
+                        "this master's --dir is left from another run of this job than the one in etcd at {}; \
+                         give it an empty --dir, or the right --etcd-job",
+                        self.etcd.record_prefix
+                    )));
+                }
+            }
+        }
         let progress = |record: &Record| (record.state.key(), record.term);
         Ok(records.into_iter().max_by_key(progress).map(|record| Record { term, ..record }))
     }

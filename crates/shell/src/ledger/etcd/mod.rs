@@ -2,12 +2,14 @@
 //!
 //! ```text
 //! /reshuffle/JOB/leader     the leader's name, for as long as its lease lasts
-//! /reshuffle/JOB/record/*   the job record, written only on condition that the writer holds that lease
+//! /reshuffle/JOB/record/*   the job record, written only on condition that the writer holds that lease,
+//!                           and that the record is as it left it
 //! ```
 
 mod election;
 mod gateway;
 mod lease;
+mod mirror;
 mod parts;
 mod resolver;
 
@@ -21,12 +23,12 @@ pub use self::{
     election::{Candidate, Leadership},
     gateway::member_url,
     lease::{Lease, WhileLeading},
+    mirror::Mirror,
 };
 use self::{
     gateway::{Gateway, from_base64, parse_u64, to_base64},
     parts::Parts,
 };
-use super::FileLedger;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// etcd's default limit is 128.
@@ -87,10 +89,7 @@ impl Etcd {
         let key = to_base64(&self.leader_key);
         let name = launch.map_or(name.to_owned(), |id| format!("{name}{OF_LAUNCH}{id}"));
         self.transact(
-            match predecessor {
-                Some(leader) => self.is_led_by(leader.lease),
-                None => json!({ "key": key, "target": "CREATE", "create_revision": "0" }),
-            },
+            &[predecessor.map_or_else(|| is_absent(&key), |leader| self.is_led_by(leader.lease))],
             vec![json!({ "request_put": { "key": key, "value": to_base64(name), "lease": lease.id.to_string() } })],
         )
     }
@@ -107,8 +106,14 @@ impl Etcd {
         Ok(answer["kvs"].as_array().into_iter().flatten().filter_map(part).collect())
     }
 
-    /// Puts or deletes parts of the record, if that lease still leads. Returns whether it did.
-    fn write(&self, lease: u64, changes: &[(&str, Option<&[u8]>)]) -> Result<bool, String> {
+    /// Puts or deletes parts of the record, if that lease still leads and the last save is still this one.
+    /// A snapshot that etcd is put back from has the lease too. Returns whether it did.
+    fn write(
+        &self,
+        lease: u64,
+        last_save: Option<&Vec<u8>>,
+        changes: &[(&str, Option<&[u8]>)],
+    ) -> Result<bool, String> {
         let operations = changes.iter().map(|(name, value)| {
             let key = to_base64(format!("{}{name}", self.record_prefix));
             match value {
@@ -116,7 +121,12 @@ impl Etcd {
                 None => json!({ "request_delete_range": { "key": key } }),
             }
         });
-        self.transact(self.is_led_by(lease), operations.collect())
+        let key = to_base64(format!("{}{}", self.record_prefix, parts::LAST_SAVE));
+        let is_unchanged = match last_save {
+            Some(value) => json!({ "key": key, "target": "VALUE", "value": to_base64(value) }),
+            None => is_absent(&key),
+        };
+        self.transact(&[self.is_led_by(lease), is_unchanged], operations.collect())
     }
 
     /// The comparison that holds while this lease has the leader's key.
@@ -124,11 +134,15 @@ impl Etcd {
         json!({ "key": to_base64(&self.leader_key), "target": "LEASE", "lease": lease.to_string() })
     }
 
-    /// Carries out the operations if the comparison holds, and returns whether it did.
-    fn transact(&self, equality: Value, operations: Vec<Value>) -> Result<bool, String> {
-        let request = json!({ "compare": [equality], "success": operations });
+    /// Carries out the operations if the comparisons hold, and returns whether it did.
+    fn transact(&self, equalities: &[Value], operations: Vec<Value>) -> Result<bool, String> {
+        let request = json!({ "compare": equalities, "success": operations });
         Ok(self.gateway.call("kv/txn", &request, ANSWER_WITHIN)?["succeeded"] == true)
     }
+}
+
+fn is_absent(key: &str) -> Value {
+    json!({ "key": key, "target": "CREATE", "create_revision": "0" })
 }
 
 /// The ledger of one election's winner.
@@ -137,24 +151,28 @@ pub struct EtcdLedger {
     lease: Arc<Lease>,
     /// What etcd holds. Nobody else can write while we lead, and after a failed save we no longer do.
     stored: Parts,
-    mirror: FileLedger,
+    mirror: Mirror,
     was_found_behind: bool,
 }
 
 impl Ledger for EtcdLedger {
     fn save(&mut self, record: &Record) -> Result<(), String> {
-        let parts = parts::split(record);
+        let mut parts = parts::split(record);
+        let number = getrandom::u64().map_err(|error| error.to_string())?;
+        parts.insert(parts::LAST_SAVE.into(), number.to_string().into_bytes());
         let changes = parts::changes(&self.stored, &parts);
         let (history, last) = changes.split_at(changes.len().saturating_sub(CHANGES_A_TRANSACTION));
-        // The last is made even if it is empty, since a save also vouches that we still lead.
         for batch in history.chunks(CHANGES_A_TRANSACTION).chain([last]) {
             self.lease.renew_soon();
-            if !self.etcd.write(self.lease.id, batch)? {
-                return Err("etcd refused the job record, since this master no longer leads".into());
+            if !self.etcd.write(self.lease.id, self.stored.get(parts::LAST_SAVE), batch)? {
+                return Err(
+                    "etcd refused the job record, since this master no longer leads, or etcd has gone back"
+                        .into(),
+                );
             }
         }
         self.stored = parts;
-        mirror(&mut self.mirror, record);
+        self.mirror.replace(record);
         Ok(())
     }
 
@@ -164,13 +182,5 @@ impl Ledger for EtcdLedger {
 
     fn was_found_behind(&self) -> bool {
         self.was_found_behind
-    }
-}
-
-/// Copies the record to the master's folder, for commands that find nothing running and for a wiped etcd.
-/// A failure is only logged, since the job can do without the copy.
-fn mirror(folder: &mut FileLedger, record: &Record) {
-    if let Err(line) = folder.save(record) {
-        tracing::warn!("{line}");
     }
 }

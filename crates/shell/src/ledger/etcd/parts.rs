@@ -14,6 +14,8 @@ use crate::ledger::format::{self, RecordError};
 const JOB: &str = "job";
 const RELEASE: &str = "release";
 const RELEASED_MEMBERS: &str = "released-members";
+/// A random number that every save replaces, and that the next is conditional on.
+pub const LAST_SAVE: &str = "last-save";
 const EVENTS: &str = "events/";
 const EPOCHS: &str = "epochs/";
 
@@ -83,7 +85,7 @@ pub fn changes<'a>(old: &'a Parts, new: &'a Parts) -> Vec<(&'a str, Option<&'a [
     let changed = new.iter().filter(|(name, value)| old.get(*name) != Some(value));
     let mut changes: Vec<_> =
         gone.chain(changed.map(|(name, value)| (name.as_str(), Some(&value[..])))).collect();
-    changes.sort_by_key(|(name, _)| [JOB, RELEASE, RELEASED_MEMBERS].contains(name));
+    changes.sort_by_key(|(name, _)| [JOB, RELEASE, RELEASED_MEMBERS, LAST_SAVE].contains(name));
     changes
 }
 
@@ -114,7 +116,7 @@ mod tests {
         };
         let events = ((2 * serial).saturating_sub(199)..2 * serial).map(|it| event(it + 1)).collect();
         let epochs = (1..=serial).map(|serial| EpochFigures { serial, ..Default::default() }).collect();
-        Record { term: 1, state, link: Default::default(), corpus: Default::default(), epochs, events }
+        Record { epochs, events, ..Record::new(1, state) }
     }
 
     #[test]

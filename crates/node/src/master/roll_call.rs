@@ -1,0 +1,85 @@
+//! Ruling out that another master knows better, where the workers cannot.
+//!
+//! Workers that have all restarted may have come back on old disks, and the few that an operator has left cannot
+//! speak for the rest. Either is a quorum only once every master that they list has answered them, or an operator
+//! has said that the silent ones are stopped. The workers that are connected at that moment are *cleared*: for as
+//! long as they stay, they can have voted nowhere else.
+
+use std::time::Duration;
+
+use reshuffle_wire::election::RollCall;
+
+use super::{Master, callers::clipped};
+use crate::{Action, Exit, Outbox, Time, machine::ms};
+
+/// Time enough for a worker that knows as much as the standby to come.
+const MAKE_WAY_AFTER: Duration = ms(5000);
+
+impl Master {
+    pub(super) fn call_the_roll(&mut self, now: Time, out: &mut Outbox) {
+        if self.hears_quorum(now) {
+            return;
+        }
+        if self.may_found_the_job(now) || self.other_masters_are_no_further(now) {
+            self.clear_workers(true);
+        } else if self.ledger.is_shared()
+            && let Some((address, since)) = self.master_ahead(now)
+            && now >= since + MAKE_WAY_AFTER
+        {
+            self.deposed = true;
+            let cause = format!("the standby at {address} has a later record than etcd");
+            out.actions.push(Action::Exit(Exit::Deposed(cause)));
+        }
+    }
+
+    pub(super) fn clear_workers(&mut self, is_cleared: bool) {
+        for slot in self.workers.values_mut().filter(|slot| slot.link.is_some()) {
+            slot.votes.is_cleared = is_cleared;
+        }
+    }
+
+    /// With when each worker said hello.
+    fn roll_calls(&self, now: Time) -> impl Iterator<Item = (&RollCall, Time)> + Clone {
+        let live = self.workers.values().filter(move |slot| slot.is_live(now));
+        live.filter_map(|slot| Some((slot.report.as_ref()?.roll_call.as_deref()?, slot.told.hello_at)))
+    }
+
+    /// A new job must start while its standbys are not running. So one master may begin it without them: the one
+    /// that the workers list first, or that etcd or a launch has chosen.
+    fn may_found_the_job(&self, now: Time) -> bool {
+        let state = &self.record.state;
+        let is_chosen = self.ledger.is_shared() || state.roster.launch.id > 0;
+        state.release_since_launch().is_none()
+            && self.electorate.is_whole()
+            && (is_chosen || self.roll_calls(now).any(|(call, _)| call.is_first))
+    }
+
+    /// Whether some worker that lists them all has just heard from each. Not every worker need reach them.
+    pub(super) fn other_masters_are_no_further(&self, now: Time) -> bool {
+        let mut calls = self.roll_calls(now).map(|(call, _)| call);
+        let asked = self.workers.values().filter(|slot| slot.is_live(now) && slot.votes.knows_other_masters);
+        let most = calls.clone().map(|call| call.masters).max();
+        calls.clone().count() >= asked.count()
+            && calls.clone().all(|call| call.ahead.is_none())
+            && calls.any(|call| Some(call.masters) == most && call.silent.is_none())
+    }
+
+    fn master_ahead(&self, now: Time) -> Option<(String, Time)> {
+        self.roll_calls(now).find_map(|(call, since)| Some((clipped(call.ahead.clone()?), since)))
+    }
+
+    /// Why other masters cannot be ruled out, unless they can.
+    pub(super) fn doubt_about_other_masters(&self, now: Time) -> Option<String> {
+        let lists_others =
+            self.workers.values().any(|slot| slot.is_live(now) && slot.votes.knows_other_masters);
+        if !lists_others || self.other_masters_are_no_further(now) {
+            return None;
+        }
+        let silent = self.roll_calls(now).find_map(|(call, _)| call.silent.clone());
+        Some(match (self.master_ahead(now), silent) {
+            (Some((address, _)), _) => format!("the master at {address} has got further"),
+            (None, Some(address)) => format!("the master at {} does not answer", clipped(address)),
+            (None, None) => "the other masters have yet to answer".into(),
+        })
+    }
+}

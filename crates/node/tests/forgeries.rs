@@ -1,0 +1,139 @@
+//! A worker's key cannot make up a master's word.
+
+mod common;
+
+use common::{AnyLedger, Stage, WORKER, config, remembering};
+use reshuffle_node::{
+    LinkId,
+    master::{MasterConfig, Sealer},
+};
+use reshuffle_plan::Membership;
+use reshuffle_wire::{
+    control::{GoalProgress, JobState, Order, Release, RoleInfo, Seal, Term, ToMaster, WorkerReport},
+    election::{Ballot, Proposal, Voter},
+};
+
+const W0: LinkId = LinkId(10);
+const LIAR: LinkId = LinkId(20);
+const OURS: &[u8] = b"this job's key";
+
+fn blank_master(key: &[u8]) -> Stage {
+    Stage::start(MasterConfig { sealer: Sealer::new(key), ..config(1) }, None, AnyLedger { is_shared: false })
+}
+
+fn follow(stage: &mut Stage) {
+    // A master that has yet to hear a report waits for one.
+    stage.answer_polls(&[W0]);
+    stage.answer_polls(&[W0]);
+}
+
+/// It has put epoch 3 to the vote of its one worker.
+fn proposing(key: &[u8]) -> Stage {
+    let mut stage = blank_master(key);
+    stage.greet(W0, "w0", WORKER);
+    follow(&mut stage);
+    let progress = Some(GoalProgress { goal: 1, ready: Some(0), ..Default::default() });
+    let ready = WorkerReport { roster_version: 1, asking: Some(3), progress, ..Default::default() };
+    (0..3).for_each(|_| stage.say(W0, &ToMaster::Worker(ready.clone())));
+    stage
+}
+
+/// It has released that epoch. With what the worker then remembers.
+fn having_released(key: &[u8]) -> (Stage, JobState, Option<(Term, Seal)>) {
+    let mut stage = proposing(key);
+    follow(&mut stage);
+    let (mut state, mut seal) = (JobState::new(config(1).spec, stage.roster_of(W0), None), None);
+    for order in stage.orders_to(W0) {
+        if let Order::Direct(directive) = order {
+            seal = directive.seal.or(seal);
+            state.apply_release(directive.release);
+        }
+    }
+    assert_eq!(stage.status().epoch, Some(3));
+    (stage, state, seal)
+}
+
+fn forged(mut state: JobState, seal: Option<(Term, Seal)>) -> RoleInfo {
+    state.set_release(Release {
+        serial: 9,
+        epoch: 9,
+        checkpoint: None,
+        members: Membership::numbered(8).unwrap(),
+    });
+    remembering(Some(state), seal)
+}
+
+#[test]
+fn a_release_that_no_master_made_does_not_replace_the_record() {
+    let (mut stage, state, seal) = having_released(OURS);
+    stage.greet(LIAR, "visitor", forged(state, seal));
+    assert_eq!(stage.status().epoch, Some(3));
+    assert!(matches!(stage.orders_to(LIAR).next(), Some(Order::WrongJob(_))));
+}
+
+#[test]
+fn a_blank_master_takes_a_sealed_copy_over_any_other_whichever_comes_first() {
+    let (_, state, seal) = having_released(OURS);
+    for is_liar_first in [false, true] {
+        let mut hellos = [
+            (W0, "w0", remembering(Some(state.clone()), seal)),
+            (LIAR, "visitor", forged(state.clone(), seal)),
+        ];
+        hellos.rotate_left(is_liar_first.into());
+        let mut stage = blank_master(OURS);
+        for (link, name, role) in hellos {
+            stage.greet(link, name, role);
+        }
+        assert_eq!(stage.status().epoch, Some(3));
+    }
+}
+
+#[test]
+fn a_blank_master_resumes_from_a_disk_that_has_no_seal_or_that_of_other_credentials() {
+    let (_, state, seal) = having_released(b"the key before");
+    for seal in [seal, None] {
+        let mut stage = blank_master(OURS);
+        stage.greet(W0, "w0", remembering(Some(state.clone()), seal));
+        follow(&mut stage);
+        assert_eq!((stage.status().leads, stage.status().epoch), (true, Some(3)));
+    }
+}
+
+#[test]
+fn only_a_proposal_that_a_master_made_is_completed() {
+    let polls = proposing(OURS)
+        .orders_to(W0)
+        .filter_map(|it| if let Order::Poll(poll) = it { Some(poll) } else { None })
+        .collect::<Vec<_>>();
+    let poll = polls.last().unwrap();
+    for members in [1, 8] {
+        let (ballot, (serial, mut release)) =
+            (Ballot { term: 1, master: poll.master }, poll.proposal.clone().unwrap());
+        release.as_mut().unwrap().members = Membership::numbered(members).ok();
+        let accepted = Some(Proposal { ballot, serial, release });
+        let mut stage = blank_master(OURS);
+        stage.greet_as(
+            W0,
+            "w0",
+            WORKER,
+            Voter { promised: ballot, accepted, seal: poll.seal, ..Voter::default() },
+        );
+        follow(&mut stage);
+        assert_eq!(stage.status().epoch, (members == 1).then_some(3));
+    }
+}
+
+#[test]
+fn a_made_up_term_leaves_room_to_count_on() {
+    let wild = || Voter { promised: Ballot { term: u64::MAX / 2 - 1, master: 0 }, ..Voter::default() };
+    let (mut leader, ..) = having_released(OURS);
+    leader.greet_as(LIAR, "visitor", WORKER, wild());
+    follow(&mut leader);
+    assert_eq!((leader.status().leads, leader.status().term), (true, 1));
+
+    let mut blank = blank_master(OURS);
+    blank.greet_as(LIAR, "visitor", WORKER, wild());
+    blank.greet(W0, "w0", WORKER);
+    follow(&mut blank);
+    assert!(blank.status().leads && blank.status().term < 1 << 20);
+}
