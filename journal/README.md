@@ -139,6 +139,21 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 ### Masters
 
+- [Changes of membership were confirmed, and then lost](bug-changes-confirmed-and-lost.md)
+- [A release that trainers held was forgotten](bug-releases-forgotten-in-a-crash.md)
+- [A record of another run replaced this one's](bug-records-of-other-runs.md)
+- [etcd was trusted after it had lost data](bug-etcd-trusted-after-a-loss.md)
+- [A flipped bit in the record was believed](bug-the-record-had-no-checksum.md)
+- [A worker's key could make up a release, a vote or a term](bug-forged-records.md)
+- [Workers that had forgotten were a quorum](bug-quorums-that-had-forgotten.md)
+- [A replaced worker still had its vote](bug-one-name-voted-twice.md)
+- [Removing a majority split the job](bug-removing-a-majority.md)
+- [An epoch went to a worker that had just been removed](bug-a-removed-worker-was-released.md)
+- [A master did not outlive its disk's faults](bug-a-masters-disk.md)
+- [Followers stayed with a master whose name had moved](bug-a-moved-address.md)
+- [A replacement master exited on a changed file](bug-a-replacement-and-a-changed-file.md)
+- [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
+
 ### Security
 
 - [Any user of the machine could join a job](bug-other-users-on-loopback.md)

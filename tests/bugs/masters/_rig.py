@@ -26,7 +26,7 @@ SAMPLES = 240
 # here.
 FOUNDING_FLAGS = []
 # Given to a `members remove` that knowingly leaves no majority. Put any flag that this comes to need here.
-FORCING_FLAGS = []
+FORCING_FLAGS = ["--force"]
 
 
 def case(main):

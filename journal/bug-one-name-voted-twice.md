@@ -1,0 +1,14 @@
+# A replaced worker still had its vote
+
+**How it showed.** A frozen worker was replaced, and woke across a cut. Each of two masters had two votes of three.
+
+**Cause.** Votes were counted by name, and nothing recorded which process held it.
+
+**Fix.** The round that catches a process up tells every voter of it, and the newcomer of all earlier ones. Hellos carry that list. A master does not count a process that caught up before another of its name did.
+The round's majority is without that name, so it meets every later one in another worker.
+
+**Cost.** Some 30 bytes in each hello for each voter that has restarted.
+
+**Test.** `a_process_whose_name_another_has_taken_since_has_no_vote` in `crates/node/tests/quorums.rs`.
+
+**Cases.** `masters/replaced_worker_votes_twice`.

@@ -1,0 +1,16 @@
+# A record of another run replaced this one's
+
+**How it showed.** A standby's old folder overwrote the record in etcd, or lured restarted workers for ever. A worker's leftover folder gave a new job its members, or cost a running job its release.
+
+**Cause.** The run's id was compared in one place, and only where both sides had a release.
+
+**Fix.** A standing names its run, and nodes do not rank masters of different runs by progress. A standby refuses a folder of another run than etcd's. A copy of another run replaces nothing at a master
+that has a release. The roster keeps a digest of the job's first members, and a blank master takes a copy only if its `--workers` are those, the present members or the released ones, or if most of
+its workers bring that run.
+
+**Cost.** A replacement that is given unrelated `--workers` waits, and the workers' logs say why. A leftover with the same `--workers` is still resumed: it cannot be told from a job that has lost its other disks.
+
+**Tests.** In `tests/test_two_masters.py`: `test_a_standby_with_the_record_of_a_longer_run_lures_no_worker`, `test_the_folder_of_a_launch_that_released_nothing_does_not_rewrite_the_job` and
+`test_a_new_job_does_not_take_its_members_from_a_leftover_folder`. In `tests/test_etcd.py`: `test_a_standby_with_the_record_of_another_run_is_refused_before_it_is_needed`.
+
+**Cases.** `masters/standby_with_an_old_record`, `masters/standby_of_another_run_lures`, `masters/folder_of_a_failed_launch`, `masters/leftover_folder_sets_members`.
