@@ -1,14 +1,14 @@
 //! The time for which this machine's nodes run: with the command, and then for the other machines' sake.
 
 use std::{
-    env, fs,
+    env,
     path::Path,
     sync::atomic::Ordering,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use reshuffle_folder::refuse_planted;
+use reshuffle_folder::write_output;
 use reshuffle_node::Time;
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
@@ -144,9 +144,7 @@ impl<'a> Session<'a> {
         self.take_status(recorded.map(|record| record.status()));
         self.ask_for_status();
         let page = report::render(self.status.as_ref().context("no master has answered")?)?;
-        refuse_planted(path)
-            .and_then(|()| fs::write(path, page))
-            .with_context(|| format!("cannot write {}", path.display()))
+        write_output(path, page.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn variables(&self) -> Result<Vec<(&'static str, String)>> {
