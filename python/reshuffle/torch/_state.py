@@ -96,7 +96,10 @@ def checkpoint_for(state: State, division: Division) -> str:
 
 def check_job(state: State, job: str) -> None:
     if state.get("job", job) != job:
-        other_way = "start the job with the corpus, --seed, --scheme and --spare that it had"
+        other_way = (
+            "start the job with the corpus, --seed, --scheme and --spare that it had, "
+            "and with --corpus-rules 0.1.0 if 0.1.0 began it"
+        )
         raise _mismatch(state, "job", job, other_way)
 
 
