@@ -132,6 +132,19 @@ fn ask_one(
     Err(OperatorError::Unreachable(format!("{master}: {cause}")))
 }
 
+/// Puts a request to every master at once, and returns the answers of those that give one in time.
+pub fn ask_all(masters: &[String], request: &ToMaster, security: &Security, timeout: Duration) -> Vec<Order> {
+    let ask = |master: &String| {
+        let mut link = MasterLink { address: master.clone(), stream: None };
+        let body = link.exchange(request, security, timeout).ok()?;
+        message::decode::<FromMaster>(&body).ok().map(|answer| answer.order)
+    };
+    thread::scope(|scope| {
+        let askers: Vec<_> = masters.iter().map(|master| scope.spawn(move || ask(master))).collect();
+        askers.into_iter().filter_map(|asker| asker.join().ok()?).collect()
+    })
+}
+
 /// Connects when it is first used, and never again.
 struct MasterLink {
     address: String,
