@@ -12,14 +12,13 @@ import pyarrow.parquet as pq
 import pytest
 
 import reshuffle
-from cluster import Cluster, assert_whole
+from cluster import PATIENCE_S, Cluster, assert_whole
 from launches import finish, train
 from stored_state import BATCH, EPOCH, MACHINES, STORED, WORKERS, dataset_of, keys_of, keys_on, loader_of
 from test_bad_files import tar_of
 from test_bad_input import assert_refused
 from test_formats import table_of_every_type, write_rows_whose_longest_alone_do_not_compress
 from test_selection import write_files
-from test_versions import refusal
 
 VERSIONS = ["0.1.0"]
 
@@ -136,7 +135,11 @@ def test_a_job_on_a_corpus_that_now_reads_otherwise_goes_on_only_with_the_flag(u
         "--metrics",
         "127.0.0.1:0",
     ]
-    assert " ".join(FIRST_RULES) in refusal("reshuffle", *master, *same_line)
+    # Its warnings come from another thread, before or after the error.
+    argv = ["reshuffle", *map(str, master + same_line)]
+    done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 2
+    assert re.search(f"^error: .*{' '.join(FIRST_RULES)}", done.stderr, re.MULTILINE), done.stderr
     assert (cluster.run / "manifest").read_bytes() == manifest
     with Cluster(folder, cluster.run, 1, *flags, *FIRST_RULES) as resumed:
         assert resumed.epoch(1)["w0"].job == job
@@ -147,6 +150,11 @@ def test_a_job_on_rows_that_read_as_before_needs_no_flag(up, folder):
     cluster = up(1, *FIRST_RULES, corpus=folder)
     job = cluster.epoch(0)["w0"].job
     cluster.stop()
+    (folder / "a.jsonl").write_text("{}")
+    assert_refused(
+        ["up", "--dir", cluster.run, "--corpus", folder, "--workers", 1], "a.jsonl changed", "undo"
+    )
+    write_files(folder, "a.jsonl")
     with Cluster(folder, cluster.run, 1) as resumed:
         part = resumed.epoch(1)["w0"]
         assert (part.job, reshuffle.row(part[0])) == (job, {"id": 12})

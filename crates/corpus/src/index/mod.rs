@@ -56,12 +56,13 @@ fn open_or_make(
     let storage = source::connect(location)?;
     options.check(location)?;
     let meter = ProgressMeter::new(progress);
-    let is_current = |manifest: &Manifest| is_current(&storage, manifest, &options.selection, &meter);
+    let is_current =
+        |manifest: &Manifest, selection: &Selection| is_current(&storage, manifest, selection, &meter);
     refuse_planted(manifest_path).map_err(CorpusError::writing(manifest_path))?;
     // The usual case takes no lock, so that nodes start side by side and a manifest may be read-only.
     if !options.refresh
         && let Some(manifest) = existing(manifest_path)?
-        && is_current(&manifest)?
+        && is_current(&manifest, &options.selection)?
     {
         return Ok(manifest);
     }
@@ -69,14 +70,20 @@ fn open_or_make(
     location.refuse_path_inside("manifest", manifest_path)?;
     let _lock = meter.lock(&beside(manifest_path, ".lock")).map_err(CorpusError::writing(manifest_path))?;
     match (&storage, existing(manifest_path)?) {
-        (_, Some(manifest)) if !options.refresh && is_current(&manifest)? => Ok(manifest),
+        (_, Some(manifest)) if !options.refresh && is_current(&manifest, &options.selection)? => Ok(manifest),
         (Storage::Synthetic(synthetic), _) => synthetic::index(synthetic, manifest_path, &meter),
-        (Storage::Files(source), old) => {
-            let rules = options.selection.rules;
-            let changes_rules = !options.refresh && old.as_ref().is_some_and(|old| !old.follows(rules));
-            files::index(&**source, old, manifest_path, options, &meter)
-                .map_err(|error| if changes_rules { error.after_change_of_rules(rules) } else { error })
+        (Storage::Files(source), Some(old)) if !options.refresh && !old.follows(options.selection.rules) => {
+            let index = |options| files::index(&**source, Some(old.clone()), manifest_path, options, &meter);
+            let as_before = IndexOptions { selection: old.origin().selection(), ..options.clone() };
+            index(options).or_else(|error| {
+                // A file that has really changed is named as such.
+                if matches!(error, CorpusError::Changed { .. }) && !is_current(&old, &as_before.selection)? {
+                    index(&as_before)?;
+                }
+                Err(error.after_change_of_rules(options.selection.rules))
+            })
         }
+        (Storage::Files(source), old) => files::index(&**source, old, manifest_path, options, &meter),
     }
 }
 
