@@ -3,6 +3,8 @@
 docs/accelerate.md has the commands.
 """
 
+import shutil
+
 import torch
 from accelerate import Accelerator
 from common import BATCH, SAVE_EVERY_STEPS, accuracy, decode, make_model, make_optimizer, make_parser
@@ -10,6 +12,16 @@ from torch.utils.data import DataLoader
 
 import reshuffle.accelerate
 import reshuffle.torch
+
+
+def save(accelerator, output, number):
+    """Renames a checkpoint once every rank has written its part, so that a kill never leaves half of one."""
+    accelerator.save_state(output / "unfinished")
+    accelerator.wait_for_everyone()
+    if accelerator.is_main_process:
+        (output / "unfinished").rename(output / f"checkpoint-{number}")
+        shutil.rmtree(output / f"checkpoint-{number - 1}", ignore_errors=True)
+    accelerator.wait_for_everyone()
 
 
 def main():
@@ -20,9 +32,9 @@ def main():
 
     model = make_model()
     model, optimizer = accelerator.prepare(model, make_optimizer(model))
-    checkpoint = options.output / "checkpoint"
-    if checkpoint.exists():
-        accelerator.load_state(checkpoint)
+    saves = max((int(path.name.split("-")[1]) for path in options.output.glob("checkpoint-*")), default=0)
+    if saves:
+        accelerator.load_state(options.output / f"checkpoint-{saves}")
 
     for _epoch in range(loader.next_epoch, options.epochs):
         for step, (images, labels) in enumerate(loader, 1):
@@ -31,7 +43,8 @@ def main():
                 optimizer.step()
                 optimizer.zero_grad()
             if step % SAVE_EVERY_STEPS == 0:
-                accelerator.save_state(checkpoint)
+                saves += 1
+                save(accelerator, options.output, saves)
     accelerator.print(f"accuracy {accuracy(accelerator.unwrap_model(model), options.digits):.3f}")
     accelerator.end_training()
 

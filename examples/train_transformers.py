@@ -8,7 +8,7 @@ from common import BATCH, SAVE_EVERY_STEPS, accuracy, decode, make_model, make_o
 from transformers import TrainingArguments
 
 import reshuffle.torch
-from reshuffle.transformers import Trainer  # reshuffle
+from reshuffle.transformers import Trainer, last_checkpoint  # reshuffle
 
 
 class Classifier(torch.nn.Module):
@@ -42,7 +42,7 @@ def main():
     trainer = Trainer(
         classifier, arguments, train_dataset=dataset, optimizers=(make_optimizer(classifier), None)
     )
-    trainer.train(resume_from_checkpoint=any(options.output.glob("checkpoint-*")))
+    trainer.train(resume_from_checkpoint=last_checkpoint(options.output))
     trainer.accelerator.print(f"accuracy {accuracy(classifier.model, options.digits):.3f}")
 
 

@@ -121,6 +121,14 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [The Trainer's `eval_loss` was too high](bug-eval-loss-weighed-twice.md)
 - [The validation split was divided again behind a wrapper](bug-validation-divided-behind-a-wrapper.md)
 - [Spawned ranks shared one dataset's memory](bug-spawned-ranks-shared-a-cursor.md)
+- [A pass that began before `set_epoch` mixed two epochs](bug-pass-began-before-set-epoch.md)
+- [A count or a length stood for the wrong samples](bug-counts-that-named-no-samples.md)
+- [The checks missed divisions, and ended right programs](bug-checks-guessed-from-one-rank.md)
+- [A `Subset` held out samples that had been trained on](bug-subset-held-out-trained-samples.md)
+- [An error in a transform ended the epoch in silence](bug-transform-error-ended-the-epoch.md)
+- [Validation counted samples twice, or weighed them wrongly](bug-validation-counted-samples-unequally.md)
+- [Validation raised while a lost machine awaited its eviction](bug-validation-did-not-wait-for-eviction.md)
+- [A kill during a save broke the next run of two examples](bug-examples-killed-while-saving.md)
 
 ### The corpus
 

@@ -16,7 +16,8 @@ batch its counts also stay skewed, so that it takes a later checkpoint in mid-ep
 - An epoch's whole length comes from the job, and not from `len(dataset)`.
 
 **Cost.** More of Lightning's private names: its loop's saved counts, and `on_run_start`. The wait for the first epoch comes before `on_train_start`
-and `on_train_begin`.
+and `on_train_begin`,
+also in a resume that has nothing left to train.
 
 **Tests.** `test_stop_and_resume.py`, which peeks on one rank in every hook. In `test_epoch_loader.py`:
 `test_lightning_goes_on_with_an_epoch_that_a_stop_cut_short`, `test_lightning_resumes_again_and_again_under_limit_train_batches`,

@@ -1,21 +1,37 @@
 """Starts the ranks of an example as torchrun would, and records them: launch_example.py NAME RECORD ARGUMENTS
 
 Importing a framework takes longer than the training, so this imports it once and forks the ranks. Each line
-of input is a launch, {"sockets": one a machine, "ranks": on each, "port": P, "crash_after": steps}, and is
-answered with a line of exit codes.
+of input is a launch, {"sockets": one a machine, "ranks": on each, "port": P, "crash_after": steps,
+"crash_in_save": number}, and is answered with a line of exit codes.
 """
 
 import importlib
+import itertools
 import json
 import multiprocessing
 import os
 import sys
 from pathlib import Path
 
+import torch
+
 from training_record import start_recording
 
 
-def run_rank(example, record, rank, sockets, ranks, port, crash_after):
+def crash_in_a_save(number):
+    """Leaves the optimizer's file of that checkpoint empty."""
+    saves, save = itertools.count(1), torch.save
+
+    def save_or_crash(state, path, *options, **more):
+        if Path(path).stem == "optimizer" and next(saves) == number:
+            Path(path).write_bytes(b"")
+            os._exit(1)
+        save(state, path, *options, **more)
+
+    torch.save = save_or_crash
+
+
+def run_rank(example, record, rank, sockets, ranks, port, crash_after, crash_in_save):
     machine, local_rank = divmod(rank, ranks)
     variables = {
         "RESHUFFLE_SOCKET": sockets[machine],
@@ -31,6 +47,8 @@ def run_rank(example, record, rank, sockets, ranks, port, crash_after):
     }
     os.environ.update({name: str(value) for name, value in variables.items()})
     start_recording(record, crash_after)
+    if crash_in_save:
+        crash_in_a_save(crash_in_save)
     example.main()
 
 

@@ -4,6 +4,7 @@ Another batch size stands in for another number of machines: both change how man
 """
 
 import json
+import pickle
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
@@ -272,6 +273,65 @@ def test_short_passes_over_the_same_batches_raise_but_one_may_precede_training(o
     dataset.set_epoch(1)
     with pytest.raises(reshuffle.EpochRepeated):
         short_passes(3)
+
+
+def test_a_new_loader_may_begin_epoch_0_again_only_for_a_new_optimizer(open_dataset):
+    dataset = open_dataset()
+
+    def train_an_epoch(step):
+        for _ in EpochLoader(DataLoader(dataset, 8)):
+            step()
+
+    train_an_epoch(stepper())
+    train_an_epoch(step := stepper())
+    with pytest.raises(reshuffle.EpochRepeated, match="keep one loader"):
+        train_an_epoch(step)
+
+
+def test_a_peek_at_all_of_a_short_epoch_does_not_end_the_pass_around_it(open_dataset, order):
+    loader, step, trained = EpochLoader(DataLoader(open_dataset(), 60)), stepper(), []
+    for batch in loader:
+        if not trained:
+            list(islice(loader, 3))
+        trained += numbers_in([batch])
+        step()
+        loader.state_dict()
+    assert trained + numbers_in(loader) == order
+
+
+def test_a_compiled_step_is_seen_and_compiled_only_once(open_dataset, order):
+    model, graphs = Model(), []
+    optimizer, loader = torch.optim.SGD(model.parameters()), EpochLoader(DataLoader(open_dataset(), 8))
+    model(torch.ones(1))["loss"].backward()
+    step = torch.compile(lambda: optimizer.step(), backend=lambda graph, _: graphs.append(graph) or graph)
+    for number, _ in enumerate(islice(loader, 6), 1):
+        if number < 6:
+            step()
+    assert len(graphs) == 1
+    assert rest_after(loader.state_dict(), open_dataset) == order[40:]
+
+
+def test_a_loader_may_be_pickled(up):
+    loader = EpochLoader(DataLoader(Dataset(up(1).socket("w0"), tail="pad"), 8))
+    list(islice(loader, 5))
+    assert pickle.loads(pickle.dumps(loader)).state_dict() == loader.state_dict()
+
+
+def test_a_position_from_before_the_first_step_leaves_out_its_batches(open_dataset, order):
+    loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
+    _optimizer = torch.optim.SGD(model.parameters())
+    for batch in islice(loader, 2):
+        model(**batch)["loss"].backward()
+    assert rest_after(loader.state_dict(), open_dataset) == order
+
+
+def test_one_rank_may_peek_before_the_others_have_come_to_the_epoch(up):
+    socket = up(1).socket("w0")
+    loader = EpochLoader(DataLoader(Dataset(socket, tail="pad", local=(0, 2), timeout=2), 8))
+    batch = None
+    with suppress(reshuffle.Timeout):
+        batch = next(iter(loader))
+    assert batch
 
 
 def prepared_by_accelerate(loader):

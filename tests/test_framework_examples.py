@@ -35,12 +35,14 @@ def example(digits, tmp_path):
             stack.enter_context(launcher)
             stack.callback(os.killpg, launcher.pid, signal.SIGKILL)
 
-            def launch(sockets, ranks, checkpoint_after=None):
+            def launch(sockets, ranks, checkpoint_after=None, crash_in_save=None):
                 """Each rank's steps that count: to the end, or to a checkpoint that a crash then follows."""
-                crash_after = checkpoint_after and checkpoint_after + LOST_STEPS
+                crash_after = (
+                    checkpoint_after + LOST_STEPS if checkpoint_after and not crash_in_save else None
+                )
                 order = {"sockets": sockets, "ranks": ranks, "port": free_port(), "crash_after": crash_after}
-                print(json.dumps(order), file=launcher.stdin, flush=True)
-                assert set(json.loads(launcher.stdout.readline())) == {1 if crash_after else 0}
+                print(json.dumps(order | {"crash_in_save": crash_in_save}), file=launcher.stdin, flush=True)
+                assert set(json.loads(launcher.stdout.readline())) == {1 if checkpoint_after else 0}
                 record = take_record(tmp_path)
                 assert len(record) == len(sockets) * ranks
                 assert not crash_after or {len(steps) for steps in record} == {crash_after}
@@ -68,6 +70,13 @@ def test_every_sample_is_trained_on_once_an_epoch_across_resumes(
     third = launch(sockets[:2], 2)
     assert (second[0][0]["epoch"], second[0][-1]["epoch"], third[0][0]["epoch"]) == (0, 1, 1)
     assert_each_once(first + second + third, digits, EPOCHS, padding=[0, 3, 3])
+
+
+@pytest.mark.parametrize("name", ["train_transformers", "train_accelerate"])
+def test_a_kill_during_a_save_costs_only_that_checkpoint(up, digits, example, name):
+    sockets, launch = [up(1, corpus=digits / "train").socket("w0")], example(name, epochs=1)
+    first = launch(sockets, 1, checkpoint_after=10, crash_in_save=3)
+    assert_each_once(first + launch(sockets, 1), digits, epochs=1, padding=0)
 
 
 def test_ranks_with_one_data_parallel_rank_get_the_same_batches(up, digits, example):

@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import multiprocessing
 import random
 import traceback
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ import pytest
 from accelerate import skip_first_batches
 from torch.utils.data import (
     BatchSampler,
+    ConcatDataset,
     DataLoader,
     DistributedSampler,
     IterableDataset,
@@ -21,8 +23,9 @@ from torch.utils.data import (
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, in_parallel, write_corpus
-from reshuffle.torch import Dataset
+from cluster import PATIENCE_S, in_parallel, wait_until, write_corpus
+from reshuffle.torch import Dataset, EpochLoader, load_loader_state
+from test_dataset import run_group
 
 BATCH = 4
 SAMPLES = 101
@@ -447,3 +450,191 @@ def test_the_checks_can_be_turned_off(up):
     loader = DataLoader(dataset, BATCH, sampler=DistributedSampler(dataset, 2, 0), **FORK)
     assert [len(read(loader)) for _ in range(3)] == [51] * 3
     assert dataset.state_dict(consumed=BATCH)["start"] == BATCH
+
+
+class Counted:
+    """Counts its reads in all processes, so that a test can wait for a loader to have read ahead."""
+
+    def __init__(self, dataset):
+        self.dataset, self.reads = dataset, multiprocessing.Value("i", 0)
+
+    def __len__(self):
+        return len(self.dataset)
+
+    def __getitem__(self, index):
+        item = self.dataset[index]
+        with self.reads.get_lock():
+            self.reads.value += 1
+        return item
+
+
+@pytest.mark.parametrize("is_endless", [False, True])
+def test_a_pass_that_has_read_ahead_raises_after_set_epoch(dataset, is_endless):
+    counted = Counted(dataset)
+    sampler = itertools.cycle(range(SAMPLES)) if is_endless else None
+    batches = iter(DataLoader(counted, BATCH, sampler=sampler, **FORK))
+    wait_until(lambda: counted.reads.value == 4 * BATCH, "the loader has read ahead")
+    dataset.set_epoch(1)
+    with pytest.raises(reshuffle.EpochRepeated, match="make a new iterator"):
+        read(batches, 5)
+    del batches  # see `read`
+
+
+def test_a_count_of_batches_that_may_overtake_each_other_is_refused(dataset):
+    batches = iter(DataLoader(dataset, BATCH, in_order=False, **FORK))
+    # Only the first process keeps count, and the second may be faster.
+    while dataset.part.keys[0] not in next(batches):
+        pass
+    with pytest.raises(reshuffle.Error, match="in_order=False"):
+        dataset.state_dict(consumed=BATCH)
+    del batches  # see `read`
+
+
+class Noting(Wrapper):
+    def __init__(self, dataset):
+        super().__init__(dataset)
+        self.length = len(dataset)
+
+    def __len__(self):
+        return self.length
+
+
+@inline_or_forked
+@pytest.mark.parametrize("wrap", [Noting, lambda it: ConcatDataset([it, ["other"] * 200])])
+def test_a_wrapper_that_keeps_a_resumed_length_raises_in_the_next_epoch(dataset, wrap, processes):
+    dataset.load_state_dict(dataset.state_dict(consumed=70))
+    loader = DataLoader(wrap(dataset), BATCH, **processes)
+    read(loader)
+    dataset.set_epoch(1)
+    with pytest.raises(reshuffle.Error, match="70 samples would never"):
+        read(loader, 1)
+    assert read(DataLoader(wrap(dataset), BATCH, **processes))[:SAMPLES] == dataset.part.keys
+
+
+@inline_or_forked
+def test_subsets_that_hold_out_the_first_samples_raise_in_the_second_epoch(dataset, processes):
+    held_out, training = (
+        DataLoader(Subset(dataset, part), BATCH, **processes) for part in (range(8), range(8, SAMPLES))
+    )
+    # One alone only leaves samples out.
+    for epoch in range(2):
+        dataset.set_epoch(epoch)
+        read(training)
+    read(held_out)
+    dataset.set_epoch(2)
+    with pytest.raises(reshuffle.DividedTwice, match="--validation"):
+        read(training, 1)
+
+
+@pytest.mark.parametrize("error", [StopIteration, IndexError])
+def test_an_error_in_a_transform_does_not_pass_for_the_end(dataset, error):
+    def fail(*_):
+        raise error
+
+    with pytest.raises((reshuffle.Error, IndexError)):
+        read(EpochLoader(DataLoader(dataset, BATCH, collate_fn=fail)))
+    dataset.transform = fail
+    for items in (dataset, DataLoader(dataset, BATCH)):
+        with pytest.raises(reshuffle.Error, match=f"transform raised {error.__name__}"):
+            list(items)
+
+
+@inline_or_forked
+def test_a_bare_count_of_a_wrappers_batches_is_refused(dataset, processes):
+    class Forwarding(Counted):
+        def state_dict(self):
+            return self.dataset.state_dict()
+
+        def load_state_dict(self, state):
+            self.dataset.load_state_dict(state)
+
+    def stop_and_resume(wrap):
+        dataset.set_epoch(0)
+        first, second = (StatefulDataLoader(wrap(dataset), BATCH, **processes) for _ in range(2))
+        keys = read(first, 5)
+        load_loader_state(second, copy.deepcopy(first.state_dict()))
+        return keys + read(second)
+
+    assert stop_and_resume(Forwarding) == dataset.part.keys
+    with pytest.raises(reshuffle.StateMismatch, match="only a count of batches"):
+        stop_and_resume(Counted)
+
+
+class Views(IterableDataset):
+    def __init__(self, dataset, group):
+        self.dataset, self.group = dataset, group
+
+    def __iter__(self):
+        for index in IterableWrapper(range(SAMPLES), range(SAMPLES)):
+            yield from self.group([self.dataset[index], self.dataset[index]])
+
+
+@inline_or_forked
+@pytest.mark.parametrize("group", [lambda views: views[:1], list], ids=["one-item", "two-items"])
+def test_an_iterable_may_make_several_views_of_each_sample(dataset, group, processes):
+    assert set(read(DataLoader(Views(dataset, group), BATCH, **processes))) == set(dataset.part.keys)
+
+
+def test_an_iterable_that_packs_samples_raises_when_it_wraps_round(dataset):
+    class Packed(IterableDataset):
+        def __iter__(self):
+            indices = itertools.cycle(range(SAMPLES))
+            while True:
+                yield [dataset[next(indices)] for _ in range(5)][-1]
+
+    with pytest.raises(reshuffle.EpochRepeated):
+        read(DataLoader(Packed(), 2), 2 * SAMPLES // 10)
+
+
+def test_a_shuffled_half_from_a_list_raises_in_the_first_pass(dataset):
+    with pytest.raises(reshuffle.DividedTwice, match="a whole pass reads half"):
+        read(DataLoader(dataset, BATCH, sampler=MadeOnDemand(lambda: shuffled(SAMPLES)[::2])))
+    dataset.set_epoch(0)
+    assert_one_pass(read(DataLoader(dataset, BATCH, sampler=MadeOnDemand(lambda: shuffled(SAMPLES)))), {})
+
+
+def test_a_division_by_hand_raises_in_a_jobs_only_epoch(up):
+    socket = up(1).socket("w0")
+
+    def is_refused(rank):
+        dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S, local=(rank, 2))
+        dataset.set_epoch(0)
+        share = (index for index in shuffled(len(dataset))[rank::2])
+        try:
+            read(DataLoader(dataset, BATCH, sampler=share))
+        except reshuffle.DividedTwice:
+            return True
+        return False
+
+    assert any(in_parallel(is_refused, range(2)))
+
+
+def divide_or_stop_half_way(rank, socket):
+    dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S)
+    dataset.set_epoch(0)
+    length, epochs = len(dataset), itertools.count(1)
+    half = length // 2
+
+    def read_and_go_on(indices, processes):
+        read(DataLoader(IterableWrapper(dataset, indices), BATCH, **processes))
+        dataset.set_epoch(next(epochs))
+
+    for processes in ({}, FORK):
+        for share in shuffled(length)[rank::2], range(rank * half, (rank + 1) * half):
+            with pytest.raises(reshuffle.DividedTwice, match="read only 1 in 2"):
+                read_and_go_on(share, processes)
+        for order in range(length), shuffled(length), random.Random(rank).sample(range(length), length):
+            read_and_go_on(order[:half], processes)
+
+
+def test_ranks_tell_a_division_from_an_early_stop_by_asking_each_other(up, large_corpus, tmp_path):
+    run_group(tmp_path, divide_or_stop_half_way, [up(1, corpus=large_corpus).socket("w0")] * 2)
+
+
+def test_a_peek_and_a_pass_make_the_same_calls_if_processes_read_the_whole_epoch_ahead(dataset):
+    """So nothing in a dataset can let a peek and a pass through, and yet refuse two passes."""
+    counted = Counted(dataset)
+    batches = iter(DataLoader(counted, 32, **FORK))
+    wait_until(lambda: counted.reads.value == SAMPLES, "all is read, with no batch taken")
+    assert len(read(batches)) == SAMPLES
+    assert counted.reads.value == SAMPLES

@@ -1,6 +1,7 @@
 """A validation split comes from the same job, each sample once, and crosses the link once."""
 
 import json
+import logging
 import pickle
 import shutil
 import statistics
@@ -8,12 +9,16 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import torch.distributed as dist
+import torch.multiprocessing
 import torchvision
 from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, assert_whole, in_parallel, torchrun, wait_until, write_corpus
-from reshuffle.torch import ImageFolder, ValidationImageFolder
+from reshuffle.torch import Dataset, ImageFolder, ValidationDataset, ValidationImageFolder, ValidationLoader
+from test_dataset import keys_of as keys_in
+from test_dataset import run_group
 from test_image_folder import write_images
 
 
@@ -157,5 +162,46 @@ def test_frameworks_count_each_sample_once(up, corpus, tmp_path):
         results = json.loads((tmp_path / f"rank{rank}.json").read_text())
         for name in ("with_pytorch", "with_replicas", "with_accelerate", "with_transformers"):
             assert sorted(results[name]["numbers"]) == numbers, name
+        assert sorted(results["with_a_split_model"]["numbers"]) == numbers
+        assert results["with_lightning"]["logged"] == pytest.approx(statistics.mean(numbers))
         for name in ("with_lightning", "with_transformers"):
             assert results[name]["loss"] == pytest.approx(statistics.mean(numbers)), name
+
+
+def make_datasets_and_then_the_group(rank, rendezvous, socket):
+    training, split = Dataset(socket, tail="pad"), ValidationDataset(socket)
+    dist.init_process_group("gloo", rendezvous, rank=rank, world_size=2)
+    assert len(training) == 51
+    with pytest.raises(reshuffle.Error, match="made before the process group"):
+        len(split)
+    training.set_epoch(0)
+    assert keys_in(DataLoader(split, 4)) == split.part.keys[rank::2]
+    dist.barrier()
+    dist.destroy_process_group()
+
+
+def test_datasets_may_be_made_before_a_group_that_no_launcher_describes(up, corpus, tmp_path):
+    write_split(tmp_path / "corpus", 24)
+    arguments = f"file://{tmp_path}/rendezvous", up(1, "--validation", "val").socket("w0")
+    torch.multiprocessing.spawn(make_datasets_and_then_the_group, arguments, nprocs=2)
+
+
+def validate_before_the_other_machine_is_removed(_rank, socket):
+    class RemoveOnceWaiting(logging.Handler):
+        def emit(self, _record):
+            subprocess.run(["reshuffle", "members", Path(socket).parents[2], "remove", "w1"], check=True)
+            logging.getLogger("reshuffle").removeHandler(self)
+
+    loader = DataLoader(ValidationDataset(socket, timeout=PATIENCE_S), 4)
+    with pytest.raises(reshuffle.MembershipMismatch):
+        ValidationLoader(loader)
+    _training = Dataset(socket, tail="pad", elastic=True)
+    logging.getLogger("reshuffle").addHandler(RemoveOnceWaiting())
+    assert len(set(keys_in(ValidationLoader(loader)))) == 12
+
+
+def test_an_elastic_job_waits_for_its_members_to_validate(up, corpus, tmp_path):
+    write_split(tmp_path / "corpus", 12)
+    cluster = up(2, "--validation", "val")
+    cluster.epoch(0)
+    run_group(tmp_path, validate_before_the_other_machine_is_removed, [cluster.socket("w0")])

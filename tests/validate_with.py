@@ -16,6 +16,7 @@ import torch.distributed as dist
 import torchmetrics
 import transformers
 from accelerate import Accelerator
+from torch.distributed.device_mesh import init_device_mesh
 from torch.utils.data import ConcatDataset, DataLoader, DistributedSampler
 
 import reshuffle.accelerate
@@ -60,6 +61,7 @@ def with_lightning():
             loss = self.model(**batch)["loss"]
             self.loss.update(loss, weight=len(batch["labels"]))
             self.log("loss", self.loss)
+            self.log("logged", loss, sync_dist=True, batch_size=len(batch["labels"]))
             dist.barrier()  # as a sharded model's every step is collective
 
         def configure_optimizers(self):
@@ -71,7 +73,7 @@ def with_lightning():
         accelerator="cpu", strategy="ddp", devices=RANKS, max_epochs=2, val_check_interval=0.5, **quiet
     )
     trainer.fit(Module(), datamodule=data)
-    return {"loss": trainer.callback_metrics["loss"].item()}
+    return {name: value.item() for name, value in trainer.callback_metrics.items()}
 
 
 def with_pytorch():
@@ -108,6 +110,15 @@ def with_accelerate():
     with pytest.raises(reshuffle.DividedTwice, match="BatchSamplerShard"):
         list(accelerator.prepare(DataLoader(dataset, BATCH)))
     loader = reshuffle.accelerate.prepare_validation(accelerator, DataLoader(dataset, 1))
+    gathered = [reshuffle.accelerate.gather_uneven(accelerator, batch)["labels"] for batch in loader]
+    return {"numbers": torch.cat(gathered).tolist()}
+
+
+def with_a_split_model():
+    """A mesh stands in for tensor parallelism, which needs GPUs."""
+    accelerator = Accelerator(cpu=True)
+    accelerator.state.device_mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("dp_replicate", "tp"))
+    loader = reshuffle.accelerate.prepare_validation(accelerator, DataLoader(datasets()[1], BATCH))
     gathered = [reshuffle.accelerate.gather_uneven(accelerator, batch)["labels"] for batch in loader]
     return {"numbers": torch.cat(gathered).tolist()}
 
@@ -165,6 +176,7 @@ if __name__ == "__main__":
         with_accelerate,
         with_transformers,
         with_a_language_model,
+        with_a_split_model,
     ]
     (FOLDER / f"rank{RANK}.json").write_text(json.dumps({run.__name__: run() for run in runs}))
     dist.barrier()

@@ -1,5 +1,6 @@
 """Training with Accelerate: see docs/accelerate.md. Needs the `accelerate` extra."""
 
+import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -15,6 +16,9 @@ __all__ = ["data_parallel_rank", "gather_uneven", "prepare", "prepare_validation
 
 # These may change the weights with no step of a PyTorch optimizer.
 OWN_OPTIMIZERS = (DistributedType.DEEPSPEED, DistributedType.MEGATRON_LM)
+
+# Known once a loader has been prepared.
+_data_parallel_ranks: weakref.WeakKeyDictionary[Accelerator, int] = weakref.WeakKeyDictionary()
 
 
 def prepare(accelerator: Accelerator, loader: DataLoader[Any]) -> EpochLoader:
@@ -40,15 +44,23 @@ def prepare_validation(accelerator: Accelerator, loader: DataLoader[Any]) -> Val
 
 
 def gather_uneven(accelerator: Accelerator, tensors: Any) -> Any:
-    """Joins every rank's tensors, which may be nested and may differ in their first dimension."""
+    """Joins every rank's tensors, which may be nested and may differ in their first dimension.
+
+    Of the ranks that split one model, and so have the same batches, only the first counts.
+    """
+    dp_rank = _data_parallel_ranks.get(accelerator, accelerator.process_index)
 
     def gather(tensor: torch.Tensor) -> torch.Tensor:
         tensor = torch.atleast_1d(tensor)
-        lengths = accelerator.gather(torch.tensor([len(tensor)], device=tensor.device)).tolist()
+        own = torch.tensor([[len(tensor), dp_rank]], device=tensor.device)
+        lengths, replicas = accelerator.gather(own).T.tolist()
         padded = tensor.new_zeros((max(lengths), *tensor.shape[1:]))
         padded[: len(tensor)] = tensor
         by_rank = accelerator.gather(padded).unflatten(0, (len(lengths), max(lengths)))
-        return torch.cat([own[:length] for own, length in zip(by_rank, lengths, strict=True)])
+        firsts: dict[int, int] = {}
+        for rank, replica in enumerate(replicas):
+            firsts.setdefault(replica, rank)
+        return torch.cat([by_rank[rank][: lengths[rank]] for rank in firsts.values()])
 
     return recursively_apply(gather, tensors, error_on_other_type=True)
 
@@ -61,7 +73,8 @@ def data_parallel_rank(accelerator: Accelerator) -> int:
         )
     # It follows from the backend and its device mesh, and shows only in a loader that has been prepared.
     probe = accelerator.prepare_data_loader(DataLoader(range(accelerator.num_processes)))  # type: ignore[arg-type]
-    return int(getattr(probe.batch_sampler, "process_index", 0))
+    _data_parallel_ranks[accelerator] = int(getattr(probe.batch_sampler, "process_index", 0))
+    return _data_parallel_ranks[accelerator]
 
 
 class _PassState(DataLoaderStateMixin):  # type: ignore[misc]

@@ -5,11 +5,12 @@ from dataclasses import asdict
 from types import SimpleNamespace
 from typing import Any
 
-from lightning.pytorch import LightningDataModule, Trainer
+from lightning.pytorch import Callback, LightningDataModule, Trainer
 from torch.utils.data import DataLoader
 
 from reshuffle.torch import EpochLoader, ValidationLoader
 from reshuffle.torch._readers import Position
+from reshuffle.torch._steps import count_steps
 
 __all__ = ["DataModule"]
 
@@ -49,6 +50,9 @@ class DataModule(LightningDataModule):
 
     def _validation_loader(self) -> ValidationLoader:
         assert self.trainer, "only a Trainer can ask for this loader"
+        callbacks = self.trainer.callbacks  # type: ignore[attr-defined]
+        if not any(isinstance(it, _ExactMeans) for it in callbacks):
+            callbacks.append(_ExactMeans())
         return ValidationLoader(self._validation, dp_rank=_data_parallel_rank(self.trainer))
 
     # Lightning saves a loader's state too, but never loads it if `estimated_stepping_batches` was read first.
@@ -71,6 +75,21 @@ class DataModule(LightningDataModule):
 
 def _data_parallel_rank(trainer: Trainer) -> int | None:
     return (trainer.distributed_sampler_kwargs or {}).get("rank")
+
+
+class _ExactMeans(Callback):
+    """Turns the counts behind `self.log`'s means into floats.
+
+    With `sync_dist`, Lightning averages them over the ranks. As integers, unequal ones would be rounded down.
+    """
+
+    def _count_in_floats(self, trainer: Trainer, *_: Any, **__: Any) -> None:
+        for metric in (trainer._results or {}).values():
+            if metric.is_tensor and metric.meta.is_mean_reduction:
+                metric.cumulated_batch_size = metric.cumulated_batch_size.to(metric.value.dtype)
+
+    on_validation_batch_end = on_validation_epoch_end = _count_in_floats
+    on_test_batch_end = on_test_epoch_end = _count_in_floats
 
 
 def _align(counts: dict[str, Any], position: Position) -> None:
@@ -123,7 +142,9 @@ class _TrainerLoader(EpochLoader):
         self.has_trained = False
 
     def _global_step(self) -> int:
-        return self.trainer.global_step
+        # A module that steps by hand may pass Lightning's count by.
+        by_hand = not self.trainer.lightning_module.automatic_optimization and count_steps()
+        return self.trainer.global_step + (by_hand or 0)
 
     def _most_batches(self) -> int | None:
         most = self.trainer.num_training_batches
@@ -142,8 +163,7 @@ class _TrainerLoader(EpochLoader):
             return rest
         # Give a peek the next epoch's batches.
         self.load_state_dict(asdict(self._edge(epoch, is_over=True)))
-        if epoch + 1 != self.trainer.max_epochs:
-            self.next_pass_length()
+        self.next_pass_length()
         return 0
 
     def _start_epoch(self, epoch: int) -> None:

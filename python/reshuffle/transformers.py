@@ -1,6 +1,9 @@
 """Training with the Hugging Face Trainer: see docs/transformers.md. Needs the `transformers` extra."""
 
+import json
 import math
+import os
+import re
 from pathlib import Path
 from typing import Any, NamedTuple, cast
 
@@ -11,13 +14,12 @@ from accelerate.utils import find_batch_size
 from torch.utils.data import DataLoader
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState, TrainerCallback, TrainerState
-from transformers.trainer_utils import get_last_checkpoint
 
 from reshuffle import StateMismatch
 from reshuffle.accelerate import data_parallel_rank, gather_uneven, prepare_validation
 from reshuffle.torch import EpochLoader, ValidationDataset, ValidationLoader
 
-__all__ = ["Trainer"]
+__all__ = ["Trainer", "last_checkpoint"]
 
 # Without this method to override, a resume would start wherever the count of steps happens to point.
 if not hasattr(transformers.Trainer, "_init_training_state"):
@@ -34,6 +36,23 @@ LOADER_OPTIONS = (
     "persistent_workers",
     "in_order",
 )
+
+
+def last_checkpoint(folder: str | os.PathLike[str]) -> str | None:
+    """The newest checkpoint in the Trainer's `output_dir`, passing over any that a kill has cut short."""
+    paths = (it for it in Path(folder).glob("checkpoint-*") if re.fullmatch(r"checkpoint-\d+", it.name))
+    newest_first = sorted(paths, key=lambda it: -int(it.name.removeprefix("checkpoint-")))
+    return next((str(path) for path in newest_first if _is_whole(path)), None)
+
+
+def _is_whole(checkpoint: Path) -> bool:
+    """The Trainer writes its state last. On SIGTERM it may write over a checkpoint, and marks that first."""
+    state, mark = checkpoint / TRAINER_STATE_NAME, checkpoint / "checkpoint-is-incomplete.txt"
+    try:
+        json.loads(state.read_bytes())
+        return not mark.exists() or mark.stat().st_mtime_ns < state.stat().st_mtime_ns
+    except (FileNotFoundError, NotADirectoryError, ValueError):
+        return False
 
 
 class _Start(NamedTuple):
@@ -92,13 +111,15 @@ class Trainer(transformers.Trainer):
     def train(self, resume_from_checkpoint: str | bool | None = None, *args: Any, **options: Any) -> Any:
         checkpoint = resume_from_checkpoint
         if checkpoint is True:
-            checkpoint = get_last_checkpoint(self.args.output_dir)
+            checkpoint = last_checkpoint(str(self.args.output_dir))
+            if checkpoint is None:
+                raise ValueError(f"{self.args.output_dir} has no whole checkpoint to resume from")
         self._resumed = None
         if checkpoint:
             self._resumed = TrainerState.load_from_json(str(Path(str(checkpoint), TRAINER_STATE_NAME)))
         self.remove_callback(ReshufflePosition)
         self.add_callback(ReshufflePosition)
-        return super().train(checkpoint or resume_from_checkpoint, *args, **options)
+        return super().train(checkpoint, *args, **options)
 
     def _inner_training_loop(self, *args: Any, **options: Any) -> Any:
         try:
@@ -109,7 +130,7 @@ class Trainer(transformers.Trainer):
     def _prepare_for_training(self, *args: Any, **options: Any) -> Any:
         prepared = super()._prepare_for_training(*args, **options)  # type: ignore[no-untyped-call]
         # Wait for the epoch on every rank, so that a callback may peek on one.
-        if self._training_loader and self._start.epoch < self.state.num_train_epochs:
+        if self._training_loader:
             self._training_loader.next_pass_length()
         return prepared
 

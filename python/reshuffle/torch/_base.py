@@ -2,19 +2,25 @@
 
 import os
 import time
+import weakref
 from collections.abc import Callable
 from typing import TypeVar, cast
 
 import torch.distributed as dist
 import torch.utils.data
 
-from reshuffle import Job, Timeout, Worker, connect
+from reshuffle import Error, Job, Timeout, Worker, connect
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import Replica
 
 T = TypeVar("T")
 
 STARTUP_TIMEOUT_S = 60.0
+
+# This process's elastic datasets by their `id`, since a subclass may have no hash.
+waits_for_members: "weakref.WeakValueDictionary[int, object]" = weakref.WeakValueDictionary()
+# What any dataset has learnt from the default process group, by its worker's socket.
+_learnt: "weakref.WeakKeyDictionary[object, dict[str, Ranks]]" = weakref.WeakKeyDictionary()
 
 
 class WorkerDataset(torch.utils.data.Dataset[T]):
@@ -41,6 +47,19 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         if self._needs_group and has_process_group():
             self._ranks = Ranks.from_group(self._worker().name(STARTUP_TIMEOUT_S), group)
             self._needs_group = False
+            if group is None:
+                _learnt.setdefault(dist.group.WORLD, {})[self._socket] = self._ranks
+
+    def _lacks_ranks(self) -> bool:
+        """Whether a process group has been made since the dataset, and nothing says where its ranks are.
+
+        Takes them from another dataset if it can. It must not ask the group, since one rank alone may call.
+        """
+        if not (self._needs_group and has_process_group()):
+            return False
+        if ranks := _learnt.get(dist.group.WORLD, {}).get(self._socket):
+            self._ranks = ranks
+        return ranks is None and "LOCAL_WORLD_SIZE" not in os.environ
 
     def _join_replica(self, dp_rank: int | None) -> Replica | None:
         """Finds the ranks that share this one's `dp_rank`, and counts them as one. A collective call."""
@@ -60,6 +79,13 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
                 )
             time.sleep(0.05)
         return job
+
+    def _checked_item(self, key: str, sample: bytes) -> T:
+        try:
+            return self._item(key, sample)
+        except (StopIteration, IndexError) as error:
+            # A loop over the loader, or over the dataset, would take these for its end.
+            raise Error(f"the transform raised {error!r} on {key}") from error
 
     def _item(self, key: str, sample: bytes) -> T:
         return cast(T, (key, sample)) if self.transform is None else self.transform(key, sample)

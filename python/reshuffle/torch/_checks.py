@@ -1,10 +1,10 @@
 """Raises on the ways of reading that would train on the wrong samples with no other sign."""
 
 import weakref
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Sequence, Sized
 from typing import Any, NamedTuple
 
-from torch.utils.data import get_worker_info
+from torch.utils.data import ConcatDataset, get_worker_info
 
 from reshuffle import DividedTwice, EpochRepeated, Error
 from reshuffle.torch._frameworks import EPOCH_LOADER, Framework
@@ -16,8 +16,9 @@ from reshuffle.torch._loader import (
     current_framework,
     current_loader,
 )
-from reshuffle.torch._passes import DirectPass, LoaderPass, is_repeat
+from reshuffle.torch._passes import LOWEST_INDICES, DirectPass, LoaderPass, is_repeat
 from reshuffle.torch._shared import Shared
+from reshuffle.torch._shares import Suspicion
 
 OPT_OUT = "If this is what you want, pass Dataset(check_reads=False)."
 
@@ -39,6 +40,15 @@ class Share(NamedTuple):
     """By how much read-ahead or a dropped last batch may have changed `samples`."""
     length: int
     generation: int
+    is_scattered: int
+
+
+class Split(NamedTuple):
+    """Two Subsets: the first `head` samples, and those from `rest` on, which was first read in `epoch`."""
+
+    head: int
+    rest: int
+    epoch: int
 
 
 class ReadChecks:
@@ -49,7 +59,12 @@ class ReadChecks:
         self._passes_read = Shared(Count(0, 0))
         # 0 while the latest loader reads in order.
         self._shuffled_batch_size = Shared(Count(0, 0))
-        self._share = Shared(Share(0, 0, 0, 0))
+        self._share = Shared(Share(0, 0, 0, 0, 0))
+        # One more than each, so that 0 is none.
+        self._share_lowest: Shared[tuple[int, ...]] = Shared((0,) * LOWEST_INDICES)
+        # The dataset's length when a wrapper was last seen to have the same.
+        self._fitted_length: Shared[tuple[int]] = Shared((0,))
+        self._split = Shared(Split(0, 0, 0))
         self._spawned_by: Loader | None = None
         self._forget_passes()
 
@@ -73,41 +88,64 @@ class ReadChecks:
             problem = f"its loader selects only {loader.selected} of this rank's samples"
             raise _divided_twice(problem, loader.framework)
 
+    def check_one_epoch(self, fetch: Fetch | None, place: object) -> None:
+        """Raises if a loader's process has read ahead at another `place`, which names an epoch and a start.
+
+        PyTorch drops the errors of a pass that was abandoned, so this reaches only one that goes on.
+        """
+        if fetch and get_worker_info() and self._places.setdefault(fetch.fetcher, place) != place:
+            raise EpochRepeated(
+                "this pass began before set_epoch(), and its processes have read ahead in the epoch before, "
+                "so those batches would be trained on in place of this one's. To fix it, make a new iterator "
+                f"after each set_epoch(), over a sampler that ends. {OPT_OUT}"
+            )
+
     def check_pass(
         self, fetch: Fetch | None, indices: Sequence[int], epoch: int, length: int, generation: int
     ) -> None:
         """Counts a read. Raises if what has been read by now shows a division, or a repeat."""
-        if (process := get_worker_info()) and process.id > 0:
+        if not len(indices) or ((process := get_worker_info()) and process.id > 0):
             return
         current = self._pass(fetch, length, generation)
+        is_new = current.samples == 0
         current.add([int(index) % length for index in indices], fetch and fetch.request)
-        if isinstance(current, LoaderPass):
-            self._shuffled_batch_size.set(Count(current.batch_size if current.is_shuffled else 0, generation))
+        if fetch and isinstance(current, LoaderPass):
+            is_in_order = not current.is_shuffled and (current.loader.takes_turns or current.processes == 1)
+            self._shuffled_batch_size.set(Count(0 if is_in_order else current.batch_size, generation))
             _check_coverage(current)
-        if current.may_be_a_share():
-            self._record_share(current)
-        # An EpochLoader sees what the trainer takes, and so judges repeats itself.
-        if not (isinstance(current, LoaderPass) and current.loader.framework == EPOCH_LOADER):
-            self._check_repeat(current, epoch)
+            if is_new:
+                self._check_split(current.loader, epoch)
+                self._check_wrapper_length(fetch.fetcher.dataset, length)
+            # An EpochLoader sees what the trainer takes, and so judges repeats itself.
+            if current.loader.framework == EPOCH_LOADER:
+                return
+        self._record_share(current)
+        self._check_repeat(current, epoch)
 
     def has_been_read(self, generation: int) -> bool:
         """Whether there has been more than a peek."""
         return self._samples_read.get().at(generation) > 0
 
-    def check_finished_epoch(self, rank_counts: Collection[int], generation: int) -> None:
-        """Raises if all that was read of an epoch is what a division among so many ranks leaves to one.
+    def check_finished_epoch(
+        self, rank_counts: Collection[int], generation: int, *, can_ask_ranks: bool
+    ) -> Suspicion | None:
+        """Whether all that was read of an epoch is what a division among so many ranks leaves to one.
 
-        This is for shuffled reads whose source is hidden. They differ from a pass that stops early only in
-        where they end. Raises only once, so that a caller who catches the error can go on.
+        This is for reads whose source is hidden. They differ from a pass that stops early only in what the
+        other ranks read. If those cannot be asked, raises on reads that leave gaps. Judges an epoch once,
+        so that a caller who catches the error can go on.
         """
         share = self._share.get()
-        self._share.set(Share(0, 0, 0, 0))
+        self._share.set(Share(0, 0, 0, 0, 0))
         if share.generation != generation or self._samples_read.get().at(generation) > share.samples:
-            return
-        for ranks in rank_counts:
+            return None
+        for ranks in sorted(rank_counts):
             if share.samples and ranks > 1 and abs(share.samples - share.length / ranks) < share.margin:
-                problem = f"the last epoch read only 1 in {ranks} of this rank's samples"
-                raise _divided_twice(problem, current_framework())
+                if can_ask_ranks:
+                    return Suspicion(ranks, [it - 1 for it in self._share_lowest.get() if it], generation)
+                if share.is_scattered:
+                    raise only_a_share(ranks)
+        return None
 
     def check_resumable(self, consumed: int, length: int, generation: int) -> None:
         """Raises if a loader shuffles, since a count then does not say which samples remain."""
@@ -116,8 +154,8 @@ class ReadChecks:
         if batch_size and 0 < consumed <= length - batch_size:
             raise Error(
                 "the DataLoader reads this dataset out of order, so a count of samples would resume at the "
-                "wrong ones. To fix it, remove shuffle=True, since the dataset is already shuffled, or save "
-                f"the state of a StatefulDataLoader instead. {OPT_OUT}"
+                "wrong ones. To fix it, remove shuffle=True or in_order=False, since the dataset is already "
+                f"shuffled, or save the state of a StatefulDataLoader instead. {OPT_OUT}"
             )
 
     def __getstate__(self) -> dict[str, Any]:
@@ -131,6 +169,7 @@ class ReadChecks:
 
     def _forget_passes(self) -> None:
         self._finder = FetchFinder()
+        self._places: weakref.WeakKeyDictionary[object, object] = weakref.WeakKeyDictionary()
         self._loaders: weakref.WeakKeyDictionary[object, Loader | None] = weakref.WeakKeyDictionary()
         self._passes: weakref.WeakKeyDictionary[object, DirectPass | LoaderPass] = weakref.WeakKeyDictionary()
 
@@ -160,10 +199,48 @@ class ReadChecks:
         return current
 
     def _record_share(self, current: DirectPass | LoaderPass) -> None:
-        samples, longest = current.samples_of_all_processes, self._share.get()
-        if longest.generation != current.generation or longest.samples < samples:
-            margin = current.batch_size * current.processes
-            self._share.set(Share(samples, margin, current.length, current.generation))
+        samples, margin = current.samples_of_all_processes, current.batch_size * current.processes
+        if samples > current.length / 2 + margin or not current.may_be_a_share():
+            return
+        longest, generation = self._share.get(), current.generation
+        if longest.generation != generation or longest.samples < samples:
+            self._share.set(Share(samples, margin, current.length, generation, current.is_scattered()))
+            lowest = [index + 1 for index in current.lowest_indices]
+            self._share_lowest.set((*lowest, *[0] * (LOWEST_INDICES - len(lowest))))
+
+    def _check_wrapper_length(self, wrapper: Any, length: int) -> None:
+        """Raises if a wrapper has noted the length of a short epoch, such as a resumed one."""
+        if not isinstance(wrapper, Sized):
+            return
+        if isinstance(wrapper, ConcatDataset):
+            lacks = sum(len(part) for part in wrapper.datasets if isinstance(part, Sized)) - len(wrapper)
+        else:
+            lacks = length - len(wrapper) if self._fitted_length.get() == (len(wrapper),) else 0
+        if len(wrapper) == length:
+            self._fitted_length.set((length,))
+        # Under "uneven", whole epochs differ by one.
+        if lacks > 1:
+            raise Error(
+                f"the {type(wrapper).__name__} has kept its length from a shorter epoch, as after a resume, "
+                f"so {lacks} samples would never be trained on. To fix it, make the wrapper and its loader "
+                f"anew after each set_epoch(). {OPT_OUT}"
+            )
+
+    def _check_split(self, loader: Loader, epoch: int) -> None:
+        """Raises if one Subset leaves another's samples out in a second epoch, as if to hold them out."""
+        if loader.subset is None:
+            return
+        (lowest, highest), split = loader.subset, self._split.get()
+        if lowest == 0:
+            self._split.set(split._replace(head=highest + 1))
+        elif lowest > 0 and lowest != split.rest:
+            self._split.set(split._replace(rest=lowest, epoch=epoch))
+        elif 0 < split.head <= lowest and epoch != split.epoch:
+            raise DividedTwice(
+                f"Subsets split this dataset at position {lowest}, but a position holds another sample in "
+                "each epoch, so the part that is held out has been trained on. To fix it, hold out files "
+                f"with --validation, as docs/validation.md shows. {OPT_OUT}"
+            )
 
     def _check_repeat(self, current: DirectPass | LoaderPass, epoch: int) -> None:
         """Raises if a pass wraps round, or is more than a peek when earlier ones read over half the epoch."""
@@ -197,6 +274,12 @@ def _check_coverage(current: LoaderPass) -> None:
         raise _divided_twice(
             "a whole pass reads half of this rank's samples or fewer", current.loader.framework
         )
+
+
+def only_a_share(ranks: int) -> DividedTwice:
+    return _divided_twice(
+        f"the last epoch read only 1 in {ranks} of this rank's samples", current_framework()
+    )
 
 
 def _framework(current: DirectPass | LoaderPass) -> Framework:

@@ -13,14 +13,15 @@ import torch.utils.data
 
 from reshuffle import Error, Slice
 from reshuffle.torch import _state
-from reshuffle.torch._base import WorkerDataset
-from reshuffle.torch._checks import ReadChecks
+from reshuffle.torch._base import WorkerDataset, has_process_group, waits_for_members
+from reshuffle.torch._checks import ReadChecks, only_a_share
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._loader import is_accelerates_own_count
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._shared import Shared
+from reshuffle.torch._shares import Suspicion
 from reshuffle.torch._state import Division
 
 T = TypeVar("T")
@@ -101,6 +102,8 @@ class Dataset(WorkerDataset[T]):
         self._asked_epoch: int | None = None
         self._accelerate_count: int | None = None
         self._group = group
+        if elastic:
+            waits_for_members[id(self)] = self
         self._learn_ranks(group)
 
     def set_epoch(self, epoch: int, *, members: Iterable[str] | None = None) -> None:
@@ -124,9 +127,7 @@ class Dataset(WorkerDataset[T]):
         self._learn_ranks(None)
         ranks = self._ranks
         saved = self._state_to_resume(epoch)
-        if self._checks and self._slice:
-            rank_counts = ranks.total(len(self._slice.members)), ranks.local_ranks
-            self._checks.check_finished_epoch(rank_counts, self._generation)
+        suspicion = self._judge_finished_epoch()
         if members is None and self._elastic:
             members = ranks.by_worker
         if members is not None:
@@ -155,6 +156,8 @@ class Dataset(WorkerDataset[T]):
         self._report_tail(part)
         self._slice = part
         self._start_at(part, start)
+        if suspicion and suspicion.is_confirmed(self._group):
+            raise only_a_share(suspicion.ranks)
 
     def join_group(self, dp_rank: int | None = None) -> Replica | None:
         """Learns the ranks from a process group made after the dataset. `EpochLoader` calls it on every rank.
@@ -274,7 +277,10 @@ class Dataset(WorkerDataset[T]):
         """This rank's samples in an epoch that is not resumed. Not for "uneven"."""
         job = self._await_job()
         members = self._ranks.by_worker or job.members
-        return samples_per_rank(self._tail, job.corpus_samples, len(members), self._ranks.per_worker)
+        per_worker = self._ranks.per_worker
+        if self._lacks_ranks():
+            per_worker = [max(dist.get_world_size() // len(members), 1)]
+        return samples_per_rank(self._tail, job.corpus_samples, len(members), per_worker)
 
     def _take_asked_epoch(self) -> int | None:
         epoch, self._asked_epoch = self._asked_epoch, None
@@ -298,6 +304,17 @@ class Dataset(WorkerDataset[T]):
             self._set_epoch(count if asked is None else asked, None)
         elif asked is None and count != before:
             self._set_epoch(self.part.epoch + 1, None)
+
+    def _judge_finished_epoch(self) -> Suspicion | None:
+        if not (self._checks and self._slice):
+            return None
+        ranks = self._ranks
+        counts = ranks.total(len(self._slice.members)), ranks.local_ranks
+        can_ask = bool(ranks.by_worker) and has_process_group()
+        suspicion = self._checks.check_finished_epoch(counts, self._generation, can_ask_ranks=can_ask)
+        if suspicion:
+            suspicion.publish()
+        return suspicion
 
     def _state_to_resume(self, epoch: int) -> dict[str, Any] | None:
         """The state that was loaded for this epoch. It holds until more than a peek has been read."""
@@ -334,6 +351,8 @@ class Dataset(WorkerDataset[T]):
         if self._checks:
             self._checks.check_division(fetch, indices)
         part, start = self._current()
+        if self._checks:
+            self._checks.check_one_epoch(fetch, (part.epoch, part.checkpoint, start))
         own, keys = self._positions(part), part.keys
         remaining = range(start, len(own))
         positions = [own.position(remaining[index]) for index in indices]
@@ -341,7 +360,7 @@ class Dataset(WorkerDataset[T]):
             self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._generation)
         # Transform each sample before reading the next, which then reuses its memory. A whole batch's bytes
         # would go back to the kernel when freed, and faulting them in again costs more than reading them.
-        items = [self._item(keys[position], part[position]) for position in positions]
+        items = [self._checked_item(keys[position], part[position]) for position in positions]
         if self._discards:
             self._discards.add(part, filter(own.is_read_once, positions))
         return items

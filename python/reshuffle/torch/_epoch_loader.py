@@ -2,19 +2,25 @@
 
 import copy
 import json
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import asdict
 from typing import Any
 
 from torch.utils.data import DataLoader, SequentialSampler
+from torch.utils.weak import WeakIdKeyDictionary
 
 from reshuffle import Error, StateMismatch
 from reshuffle.torch import _state
 from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._frameworks import EPOCH_LOADER
+from reshuffle.torch._passes import PEEK_BATCHES
 from reshuffle.torch._readers import Pass, Position, Reader, Readers
-from reshuffle.torch._steps import step_watch
+from reshuffle.torch._steps import count_steps, last_optimizer
+
+# The optimizer that has trained on each dataset's epoch 0, while no later epoch has been read.
+_trained_on_first_epoch: Any = WeakIdKeyDictionary()
 
 
 class EpochLoader:
@@ -37,8 +43,9 @@ class EpochLoader:
         self._job = self.dataset._await_job().id
         whole, short = divmod(self.dataset._whole_length(), self.batch_size)
         self._length = (whole + bool(short and not loader.drop_last)) * self._machines
-        self._readers = Readers(step_watch().count)
+        self._readers = Readers(count_steps)
         self._is_led = False
+        self._earlier_optimizer = _trained_on_first_epoch.pop(self.dataset, None)
         # Where a new iterator starts, and the position for as long as none has been trained on.
         self._start = self._settled = self._edge(0)
         self._pass: Pass | None = None
@@ -65,6 +72,7 @@ class EpochLoader:
         saved batch.
         """
         self.dataset._take_asked_epoch()
+        self._earlier_optimizer = None
         self._move_past_finished()
         if epoch == self._start.epoch:
             if self._pass and self._readers.has_begun(self._pass):
@@ -122,13 +130,19 @@ class EpochLoader:
             )
         self.dataset._take_asked_epoch()
         self._move_to(position)
-        self._loaded = position
+        self._loaded, self._earlier_optimizer = position, None
         if position.is_over:
             self._start = self._edge(position.epoch + 1)
 
-    def _follow(self, count_steps: Callable[[], int]) -> None:
+    def __getstate__(self) -> dict[str, Any]:
+        """A copy has the position, and none of the iterators."""
+        self._catch_up()
+        fresh = {"_readers": Readers(count_steps), "_pass": None, "_earlier_optimizer": None}
+        return self.__dict__ | fresh | {"_settled": self._position()}
+
+    def _follow(self, count_own_steps: Callable[[], int]) -> None:
         """Hands the epoch to a framework's trainer, which counts its own steps and calls `set_epoch`."""
-        self._readers, self._is_led = Readers(count_steps), True
+        self._readers, self._is_led = Readers(count_own_steps), True
         self._readers.expect_steps()
 
     def _accumulating(self) -> int:
@@ -222,8 +236,20 @@ class EpochLoader:
                 "the epoch was set, or a state was loaded, in the middle of this pass; "
                 "make a new iterator after that"
             )
-        if self.dataset._checks and self._readers.is_repeat(reader):
+        if not self.dataset._checks:
+            return
+        if self._readers.is_repeat(reader):
             raise epoch_repeated(self._start.epoch, EPOCH_LOADER.to_set_epoch)
+        # A new loader starts at epoch 0. That is right for a new model, and a repeat for the same one.
+        if self._start.epoch:
+            _trained_on_first_epoch.pop(self.dataset, None)
+        elif reader.trained and (optimizer := last_optimizer()):
+            if self._earlier_optimizer and self._earlier_optimizer() is optimizer:
+                raise epoch_repeated(
+                    0, "keep one loader for all epochs, or call set_epoch(epoch) on each new one"
+                )
+            if reader.trained > PEEK_BATCHES:
+                _trained_on_first_epoch[self.dataset] = weakref.ref(optimizer)
 
 
 def _check_loader(loader: DataLoader[Any]) -> tuple[Dataset[Any], int]:

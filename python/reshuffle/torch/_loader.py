@@ -8,6 +8,7 @@ private names. See journal/catching-a-second-division.md.
 import gc
 import itertools
 import math
+import operator
 import os
 import sys
 import threading
@@ -17,7 +18,8 @@ from dataclasses import dataclass
 from types import FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from torch.utils.data import IterableDataset, RandomSampler, Sampler, Subset
+import torch
+from torch.utils.data import BatchSampler, IterableDataset, RandomSampler, Sampler, Subset
 from torch.utils.data._utils.fetch import _IterableDatasetFetcher, _MapDatasetFetcher
 from torch.utils.data.dataloader import _BaseDataLoaderIter
 
@@ -40,6 +42,8 @@ class Loader:
     """The class that divides the samples among several ranks, if one does."""
     selected: int | None
     """How many samples a sampler or a Subset selects, if that is at most half of them."""
+    subset: tuple[int, int] | None
+    """The lowest and the highest index of a Subset, if the loader reads one."""
     is_random: bool
     """Whether the order is that of PyTorch's own shuffle."""
     batch_size: int | None
@@ -83,9 +87,13 @@ class FetchFinder:
     def _is_ours(self, fetch: Fetch) -> bool:
         """Whether a fetch reads the dataset that holds this finder, and not some other."""
         if fetch.fetcher not in self._reads_ours:
-            held = itertools.islice(_held_by(fetch.fetcher.dataset), WRAPPER_OBJECTS)
-            self._reads_ours[fetch.fetcher] = any(part is self for part in held)
+            self._reads_ours[fetch.fetcher] = any(part is self for part in parts_of(fetch.fetcher.dataset))
         return self._reads_ours[fetch.fetcher]
+
+
+def parts_of(wrapper: object) -> Iterator[object]:
+    """The objects among which to look for a dataset that it wraps."""
+    return itertools.islice(_held_by(wrapper), WRAPPER_OBJECTS)
 
 
 def current_framework(frame: FrameType | None = None) -> Framework:
@@ -134,9 +142,10 @@ def current_loader(top: FrameType | None = None) -> Loader | None:
         framework=current_framework(top),
         divider=type(dividers[0]).__name__ if dividers else None,
         selected=_selected(iterator._dataset, samplers[-1], yields_batches),
+        subset=_subset_bounds(iterator._dataset),
         is_random=isinstance(samplers[-1], RandomSampler),
         batch_size=batch_size,
-        planned_batches=_planned_batches(samplers, batch_size),
+        planned_batches=_planned_batches(samplers, batch_size) or _hinted_batches(iterator, batch_size),
         is_iterable=is_iterable,
         processes=max(iterator._num_workers, 1),
         takes_turns=getattr(iterator, "_in_order", True),
@@ -200,6 +209,25 @@ def _planned_batches(samplers: Sequence[Any], batch_size: int | None) -> int | N
         return len(samplers[0]) + int(getattr(samplers[0], "skip_batches", 0))
     except (TypeError, NotImplementedError):
         return None
+
+
+def _hinted_batches(iterator: Any, batch_size: int | None) -> int | None:
+    """The same for a sampler with no length, if it has begun, and by iterating over a list."""
+    frame = getattr(getattr(iterator, "_sampler_iter", None), "gi_frame", None)
+    if frame is None or type(iterator._index_sampler) is not BatchSampler or iterator._num_workers:
+        return None
+    left = operator.length_hint(frame.f_locals.get("sampler_iter"), -1)
+    return None if left < 0 else int(iterator._num_yielded) + 1 + math.ceil(left / (batch_size or 1))
+
+
+def _subset_bounds(dataset: Any) -> tuple[int, int] | None:
+    if not isinstance(dataset, Subset) or isinstance(dataset.dataset, Subset) or not len(dataset):
+        return None
+    try:
+        indices = torch.as_tensor(dataset.indices)
+    except (TypeError, ValueError, RuntimeError):
+        return None  # a wrapper's own kind of index
+    return int(indices.min()), int(indices.max())
 
 
 def _divides(sampler: Any) -> bool:

@@ -3,6 +3,7 @@
 Only a loader's first process keeps count. The processes take turns, so it can stand for all, with no lock.
 """
 
+import bisect
 import math
 from collections.abc import Sequence, Sized
 
@@ -11,6 +12,8 @@ from reshuffle.torch._loader import Loader
 PEEK_BATCHES = 3
 # So many shuffled indices are all even, or all odd, by chance once in 10^14 passes.
 STRIDE_SAMPLES = 48
+# How many of its lowest indices stand for a pass, when ranks compare theirs.
+LOWEST_INDICES = 32
 
 
 def is_repeat(earlier_passes: int, earlier_read: int, length: int) -> bool:
@@ -33,9 +36,12 @@ class Pass:
         self.samples = 0
         self.batch_size = 1
         self.is_shuffled = False
+        self.lowest_indices: list[int] = []
         self._stride = 0
+        # Reads, counting several in a row of one sample once, since a wrapper may make views of it.
+        self._visits = 0
         self._last_index: int | None = None
-        self._lowest_index, self._highest_index = length, 0
+        self._highest_index = 0
 
     @property
     def samples_of_all_processes(self) -> int:
@@ -44,14 +50,18 @@ class Pass:
 
     def is_scattered(self) -> bool:
         """Whether the reads leave wide gaps, unlike those of the first samples or of the last."""
-        return 2 * (self._highest_index - self._lowest_index) > 3 * self.samples_of_all_processes
+        return 2 * (self._highest_index - self.lowest_indices[0]) > 3 * self.samples_of_all_processes
 
     def _add_index(self, index: int) -> None:
         if self._last_index is not None:
             self.is_shuffled |= index < self._last_index
             self._stride = math.gcd(self._stride, index - self._last_index)
+        self._visits += index != self._last_index
         self._last_index = index
-        self._lowest_index = min(self._lowest_index, index)
+        lowest = self.lowest_indices
+        if (len(lowest) < LOWEST_INDICES or index < lowest[-1]) and index not in lowest:
+            bisect.insort(lowest, index)
+            del lowest[LOWEST_INDICES:]
         self._highest_index = max(self._highest_index, index)
         self.samples += 1
 
@@ -63,9 +73,13 @@ class DirectPass(Pass):
         super().__init__(length, generation, processes)
         self._times_read = bytearray(length)
         self._samples_read_again = 0
+        self._last_read: int | None = None
 
     def add(self, indices: Sequence[int], _request: object) -> None:
         for index in indices:
+            previous, self._last_read = self._last_read, index
+            if index == previous:
+                continue
             if (times := self._times_read[index]) == 0:
                 self._add_index(index)
             self._samples_read_again += times == 1
@@ -81,7 +95,7 @@ class DirectPass(Pass):
 
     def may_be_a_share(self) -> bool:
         """Whether these reads, if no more follow, could be one rank's share of the dataset."""
-        return self.samples > 4 * PEEK_BATCHES and self.is_scattered()
+        return self.samples > 4 * PEEK_BATCHES
 
 
 class LoaderPass(Pass):
@@ -93,6 +107,9 @@ class LoaderPass(Pass):
         self._request: object = None
         self._requests = 0
         self._items_requested = 0
+        # For an iterable: a bit for each sample, and the visits by the last one that was new.
+        self._is_read = bytearray(length // 8 + 1 if loader.is_iterable else 0)
+        self._visits_at_new = 0
 
     def add(self, indices: Sequence[int], request: object) -> None:
         """Counts a read. A wrapper dataset may make several for one `request` of the loader."""
@@ -103,6 +120,9 @@ class LoaderPass(Pass):
             self.batch_size = self.loader.batch_size or max(self.batch_size, _count(request))
         for index in indices:
             self._add_index(index)
+            if self._is_read and not self._is_read[index // 8] & 1 << index % 8:
+                self._is_read[index // 8] |= 1 << index % 8
+                self._visits_at_new = self._visits
 
     def samples_trained_on(self) -> int:
         """0 for a peek. Half of the epoch for what could equally be a peek or a whole pass."""
@@ -117,7 +137,10 @@ class LoaderPass(Pass):
     def has_wrapped_round(self) -> bool:
         """Whether the trainer has surely taken one and a half epochs from this pass."""
         # Count items where that is less, since a wrapper may mix several samples into each.
-        items = self.samples if self.loader.is_iterable else min(self.samples, self._items_requested)
+        items = min(self._visits, self._items_requested)
+        # An iterable may also pack several into each, and then shows it by reading nothing new.
+        if self.loader.is_iterable and 2 * self._visits >= 3 * self._visits_at_new:
+            items = self._visits
         turns = self.processes if self.loader.takes_turns else 1
         taken = (items - self.batch_size) * turns - self.loader.batches_ahead * self.batch_size
         return 2 * taken > 3 * self.length
@@ -140,10 +163,11 @@ class LoaderPass(Pass):
     def may_be_a_share(self) -> bool:
         """Whether this pass, if no more reads follow, could be one rank's share of the dataset.
 
-        Not if the loader says how long it is: then it was stopped early, or `ends_with_half` has judged it.
+        Not if it is scattered and the loader says how long it is: then it was stopped early, or
+        `ends_with_half` has judged it.
         """
-        is_peek = self._is_peek(self._batches())
-        return self.loader.planned_batches is None and not is_peek and self.is_scattered()
+        is_judged = self.loader.planned_batches is not None and self.is_scattered()
+        return not is_judged and not self._is_peek(self._batches())
 
     def _batches(self) -> int:
         return math.ceil(self.samples / self.batch_size)

@@ -121,8 +121,12 @@ class Readers:
         return any(it.is_long for it in self._of(over))
 
     def has_finished(self, over: Pass) -> bool:
-        whole = (it for it in self._of(over) if it.taken == len(over.turns))
-        return any(it.is_long or (not self._sees_steps and it.taken > 1) for it in whole)
+        whole = [it for it in self._of(over) if it.taken == len(over.turns)]
+        if any(it.trained or it.taken > PEEK_BATCHES for it in whole):
+            return True
+        # So few batches may have been a peek's, in the middle of training's own pass.
+        is_pass = any(it.has_run_out or (not self._sees_steps and it.taken > 1) for it in whole)
+        return is_pass and not self.is_being_read(over)
 
     def is_repeat(self, reader: Reader) -> bool:
         """Whether training takes batches from this iterator that it has had from others."""

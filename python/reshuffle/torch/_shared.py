@@ -10,7 +10,7 @@ Numbers = TypeVar("Numbers", bound=tuple[int, ...])
 
 
 class Shared(Generic[Numbers]):
-    """A named tuple of unsigned integers in shared memory. That has no name, so a crash leaves nothing.
+    """A tuple of unsigned integers in shared memory. That has no name, so a crash leaves nothing.
 
     Loader processes share it, however they were started. A copy made by `pickle` or `copy` gets its own.
     """
@@ -24,7 +24,7 @@ class Shared(Generic[Numbers]):
 
     def get(self) -> Numbers:
         packed = ctypes.string_at(self._bytes.data_ptr(), self._bytes.numel())
-        numbers: Numbers = self._type(*struct.unpack(self._layout, packed))
+        numbers: Numbers = tuple.__new__(self._type, struct.unpack(self._layout, packed))
         return numbers
 
     def set(self, numbers: Numbers) -> None:

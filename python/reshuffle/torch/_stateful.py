@@ -9,7 +9,9 @@ from typing import Any, cast
 
 from torch.utils.data import DataLoader, SequentialSampler
 
+from reshuffle import StateMismatch
 from reshuffle.torch._dataset import Dataset
+from reshuffle.torch._loader import parts_of
 
 
 def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None:
@@ -18,8 +20,17 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
     If the dataset is elastic, the state then resumes on other machines or ranks too. That takes a loader
     that reads in order; any other is left to load the state itself. The batch size may change, unless
     the state was saved before the first of the loader's `snapshot_every_n_steps`.
+
+    A wrapper around the dataset must pass `state_dict` and `load_state_dict` on to it.
     """
     dataset, load = loader.dataset, cast(Any, loader).load_state_dict
+    if state and _is_bare_count(state) and any(isinstance(part, Dataset) for part in parts_of(dataset)):
+        raise StateMismatch(
+            f"the state is only a count of batches, since the {type(dataset).__name__} hides the dataset "
+            "from the loader, and on other machines or ranks it would skip the wrong samples. If those are "
+            "as they were, call loader.load_state_dict() instead. For later states, give the wrapper a "
+            "state_dict and a load_state_dict that call the dataset's"
+        )
     if not (state and isinstance(dataset, Dataset) and _reads_in_order(loader)):
         load(state)
         return
@@ -34,12 +45,23 @@ def _reads_in_order(loader: DataLoader[Any]) -> bool:
     return is_sequential and getattr(loader, "in_order", True)
 
 
+def _parts(state: Mapping[str, Any]) -> tuple[Any, Any]:
+    """The dataset's state within the loader's, and the counts of the loader's own process."""
+    if snapshot := state.get("_snapshot"):
+        return snapshot["_worker_snapshots"]["worker_0"]["dataset_state"], snapshot["_main_snapshot"]
+    return state["dataset_state"], state
+
+
+def _is_bare_count(state: Mapping[str, Any]) -> bool:
+    """Whether it is from the middle of a pass, and does not say of which samples."""
+    own, main = _parts(state)
+    has_begun = main["_sampler_iter_yielded"] or state.get("_steps_since_snapshot")
+    return own is None and bool(has_begun) and not state["_iterator_finished"]
+
+
 def _counted(state: Mapping[str, Any], batch_size: int) -> Mapping[str, Any]:
     """The dataset's state within the loader's, moved on by the samples that the loader had handed out."""
-    if snapshot := state.get("_snapshot"):
-        own, main = snapshot["_worker_snapshots"]["worker_0"]["dataset_state"], snapshot["_main_snapshot"]
-    else:
-        own, main = state["dataset_state"], state
+    own, main = _parts(state)
     if not own or own.get("epoch") is None or own.get("trained") is not None:
         return own or {}
     steps = main["_sampler_iter_yielded"]

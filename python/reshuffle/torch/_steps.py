@@ -1,6 +1,7 @@
 """Notices when an optimizer steps, since only then have the batches before it reached the weights."""
 
 import functools
+import weakref
 from typing import Any
 
 import torch
@@ -11,6 +12,7 @@ class StepWatch:
     """Follows all of PyTorch's optimizers in this process."""
 
     def __init__(self) -> None:
+        self.last_optimizer: weakref.ref[Any] | None = None
         self._count = 0
         self._has_stepped = False
         self._is_blind = False
@@ -21,14 +23,26 @@ class StepWatch:
         self._count, self._has_stepped = self._count + self._has_stepped, False
         return None if self._is_blind else self._count
 
-    def _see_step(self, *_: Any) -> None:
+    def _see_step(self, optimizer: Any, *_: Any) -> None:
         # A flag and not a count, on whose every value torch.compile would compile a step anew.
         self._has_stepped = True
+        if torch.compiler.is_compiling():
+            return
+        self.last_optimizer = weakref.ref(optimizer)
         # The replays of a CUDA graph call no hooks.
-        if not torch.compiler.is_compiling() and torch.cuda.is_initialized():
-            self._is_blind |= torch.cuda.is_current_stream_capturing()
+        self._is_blind |= torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()
 
 
 @functools.cache
 def step_watch() -> StepWatch:
     return StepWatch()
+
+
+def count_steps() -> int | None:
+    return step_watch().count()
+
+
+def last_optimizer() -> object:
+    """The one that stepped last, if that is known and it still lives."""
+    optimizer = step_watch().last_optimizer
+    return optimizer and optimizer()

@@ -1,5 +1,6 @@
 """One rank's samples of the validation split, and batches of them that keep all ranks in step."""
 
+import logging
 import math
 import os
 import time
@@ -9,12 +10,15 @@ from typing import Any, TypeVar, cast
 import torch.distributed as dist
 from torch.utils.data import DataLoader, SequentialSampler
 
-from reshuffle import Error, ValidationPart
-from reshuffle.torch._base import WorkerDataset
+from reshuffle import Error, MembershipMismatch, Timeout, ValidationPart
+from reshuffle.torch._base import WorkerDataset, waits_for_members
+from reshuffle.torch._ranks import POLL_S
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._validation_checks import ValidationChecks
 
 T = TypeVar("T")
+
+log = logging.getLogger("reshuffle")
 
 # A sample that has moved on the disk, as after a wipe, costs a call to the worker until it is listed anew.
 LIST_AGAIN_AFTER_S = 60.0
@@ -67,7 +71,7 @@ class ValidationDataset(WorkerDataset[T]):
     def part(self) -> ValidationPart:
         """The whole machine's part of the split."""
         if self._part is None or time.monotonic() > self._listed_at + LIST_AGAIN_AFTER_S:
-            self._part = ValidationPart.open(self._socket, self._members, self._timeout)
+            self._part = self._open()
             self._members, self._listed_at = self._part.members, time.monotonic()
         return self._part
 
@@ -79,12 +83,33 @@ class ValidationDataset(WorkerDataset[T]):
         self._checks.check_read(index, self._ranks)
         part = self.part
         position = self._positions(part)[index]
-        return self._item(part.keys[position], part[position])
+        return self._checked_item(part.keys[position], part[position])
 
     def __getstate__(self) -> dict[str, Any]:
+        self._lacks_ranks()  # a spawned process has no group to go by
         return self.__dict__ | {"_part": None}
 
+    def _open(self) -> ValidationPart:
+        """In an elastic job, waits at first for the members to be the group's, as `set_epoch` does."""
+        is_elastic = bool(waits_for_members) or os.environ.get("TORCHELASTIC_MAX_RESTARTS", "0") != "0"
+        started = time.monotonic()
+        while True:
+            try:
+                return ValidationPart.open(self._socket, self._members, self._timeout)
+            except MembershipMismatch as mismatch:
+                if self._listed_at or not is_elastic:
+                    raise
+                if self._timeout is not None and time.monotonic() > started + self._timeout:
+                    raise Timeout(f"the job's members have not changed in time: {mismatch}") from mismatch
+                log.warning("waiting for the job's members to change: %s", mismatch)
+                time.sleep(POLL_S)
+
     def _positions(self, part: ValidationPart) -> range:
+        if self._lacks_ranks() and dist.get_world_size() > len(part.members):
+            raise Error(
+                "this dataset was made before the process group, so it does not know which ranks share its "
+                "machine; make it after init_process_group(), or read it through a ValidationLoader"
+            )
         return range(self._ranks.local_rank, len(part), self._ranks.local_ranks)
 
     def _join_group(self, group: "dist.ProcessGroup | None", dp_rank: int | None = None) -> Replica | None:
@@ -92,7 +117,7 @@ class ValidationDataset(WorkerDataset[T]):
         self._learn_ranks(group)
         replica = self._join_replica(dp_rank)
         if self._ranks.by_worker:
-            self._members, self._part = sorted(self._ranks.by_worker), None
+            self._members, self._part, self._listed_at = sorted(self._ranks.by_worker), None, 0.0
         return replica
 
     def _steps(self, batch_size: int) -> int:
