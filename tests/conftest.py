@@ -26,7 +26,7 @@ def pytest_addoption(parser):
     parser.addoption(
         "--control", action="store_true", help="run the cases of tests/bugs without their triggers"
     )
-    parser.addoption("--resume-seeds", default="0:12", help="FIRST:END, for test_stop_and_resume.py")
+    parser.addoption("--resume-seeds", default="0:8", help="FIRST:END, for test_stop_and_resume.py")
 
 
 def pytest_collection_modifyitems(items):

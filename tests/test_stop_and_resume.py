@@ -1,6 +1,6 @@
 """However a run stops and resumes, each sample reaches the weights once an epoch, apart from the tail.
 
-For more seeds, give pytest `--timeout 0 --resume-seeds 12:200`.
+For more seeds, give pytest `--timeout 0 --resume-seeds 8:200`.
 """
 
 import pytest

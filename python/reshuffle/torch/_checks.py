@@ -1,10 +1,10 @@
 """Raises on the ways of reading that would train on the wrong samples with no other sign."""
 
 import weakref
-from collections.abc import Collection, Sequence, Sized
+from collections.abc import Collection, Sequence
 from typing import Any, NamedTuple
 
-from torch.utils.data import ConcatDataset, get_worker_info
+from torch.utils.data import ConcatDataset, IterableDataset, get_worker_info
 
 from reshuffle import DividedTwice, EpochRepeated, Error
 from reshuffle.torch._frameworks import EPOCH_LOADER, Framework
@@ -210,13 +210,17 @@ class ReadChecks:
 
     def _check_wrapper_length(self, wrapper: Any, length: int) -> None:
         """Raises if a wrapper has noted the length of a short epoch, such as a resumed one."""
-        if not isinstance(wrapper, Sized):
+        if isinstance(wrapper, IterableDataset):
+            return  # its length does not limit what it reads
+        try:
+            own = len(wrapper)
+        except (TypeError, NotImplementedError):
             return
         if isinstance(wrapper, ConcatDataset):
-            lacks = sum(len(part) for part in wrapper.datasets if isinstance(part, Sized)) - len(wrapper)
+            lacks = ConcatDataset.cumsum(wrapper.datasets)[-1] - own
         else:
-            lacks = length - len(wrapper) if self._fitted_length.get() == (len(wrapper),) else 0
-        if len(wrapper) == length:
+            lacks = length - own if self._fitted_length.get() == (own,) else 0
+        if own == length:
             self._fitted_length.set((length,))
         # Under "uneven", whole epochs differ by one.
         if lacks > 1:
