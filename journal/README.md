@@ -138,6 +138,12 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Junk was trained on, and data was passed over](bug-junk-was-samples.md)
 - [Damaged tar shards lost samples](bug-damaged-shards-lost-samples.md)
 - [The manifest's summary was trusted too much, and too little](bug-the-manifests-summary.md)
+- [Rows differed from pyarrow's](bug-rows-differed-from-pyarrows.md)
+- [A small Parquet file aborted indexing](bug-parquet-aborted-indexing.md)
+- [Archives were cut into tokens](bug-archives-were-tokens.md)
+- [A listing was not the corpus](bug-listings-were-not-the-corpus.md)
+- [Staging stalled jobs](bug-staging-stalled-jobs.md)
+- [Rows that compress unevenly cost over half](bug-uneven-rows-cost-over-half.md)
 
 ### Masters
 
@@ -156,6 +162,17 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 ### `reshuffle run`
 
+- [One machine's folder outvoted the others](bug-one-folder-outvoted-the-others.md)
+- [`run` deleted a job unasked](bug-run-deleted-a-job-unasked.md)
+- [Two jobs met at one port](bug-jobs-met-at-one-port.md)
+- [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
+- [The head of a launch was believed](bug-the-head-was-believed.md)
+- [Launches waited for ever](bug-launches-waited-for-ever.md)
+- [Machines that came back were not members](bug-machines-that-came-back.md)
+- [The head was not found](bug-the-head-was-not-found.md)
+- [`run` killed the wrong processes, and missed signals](bug-run-and-other-processes.md)
+- [Mistakes that nobody named](bug-mistakes-that-nobody-named.md)
+
 ### A worker and its disk
 
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
@@ -167,5 +184,10 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Slow blocks were taken for silence](bug-slow-blocks-taken-for-silence.md): narrow links, slow ports, and peers with no `--rate`
 - [Without multicast the rate fell to 1 Mbit/s](bug-no-multicast-stalls-the-link.md): noise in the measure of loss
 - [Listening at the wrong address](bug-listening-at-the-wrong-address.md): a standby's route, and a machine's old address
+- [A sender that could not read kept its work](bug-a-sender-that-cannot-read.md): a hung mount, a failing one, and two copies with a bad file each
+- [Healthy owners were given up](bug-healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller
+- [Long waits that the simulation found](bug-long-waits-in-the-simulation.md): turns at relays and senders, announcements, and one mistake of the judge's
+- [A port that drops large packets stopped the job](bug-a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
+- [An exchange that trickled never counted as stalled](bug-an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
 
 ### Bytes and forecasts

@@ -125,6 +125,7 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         | ToMaster::Needs { .. }
         | ToMaster::NeedsPage { .. }
         | ToMaster::Pong { .. }
+        | ToMaster::AskLaunch { .. }
         | ToMaster::Vote { .. } => ACT_AS_WORKER,
         ToMaster::AskStanding | ToMaster::Leaving { .. } => CHOOSE_MASTER,
         ToMaster::Sender(_) | ToMaster::Sent { .. } | ToMaster::SenderTallies(_) | ToMaster::NextPage => {
@@ -132,7 +133,7 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         }
         ToMaster::Tallies(_) | ToMaster::CannotUseRate => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,
-        ToMaster::ChangeMembers { .. } => CHANGE_MEMBERS,
+        ToMaster::ChangeMembers { .. } | ToMaster::EndLaunch { .. } => CHANGE_MEMBERS,
     }
 }
 

@@ -9,13 +9,13 @@ from typing import Any
 
 import torch.distributed as dist
 
-from reshuffle import MembershipMismatch, Progress, StateMismatch, Timeout, Worker
+from reshuffle import Job, MembershipMismatch, Progress, StateMismatch, Timeout, Worker
 
 # How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
 POLL_S = 1.0
-# Each `reshuffle run` gives its command a value of its own.
-RUN_VARIABLE = "RESHUFFLE_RUN_ID"
+# Each launch by `reshuffle run` gives the commands of all its machines a value of its own.
+LAUNCH_VARIABLE = "RESHUFFLE_LAUNCH_ID"
 
 
 @dataclass(frozen=True)
@@ -35,7 +35,7 @@ class Ranks:
         variables it sets.
         """
         places: list[Any] = [None] * dist.get_world_size(group)
-        dist.all_gather_object(places, (worker_name, os.environ.get(RUN_VARIABLE)), group)
+        dist.all_gather_object(places, (worker_name, os.environ.get(LAUNCH_VARIABLE)), group)
         _check_one_job(places)
         names = [name for name, _ in places]
         return cls(names[: dist.get_rank(group)].count(worker_name), names.count(worker_name), Counter(names))
@@ -80,16 +80,14 @@ class Ranks:
 
 
 def _check_one_job(places: list[tuple[str, str | None]]) -> None:
-    """Raises if two `reshuffle run`s have a worker of one name, given each rank's worker and run.
+    """Raises if ranks are of separate launches, given each rank's worker and launch.
 
-    Their ranks would take themselves for one machine's, and each worker would wait for the other's ranks.
+    Each launch divides the whole corpus among its own workers, and would wait for ever for the others'.
     """
-    first_on: dict[str, tuple[int, str]] = {}
-    for rank, (name, run) in enumerate(places):
-        if run is None:
-            continue
-        first_rank, first_run = first_on.setdefault(name, (rank, run))
-        if run != first_run:
+    launched = [(rank, launch) for rank, (_, launch) in enumerate(places) if launch is not None]
+    for rank, launch in launched:
+        first_rank, first_launch = launched[0]
+        if launch != first_launch:
             raise MembershipMismatch(
                 f"ranks {first_rank} and {rank} read from separate jobs, since `reshuffle run` could not see "
                 "that your launcher has several machines; give it --machines N --machine-rank R --head HOST"
@@ -116,10 +114,13 @@ def check_ranks_agree(resume: tuple[int, str | None, int], group: "dist.ProcessG
 class MembershipWatch:
     """An `on_wait` callback that raises if the membership differs from the process group's workers.
 
-    The wait would otherwise never end, since the job counts on a worker that no rank will ask.
+    The wait would otherwise never end, since the job counts on a worker that no rank will ask. A membership
+    that `is_named` is waited for, unless one of its workers ceases to be a member meanwhile, by eviction say.
     """
 
-    def __init__(self, worker: Worker, ranks: Ranks) -> None:
+    def __init__(self, worker: Worker, ranks: Ranks, is_named: bool) -> None:
+        self._is_named = is_named
+        self._were_members: set[str] = set()
         self._worker = worker
         self._ranks = ranks
         self._polled_s = 0.0
@@ -133,8 +134,14 @@ class MembershipWatch:
             job = self._worker.job(timeout=0)
         except Timeout:
             job = None
-        # Accept an epoch already released: it keeps its membership, whatever the next one's will be.
-        if job is None or job.epoch == progress.epoch or set(job.members) == set(self._ranks.by_worker):
+        if job is None or self._may_go_on(job, progress.epoch, set(self._ranks.by_worker)):
             self._matched_s = progress.waited_s
         elif progress.waited_s >= self._matched_s + MISMATCH_GRACE_S:
             self._ranks.check_membership(progress.epoch, job.members)
+
+    def _may_go_on(self, job: Job, epoch: int, group: set[str]) -> bool:
+        if self._is_named:
+            self._were_members |= group & set(job.members)
+            return self._were_members <= set(job.members)
+        # Accept an epoch already released: it keeps its membership, whatever the next one's will be.
+        return job.epoch == epoch or set(job.members) == group
