@@ -121,6 +121,14 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [The Trainer's `eval_loss` was too high](bug-eval-loss-weighed-twice.md)
 - [The validation split was divided again behind a wrapper](bug-validation-divided-behind-a-wrapper.md)
 - [Spawned ranks shared one dataset's memory](bug-spawned-ranks-shared-a-cursor.md)
+- [A pass that began before `set_epoch` mixed two epochs](bug-pass-began-before-set-epoch.md)
+- [A count or a length stood for the wrong samples](bug-counts-that-named-no-samples.md)
+- [The checks missed divisions, and ended right programs](bug-checks-guessed-from-one-rank.md)
+- [A `Subset` held out samples that had been trained on](bug-subset-held-out-trained-samples.md)
+- [An error in a transform ended the epoch in silence](bug-transform-error-ended-the-epoch.md)
+- [Validation counted samples twice, or weighed them wrongly](bug-validation-counted-samples-unequally.md)
+- [Validation raised while a lost machine awaited its eviction](bug-validation-did-not-wait-for-eviction.md)
+- [A kill during a save broke the next run of two examples](bug-examples-killed-while-saving.md)
 
 ### The corpus
 
@@ -176,5 +184,10 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Slow blocks were taken for silence](bug-slow-blocks-taken-for-silence.md): narrow links, slow ports, and peers with no `--rate`
 - [Without multicast the rate fell to 1 Mbit/s](bug-no-multicast-stalls-the-link.md): noise in the measure of loss
 - [Listening at the wrong address](bug-listening-at-the-wrong-address.md): a standby's route, and a machine's old address
+- [A sender that could not read kept its work](bug-a-sender-that-cannot-read.md): a hung mount, a failing one, and two copies with a bad file each
+- [Healthy owners were given up](bug-healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller
+- [Long waits that the simulation found](bug-long-waits-in-the-simulation.md): turns at relays and senders, announcements, and one mistake of the judge's
+- [A port that drops large packets stopped the job](bug-a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
+- [An exchange that trickled never counted as stalled](bug-an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
 
 ### Bytes and forecasts

@@ -60,7 +60,11 @@ impl Worker {
             disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
             disk_capacity_bytes: cache.and_then(SampleCache::disk_capacity_bytes),
             damaged_samples: cache.map_or(0, SampleCache::damaged_samples),
-            problem: shortfall.clone().or_else(|| self.storage.problem(now)).or_else(|| self.pool.problem()),
+            problem: shortfall
+                .clone()
+                .or_else(|| self.storage.problem(now))
+                .or_else(|| self.pool.problem())
+                .or_else(|| self.receiver.transport.problem(now)),
             is_blocked: shortfall.is_some(),
             unicast_cause: self.receiver.transport.unicast_cause(),
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
@@ -86,6 +90,7 @@ impl Worker {
             missed_much: self.receiver.missed_much(),
             set_back: cache.plan().was_set_back(),
             awaits_room: self.receiver.awaits_room(cache),
+            is_cramped: self.receiver.is_cramped(cache),
             awaited_segment: self
                 .trainers
                 .awaited_position(state, cache)
