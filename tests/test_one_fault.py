@@ -132,6 +132,21 @@ def test_a_data_file_deleted_under_a_running_worker_is_replaced(up, corpus):
     assert_whole(cluster.epoch(1), corpus)
 
 
+def test_a_worker_whose_program_was_replaced_still_starts_afresh(up, corpus, tmp_path):
+    cluster, program = up(2), tmp_path / "reshuffle"
+    cluster.kill("w1")
+    argv = cluster.nodes["w1"]["argv"]
+    original, argv[0] = shutil.which(argv[0]), program
+    shutil.copy(original, program)
+    cluster.restart("w1")
+    cluster.epoch(0)
+    program.unlink()
+    data = Path(cluster.nodes["w1"]["dir"], "reshuffle.data")
+    data.unlink()
+    wait_until(data.exists, "w1 has started afresh")
+    assert_whole(cluster.epoch(1), corpus)
+
+
 def test_an_index_deleted_under_a_running_worker_is_replaced(up, corpus):
     cluster = up(3)
     cluster.epoch(0)

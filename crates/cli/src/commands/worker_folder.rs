@@ -67,8 +67,7 @@ impl<M: Machine> Machine for Watched<M> {
             if let Some(path) = self.vanished() {
                 tracing::warn!("{} was deleted or replaced; starting afresh", path.display());
                 thread::sleep(SETTLE_FOR);
-                let error = restart();
-                tracing::warn!(%error, "cannot start afresh; restart this worker");
+                out.fail(format!("cannot start afresh: {}; restart this worker", restart()));
             }
         }
         self.worker.poll(now, out)
@@ -81,6 +80,8 @@ impl<M: Machine> Machine for Watched<M> {
 
 /// Keeps the process id, so whoever supervises the worker sees no change. Returns only on failure.
 fn restart() -> io::Error {
-    env::current_exe()
-        .map_or_else(|error| error, |program| Command::new(program).args(env::args_os().skip(1)).exec())
+    // An install may have replaced the program's file. The other name would show in `ps`, so it comes second.
+    let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
+    let mut args = env::args_os();
+    Command::new(program).arg0(args.next().unwrap_or_default()).args(args).exec()
 }
