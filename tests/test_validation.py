@@ -104,6 +104,20 @@ def test_it_survives_a_kill_damage_a_wipe_and_a_change_of_membership(up, corpus,
         validation(cluster, ["w0"], members=cluster.workers)
 
 
+def test_a_worker_with_no_spare_completes_its_part_after_a_restart(up, corpus, tmp_path):
+    split = {f"val{n}": bytes([n]) * (10_000_000 + 100_000 * n) for n in range(4)}
+    for key, sample in split.items():
+        (tmp_path / "corpus" / key).write_bytes(sample)
+    cluster = up(1, "--spare", 0, "--rate", "80Mbit", "--validation", "val*")
+    data = Path(cluster.nodes["w0"]["dir"], "reshuffle.data")
+    # The file grows past the least that the part can weigh as the sizes of samples are learnt.
+    wait_until(lambda: data.exists() and data.stat().st_size > 40_050_000, "the fetch has begun")
+    cluster.kill("w0")
+    cluster.restart("w0")
+    part = validation(cluster)["w0"]
+    assert dict(zip(part.keys, part, strict=True)) == split
+
+
 def test_both_splits_have_the_labels_of_torchvision(up, folder):
     for name in ("train", "val"):
         write_images(folder / name)

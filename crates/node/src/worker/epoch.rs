@@ -417,10 +417,7 @@ impl EpochState {
             Ok(share) if self.coming().is_some() => share,
             // A new master has yet to name a goal, and whatever is held may serve for that.
             Ok(_) => {
-                budget = budget.at_least(
-                    cache.store().capacity_bytes(),
-                    outgoing_bytes.saturating_add(validation_bytes),
-                );
+                budget = budget.at_least(cache.store().capacity_bytes());
                 Share::keeping(cache.plan().held())
             }
             Err(_) => Share::keeping(cache.plan().held()),

@@ -35,6 +35,11 @@ pub enum Budget {
     Fixed(u64),
     /// The larger of the outgoing and the incoming slice, and the validation part, plus this much.
     SlicePlus(u64),
+    /// As `SlicePlus`, but never less than `least_bytes`.
+    SlicePlusAtLeast {
+        spare_bytes: u64,
+        least_bytes: u64,
+    },
 }
 
 impl Budget {
@@ -58,15 +63,23 @@ impl Budget {
         }
     }
 
-    /// This budget, unless with a slice of that size it would be less than `bytes`.
-    pub fn at_least(self, bytes: u64, slice_bytes: u64) -> Self {
-        if self.bytes(slice_bytes) < bytes { Self::Fixed(bytes) } else { self }
+    /// This budget, but never less than `least_bytes`. It still grows as the true sizes of samples are learnt.
+    pub fn at_least(self, least_bytes: u64) -> Self {
+        match self {
+            Self::Fixed(bytes) => Self::Fixed(bytes.max(least_bytes)),
+            Self::SlicePlus(spare_bytes) | Self::SlicePlusAtLeast { spare_bytes, .. } => {
+                Self::SlicePlusAtLeast { spare_bytes, least_bytes }
+            }
+        }
     }
 
     pub(super) fn bytes(self, slice_bytes: u64) -> u64 {
         match self {
             Self::Fixed(bytes) => bytes,
             Self::SlicePlus(spare_bytes) => slice_bytes.saturating_add(spare_bytes),
+            Self::SlicePlusAtLeast { spare_bytes, least_bytes } => {
+                slice_bytes.saturating_add(spare_bytes).max(least_bytes)
+            }
         }
     }
 }
