@@ -20,7 +20,7 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, in_parallel, wait_until
+from cluster import PATIENCE_S, in_parallel, wait_until, write_corpus
 
 
 def contents(part):
@@ -217,6 +217,56 @@ def test_idle_slices_let_go_of_a_wiped_disks_room(up, corpus, child_reads):
         assert loader.is_alive()
     finally:
         loader.kill()
+
+
+def test_a_fork_during_a_read_inherits_no_data_file(up, tmp_path):
+    write_corpus(tmp_path / "large", 4, 2_000_000)
+    part, is_over = up(1, corpus=tmp_path / "large").epoch(0)["w0"], threading.Event()
+
+    def read():
+        while not is_over.is_set():
+            part[0]
+
+    def child_holds_the_file():
+        if (child := os.fork()) == 0:
+            files = [os.path.realpath(link) for link in Path("/proc/self/fd").iterdir()]
+            os._exit(any(file.endswith("reshuffle.data") for file in files))
+        return os.waitpid(child, 0)[1] != 0
+
+    with ThreadPoolExecutor() as threads:
+        reading = threads.submit(read)
+        held = [child_holds_the_file() for _ in range(30)]
+        is_over.set()
+        reading.result()
+    assert not any(held)
+
+
+def test_a_script_may_end_while_a_daemon_thread_waits(up):
+    script = """
+import ctypes, sys, threading, time, reshuffle
+libc = ctypes.CDLL(None)
+libc.__cxa_atexit(libc.usleep, ctypes.c_void_p(300_000), None)  # stands for a library's own clean-up
+worker, waits = reshuffle.connect(sys.argv[1]), threading.Event()
+wait = lambda: worker.epoch(0, progress=False, on_wait=lambda _: waits.set())
+threading.Thread(target=wait, daemon=True).start()
+waits.wait()
+time.sleep(0.005)
+"""
+    argv = [sys.executable, "-c", script, up(2).socket("w0")]
+    for _ in range(6):
+        ended = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert (ended.returncode, ended.stderr) == (0, "")
+
+
+def test_a_workers_folder_need_not_be_utf8(up, corpus, tmp_path):
+    cluster, folder = up(1), tmp_path / os.fsdecode(b"caf\xe9")
+    cluster.kill("w0")
+    argv = cluster.nodes["w0"]["argv"]
+    argv[argv.index("--dir") + 1] = folder
+    cluster.restart("w0")
+    assert (
+        contents(reshuffle.connect(folder / "worker.sock", timeout=PATIENCE_S).epoch(0, PATIENCE_S)) == corpus
+    )
 
 
 def test_damage_under_a_reader_is_repaired(up, corpus):

@@ -15,17 +15,20 @@ _open_slices: weakref.WeakSet[_native.Slice] = weakref.WeakSet()
 
 
 def _close_files() -> None:
-    """Closes the worker's data file around a fork. Whoever reads next reopens it.
+    """Closes the worker's data file before a fork. Whoever reads next reopens it.
 
-    An idle child would otherwise keep a deleted file's disk space, which a wiped worker then needs. The
-    parent closes it first: if its closing thread did so during the fork, the child would inherit a descriptor
-    and not know of it. The child closes it again, as another thread may have read meanwhile.
+    An idle child would otherwise keep a deleted file's disk space, which a wiped worker then needs.
     """
+    _native.pause_reads()
     for native in list(_open_slices):
         native.close_files()
 
 
-os.register_at_fork(before=_close_files, after_in_child=_close_files)
+os.register_at_fork(
+    before=_close_files,
+    after_in_parent=lambda: _native.resume_reads(is_child=False),
+    after_in_child=lambda: _native.resume_reads(is_child=True),
+)
 
 
 class _LazySequence(Sequence[T]):

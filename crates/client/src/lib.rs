@@ -7,11 +7,13 @@
 mod error;
 mod exchange;
 mod files;
+mod fork;
 mod slice;
 mod wait;
 mod worker;
 
 pub use error::ClientError;
+pub use fork::{pause_reads, resume_reads};
 pub use reshuffle_wire::local::{JobSummary, Lease, LocalRank, Progress, Refusal};
 pub use slice::Slice;
 pub use wait::{OnWait, keep_waiting};

@@ -16,6 +16,7 @@ use crate::{
     error::ClientError,
     exchange::{Answer, Exchange},
     files::OpenFiles,
+    fork::between_forks,
     wait::{OnWait, keep_waiting},
 };
 
@@ -150,11 +151,13 @@ impl Slice {
     /// A damaged copy is repaired first. After an error the buffer's contents mean nothing.
     pub fn read_into(&self, position: usize, buffer: &mut [u8], on_wait: OnWait) -> Result<(), ClientError> {
         let entry = self.entry(position, on_wait)?;
-        if let Some(extents) = &entry.extents
-            && let Ok(files) = self.files.recent(&self.header)
-            && (self.header.is_validation() || files.lease().is_ok_and(|lease| lease == self.header.lease))
-            && read_verified(&files.data, extents, &entry.hash, buffer).is_ok()
-        {
+        let mut read_directly = |extents| {
+            self.files.recent(&self.header).is_ok_and(|files| {
+                (self.header.is_validation() || files.lease().is_ok_and(|lease| lease == self.header.lease))
+                    && read_verified(&files.data, extents, &entry.hash, buffer).is_ok()
+            })
+        };
+        if entry.extents.as_deref().is_some_and(|extents| between_forks(|| read_directly(extents))) {
             return Ok(());
         }
         // The lease file of a restarting worker may lag, so only the worker itself can refuse us.
@@ -163,8 +166,9 @@ impl Slice {
         for attempt in 0..MAX_LOCATES {
             std::thread::sleep(LOCATE_PAUSE * attempt);
             let extents = self.locate(position, &mut exchange)?;
-            outcome = File::open(&self.header.data_file)
-                .and_then(|data| read_verified(&data, &extents, &entry.hash, buffer));
+            outcome = between_forks(|| {
+                read_verified(&File::open(&self.header.data_file)?, &extents, &entry.hash, buffer)
+            });
             if outcome.is_ok() {
                 break;
             }

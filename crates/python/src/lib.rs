@@ -26,7 +26,7 @@ import_exception!(reshuffle.errors, Unreadable);
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Slice, Worker, checkpoint, row::unpack_row};
+    use super::{Slice, Worker, checkpoint, pause_reads, resume_reads, row::unpack_row};
 
     /// The workspace's, which the program and the wheel have too.
     #[pymodule_export]
@@ -178,6 +178,16 @@ impl Slice {
     }
 }
 
+#[pyfunction]
+fn pause_reads() {
+    client::pause_reads();
+}
+
+#[pyfunction]
+fn resume_reads(is_child: bool) {
+    client::resume_reads(is_child);
+}
+
 /// The text of [`Checkpoint::new`].
 #[pyfunction]
 fn checkpoint(
@@ -205,7 +215,8 @@ fn blocking<T: Send>(
     let mut raised = None;
     let outcome = py.detach(|| {
         call(&mut |progress| {
-            raised = Python::attach(|py| observe(py, observer, progress)).err();
+            // A daemon thread can outlast the interpreter.
+            raised = Python::try_attach(|py| observe(py, observer, progress)).and_then(Result::err);
             if raised.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })
     });

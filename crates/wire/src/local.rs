@@ -124,8 +124,29 @@ pub struct SliceHeader {
     /// The slices of a whole epoch hold `corpus_samples / members` samples, rounded either way.
     pub corpus_samples: u32,
     pub rest: Option<RestHeader>,
+    #[serde(with = "path_bytes")]
     pub data_file: PathBuf,
+    #[serde(with = "path_bytes")]
     pub lease_file: PathBuf,
+}
+
+/// A path need not be UTF-8.
+mod path_bytes {
+    use std::{
+        ffi::OsString,
+        os::unix::ffi::{OsStrExt, OsStringExt},
+        path::{Path, PathBuf},
+    };
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
+        path.as_os_str().as_bytes().serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PathBuf, D::Error> {
+        Vec::deserialize(deserializer).map(|bytes| OsString::from_vec(bytes).into())
+    }
 }
 
 impl SliceHeader {
