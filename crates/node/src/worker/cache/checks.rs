@@ -43,6 +43,8 @@ pub struct Checks {
     begun_at: VecDeque<(Time, Round)>,
     urgent: BTreeSet<SampleId>,
     urgent_running: BTreeSet<SampleId>,
+    /// Drafts that have been completed, and have yet to be hashed for the first time.
+    arrived: BTreeSet<SampleId>,
     /// Unverified side information in stream order, and then the coming slice.
     before_ready: VecDeque<SampleId>,
     /// All else that is unverified.
@@ -72,6 +74,7 @@ impl Checks {
             begun_at: VecDeque::new(),
             urgent,
             urgent_running,
+            arrived: BTreeSet::new(),
             before_ready,
             afterwards,
             background: Background::Idle,
@@ -140,6 +143,12 @@ impl Checks {
     /// Checks a held sample ahead of all others, however recently it was hashed, and as its readers see it.
     pub fn check_urgently(&mut self, sample: SampleId) {
         self.urgent.insert(sample);
+    }
+
+    /// As [`Self::check_urgently`], for a sample that has just come in parts. If that fails, the disk is not to blame.
+    pub fn check_arrival(&mut self, sample: SampleId) {
+        self.arrived.insert(sample);
+        self.check_urgently(sample);
     }
 
     pub fn is_in_doubt(&self, sample: SampleId) -> bool {
@@ -221,6 +230,10 @@ impl Checks {
             }
             match (verdict, priority) {
                 (Verdict::Intact(()), _) => {}
+                (Verdict::Damaged, _) if self.arrived.contains(&sample) => {
+                    tracing::info!(sample, "a sample that came in parts fails its hash; dropped it");
+                    contents.lose(&[sample])
+                }
                 (Verdict::Damaged, _) => contents.lose_damaged(sample),
                 (Verdict::Unreadable(_), _) if now >= since + READ_ERRORS_MAY_LAST => {
                     contents.lose_damaged(sample)
@@ -234,6 +247,7 @@ impl Checks {
             Priority::Urgent => self.urgent_running.clear(),
             Priority::Background => self.background = Background::Idle,
         }
+        self.arrived.retain(|sample| self.urgent.contains(sample) || self.urgent_running.contains(sample));
         read_error
     }
 }

@@ -147,7 +147,7 @@ impl SampleCache {
             bytes += block.memory_bytes;
             self.checks.note_arrival(now, wanted_bytes);
             for completed in contents.place(block, self.checks.round) {
-                self.checks.check_urgently(completed);
+                self.checks.check_arrival(completed);
             }
         }
     }

@@ -601,3 +601,13 @@ fn a_large_sample_that_trainers_read_is_not_dropped_for_want_of_large_holes() {
     rig.wait(5);
     assert!(rig.held().contains(&0), "what trainers read was dropped");
 }
+
+#[test]
+fn a_sample_that_comes_in_wrong_parts_is_fetched_again_and_not_held_against_the_disk() {
+    let mut rig = Rig::wanting(slice_of(1), 1, 5 * MIB);
+    let (label, bytes) = sample(0, rig.size);
+    rig.accept_labelled(vec![(label, bytes.iter().map(|byte| !byte).collect())], 0);
+    rig.settle();
+    rig.deliver(0, 1);
+    assert_eq!((rig.cache.damaged_samples(), rig.cache.plan().to_fetch()), (0, vec![0]));
+}
