@@ -74,6 +74,40 @@ def test_no_eviction_is_made_that_the_job_could_not_survive(up, corpus, tight):
     assert not cluster.status()["next"]["blocked"]
 
 
+def assert_told_of_the_disk(request):
+    def is_told():
+        with pytest.raises(reshuffle.Timeout) as timeout:
+            request()
+        return "--disk" in str(timeout.value)
+
+    wait_until(is_told, "the timeout explains")
+
+
+def test_a_removed_workers_trainer_is_told_that_its_slice_does_not_fit(up, corpus):
+    cluster = up(3)
+    cluster.epoch(0)
+    cluster.command("members", "remove", "w2")
+    cluster.kill("w2")
+    shutil.rmtree(cluster.nodes["w2"]["dir"])
+    cluster.nodes["w2"]["argv"] += ["--disk", sum(map(len, corpus.values())) // 5]
+    cluster.restart("w2")
+    assert_told_of_the_disk(lambda: cluster.connect("w2").epoch(0, 0.3))
+
+
+def test_a_trainer_is_told_that_the_validation_part_does_not_fit_beside_its_slice(up, tmp_path):
+    for number in range(480):
+        (tmp_path / "split").mkdir(exist_ok=True)
+        (tmp_path / "split" / f"{'train' if number % 6 else 'val'}{number}").write_bytes(bytes(10_000))
+    cluster = up(4, "--validation", "val*", corpus=tmp_path / "split")
+    cluster.command("members", "remove", "w2", "w3")
+    cluster.epoch(0, ["w0", "w1"])  # a slice is 2 MB, and a part 0.4
+    cluster.command("members", "add", "w2", "w3")
+    cluster.kill("w0")
+    cluster.nodes["w0"]["argv"] += ["--disk", 2_200_000]
+    cluster.restart("w0")
+    assert_told_of_the_disk(lambda: cluster.connect("w0").validation(0.3))
+
+
 def test_a_worker_that_is_too_small_from_the_start_fails_at_once(up):
     cluster = up(2)
     cluster.kill("w1")

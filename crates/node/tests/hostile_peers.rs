@@ -78,7 +78,7 @@ impl Victim {
 
     fn worker(spec: JobSpec) -> Self {
         let trainer_files =
-            TrainerFiles { data: "data".into(), lease: "lease".into(), write_lease: Arc::new(drop) };
+            TrainerFiles { data: "data".into(), lease: "lease".into(), write_lease: Arc::new(|_| true) };
         let (identity, masters) = (Identity { name: "w0".into(), incarnation: 1 }, vec!["m0".into()]);
         let config = WorkerConfig {
             launch: None,

@@ -70,7 +70,10 @@ impl Scenario {
     ) -> Result<Worker, OpenError> {
         let lease = folder.lease.clone();
         lease.store(NO_LEASE, Relaxed);
-        let write_lease = Arc::new(move |value| lease.store(value, Relaxed));
+        let write_lease = Arc::new(move |value| {
+            lease.store(value, Relaxed);
+            true
+        });
         let config = WorkerConfig {
             fresh_store_identity: u64::from(identity.incarnation) + 1,
             identity,

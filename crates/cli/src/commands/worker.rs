@@ -71,9 +71,12 @@ pub fn run(args: Args) -> Result<()> {
         let lease = no_follow().write(true).create(true).truncate(true).open(&lease_file);
         lease.with_context(|| format!("cannot write {}", lease_file.display()))
     })?;
-    // If this fails, trainers find no lease and ask the worker at each read: slower, and still right.
-    let write_lease =
-        move |value: Lease| _ = lease.write_all_at(&value.to_le_bytes(), 0).or_else(|_| lease.set_len(0));
+    let lease_path = lease_file.clone();
+    let write_lease = move |value: Lease| {
+        // Trainers that find no lease ask the worker at each read: slower, and still right.
+        lease.write_all_at(&value.to_le_bytes(), 0).or_else(|_| lease.set_len(0)).is_ok()
+            || fs::read(&lease_path).is_ok_and(|said| said.iter().all(|&byte| byte == 0))
+    };
     write_lease(NO_LEASE);
     set_access(&args.dir, args.allow_group).with_context(|| {
         format!("cannot keep other users out of {}; give --dir a folder of your own", args.dir.display())

@@ -30,6 +30,5 @@ pub struct TrainerFiles {
     pub write_lease: WriteLease,
 }
 
-/// Writes the lease file. It may block. It reports no failure, since nothing could be done about one: trainers
-/// that go on under a revoked lease still hash what they read, and are refused when a sample has gone.
-pub type WriteLease = Arc<dyn Fn(Lease) + Send + Sync>;
+/// Writes the lease file, or leaves it with no lease. It may block. Returns false if an earlier lease may be left.
+pub type WriteLease = Arc<dyn Fn(Lease) -> bool + Send + Sync>;

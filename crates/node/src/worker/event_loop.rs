@@ -231,7 +231,7 @@ impl Worker {
             }
             Done::Serve(served) => self.server.finish(now, served, out),
             Done::SaveRecord(outcome) => self.record.finish(now, outcome),
-            Done::WriteLease(lease) => self.trainers.finish_lease_write(lease),
+            Done::WriteLease(written) => self.trainers.finish_lease_write(now, written),
         }
     }
 
@@ -285,7 +285,7 @@ impl Worker {
         if state.is_in_effect() && state.is_filling() {
             self.receiver.fill_gaps(now, released, cache, out);
         }
-        let mut due = Vec::from_iter(self.trainers.serve(state, cache, pool, out).then_some(now));
+        let mut due = Vec::from_iter(self.trainers.serve(now, state, cache, pool, out).then_some(now));
         let asking = self.trainers.asking(state).cloned();
         if mem::replace(&mut self.asking, asking) != self.asking && self.asking.is_some() {
             cache.distrust_hashes(now, self.trust_hashes_for);

@@ -78,7 +78,7 @@ impl Stage {
             memory: Memory { bytes: 1 << 33 },
             fresh_store_identity: 7,
             trust_hashes_for: ms(5000),
-            trainer_files: TrainerFiles { data, lease, write_lease: Arc::new(drop) },
+            trainer_files: TrainerFiles { data, lease, write_lease: Arc::new(|_| true) },
             age_of: |_| Time::ZERO,
         };
         let pool = Pool::default();

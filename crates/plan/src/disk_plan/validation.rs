@@ -11,6 +11,10 @@ impl DiskPlan {
         self.budget.bytes(slice_bytes.saturating_add(self.validation.bytes))
     }
 
+    pub fn validation_bytes(&self) -> u64 {
+        self.validation.bytes
+    }
+
     /// Whether the part fits beside what trainers still read. If not, to fetch it would be in vain.
     pub fn validation_fits(&self) -> bool {
         self.pinned_bytes.saturating_add(self.validation.bytes) <= self.limit()

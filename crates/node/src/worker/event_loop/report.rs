@@ -39,12 +39,20 @@ impl Worker {
         self.trainers.asking(state).cloned().or_else(|| self.trainers.asking_again(state))
     }
 
+    /// Why `--disk` or the memory will not do, and the remedy.
+    fn shortfall(&self) -> Option<String> {
+        let state = self.state.as_ref()?;
+        // The slice that trainers read may be too large although the coming one is not, as after an early start.
+        state.shortfall().cloned().or_else(|| {
+            let plan = self.storage.cache()?.plan();
+            let validation_bytes = if self.validation.has_waiters() { plan.validation_bytes() } else { 0 };
+            state.disk_shortfall(plan.pinned_bytes().saturating_add(validation_bytes))
+        })
+    }
+
     fn status(&self, now: Time) -> WorkerReport {
         let (state, cache) = (self.state.as_ref(), self.storage.cache());
-        // After an early start, the slice that trainers wait for may be too large although the coming one is not.
-        let shortfall = state.and_then(|state| {
-            state.shortfall().cloned().or_else(|| state.disk_shortfall(cache?.plan().pinned_bytes()))
-        });
+        let shortfall = self.shortfall();
         let (asking, resuming) = self.asking().as_ref().map(Portion::id).unzip();
         WorkerReport {
             release_serial: state.map_or(0, |state| state.job.serial()),
@@ -60,7 +68,11 @@ impl Worker {
             disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
             disk_capacity_bytes: cache.and_then(SampleCache::disk_capacity_bytes),
             damaged_samples: cache.map_or(0, SampleCache::damaged_samples),
-            problem: shortfall.clone().or_else(|| self.storage.problem(now)).or_else(|| self.pool.problem()),
+            problem: shortfall
+                .clone()
+                .or_else(|| self.storage.problem(now))
+                .or_else(|| self.trainers.problem())
+                .or_else(|| self.pool.problem()),
             is_blocked: shortfall.is_some(),
             unicast_cause: self.receiver.transport.unicast_cause(),
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
@@ -95,9 +107,11 @@ impl Worker {
 
     /// Tells trainers that wait what for.
     pub(super) fn reassure_trainers(&mut self, now: Time, out: &mut Outbox) {
-        let cache = self.storage.cache();
+        let (cache, shortfall) = (self.storage.cache(), self.shortfall());
         let waiting_for = |trainers: &TrainerSessions| {
-            if let (None, Some(problem)) = (cache, self.storage.problem(now)) {
+            // The master names only the first problem among the members.
+            let unopened = self.storage.problem(now).filter(|_| cache.is_none());
+            if let Some(problem) = unopened.or_else(|| shortfall.clone()).or_else(|| trainers.problem()) {
                 return format!("{} ({problem})", self.name);
             }
             match self.state.as_ref().filter(|_| self.master.is_welcomed()) {
@@ -109,12 +123,11 @@ impl Worker {
         let progress =
             |trainers: &_| Progress { held_samples, slice_samples, waiting_for: waiting_for(trainers) };
         self.trainers.reassure(now, progress, out);
-        let waiting_for =
-            || match self.storage.problem(now).or_else(|| self.state.as_ref()?.shortfall().cloned()) {
-                Some(problem) => format!("{} ({problem})", self.name),
-                None if self.master.is_welcomed() => "a sender to supply validation samples".into(),
-                None => self.master.awaited(),
-            };
+        let waiting_for = || match self.storage.problem(now).or_else(|| shortfall.clone()) {
+            Some(problem) => format!("{} ({problem})", self.name),
+            None if self.master.is_welcomed() => "a sender to supply validation samples".into(),
+            None => self.master.awaited(),
+        };
         self.validation.reassure(now, waiting_for, out);
     }
 }

@@ -52,7 +52,8 @@ pub enum Done {
     List(Split, Listed),
     Serve(Served),
     SaveRecord(io::Result<()>),
-    WriteLease(Lease),
+    /// Absent if the file is as it was.
+    WriteLease(Option<Lease>),
 }
 
 /// The outcomes that concern only the cache.
@@ -98,10 +99,7 @@ impl Task {
             Self::List(split, task) => Done::List(split, task.run(disk)),
             Self::Serve(task) => Done::Serve(task.run(disk)),
             Self::SaveRecord(header) => Done::SaveRecord(header.write(disk)),
-            Self::WriteLease(write, lease) => {
-                write(lease);
-                Done::WriteLease(lease)
-            }
+            Self::WriteLease(write, lease) => Done::WriteLease(write(lease).then_some(lease)),
         }
     }
 }

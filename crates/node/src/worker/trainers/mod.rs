@@ -167,8 +167,12 @@ impl TrainerSessions {
         self.listing.finish_read(listed, cache);
     }
 
-    pub fn finish_lease_write(&mut self, lease: Lease) {
-        self.lease_file.finish_write(lease);
+    pub fn finish_lease_write(&mut self, now: Time, written: Option<Lease>) {
+        self.lease_file.finish_write(now, written);
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        self.lease_file.problem()
     }
 
     /// What all local ranks have asked for. The master hears of it only once their lease is revoked.
@@ -238,12 +242,13 @@ impl TrainerSessions {
     /// early, and should be called again at once.
     pub fn serve(
         &mut self,
+        now: Time,
         state: &EpochState,
         cache: &mut SampleCache,
         pool: &mut dyn DiskPool,
         out: &mut Outbox,
     ) -> bool {
-        self.lease_file.set(self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
+        self.lease_file.set(now, self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
         if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
             self.discards.follow(lease, slice, cache);
         }

@@ -80,6 +80,10 @@ impl ValidationSessions {
         }
     }
 
+    pub fn has_waiters(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+
     pub fn finish_list(&mut self, listed: Listed, cache: &mut SampleCache) {
         self.listing.finish_read(listed, cache);
     }

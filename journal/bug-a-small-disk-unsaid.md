@@ -1,0 +1,13 @@
+# A small disk that went unsaid
+
+Cases: `disk/trainer_not_told_of_small_disk`, `disk/validation_waits_for_room_unsaid`.
+
+**How it showed.** Trainers that waited because `--disk` was too small were told that they waited for other workers, or for a sender.
+
+**Cause.** A worker left it to the master to name its shortfall, and the master names only the first among the members. And a validation part that did not fit beside the slice was no shortfall at all.
+
+**Fix.** One function says what `--disk` lacks, to the master and to every waiting trainer. It counts the validation part while a trainer waits for that.
+
+**Cost.** None.
+
+**Tests.** The two tests in `test_blocked.py` whose names have `does_not_fit`.
