@@ -130,8 +130,10 @@ fn write_run(disk: &dyn Disk, run: &[Edit]) -> io::Result<()> {
     let start = run[0].0.offset();
     let end = run.iter().map(|(slot, _)| slot.end()).fold(start, u64::max);
     let mut bytes = vec![0; (end - start) as usize];
-    if run.len() > 1 {
-        read_padded(disk, File::Index, start, &mut bytes)?;
+    if run.len() > 1 && read_padded(disk, File::Index, start, &mut bytes).is_err() {
+        // One by one they need no read. Erasures go first, since a record may have taken an erased one's place.
+        let (erasures, records): (Vec<_>, Vec<_>) = run.iter().partition(|(_, record)| record.is_none());
+        return erasures.into_iter().chain(records).try_for_each(|&edit| write_run(disk, &[edit]));
     }
     let range = |slot: &Slot| (slot.offset() - start) as usize..(slot.end() - start) as usize;
     for (slot, _) in run {

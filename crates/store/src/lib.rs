@@ -41,7 +41,7 @@ mod verified;
 mod writeback;
 
 pub use blocking::{BlockingStore, Location};
-pub use disk::{Disk, File, FolderDisk, MemoryDisk, Snapshot, free_bytes};
+pub use disk::{Disk, File, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapshot, free_bytes};
 pub use error::{DiskError, OpenError, Rejected};
 pub use header::Header;
 pub use holdings::Round;

@@ -33,7 +33,7 @@ impl Store {
         Self::open_with(ReadErrors::Fail, disk, job, worker, fresh_identity)
     }
 
-    /// As [`Self::open`], with a say in what an unreadable part of the index means.
+    /// As [`Self::open`], with a say in what an unreadable header or part of the index means.
     pub fn open_with(
         read_errors: ReadErrors,
         disk: &dyn Disk,
@@ -41,7 +41,10 @@ impl Store {
         worker: &str,
         fresh_identity: u64,
     ) -> Result<Self, OpenError> {
-        let found = Header::read(disk)?;
+        let found = match Header::read(disk) {
+            Err(OpenError::Io(_)) if read_errors == ReadErrors::CountAsDamage => None,
+            found => found?,
+        };
         if found.as_ref().is_some_and(|header| header.job != job) {
             return Err(OpenError::OtherJob);
         }

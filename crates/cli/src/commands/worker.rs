@@ -4,14 +4,15 @@ use std::{
     os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
-    time::UNIX_EPOCH,
+    thread,
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
 use reshuffle_folder::no_follow;
 use reshuffle_node::worker::{TrainerFiles, Worker, WorkerConfig};
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
-use reshuffle_store::{FolderDisk, OpenError};
+use reshuffle_store::{Disk, FolderDisk, Header, MemoryDisk, OpenError, READ_ERRORS_MAY_LAST};
 use reshuffle_wire::{
     access::Role,
     control::LaunchId,
@@ -100,8 +101,22 @@ pub fn run(args: Args) -> Result<()> {
         age_of,
     };
     let disk = Arc::new(disk);
-    let worker = Worker::new(config, &*disk, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
+    // A record that stays unreadable is lost, as with an empty disk.
+    let record_from: &dyn Disk = if header_becomes_readable(&disk) { &*disk } else { &MemoryDisk::new() };
+    let worker = Worker::new(config, record_from, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
     node::serve(network, &mut Watched::new(worker, watched))
+}
+
+fn header_becomes_readable(disk: &FolderDisk) -> bool {
+    let give_up_at = Instant::now() + READ_ERRORS_MAY_LAST;
+    while let Err(OpenError::Io(error)) = Header::read(disk) {
+        if Instant::now() >= give_up_at {
+            tracing::warn!(%error, "cannot read this worker's copy of the job record; going on without it");
+            return false;
+        }
+        thread::sleep(Duration::from_millis(500));
+    }
+    true
 }
 
 /// The umask covers new files; this covers the folder, and what an earlier run left in it.

@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use reshuffle_plan::JobSpec;
-use reshuffle_store::{OpenError, ReadErrors, Store};
+use reshuffle_store::{OpenError, READ_ERRORS_MAY_LAST, ReadErrors, Store};
 
 use super::{
-    cache::{READ_ERRORS_MAY_LAST, SampleCache},
+    cache::SampleCache,
     tasks::{DiskPool, Task},
 };
 use crate::{Memory, Time, machine::ms};

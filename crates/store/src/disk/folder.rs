@@ -15,6 +15,7 @@ use std::{
 use reshuffle_folder::{ClaimError, Folder, Parents, no_follow, overwrite};
 
 use super::{
+    bad_sectors::BadSectors,
     hints,
     interface::{Disk, File, read_present},
 };
@@ -26,6 +27,8 @@ const INDEX: &str = "reshuffle.index";
 const HEADER: &str = "reshuffle.header";
 const NEXT_HEADER: &str = "reshuffle.header.next";
 const OWN_FILES: [&str; 4] = [DATA, INDEX, HEADER, NEXT_HEADER];
+
+const ZEROS_BYTES: u64 = 1 << 20;
 
 #[derive(Debug)]
 pub struct FolderDisk {
@@ -39,6 +42,7 @@ pub struct FolderDisk {
     /// The folders above ours, which the first good sync covers too.
     parents: Parents,
     names_are_durable: AtomicBool,
+    bad_sectors: BadSectors,
 }
 
 #[derive(Debug)]
@@ -51,6 +55,7 @@ struct OpenFile {
 impl OpenFile {
     fn open(path: &Path) -> io::Result<Self> {
         let handle = no_follow().read(true).write(true).create(true).truncate(false).open(path)?;
+        hints::forbid_copy_on_write(&handle);
         // A worker that was killed may have left unsynced writes in the page cache.
         Ok(Self { handle, is_dirty: AtomicBool::new(true) })
     }
@@ -85,11 +90,22 @@ impl FolderDisk {
                 ClaimError::Unusable(source) => unusable(source),
             })?;
         let dir = dir.canonicalize().map_err(unusable)?;
+        // Otherwise the room that a file has reserved would be of no use for writing over it.
+        hints::forbid_copy_on_write(&fs::File::open(&dir).map_err(unusable)?);
         let open = |name| OpenFile::open(&dir.join(name)).map_err(unusable);
         let files = [open(DATA)?, open(INDEX)?];
         let direct_data = hints::open_direct(&dir.join(DATA)).map_err(unusable)?;
-        let (replacing_header, names_are_durable) = Default::default();
-        Ok(Self { dir, files, direct_data, locked_dir, replacing_header, parents, names_are_durable })
+        let (replacing_header, names_are_durable, bad_sectors) = Default::default();
+        Ok(Self {
+            dir,
+            files,
+            direct_data,
+            locked_dir,
+            replacing_header,
+            parents,
+            names_are_durable,
+            bad_sectors,
+        })
     }
 
     /// Makes the folder itself durable, and the names of the data file and the index.
@@ -139,14 +155,14 @@ impl Disk for FolderDisk {
     }
 
     fn write_at(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.files[file as usize].change(|handle| handle.write_all_at(bytes, offset))
+        self.files[file as usize].change(|handle| self.bad_sectors.write(handle, offset, bytes))
     }
 
     fn set_len(&self, file: File, len: u64) -> io::Result<()> {
         let old_len = self.len(file)?;
         self.files[file as usize].change(|handle| {
-            if len > old_len {
-                hints::allocate(handle, old_len..len)?;
+            if len > old_len && !hints::allocate(handle, old_len..len)? {
+                write_zeros(handle, old_len..len).inspect_err(|_| _ = handle.set_len(old_len))?;
             }
             handle.set_len(len)
         })
@@ -183,8 +199,23 @@ impl Disk for FolderDisk {
         let _guard = self.replacing_header.lock().unwrap_or_else(PoisonError::into_inner);
         self.sync_names()?;
         let (next, header) = (self.dir.join(NEXT_HEADER), self.dir.join(HEADER));
-        self.locked_dir.swap_in(&header, &next, || overwrite(&next, bytes)?.sync_data())
+        let write_spare = || match overwrite(&next, bytes) {
+            // It may lie on a bad sector, and holds nothing of use.
+            Err(error) if error.raw_os_error() == Some(libc::EIO) && fs::remove_file(&next).is_ok() => {
+                overwrite(&next, bytes)
+            }
+            written => written,
+        };
+        self.locked_dir.swap_in(&header, &next, || write_spare()?.sync_data())
     }
+}
+
+/// Takes room the slow way. A gap would take none, and others could have it before the samples come.
+fn write_zeros(file: &fs::File, bytes: Range<u64>) -> io::Result<()> {
+    let zeros = vec![0; (bytes.end - bytes.start).min(ZEROS_BYTES) as usize];
+    let write =
+        |offset: u64| file.write_all_at(&zeros[..(bytes.end - offset).min(ZEROS_BYTES) as usize], offset);
+    bytes.clone().step_by(ZEROS_BYTES as usize).try_for_each(write)
 }
 
 fn is_a_workers(entry: &DirEntry) -> bool {

@@ -2,7 +2,7 @@
 
 use std::{mem, os::fd::AsRawFd};
 
-pub(super) use self::system::{allocate, drop_cached, open_direct, start_writeback};
+pub(super) use self::system::{allocate, drop_cached, forbid_copy_on_write, open_direct, start_writeback};
 
 /// The room on the file system of an open file or folder, if that keeps count.
 #[allow(clippy::useless_conversion, reason = "the counts are narrower on some systems")]
@@ -29,13 +29,33 @@ mod system {
     /// The kernel caches a file in aligned pieces of up to this size, and drops none that a range covers only in part.
     const FOLIO_BYTES: u64 = 2 << 20;
 
-    /// Where the file system cannot set room aside, the caller's file is left with a gap.
-    pub fn allocate(file: &File, bytes: Range<u64>) -> io::Result<()> {
+    const FS_NOCOW_FL: libc::c_int = 0x0080_0000;
+    /// Neither may be set beside that one.
+    const FS_COMPRESSION_FLS: libc::c_int = 0x4 | 0x400;
+
+    /// Returns whether the file system can set room aside.
+    pub fn allocate(file: &File, bytes: Range<u64>) -> io::Result<bool> {
         let (offset, len) = signed(bytes);
         // SAFETY: the descriptor is open, and the call touches no memory of ours.
         let failed = unsafe { libc::fallocate(file.as_raw_fd(), 0, offset, len) } != 0;
-        let error = failed.then(io::Error::last_os_error);
-        error.filter(|error| error.raw_os_error() != Some(libc::EOPNOTSUPP)).map_or(Ok(()), Err)
+        match failed.then(io::Error::last_os_error) {
+            Some(error) if error.raw_os_error() != Some(libc::EOPNOTSUPP) => Err(error),
+            error => Ok(error.is_none()),
+        }
+    }
+
+    /// Has btrfs write over blocks in place. It heeds that for an empty file, and for those made in a folder later.
+    pub fn forbid_copy_on_write(file: &File) {
+        let mut flags: libc::c_int = 0;
+        // SAFETY: the descriptor is open, and both calls take a pointer to an int.
+        unsafe {
+            if libc::ioctl(file.as_raw_fd(), libc::FS_IOC_GETFLAGS, &mut flags) == 0
+                && flags & FS_NOCOW_FL == 0
+            {
+                flags = flags & !FS_COMPRESSION_FLS | FS_NOCOW_FL;
+                libc::ioctl(file.as_raw_fd(), libc::FS_IOC_SETFLAGS, &flags);
+            }
+        }
     }
 
     /// Does not wait for the writes to end, and so leaves any error for the next sync to report.
@@ -70,9 +90,11 @@ mod system {
 mod system {
     use std::{fs::File, io, ops::Range, path::Path};
 
-    pub fn allocate(_: &File, _: Range<u64>) -> io::Result<()> {
-        Ok(())
+    pub fn allocate(_: &File, _: Range<u64>) -> io::Result<bool> {
+        Ok(false)
     }
+
+    pub fn forbid_copy_on_write(_: &File) {}
 
     pub fn start_writeback(_: &File, _: Range<u64>) {}
 

@@ -1,9 +1,12 @@
 //! The little that a store needs of a disk, so that the same code runs on a real and a simulated one.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, time::Duration};
 
 /// A multiple of the block that a device reads, and that memory must be aligned to for it.
 pub const DEVICE_BLOCK_BYTES: u64 = 4096;
+
+/// Until then an error is taken for an outage of the disk, and afterwards for a bad sector.
+pub const READ_ERRORS_MAY_LAST: Duration = Duration::from_secs(5);
 
 /// The files that are changed in place. A missing file is an empty one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -15,15 +15,13 @@ use std::{
 
 use reshuffle_plan::SampleId;
 use reshuffle_store::{
-    Round, Verdict,
+    READ_ERRORS_MAY_LAST, Round, Verdict,
     tasks::{CheckTask, Checked, Source},
 };
 
 use super::contents::Contents;
 use crate::{Time, machine::ms, worker::tasks::Priority};
 
-/// Until then an error is taken for an outage of the disk, and afterwards for a bad sector.
-pub const READ_ERRORS_MAY_LAST: Duration = ms(5000);
 const PAUSE_AFTER_READ_ERROR: Duration = ms(500);
 const ROUND_LASTS: Duration = ms(1000);
 const MOST_ROUNDS: usize = 4096;

@@ -34,7 +34,6 @@ use reshuffle_plan::{Budget, Discard, DiskPlan, Needs, Pace, SEGMENTS, SampleId,
 use reshuffle_store::{Name, Store, Verdict, tasks::Listed};
 use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
 
-pub use self::checks::READ_ERRORS_MAY_LAST;
 use self::{backlog::Backlog, checks::Checks, contents::Contents, reservation::Reservation, syncs::Syncs};
 use super::tasks::{ArrivedBlock, BlockBytes};
 use crate::{Memory, Time, machine::ms};

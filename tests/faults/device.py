@@ -5,6 +5,7 @@ device over the one file of a tiny FUSE file system, so the kernel's page cache 
 hardware.
 """
 
+import contextlib
 import ctypes
 import errno
 import fcntl
@@ -16,70 +17,47 @@ import subprocess
 
 BLOCK = 4096
 LIBC = ctypes.CDLL(None, use_errno=True)
-LOOKUP, FORGET, GETATTR, OPEN, READ, WRITE, RELEASE, FSYNC, FLUSH, INIT, INTERRUPT, BATCH_FORGET = (
-    1,
-    2,
-    3,
-    14,
-    15,
-    16,
-    18,
-    20,
-    25,
-    26,
-    36,
-    42,
-)
-CLONE_NEWNS, FIBMAP, DIRECT_IO, BIG_WRITES = 0x20000, 1, 1, 32
+LOOKUP, FORGET, GETATTR, OPEN, READ, WRITE, RELEASE, FSYNC = 1, 2, 3, 14, 15, 16, 18, 20
+FLUSH, INIT, INTERRUPT, BATCH_FORGET = 25, 26, 36, 42
+FIBMAP, DIRECT_IO, BIG_WRITES, PR_SET_PDEATHSIG = 1, 1, 32, 1
 
 
-class Device:
-    """Make it before any thread or node: it moves this process into a mount namespace of its own."""
+@contextlib.contextmanager
+def mounted(image, folder, *mkfs):
+    """Makes a file system in `image` with the command `mkfs`, and mounts it on `folder`, which is made."""
+    subprocess.run([*mkfs, image], check=True, capture_output=True)
+    folder.mkdir()
+    subprocess.run(["mount", "-o", "loop", image, folder], check=True)
+    try:
+        with contextlib.suppress(FileNotFoundError):
+            (folder / "lost+found").rmdir()
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
 
-    def __init__(self, job, size=96 << 20):
-        assert LIBC.unshare(CLONE_NEWNS) == 0, "needs root"
-        subprocess.check_call(["mount", "--make-rprivate", "/"])
-        self.image, self.bad, self.refused = (
-            mmap.mmap(-1, size),
-            mmap.mmap(-1, size // BLOCK),
-            mmap.mmap(-1, 16),
-        )
-        backing, self.folder = job.root / "backing", job.root / "device"
-        backing.mkdir()
-        self.folder.mkdir()
+
+class Device(contextlib.ExitStack):
+    """While it is entered, `folder` is on it."""
+
+    def __init__(self, folder, size=96 << 20):
+        super().__init__()
+        self.image, self.bad = mmap.mmap(-1, size), mmap.mmap(-1, size // BLOCK)
+        (backing := folder.with_suffix(".device")).mkdir()
         fuse = os.open("/dev/fuse", os.O_RDWR)
         options = f"fd={fuse},rootmode=40000,user_id=0,group_id=0".encode()
         assert LIBC.mount(b"device", bytes(backing), b"fuse", 0, options) == 0, "cannot mount FUSE"
         if (server := os.fork()) == 0:
             try:
-                LIBC.prctl(1, signal.SIGKILL)  # ends with its parent
+                LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
                 self._serve(fuse)
             finally:
                 os._exit(0)
         os.close(fuse)
-        job.callback(
-            lambda: (
-                subprocess.call(["umount", "-l", backing]),
-                os.kill(server, signal.SIGKILL),
-                os.waitpid(server, 0),
-            )
-        )
-        subprocess.check_call(
-            ["mkfs.ext4", "-qF", "-b", str(BLOCK), "-E", "nodiscard", backing / "image"],
-            stderr=subprocess.DEVNULL,
-        )
-        self.mount = lambda: subprocess.check_call(["mount", "-o", "loop", backing / "image", self.folder])
-        self.mount()
-        job.callback(subprocess.call, ["umount", self.folder])
-
-    def remount(self):
-        """A clean shutdown and start: nothing is lost but the page cache."""
-        subprocess.check_call(["umount", self.folder])
-        self.mount()
-
-    def refuse_once(self, content):
-        """The next write that carries the first 16 of these bytes fails. All later ones succeed."""
-        self.refused[:] = content[:16]
+        self.callback(os.waitpid, server, 0)
+        self.callback(os.kill, server, signal.SIGKILL)
+        self.callback(subprocess.run, ["umount", "--lazy", backing], check=True)
+        mkfs = ["mkfs.ext4", "-qF", "-b", str(BLOCK), "-E", "nodiscard"]
+        self.enter_context(mounted(backing / "image", folder, *mkfs))
 
     def spoil(self, path, offset):
         """The sector under this byte of the file goes bad, and the page cache lets go of the file."""
@@ -130,9 +108,7 @@ class Device:
             elif operation in (READ, WRITE):
                 _, offset, size = struct.unpack_from("QQI", request, 40)
                 blocks = slice(offset // BLOCK, -(-(offset + size) // BLOCK))
-                if operation == WRITE and any(self.refused[:]) and self.refused[:] in request:
-                    self.refused[:], error = bytes(16), errno.EIO
-                elif operation == WRITE:
+                if operation == WRITE:
                     self.image[offset : offset + size] = request[80 : 80 + size]
                     self.bad[blocks], answer = bytes(len(self.bad[blocks])), struct.pack("II", size, 0)
                 elif any(self.bad[blocks]):

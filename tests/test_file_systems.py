@@ -1,0 +1,101 @@
+"""Workers on real file systems that are unlike the usual one, or whose device fails."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import reshuffle
+from cluster import assert_whole, wait_until, write_corpus
+from faults.device import Device, mounted
+
+pytestmark = pytest.mark.root
+
+
+@pytest.fixture
+def cleanup():
+    """Name it before `up`, so that nodes have ended when it runs."""
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+def move_to(folder, cluster, worker):
+    """Restarts the worker with an empty --dir in `folder`, and returns that."""
+    cluster.kill(worker)
+    node = cluster.nodes[worker]
+    node["argv"][node["argv"].index("--dir") + 1] = folder / worker
+    node["socket"] = folder / worker / "worker.sock"
+    cluster.restart(worker)
+    wait_until(Path(node["socket"]).exists, "the worker has its folder")
+    return folder / worker
+
+
+def new_disk(cleanup, tmp_path, megabytes, *mkfs):
+    (tmp_path / "image").touch()
+    os.truncate(tmp_path / "image", megabytes << 20)
+    cleanup.enter_context(mounted(tmp_path / "image", tmp_path / "disk", *mkfs))
+    return tmp_path / "disk"
+
+
+def test_a_worker_keeps_to_its_budget_where_writes_are_copied(cleanup, up, tmp_path):
+    disk = new_disk(cleanup, tmp_path, 200, "mkfs.btrfs", "-q")
+    corpus = write_corpus(tmp_path / "large", 400, 100_000)
+    cluster, room = up(4, corpus=tmp_path / "large"), shutil.disk_usage(disk).free
+    move_to(disk, cluster, "w0")
+    budget = sum(map(len, corpus.values())) * 3 / 4
+    for epoch in range(8):
+        cluster.epoch(epoch)
+        assert room - shutil.disk_usage(disk).free < 1.1 * budget
+
+
+def test_a_worker_takes_its_room_where_none_can_be_set_aside(cleanup, up, tmp_path):
+    disk = new_disk(cleanup, tmp_path, 32, "mkfs.ext4", "-q", "-O", "^extent,^64bit")
+    write_corpus(tmp_path / "large", 100, 100_000)
+    cluster = up(4, corpus=tmp_path / "large")
+    cluster.kill("s0")  # so no sample takes any
+    data = move_to(disk, cluster, "w0") / "reshuffle.data"
+    with pytest.raises(reshuffle.Timeout):
+        cluster.connect("w0").epoch(0, 0)
+    wait_until(
+        lambda: cluster.worker_status("w0").get("slice_samples") and data.stat().st_size, "the file has grown"
+    )
+    stat = data.stat()
+    assert stat.st_size <= stat.st_blocks * 512
+
+
+@pytest.mark.parametrize(("file", "offset"), [("data", 500_000), ("index", 8192), ("header", 0)])
+def test_a_bad_sector_is_outlived(cleanup, up, tmp_path, file, offset):
+    device = cleanup.enter_context(Device(tmp_path / "disk"))
+    corpus = write_corpus(tmp_path / "small", 2400)
+    cluster = up(3, corpus=tmp_path / "small")
+    folder = move_to(tmp_path / "disk", cluster, "w0")
+    cluster.epoch(0)
+    cluster.epoch(1)
+    if file == "header":
+        cluster.kill("w0")
+    device.spoil(folder / f"reshuffle.{file}", offset)
+    if file == "header":
+        cluster.restart("w0")
+    for epoch in range(2, 12):
+        parts = cluster.epoch(epoch)
+    assert_whole(parts, corpus)
+    wait_until(lambda: not cluster.worker_status("w0")["problem"], "nothing is wrong any more")
+
+
+def test_no_epoch_is_released_while_a_lease_cannot_be_revoked(cleanup, up, tmp_path):
+    disk = new_disk(cleanup, tmp_path, 32, "mkfs.ext4", "-q")
+    cluster = up(2)
+    move_to(disk, cluster, "w0")
+    cluster.epoch(0)
+    subprocess.run(["mount", "-o", "remount,abort", disk], capture_output=True, check=False)
+
+    def is_told():
+        with pytest.raises(reshuffle.Timeout) as timeout:
+            cluster.connect("w0").epoch(1, 0.3)
+        return "cannot write its lease file" in str(timeout.value)
+
+    wait_until(is_told, "the timeout explains")
+    assert cluster.worker_status("w0")["asking"] is None
