@@ -138,6 +138,16 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](bug-a-request-taken-back.md)
 - [Rot before a release](bug-rot-before-a-release.md)
+- [Room that was not reserved](bug-room-that-was-not-reserved.md)
+- [One bad sector](bug-one-bad-sector.md)
+- [A lease that could not be revoked](bug-a-lease-that-could-not-be-revoked.md)
+- [A wipe after an install](bug-a-wipe-after-an-install.md)
+- [A budget that stopped growing](bug-a-budget-that-stopped-growing.md)
+- [A small disk that went unsaid](bug-a-small-disk-unsaid.md)
+- [A crash as Python exits](bug-a-crash-as-python-exits.md)
+- [A folder whose name is not UTF-8](bug-a-folder-that-is-not-utf8.md)
+- [A fork during a read](bug-a-fork-during-a-read.md)
+- [Sound samples counted as damaged](bug-sound-samples-counted-as-damaged.md)
 
 ### Senders and transports
 
