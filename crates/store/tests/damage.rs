@@ -196,6 +196,14 @@ impl Harm {
     }
 }
 
+/// The version that a header's first line names, if it does, and what follows that line.
+fn split_header(header: &[u8]) -> (Option<u32>, Vec<u8>) {
+    let (line, body) = header.split_at(header.iter().position(|&byte| byte == b'\n').unwrap_or(0));
+    let number =
+        str::from_utf8(line).ok().and_then(|line| line.strip_prefix("reshuffle store ")?.parse().ok());
+    (number, body.to_vec())
+}
+
 proptest! {
     #[test]
     fn whatever_the_files_hold_only_true_samples_are_kept(harms in prop::collection::vec((0..3usize, harm()), 1..6)) {
@@ -204,6 +212,10 @@ proptest! {
         for (file, harm) in harms {
             harm.apply([&mut files.data, &mut files.index, &mut files.header][file]);
         }
+        // Another version's number before another body is how a later version's header looks, and is refused.
+        let (number, body) = split_header(&files.header);
+        let (own_number, own_body) = split_header(&disk.snapshot().header);
+        prop_assume!(number.is_none() || number == own_number || body == own_body);
         disk.restore(&files);
 
         let mut store = open(&disk);
