@@ -148,6 +148,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Rot before a release](bug-rot-before-a-release.md)
 - [Room that was not reserved](bug-room-that-was-not-reserved.md)
 - [One bad sector](bug-one-bad-sector.md)
+- [A failing disk over its budget](bug-a-failing-disk-over-its-budget.md)
 - [A lease that could not be revoked](bug-a-lease-that-could-not-be-revoked.md)
 - [A wipe after an install](bug-a-wipe-after-an-install.md)
 - [A budget that stopped growing](bug-a-budget-that-stopped-growing.md)

@@ -17,7 +17,7 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import assert_whole, is_running, peak_memory_bytes, wait_until, write_corpus
+from cluster import PATIENCE_S, assert_whole, is_running, peak_memory_bytes, wait_until, write_corpus
 from faults.power import Disks
 
 
@@ -122,6 +122,25 @@ def test_a_disk_with_room_for_little_more_than_the_slice_never_deadlocks(up, cor
     resource.prlimit(cluster.nodes["w1"]["pid"], resource.RLIMIT_FSIZE, (room, room))
     for epoch in range(4):
         assert_whole(cluster.epoch(epoch), corpus)
+
+
+def test_a_disk_that_fails_writes_still_gives_back_what_is_over_its_budget(up, tmp_path):
+    corpus, budget = write_corpus(tmp_path / "large", 240, 50_000), 3_000_000
+    cluster = up(6, corpus=tmp_path / "large")
+    cluster.epoch(0)
+    cluster.epoch(1)
+    cluster.kill("w0")
+    node = cluster.nodes["w0"]
+    node["argv"] = ["prlimit", "--fsize=0:", *node["argv"], "--disk", budget]
+    cluster.restart("w0")
+    data = Path(node["dir"], "reshuffle.data")
+    wait_until(lambda: data.stat().st_blocks * 512 <= budget + 65_536, "the room is given back")
+    part = cluster.connect("w0").epoch(1, PATIENCE_S)
+    assert list(part) == [corpus[key] for key in part.keys]
+
+    resource.prlimit(node["pid"], resource.RLIMIT_FSIZE, resource.getrlimit(resource.RLIMIT_FSIZE))
+    assert_whole(cluster.epoch(2), corpus)
+    assert data.stat().st_size <= min(budget, data.stat().st_blocks * 512)
 
 
 def test_a_data_file_deleted_under_a_running_worker_is_replaced(up, corpus):

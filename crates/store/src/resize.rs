@@ -1,11 +1,12 @@
 //! Changing a store's capacity. Growing is one task. Shrinking is a series of short ones, since samples that lie
 //! in the way must first move, and that may be gigabytes.
 
-use std::{cmp::Reverse, mem};
+use std::{cmp::Reverse, mem, ops::Range};
 
 use reshuffle_plan::SampleId;
 
 use crate::{
+    disk::DEVICE_BLOCK_BYTES,
     error::DiskError,
     holdings::Held,
     record::{Record, Slot, job_tag},
@@ -68,7 +69,8 @@ impl Store {
         assert!(!self.is_writing && !self.is_syncing, "a shrink both writes and syncs");
         self.runs.close(&mut self.space);
         self.index.close_runs();
-        let index_limit = self.index_limit();
+        let (index_limit, to_give_up) =
+            (self.index_limit(), self.last_holes(self.space.end().saturating_sub(bytes)));
         let mut moves = self.move_samples_below(bytes, growth);
         if moves.is_empty()
             && let Some(limit) = index_limit
@@ -82,14 +84,20 @@ impl Store {
             return None;
         }
         (self.is_writing, self.is_syncing) = (true, true);
-        Some(ShrinkTask { moves, to_erase: mem::take(&mut self.index.to_erase), data_bytes, index_bytes })
+        Some(ShrinkTask {
+            moves,
+            to_erase: mem::take(&mut self.index.to_erase),
+            data_bytes,
+            index_bytes,
+            to_give_up,
+        })
     }
 
     /// Returns the samples that proved damaged, and were dropped. A failure counts as a failed sync.
     pub fn finish_shrink(&mut self, shrunk: Shrunk) -> Result<Vec<SampleId>, DiskError> {
         assert!(mem::take(&mut self.is_writing) & mem::take(&mut self.is_syncing), "no shrink was begun");
         let Shrunk {
-            task: ShrinkTask { moves, to_erase, data_bytes, index_bytes },
+            task: ShrinkTask { moves, to_erase, data_bytes, index_bytes, .. },
             outcome,
             index_file_bytes,
         } = shrunk;
@@ -107,6 +115,20 @@ impl Store {
         self.space.trim(data_bytes);
         self.index.trim(index_bytes);
         Ok(damaged)
+    }
+
+    /// The whole blocks in the last holes of the data file, up to so many bytes.
+    fn last_holes(&self, mut bytes: u64) -> Vec<Range<u64>> {
+        let whole_blocks = |(offset, len): (u64, u64)| {
+            offset.next_multiple_of(DEVICE_BLOCK_BYTES)
+                ..(offset + len) / DEVICE_BLOCK_BYTES * DEVICE_BLOCK_BYTES
+        };
+        let take = |hole: Range<u64>| {
+            let len = (hole.end - hole.start).min(bytes.next_multiple_of(DEVICE_BLOCK_BYTES));
+            bytes = bytes.saturating_sub(len);
+            (len > 0).then(|| hole.end - len..hole.end)
+        };
+        self.space.holes().rev().map(whole_blocks).filter(|hole| !hole.is_empty()).map_while(take).collect()
     }
 
     /// The length to compact the index to, if it has grown too hollow.

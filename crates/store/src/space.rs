@@ -53,7 +53,7 @@ impl Space {
         }
     }
 
-    pub fn holes(&self) -> impl Iterator<Item = (u64, u64)> {
+    pub fn holes(&self) -> impl DoubleEndedIterator<Item = (u64, u64)> {
         self.len_by_offset.iter().map(|(&offset, &len)| (offset, len))
     }
 

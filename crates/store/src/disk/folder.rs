@@ -4,7 +4,7 @@ use std::{
     fs::{self, DirEntry},
     io::{self, Read},
     ops::Range,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
         Mutex, PoisonError,
@@ -164,13 +164,22 @@ impl Disk for FolderDisk {
             if len > old_len && !hints::allocate(handle, old_len..len)? {
                 write_zeros(handle, old_len..len).inspect_err(|_| _ = handle.set_len(old_len))?;
             }
-            handle.set_len(len)
+            handle.set_len(len)?;
+            if file == File::Data && handle.metadata().is_ok_and(|it| it.blocks() * 512 < len) {
+                // Some was given up. If it is gone, the writes that need it say so.
+                _ = hints::allocate(handle, 0..len);
+            }
+            Ok(())
         })
     }
 
     fn sync(&self, file: File) -> io::Result<()> {
         self.files[file as usize].sync()?;
         self.sync_names()
+    }
+
+    fn give_up(&self, bytes: Range<u64>) {
+        hints::punch_hole(self.handle(File::Data), bytes);
     }
 
     fn start_writeback(&self, file: File, bytes: Range<u64>) {

@@ -2,7 +2,9 @@
 
 use std::{mem, os::fd::AsRawFd};
 
-pub(super) use self::system::{allocate, drop_cached, forbid_copy_on_write, open_direct, start_writeback};
+pub(super) use self::system::{
+    allocate, drop_cached, forbid_copy_on_write, open_direct, punch_hole, start_writeback,
+};
 
 /// The room on the file system of an open file or folder, if that keeps count.
 #[allow(clippy::useless_conversion, reason = "the counts are narrower on some systems")]
@@ -42,6 +44,12 @@ mod system {
             Some(error) if error.raw_os_error() != Some(libc::EOPNOTSUPP) => Err(error),
             error => Ok(error.is_none()),
         }
+    }
+
+    pub fn punch_hole(file: &File, bytes: Range<u64>) {
+        let ((offset, len), mode) = (signed(bytes), libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE);
+        // SAFETY: as above.
+        unsafe { libc::fallocate(file.as_raw_fd(), mode, offset, len) };
     }
 
     /// Has btrfs write over blocks in place. It heeds that for an empty file, and for those made in a folder later.
@@ -93,6 +101,8 @@ mod system {
     pub fn allocate(_: &File, _: Range<u64>) -> io::Result<bool> {
         Ok(false)
     }
+
+    pub fn punch_hole(_: &File, _: Range<u64>) {}
 
     pub fn forbid_copy_on_write(_: &File) {}
 

@@ -44,6 +44,10 @@ pub trait Disk: Send + Sync {
         File::ALL.into_iter().try_for_each(|file| self.sync(file))
     }
 
+    /// Gives the file system the room of these bytes of the data file, if it can. They may then read as zeros, and
+    /// take their room again when the file's length is next set.
+    fn give_up(&self, _bytes: Range<u64>) {}
+
     /// Begins to write out the changes in this range, and promises nothing.
     fn start_writeback(&self, _file: File, _bytes: Range<u64>) {}
 

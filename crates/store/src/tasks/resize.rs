@@ -1,6 +1,6 @@
 //! Taking room from the file system, and giving it back.
 
-use std::io;
+use std::{io, ops::Range};
 
 use crate::{
     data::{self, CHUNK_BYTES},
@@ -67,6 +67,8 @@ pub struct ShrinkTask {
     /// Neither file is left longer than this. Nothing that is held lies beyond.
     pub(crate) data_bytes: u64,
     pub(crate) index_bytes: u64,
+    /// Holes whose room is given back in place of the cut, should the disk fail the writes that the cut takes.
+    pub(crate) to_give_up: Vec<Range<u64>>,
 }
 
 /// A sample gets a second record, and loses its first only once the second is durable.
@@ -91,6 +93,15 @@ pub struct Shrunk {
 impl ShrinkTask {
     pub fn run(mut self, disk: &dyn Disk) -> Shrunk {
         let outcome = self.shrink(disk);
+        // On a disk that is merely full, a neighbour would take the holes that samples must move into.
+        let is_full = |error: &io::Error| {
+            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+        };
+        if outcome.as_ref().is_err_and(|error| !is_full(error)) {
+            for hole in self.to_give_up.drain(..) {
+                disk.give_up(hole);
+            }
+        }
         Shrunk { task: self, outcome, index_file_bytes: disk.len(File::Index).unwrap_or(0) }
     }
 
