@@ -61,6 +61,9 @@ pub fn run(args: Args) -> Result<()> {
         let is_busy = |error: &OpenError| matches!(error, OpenError::InUse(_));
         Ok(host::retry_while_busy(|| FolderDisk::open(&args.dir), is_busy)?)
     })?;
+    if disk.read_header(1).is_ok_and(|header| !header.is_empty()) {
+        network.outlast_strangers();
+    }
     let data_file = disk.data_path();
     let (socket, lease_file) =
         (data_file.with_file_name(FolderDisk::SOCKET), data_file.with_file_name(FolderDisk::LEASE));
