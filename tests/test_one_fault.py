@@ -134,7 +134,8 @@ def test_a_disk_that_fails_writes_still_gives_back_what_is_over_its_budget(up, t
     node["argv"] = ["prlimit", "--fsize=0:", *node["argv"], "--disk", budget]
     cluster.restart("w0")
     data = Path(node["dir"], "reshuffle.data")
-    wait_until(lambda: data.stat().st_blocks * 512 <= budget + 65_536, "the room is given back")
+    files, allowed = [data, data.with_suffix(".index")], budget + 128 * len(corpus) + (256 << 10)
+    wait_until(lambda: sum(it.stat().st_blocks * 512 for it in files) <= allowed, "the room is given back")
     part = cluster.connect("w0").epoch(1, PATIENCE_S)
     assert list(part) == [corpus[key] for key in part.keys]
 
