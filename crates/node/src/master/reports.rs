@@ -54,7 +54,9 @@ impl Master {
             ToMaster::Needs { goal, needs } => self.take_needs(name, goal, needs, out),
             ToMaster::NeedsPage { goal, page } => {
                 let asker = slot.link.filter(|_| !page.is_last);
-                let most_samples = 2 * u64::from(self.record.state.spec.sizes.samples());
+                // Only members have needs, so no other caller is given memory for them.
+                let most_samples =
+                    slot.index.map_or(0, |_| 2 * u64::from(self.record.state.spec.sizes.samples()));
                 if let Some(needs) = slot.told.partial_needs.add(page, most_samples) {
                     self.take_needs(name, goal, needs, out);
                 }
