@@ -61,6 +61,9 @@ BUGS = {
     "forget the validation part of the released epoch when the members change": [
         ("node/src/worker/tasks/plan.rs", ".filter(|&it| it != members);", ".filter(|_| false);"),
     ],
+    "take a slice away from trainers that have gone back to it": [
+        ("node/src/worker/epoch.rs", "held == last || (held.serial < last.serial", "held == last || (false"),
+    ],
     "acknowledge before sync": [
         ("node/src/worker/cache/syncs.rs", "if contents.plan.is_complete() {", "if false {"),
         (CACHE, "is_complete && self.store().is_all_durable() && ", "is_complete && "),
@@ -251,6 +254,7 @@ BUGS = {
 # These need rival masters with no etcd, an exact order of disk tasks, forgeries, bad peers or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
+    "take a slice away from trainers that have gone back to it",
     "end an early start's period before every slice is whole",
     "start early though some trainers did not ask to",
     "let a trainer read what is not durable yet",

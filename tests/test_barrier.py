@@ -1,5 +1,7 @@
 """When an epoch is released, and under which membership. test_client.py has the rules for local ranks."""
 
+import contextlib
+import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -86,6 +88,17 @@ def test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it(up, co
     with pytest.raises(reshuffle.SliceExpired):
         part[0]
     assert_whole(cluster.epoch(2), corpus)
+
+
+def test_a_slice_that_trainers_have_gone_back_to_outlasts_a_wipe(up, corpus, disks):
+    cluster = up(3, environment=disks.environment)
+    part, read = go_back_during_a_release(cluster, disks, ["w0"])["w0"], None
+    cluster.kill("w0")
+    shutil.rmtree(cluster.nodes["w0"]["dir"])
+    cluster.restart("w0")
+    with contextlib.suppress(reshuffle.SliceExpired):
+        read = list(part)
+    assert read == [corpus[key] for key in part.keys]
 
 
 def test_trainers_that_go_back_after_a_release_join_one_that_went_back_before(up, corpus, disks):
