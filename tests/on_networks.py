@@ -4,6 +4,7 @@ Each runs in namespaces of its own, and fails by an exception: python tests/on_n
 """
 
 import sys
+import time
 from pathlib import Path
 
 import reshuffle
@@ -19,8 +20,8 @@ from fabric_job import RUN
 class Job(fabric_job.Job):
     """It starts with no sender. A relay, if one is needed, runs on the last worker's machine."""
 
-    def __init__(self, transport, workers, samples, sample_size, *master_flags):
-        flags = f"--workers {workers} --samples {samples} --sample-size {sample_size} --senders 0 --mtu 1500"
+    def __init__(self, transport, workers, samples, sample_size, *master_flags, network="--mtu 1500"):
+        flags = f"--workers {workers} --samples {samples} --sample-size {sample_size} --senders 0 {network}"
         self.options = fabric_job.argument_parser("").parse_args(flags.split())
         fabric = fabric_job.build_fabric(self.options)
         fabric.connect_workers()
@@ -65,16 +66,30 @@ def slow_worker(transport):
     job.epoch(0)
 
 
+def with_a_standby(transport, address):
+    """Nothing listens there. But the sender looks, since its master has yet to hear from any worker."""
+
+    class SenderFirst(Job):
+        def add_workers(self):
+            self.add_sender(masters=f"{SENDER_ENDPOINT},{address}")
+            time.sleep(3)
+            super().add_workers()
+
+    SenderFirst(transport, 2, 20, 10_000).epoch(0)
+
+
 def standby_on_loopback(transport):
-    """Nothing listens there, but the sender looks."""
-    job = Job(transport, 2, 20, 10_000)
-    job.add_sender(masters=f"{SENDER_ENDPOINT},127.0.1.1:7399")
-    job.epoch(0)
+    with_a_standby(transport, "127.0.1.1:7399")
 
 
 def standby_with_no_route(transport):
-    job = Job(transport, 2, 20, 10_000)
-    job.add_sender(masters=f"{SENDER_ENDPOINT},192.0.2.1:7400")
+    with_a_standby(transport, "192.0.2.1:7400")
+
+
+def black_hole(transport):
+    """One port drops the jumbo packets that every machine is set up for."""
+    job = Job(transport, 3, 30, 100_000, network="--mtu 9000 --port-mtu w0=1500")
+    job.add_sender()
     job.epoch(0)
 
 

@@ -72,7 +72,8 @@ impl Worker {
                 .clone()
                 .or_else(|| self.storage.problem(now))
                 .or_else(|| self.trainers.problem())
-                .or_else(|| self.pool.problem()),
+                .or_else(|| self.pool.problem())
+                .or_else(|| self.receiver.transport.problem(now)),
             is_blocked: shortfall.is_some(),
             unicast_cause: self.receiver.transport.unicast_cause(),
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
@@ -98,6 +99,7 @@ impl Worker {
             missed_much: self.receiver.missed_much(),
             set_back: cache.plan().was_set_back(),
             awaits_room: self.receiver.awaits_room(cache),
+            is_cramped: self.receiver.is_cramped(cache),
             awaited_segment: self
                 .trainers
                 .awaited_position(state, cache)
