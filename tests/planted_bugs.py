@@ -109,7 +109,7 @@ BUGS = {
     "leave a missed sample until the stream ends": [
         ("node/src/master/mod.rs", "self.tell_of_crossed_segments(out);", ""),
     ],
-    "release without reading back": [(CACHE, "self.checks.begin_round();", "")],
+    "release without reading back": [(CACHE, "self.checks.distrust(now, older_than);", "")],
     "ignore the term": [
         NODES_IGNORE_THE_TERM,
         MASTERS_IGNORE_THE_TERM,
@@ -200,8 +200,8 @@ BUGS = {
     "overrun the disk budget": [
         (
             "plan/src/disk_plan/budget.rs",
-            "slice_bytes.saturating_add(spare_bytes)",
-            "slice_bytes * 9 / 8 + spare_bytes",
+            "=> slice_bytes.saturating_add(spare_bytes)",
+            "=> slice_bytes * 9 / 8 + spare_bytes",
         ),
     ],
     "believe a multicast header that was not announced": [
