@@ -74,6 +74,40 @@ def test_no_eviction_is_made_that_the_job_could_not_survive(up, corpus, tight):
     assert not cluster.status()["next"]["blocked"]
 
 
+def assert_told_of_the_disk(request):
+    def is_told():
+        with pytest.raises(reshuffle.Timeout) as timeout:
+            request()
+        return "--disk" in str(timeout.value)
+
+    wait_until(is_told, "the timeout explains")
+
+
+def test_a_removed_workers_trainer_is_told_that_its_slice_does_not_fit(up, corpus):
+    cluster = up(3)
+    cluster.epoch(0)
+    cluster.command("members", "remove", "w2")
+    cluster.kill("w2")
+    shutil.rmtree(cluster.nodes["w2"]["dir"])
+    cluster.nodes["w2"]["argv"] += ["--disk", sum(map(len, corpus.values())) // 5]
+    cluster.restart("w2")
+    assert_told_of_the_disk(lambda: cluster.connect("w2").epoch(0, 0.3))
+
+
+def test_a_trainer_is_told_that_the_validation_part_does_not_fit_beside_its_slice(up, tmp_path):
+    for number in range(480):
+        (tmp_path / "split").mkdir(exist_ok=True)
+        (tmp_path / "split" / f"{'train' if number % 6 else 'val'}{number}").write_bytes(bytes(10_000))
+    cluster = up(4, "--validation", "val*", corpus=tmp_path / "split")
+    cluster.command("members", "remove", "w2", "w3")
+    cluster.epoch(0, ["w0", "w1"])  # a slice is 2 MB, and a part 0.4
+    cluster.command("members", "add", "w2", "w3")
+    cluster.kill("w0")
+    cluster.nodes["w0"]["argv"] += ["--disk", 2_200_000]
+    cluster.restart("w0")
+    assert_told_of_the_disk(lambda: cluster.connect("w0").validation(0.3))
+
+
 def test_a_worker_that_is_too_small_from_the_start_fails_at_once(up):
     cluster = up(2)
     cluster.kill("w1")
@@ -112,6 +146,24 @@ def test_a_changed_file_is_named_never_delivered_and_waited_for(up, tmp_path, co
     wait_until(lambda: events("recovery", "can read the corpus again") == senders, "the record says so")
     assert_whole(cluster.epoch(0), corpus)
     wait_until(lambda: "the job goes on" in cluster.log.read_text(), "`up` says so")
+
+
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_two_senders_that_each_lack_other_files_do_the_work_together(up, tmp_path, corpus, transport):
+    cluster = up(3, "--senders", 2, "--transport", transport, "--scheme", "uncoded", "--spare", 0)
+    for name in cluster.named("sender"):
+        cluster.kill(name)
+        copy = shutil.copytree(tmp_path / "corpus", tmp_path / name)
+        argv = cluster.nodes[name]["argv"]
+        argv[argv.index("--corpus") + 1] = copy
+        cluster.restart(name)
+    wait_until(
+        lambda: sum(node["role"] == "sender" for node in cluster.status()["nodes"]) == 2, "both are back"
+    )
+    for number, name in enumerate(cluster.named("sender")):
+        shutil.rmtree(tmp_path / name / f"class{number}")
+    for epoch in range(3):
+        assert_whole(cluster.epoch(epoch), corpus)
 
 
 def test_a_sample_of_several_blocks_is_read_from_its_start_once_it_is_put_back(up, tmp_path):

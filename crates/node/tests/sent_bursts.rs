@@ -4,10 +4,11 @@
 use std::{
     cell::RefCell,
     collections::VecDeque,
+    ops::Range,
     rc::Rc,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -23,11 +24,13 @@ use reshuffle_plan::{
 };
 use reshuffle_wire::{
     block::Block,
-    control::{EarlyStart, FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, ToMaster},
+    control::{
+        EarlyStart, FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, RelayAssignment, ToMaster,
+    },
     frame::{BlockId, frames},
     message::{self, LENGTH_BYTES, Message},
     pool::Pool,
-    relay::{FetchList, FromRelay, ToRelay},
+    relay::{FetchList, FromRelay, Purpose, ToRelay},
     repair::{Assembler, RepairRequest},
 };
 
@@ -42,6 +45,7 @@ struct CountingCorpus {
     bytes: Vec<u8>,
     label: Label,
     reads: AtomicUsize,
+    is_down: AtomicBool,
 }
 
 impl Corpus for CountingCorpus {
@@ -54,6 +58,9 @@ impl Corpus for CountingCorpus {
     }
 
     fn read_at(&self, _: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+        if self.is_down.load(Ordering::Relaxed) {
+            return Err(CorpusError::Unavailable { name: "the corpus".into(), cause: "an outage".into() });
+        }
         self.reads.fetch_add(1, Ordering::Relaxed);
         into.copy_from_slice(&self.bytes[offset as usize..][..into.len()]);
         Ok(())
@@ -74,6 +81,10 @@ struct Tasks {
     finished: VecDeque<Task>,
     /// While this is present, plans stay here, as if they took long.
     held_plans: Option<Vec<Task>>,
+    /// Likewise for the tasks that read.
+    held_batches: Option<Vec<Task>>,
+    /// What those are said to have read meanwhile.
+    reads_made: u64,
 }
 
 struct AtOnce {
@@ -86,11 +97,17 @@ impl TaskPool for AtOnce {
         1
     }
 
+    fn reads_made(&self) -> Option<u64> {
+        Some(self.encoder.reads_made()? + self.tasks.borrow().reads_made)
+    }
+
     fn submit(&mut self, mut task: Task) {
         task.run(&mut self.encoder);
         let tasks = &mut *self.tasks.borrow_mut();
-        match (&task, &mut tasks.held_plans) {
-            (Task::Plan(_), Some(held)) => held.push(task),
+        match (&task, &mut tasks.held_plans, &mut tasks.held_batches) {
+            (Task::Plan(_), Some(held), _) | (Task::Encode(_) | Task::Fingerprint(_), _, Some(held)) => {
+                held.push(task)
+            }
             _ => tasks.finished.push_back(task),
         }
     }
@@ -115,7 +132,8 @@ impl Rig {
 
     fn new(hello_takes: Duration) -> Self {
         let bytes: Vec<u8> = (0..SAMPLE_BYTES).map(|at| (at % 251) as u8).collect();
-        let corpus = Arc::new(CountingCorpus { label: Label::of(0, "", &bytes), bytes, reads: 0.into() });
+        let label = Label::of(0, "", &bytes);
+        let corpus = Arc::new(CountingCorpus { label, bytes, reads: 0.into(), is_down: false.into() });
         let (identity, tasks) = (Identity { name: "s0".into(), incarnation: 1 }, Rc::default());
         let pool = AtOnce { encoder: Encoder::new(corpus.clone(), 1), tasks: Rc::clone(&tasks) };
         let (sizes, memory) = (SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES), Memory { bytes: u64::MAX });
@@ -235,6 +253,10 @@ fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
     }
 }
 
+fn send(segments: Range<u32>) -> Order {
+    Order::SendSegments { segments, is_urgent: false, skips_unreadable: false }
+}
+
 fn pursue(id: u64, epoch: u64) -> Order {
     let members = Membership::numbered(1).unwrap();
     Order::StartGoal {
@@ -256,7 +278,7 @@ fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch(
     let mut rig = Rig::on_a_lossy_link();
     rig.order(pursue(1, 1001));
     rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    let sent = rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8, is_urgent: false });
+    let sent = rig.order(send(0..SEGMENTS / 8));
     assert!(matches!(sent[..], [ToRelay::CountTowards { serial: 4 }, ToRelay::Burst(_), ..]));
     assert!(rig.order(pursue(2, 1001)).is_empty());
     assert!(matches!(rig.order(pursue(3, 5))[..], [ToRelay::Withdraw]));
@@ -267,7 +289,7 @@ fn bursts_are_withdrawn_when_the_master_takes_their_segments_back() {
     let mut rig = Rig::on_a_lossy_link();
     rig.order(pursue(1, 1001));
     rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8, is_urgent: false });
+    rig.order(send(0..SEGMENTS / 8));
     assert!(matches!(rig.order(pursue(1, 1001))[..], [ToRelay::Withdraw]));
 }
 
@@ -277,7 +299,7 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
     rig.tasks.borrow_mut().held_plans = Some(Vec::new());
     rig.order(pursue(1, 1001));
     rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
-    assert_eq!(rig.order(Order::SendSegments { segments: 0..SEGMENTS / 8, is_urgent: false }), []);
+    assert_eq!(rig.order(send(0..SEGMENTS / 8)), []);
 
     rig.now += Duration::from_millis(300);
     assert!(matches!(rig.reports_after(Order::Alive)[..], [ToMaster::Sender(_)]));
@@ -288,7 +310,7 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
     rig.order(pursue(2, 5));
     let needs = Needs { wanted: reshuffle_plan::Wanted::Only(vec![3]), lacks: Vec::new() };
     rig.order(Order::WorkerNeeds { worker: 0, needs });
-    assert_eq!(rig.order(Order::SendSegments { segments: 0..SEGMENTS, is_urgent: false }), []);
+    assert_eq!(rig.order(send(0..SEGMENTS)), []);
     let held = rig.tasks.borrow_mut().held_plans.take().unwrap();
     assert_eq!(held.len(), 1);
     rig.tasks.borrow_mut().finished.extend(held);
@@ -297,6 +319,91 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
         matches!(sent[..], [ToRelay::CountTowards { .. }, ToRelay::Burst(_), ToRelay::Burst(_)]),
         "{sent:?}"
     );
+}
+
+fn fetch(ticket: u64) -> FromRelay {
+    FromRelay::Fetch { from: 7, ticket, wanted: FetchList { samples: vec![0], span: None, is_urgent: false } }
+}
+
+impl Rig {
+    /// Lets time pass. Returns the fetches that end meanwhile, and the problem that is reported last.
+    fn wait(&mut self, seconds: u64) -> (Vec<u64>, Option<String>) {
+        let (mut ended, mut problem) = (Vec::new(), None);
+        for _ in 0..4 * seconds {
+            self.now += Duration::from_millis(250);
+            self.tell(MASTER, &FromMaster { term: 1, order: Order::Alive });
+            self.tell(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX });
+        }
+        for action in self.out.actions.drain(..) {
+            let Action::Send { link, head, .. } = action else { continue };
+            let body = &head[LENGTH_BYTES..];
+            match (link, message::decode(body), message::decode(body)) {
+                (MASTER, Ok(ToMaster::Sender(report)), _) => problem = report.problem,
+                (RELAY, _, Ok(ToRelay::Fetched { ticket })) => ended.push(ticket),
+                _ => {}
+            }
+        }
+        (ended, problem)
+    }
+}
+
+#[test]
+fn a_sender_whose_reads_hang_says_so_and_ends_its_fetches_but_not_one_that_is_slow() {
+    let mut rig = Rig::on_a_lossy_link();
+    rig.tasks.borrow_mut().held_batches = Some(Vec::new());
+    for ticket in [1, 2] {
+        rig.tell(RELAY, &fetch(ticket));
+    }
+    for _ in 0..5 {
+        assert_eq!(rig.wait(25), (vec![], None));
+        rig.tasks.borrow_mut().reads_made += 1;
+    }
+    let (ended, problem) = rig.wait(31);
+    assert_eq!(ended, [1, 2]);
+    assert!(problem.is_some_and(|it| it.contains("no read of the corpus has ended")));
+    assert_eq!(rig.replies(RELAY, &fetch(3)), [ToRelay::Fetched { ticket: 3 }]);
+
+    let held = rig.tasks.borrow_mut().held_batches.take().unwrap();
+    rig.tasks.borrow_mut().finished.extend(held);
+    assert_eq!(rig.wait(1), (vec![], None), "a fetch ends only once");
+    assert_eq!(rig.say(RELAY, &fetch(4)).len(), 2);
+}
+
+#[test]
+fn a_sender_whose_manifest_hangs_answers_with_no_fingerprints() {
+    let (mut rig, worker) = (Rig::on_a_lossy_link(), LinkId(99));
+    let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES));
+    let hello = ToRelay::hello_worker(spec.id(), "w0".into());
+    let link = LinkSettings { peers: Some(Default::default()), ..LinkSettings::default() };
+    let assignment = RelayAssignment { bits_per_second: None, serial: 1, epoch: None, workers: 1, relays: 1 };
+    rig.obey_all([Order::Welcome { spec: Box::new(spec), link }, Order::RelayAssignment(assignment)]);
+    rig.tasks.borrow_mut().held_batches = Some(Vec::new());
+    rig.tell(worker, &hello);
+    rig.tell(worker, &ToRelay::AskFingerprints { number: 1, samples: vec![0] });
+    assert_eq!(rig.wait(29).1, None);
+
+    for _ in 0..3 {
+        rig.now += Duration::from_secs(1);
+        rig.obey_all([Order::Alive]);
+    }
+    let none = message::encode(&FromRelay::Fingerprints { number: 1, fingerprints: Vec::new() });
+    assert!(rig.out.actions.contains(&Action::Send { link: worker, head: none, tail: Default::default() }));
+    assert!(rig.wait(1).1.is_some_and(|it| it.contains("no read of the manifest")));
+}
+
+#[test]
+fn a_sender_whose_reads_fail_ends_its_fetches_so_that_another_can_be_asked() {
+    let mut rig = Rig::on_a_lossy_link();
+    rig.corpus.is_down.store(true, Ordering::Relaxed);
+    for ticket in 1..=3 {
+        rig.tell(RELAY, &fetch(ticket));
+        let (ended, problem) = rig.wait(2);
+        assert_eq!(ended, [ticket]);
+        assert!(problem.is_some_and(|it| it.contains("an outage")));
+    }
+    rig.corpus.is_down.store(false, Ordering::Relaxed);
+    assert_eq!(rig.say(RELAY, &fetch(4)).len(), 2);
+    assert_eq!(rig.wait(1), (vec![], None));
 }
 
 fn window_bytes_of(bursts: &[Bytes]) -> impl Iterator<Item = u64> {
@@ -367,4 +474,75 @@ fn a_queue_at_a_relay_nearby_is_not_taken_for_distance() {
         rig.now += Duration::from_millis(20);
         waiting.extend(rig.say(RELAY, &FromRelay::Forwarded { bytes, window_bytes }));
     }
+}
+
+impl Rig {
+    /// Lets the bursts that have left cross, and then one more leave, again and again until none does. Returns why
+    /// each was sent, and the chunks that were reported.
+    fn let_cross(&mut self, bytes: &mut u64) -> (Vec<Purpose>, Vec<Range<u32>>) {
+        let (mut purposes, mut chunks) = (Vec::new(), Vec::new());
+        while !self.out.actions.is_empty() {
+            for action in std::mem::take(&mut self.out.actions) {
+                let Action::Send { link, head, tail } = action else { continue };
+                let body = &head[LENGTH_BYTES..];
+                match (link, message::decode(body), message::decode_head(body)) {
+                    (MASTER, Ok(ToMaster::Sent { segments, .. }), _) => chunks.push(segments),
+                    (RELAY, _, Ok((ToRelay::Burst(envelope), _))) => {
+                        purposes.push(envelope.purpose);
+                        *bytes += tail[0].len() as u64;
+                        self.tell(RELAY, &FromRelay::Forwarded { bytes: *bytes, window_bytes: 1 });
+                    }
+                    _ => {}
+                }
+            }
+        }
+        (purposes, chunks)
+    }
+
+    fn obey_all(&mut self, orders: impl IntoIterator<Item = Order>) {
+        for order in orders {
+            self.tell(MASTER, &FromMaster { term: 1, order });
+        }
+    }
+}
+
+fn pursue_early() -> [Order; 2] {
+    let mut early = pursue(2, 5);
+    let Order::StartGoal { goal, .. } = &mut early else { unreachable!() };
+    goal.early_start = Some(EarlyStart::Released);
+    [early, Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS }]
+}
+
+#[test]
+fn an_urgent_chunk_does_not_overtake_another_without_end() {
+    let mut rig = Rig::new(Duration::from_millis(1));
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
+    let (first, rest) = (0..SEGMENTS / 10, SEGMENTS / 10..SEGMENTS);
+    let urgent = Order::SendSegments { segments: rest.clone(), is_urgent: true, skips_unreadable: false };
+    rig.obey_all(pursue_early().into_iter().chain([send(first.clone()), urgent]));
+    assert_eq!(rig.let_cross(&mut 0).1, [first, rest]);
+}
+
+#[test]
+fn in_an_early_start_a_fetch_does_not_wait_out_the_long_turn_of_an_earlier_stream() {
+    let (mut rig, bytes) = (Rig::new(Duration::from_millis(1)), &mut 0);
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
+    // The relay has yet to take the first stripe when trainers ask for an early start, which ends the fetch.
+    rig.tell(RELAY, &fetch(1));
+    let mut orders = pursue_early();
+    let Order::StartGoal { goal, .. } = &mut orders[0] else { unreachable!() };
+    goal.early_start = Some(EarlyStart::Asked);
+    rig.obey_all(orders.into_iter().chain([send(0..SEGMENTS)]));
+    rig.tell(RELAY, &fetch(2));
+    let (purposes, _) = rig.let_cross(bytes);
+    assert_eq!(purposes[..7].iter().filter(|&&it| it == Purpose::Fetch).count(), 3, "{purposes:?}");
+}
+
+#[test]
+fn a_fetchs_end_leaves_with_its_last_burst_though_that_fills_the_window() {
+    let mut rig = Rig::new(Duration::from_millis(1));
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
+    let bytes = window_bytes_of(&rig.say(RELAY, &fetch(1))).sum();
+    let replies = rig.replies(RELAY, &FromRelay::Forwarded { bytes, window_bytes: 1 });
+    assert!(matches!(replies[..], [ToRelay::Burst(_), ToRelay::Fetched { ticket: 1 }]), "{replies:?}");
 }

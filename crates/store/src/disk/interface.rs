@@ -1,9 +1,12 @@
 //! The little that a store needs of a disk, so that the same code runs on a real and a simulated one.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, time::Duration};
 
 /// A multiple of the block that a device reads, and that memory must be aligned to for it.
 pub const DEVICE_BLOCK_BYTES: u64 = 4096;
+
+/// Until then an error is taken for an outage of the disk, and afterwards for a bad sector.
+pub const READ_ERRORS_MAY_LAST: Duration = Duration::from_secs(5);
 
 /// The files that are changed in place. A missing file is an empty one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +43,10 @@ pub trait Disk: Send + Sync {
     fn sync_all(&self) -> io::Result<()> {
         File::ALL.into_iter().try_for_each(|file| self.sync(file))
     }
+
+    /// Gives the file system the room of these bytes of the data file, if it can. They may then read as zeros, and
+    /// take their room again when the file's length is next set.
+    fn give_up(&self, _bytes: Range<u64>) {}
 
     /// Begins to write out the changes in this range, and promises nothing.
     fn start_writeback(&self, _file: File, _bytes: Range<u64>) {}
