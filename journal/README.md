@@ -121,6 +121,14 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [The Trainer's `eval_loss` was too high](bug-eval-loss-weighed-twice.md)
 - [The validation split was divided again behind a wrapper](bug-validation-divided-behind-a-wrapper.md)
 - [Spawned ranks shared one dataset's memory](bug-spawned-ranks-shared-a-cursor.md)
+- [A pass that began before `set_epoch` mixed two epochs](bug-pass-began-before-set-epoch.md)
+- [A count or a length stood for the wrong samples](bug-counts-that-named-no-samples.md)
+- [The checks missed divisions, and ended right programs](bug-checks-guessed-from-one-rank.md)
+- [A `Subset` held out samples that had been trained on](bug-subset-held-out-trained-samples.md)
+- [An error in a transform ended the epoch in silence](bug-transform-error-ended-the-epoch.md)
+- [Validation counted samples twice, or weighed them wrongly](bug-validation-counted-samples-unequally.md)
+- [Validation raised while a lost machine awaited its eviction](bug-validation-did-not-wait-for-eviction.md)
+- [A kill during a save broke the next run of two examples](bug-examples-killed-while-saving.md)
 
 ### The corpus
 
@@ -138,6 +146,21 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Rows that compress unevenly cost over half](bug-uneven-rows-cost-over-half.md)
 
 ### Masters
+
+- [Changes of membership were confirmed, and then lost](bug-changes-confirmed-and-lost.md)
+- [A release that trainers held was forgotten](bug-releases-forgotten-in-a-crash.md)
+- [A record of another run replaced this one's](bug-records-of-other-runs.md)
+- [etcd was trusted after it had lost data](bug-etcd-trusted-after-a-loss.md)
+- [A flipped bit in the record was believed](bug-the-record-had-no-checksum.md)
+- [A worker's key could make up a release, a vote or a term](bug-forged-records.md)
+- [Workers that had forgotten were a quorum](bug-quorums-that-had-forgotten.md)
+- [A replaced worker still had its vote](bug-one-name-voted-twice.md)
+- [Removing a majority split the job](bug-removing-a-majority.md)
+- [An epoch went to a worker that had just been removed](bug-a-removed-worker-was-released.md)
+- [A master did not outlive its disk's faults](bug-a-masters-disk.md)
+- [Followers stayed with a master whose name had moved](bug-a-moved-address.md)
+- [A replacement master exited on a changed file](bug-a-replacement-and-a-changed-file.md)
+- [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
 
 ### Security
 
@@ -170,6 +193,17 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](bug-a-request-taken-back.md)
 - [Rot before a release](bug-rot-before-a-release.md)
+- [Room that was not reserved](bug-room-that-was-not-reserved.md)
+- [One bad sector](bug-one-bad-sector.md)
+- [A failing disk over its budget](bug-a-failing-disk-over-its-budget.md)
+- [A lease that could not be revoked](bug-a-lease-that-could-not-be-revoked.md)
+- [A wipe after an install](bug-a-wipe-after-an-install.md)
+- [A budget that stopped growing](bug-a-budget-that-stopped-growing.md)
+- [A small disk that went unsaid](bug-a-small-disk-unsaid.md)
+- [A crash as Python exits](bug-a-crash-as-python-exits.md)
+- [A folder whose name is not UTF-8](bug-a-folder-that-is-not-utf8.md)
+- [A fork during a read](bug-a-fork-during-a-read.md)
+- [Sound samples counted as damaged](bug-sound-samples-counted-as-damaged.md)
 
 ### Senders and transports
 

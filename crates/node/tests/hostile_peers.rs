@@ -78,7 +78,7 @@ impl Victim {
 
     fn worker(spec: JobSpec) -> Self {
         let trainer_files =
-            TrainerFiles { data: "data".into(), lease: "lease".into(), write_lease: Arc::new(drop) };
+            TrainerFiles { data: "data".into(), lease: "lease".into(), write_lease: Arc::new(|_| true) };
         let (identity, masters) = (Identity { name: "w0".into(), incarnation: 1 }, vec!["m0".into()]);
         let config = WorkerConfig {
             launch: None,
@@ -124,7 +124,13 @@ impl Victim {
         let roster = Some(Roster::first(members(workers)));
         let release = released_to.map(|count| (1, 0.into(), Some(members(count))));
         let goal = Some(first_goal(stream));
-        self.order(Order::Direct(Box::new(Directive { roster, release, goal, checkpoint: None })));
+        self.order(Order::Direct(Box::new(Directive {
+            roster,
+            release,
+            goal,
+            checkpoint: None,
+            seal: None,
+        })));
         // The plan comes back from the worker's pool at its next turn.
         self.order(Order::Alive);
     }

@@ -4,14 +4,15 @@ use std::{
     os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
-    time::UNIX_EPOCH,
+    thread,
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
 use reshuffle_folder::no_follow;
 use reshuffle_node::worker::{TrainerFiles, Worker, WorkerConfig};
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
-use reshuffle_store::{Disk, FolderDisk, OpenError};
+use reshuffle_store::{Disk, FolderDisk, Header, MemoryDisk, OpenError, READ_ERRORS_MAY_LAST};
 use reshuffle_wire::{
     access::Role,
     control::LaunchId,
@@ -74,9 +75,12 @@ pub fn run(args: Args) -> Result<()> {
         let lease = no_follow().write(true).create(true).truncate(true).open(&lease_file);
         lease.with_context(|| format!("cannot write {}", lease_file.display()))
     })?;
-    // If this fails, trainers find no lease and ask the worker at each read: slower, and still right.
-    let write_lease =
-        move |value: Lease| _ = lease.write_all_at(&value.to_le_bytes(), 0).or_else(|_| lease.set_len(0));
+    let lease_path = lease_file.clone();
+    let write_lease = move |value: Lease| {
+        // Trainers that find no lease ask the worker at each read: slower, and still right.
+        lease.write_all_at(&value.to_le_bytes(), 0).or_else(|_| lease.set_len(0)).is_ok()
+            || fs::read(&lease_path).is_ok_and(|said| said.iter().all(|&byte| byte == 0))
+    };
     write_lease(NO_LEASE);
     set_access(&args.dir, args.allow_group).with_context(|| {
         format!("cannot keep other users out of {}; give --dir a folder of your own", args.dir.display())
@@ -100,8 +104,22 @@ pub fn run(args: Args) -> Result<()> {
         age_of,
     };
     let disk = Arc::new(disk);
-    let worker = Worker::new(config, &*disk, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
+    // A record that stays unreadable is lost, as with an empty disk.
+    let record_from: &dyn Disk = if header_becomes_readable(&disk) { &*disk } else { &MemoryDisk::new() };
+    let worker = Worker::new(config, record_from, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
     node::serve(network, &mut Watched::new(worker, watched))
+}
+
+fn header_becomes_readable(disk: &FolderDisk) -> bool {
+    let give_up_at = Instant::now() + READ_ERRORS_MAY_LAST;
+    while let Err(OpenError::Io(error)) = Header::read(disk) {
+        if Instant::now() >= give_up_at {
+            tracing::warn!(%error, "cannot read this worker's copy of the job record; going on without it");
+            return false;
+        }
+        thread::sleep(Duration::from_millis(500));
+    }
+    true
 }
 
 /// The umask covers new files; this covers the folder, and what an earlier run left in it.
