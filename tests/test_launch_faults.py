@@ -131,6 +131,15 @@ def test_an_elastic_launch_that_has_lost_its_majority_ends(site, corpus, asked):
     assert_refused_by_all([head], "launch again on the machines that you have")
 
 
+def test_a_fixed_launch_that_evicts_ends_all_the_same_if_a_command_fails(site, corpus):
+    *others, failing = machines = site.launch("abcd", "--masters", 2, "--evict-after", "5s")
+    train(machines, 0, corpus)
+    for machine in others:
+        machine.tell(1)
+    failing.tell("exit 1")
+    assert_refused_by_all(others, "the command on the machine of w3 has ended")
+
+
 def without_the_head(site, corpus, masters):
     flags = ["--masters", masters, "--senders", masters, "--evict-after", "5s", "--launch-timeout", "20s"]
     head, *others = machines = site.launch("abcd", *flags)

@@ -21,6 +21,8 @@ pub struct Stalls {
     launch_timeout: Duration,
     /// How long trainers may wait for a member that is away.
     member_timeout: Duration,
+    /// How long they may wait for one whose command has ended. An eviction must not come first, and hide that.
+    deadlock_timeout: Duration,
     runs_senders: bool,
     /// Each reason to end the launch that has held at every look since that time.
     since: BTreeMap<String, Time>,
@@ -33,7 +35,13 @@ impl Stalls {
             true => launch_timeout.max(evict_after + EVICTION_SLACK),
             false => launch_timeout.min(evict_after),
         };
-        Self { launch_timeout, member_timeout, runs_senders: launch.args.senders > 0, since: BTreeMap::new() }
+        Self {
+            launch_timeout,
+            member_timeout,
+            deadlock_timeout: DEADLOCK_AFTER.min(evict_after / 4),
+            runs_senders: launch.args.senders > 0,
+            since: BTreeMap::new(),
+        }
     }
 
     /// Why the launch must end, if it must.
@@ -84,7 +92,7 @@ impl Stalls {
                 let line = format!(
                     "trainers wait for epoch {epoch}, but the command on the machine of {name} has ended"
                 );
-                reasons.push((line, DEADLOCK_AFTER));
+                reasons.push((line, self.deadlock_timeout));
             } else if *presence != Presence::Live {
                 let line = format!("trainers wait, and the machine of {name} is lost; {REMEDY}");
                 reasons.push((line, self.member_timeout));
