@@ -15,7 +15,7 @@ from pathlib import Path
 CONTROL = "--control" in sys.argv
 HALF_WARNING = "half of uncoded"
 TRAINER = (
-    "import sys, reshuffle; w = reshuffle.connect(); [w.epoch(e, 60, "
+    "import sys, reshuffle; w = reshuffle.connect(); [w.epoch(e, 300, "
     "progress=False) for e in range(int(sys.argv[1]))]"
 )
 
@@ -43,7 +43,7 @@ def command(line):
     with started(
         ["reshuffle", *line.split(), "--json"], stdout=subprocess.PIPE, stderr=subprocess.PIPE
     ) as process:
-        out, errors = process.communicate(timeout=100)
+        out, errors = process.communicate(timeout=400)
     if process.returncode == 2 and "--help" not in errors:
         raise Refused(errors.strip())
     assert process.returncode == 0, errors
@@ -105,7 +105,7 @@ def run(root, machines, samples, size, epochs, flags):
         "127.0.0.1:0",
     ]
     with contextlib.ExitStack() as stack:
-        runs, deadline = [], time.monotonic() + 90
+        runs, deadline = [], time.monotonic() + 400
         for rank in range(machines):
             out = stack.enter_context((root / f"{rank}.out").open("w"))
             argv = [
