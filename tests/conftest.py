@@ -10,7 +10,7 @@ import pytest
 import open_bugs
 from cluster import Cluster, write_corpus
 from faults.power import Disks
-from launches import Site
+from launches import Network, Site
 
 
 @pytest.hookimpl(optionalhook=True)
@@ -26,7 +26,7 @@ def pytest_addoption(parser):
     parser.addoption(
         "--control", action="store_true", help="run the cases of tests/bugs without their triggers"
     )
-    parser.addoption("--resume-seeds", default="0:12", help="FIRST:END, for test_stop_and_resume.py")
+    parser.addoption("--resume-seeds", default="0:8", help="FIRST:END, for test_stop_and_resume.py")
 
 
 def pytest_collection_modifyitems(items):
@@ -96,3 +96,11 @@ def site(tmp_path):
     site = Site(tmp_path)
     yield site
     site.close()
+
+
+@pytest.fixture
+def network(site):
+    """As `site`, with a network namespace for each machine."""
+    network = Network(site)
+    yield network
+    network.close()

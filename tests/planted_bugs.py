@@ -61,6 +61,9 @@ BUGS = {
     "forget the validation part of the released epoch when the members change": [
         ("node/src/worker/tasks/plan.rs", ".filter(|&it| it != members);", ".filter(|_| false);"),
     ],
+    "take a slice away from trainers that have gone back to it": [
+        ("node/src/worker/epoch.rs", "held == last || (held.serial < last.serial", "held == last || (false"),
+    ],
     "acknowledge before sync": [
         ("node/src/worker/cache/syncs.rs", "if contents.plan.is_complete() {", "if false {"),
         (CACHE, "is_complete && self.store().is_all_durable() && ", "is_complete && "),
@@ -106,7 +109,7 @@ BUGS = {
     "leave a missed sample until the stream ends": [
         ("node/src/master/mod.rs", "self.tell_of_crossed_segments(out);", ""),
     ],
-    "release without reading back": [(CACHE, "self.checks.begin_round();", "")],
+    "release without reading back": [(CACHE, "self.checks.distrust(now, older_than);", "")],
     "ignore the term": [
         NODES_IGNORE_THE_TERM,
         MASTERS_IGNORE_THE_TERM,
@@ -197,8 +200,8 @@ BUGS = {
     "overrun the disk budget": [
         (
             "plan/src/disk_plan/budget.rs",
-            "slice_bytes.saturating_add(spare_bytes)",
-            "slice_bytes * 9 / 8 + spare_bytes",
+            "=> slice_bytes.saturating_add(spare_bytes)",
+            "=> slice_bytes * 9 / 8 + spare_bytes",
         ),
     ],
     "believe a multicast header that was not announced": [
@@ -251,6 +254,7 @@ BUGS = {
 # These need rival masters with no etcd, an exact order of disk tasks, forgeries, bad peers or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
+    "take a slice away from trainers that have gone back to it",
     "end an early start's period before every slice is whole",
     "start early though some trainers did not ask to",
     "let a trainer read what is not durable yet",

@@ -8,6 +8,7 @@ from functools import cached_property
 from typing import Any, SupportsIndex, TypeVar, overload
 
 from reshuffle import _native
+from reshuffle._checkpoint import remember_job
 
 T = TypeVar("T")
 
@@ -15,17 +16,20 @@ _open_slices: weakref.WeakSet[_native.Slice] = weakref.WeakSet()
 
 
 def _close_files() -> None:
-    """Closes the worker's data file around a fork. Whoever reads next reopens it.
+    """Closes the worker's data file before a fork. Whoever reads next reopens it.
 
-    An idle child would otherwise keep a deleted file's disk space, which a wiped worker then needs. The
-    parent closes it first: if its closing thread did so during the fork, the child would inherit a descriptor
-    and not know of it. The child closes it again, as another thread may have read meanwhile.
+    An idle child would otherwise keep a deleted file's disk space, which a wiped worker then needs.
     """
+    _native.pause_reads()
     for native in list(_open_slices):
         native.close_files()
 
 
-os.register_at_fork(before=_close_files, after_in_child=_close_files)
+os.register_at_fork(
+    before=_close_files,
+    after_in_parent=lambda: _native.resume_reads(is_child=False),
+    after_in_child=lambda: _native.resume_reads(is_child=True),
+)
 
 
 class _LazySequence(Sequence[T]):
@@ -91,7 +95,7 @@ class Samples(_LazySequence[bytes]):
     @cached_property
     def members(self) -> list[str]:
         """The membership that fixed these samples, sorted."""
-        return self._native.members
+        return remember_job(self._native.members, self._native.job)
 
     @property
     def worker(self) -> str:
@@ -107,6 +111,10 @@ class Slice(Samples):
     A slice can be shared between threads, inherited by a fork, or pickled to another process on this
     machine. Reading raises `SliceExpired` once all local ranks have asked for another epoch.
     """
+
+    def __init__(self, socket: str, native: _native.Slice, tied_to: str | None = None) -> None:
+        super().__init__(socket, native)
+        self._tie = f"@{tied_to}" if tied_to else ""
 
     @classmethod
     def reopen(cls, socket: str, lease: int) -> "Slice":
@@ -129,7 +137,7 @@ class Slice(Samples):
     @cached_property
     def checkpoint(self) -> str | None:
         """The checkpoint, if this slice is part of the rest of an epoch after one."""
-        return rest[0] if (rest := self._native.rest) else None
+        return rest[0] + self._tie if (rest := self._native.rest) else None
 
     @cached_property
     def divided_samples(self) -> int:

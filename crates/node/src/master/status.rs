@@ -50,6 +50,7 @@ impl Master {
                 member: slot.index.is_some(),
                 presence: slot.presence(now),
                 asking: self.requested(slot).map(|asked| asked.epoch),
+                has_waiting_trainer: report.has_waiting_trainer,
                 barrier_wait_s: self.barrier_wait_s(now, slot),
                 read_wait_s: self.read_wait_s(slot),
                 ready: goal.is_some_and(|goal| slot.is_ready(goal.id)),
@@ -97,7 +98,7 @@ impl Master {
         is_behind || !slot.is_live(now) || slot.report.as_ref().is_some_and(|report| report.problem.is_some())
     }
 
-    fn senders(&self) -> impl Iterator<Item = (&String, &SenderReport)> {
+    pub(super) fn senders(&self) -> impl Iterator<Item = (&String, &SenderReport)> {
         self.nodes.values().filter_map(|node| match &node.kind {
             NodeKind::Sender(report) => Some((&node.name, report)),
             NodeKind::Relay { .. } => None,

@@ -25,6 +25,7 @@ mod repair;
 mod stream;
 mod transport;
 mod unicast;
+mod watchdog;
 mod worker_links;
 
 use std::time::Duration;
@@ -47,6 +48,7 @@ use self::{
     stream::StreamSender,
     transport::{Event, Transport},
     unicast::UnicastTransport,
+    watchdog::ReadWatchdog,
 };
 pub use self::{
     encode::{Batch, Encoder},
@@ -90,8 +92,10 @@ pub struct Sender {
     fingerprints: FingerprintServer,
     repairs: RepairCache,
     read_errors: ReadErrors,
-    /// How much of the stream goes before the next answer to a fetch.
-    stream_turn_bytes: usize,
+    watchdog: ReadWatchdog,
+    /// The last answer to a fetch, and how much of the stream has gone since.
+    fetched_bytes: usize,
+    streamed_since_bytes: usize,
     stream_bytes: u64,
     last_report: SenderReport,
 }
@@ -111,10 +115,12 @@ impl Sender {
             stream: StreamSender::new(config.memory.bytes / 2),
             partial_needs: PartialNeeds::default(),
             fetches: FetchServer::new(),
-            fingerprints: FingerprintServer::default(),
+            fingerprints: FingerprintServer::new(),
             repairs: RepairCache::default(),
             read_errors: ReadErrors::default(),
-            stream_turn_bytes: 0,
+            watchdog: ReadWatchdog::new("corpus"),
+            fetched_bytes: 0,
+            streamed_since_bytes: 0,
             stream_bytes: 0,
             last_report: SenderReport::default(),
         }
@@ -184,7 +190,10 @@ impl Sender {
                     self.stream.set_needs(worker, needs);
                 }
             }
-            Order::SendSegments { segments, is_urgent } => self.stream.assign(segments, is_urgent),
+            Order::SendSegments { segments, is_urgent, skips_unreadable } => {
+                self.read_errors.skips_unreadable = skips_unreadable;
+                self.stream.assign(segments, is_urgent);
+            }
             other => self.transport.obey(other, out),
         }
     }
@@ -195,6 +204,9 @@ impl Sender {
             match event {
                 Event::Crossed(chunk) => self.stream.crossed(chunk),
                 Event::Returned(chunk, burst) => self.stream.send_again(chunk, burst),
+                Event::Fetch { id, .. } if self.read_errors.is_failing() && !self.fetches.is_idle() => {
+                    transport.end_fetch(id, out)
+                }
                 Event::Fetch { id, from, wanted } => {
                     self.fetches.accept(Fetch { id, from, wanted }, transport, out)
                 }
@@ -234,16 +246,33 @@ impl Sender {
         }
     }
 
+    fn is_reading(&self) -> bool {
+        self.stream.is_encoding() || self.fetches.is_encoding() || self.repairs.is_reencoding()
+    }
+
+    /// Keeps no worker waiting for reads that fail or hang. The master takes the stream away on hearing of them.
+    fn give_up_reads(&mut self, now: Time, out: &mut Outbox) {
+        self.watchdog.watch(now, self.pool.reads_made().filter(|_| self.is_reading()));
+        self.fingerprints.give_up_if_hung(now, &mut *self.transport, out);
+        if self.watchdog.hangs() {
+            self.repairs.end_waiting(&mut *self.transport, out);
+        }
+        if self.watchdog.hangs() || self.read_errors.is_paused(now) {
+            self.fetches.end_all(&mut *self.transport, out);
+        }
+    }
+
     /// Gives the transport all that it has room for, with the stream and the fetches taking turns.
     fn send(&mut self, now: Time, out: &mut Outbox) {
         // In an early start trainers wait for what is fetched just as they do for the stream.
         let stream_share = if self.stream.is_in_reading_order() { 1 } else { STREAM_BYTES_PER_FETCH_BYTE };
         loop {
-            let is_fetches_turn = self.stream_turn_bytes == 0 || !self.stream.has_ready();
+            let is_fetches_turn =
+                self.streamed_since_bytes >= stream_share * self.fetched_bytes || !self.stream.has_ready();
             if is_fetches_turn && let Some(bytes) = self.fetches.send_next(now, &mut *self.transport, out) {
-                self.stream_turn_bytes = bytes * stream_share;
+                (self.fetched_bytes, self.streamed_since_bytes) = (bytes, 0);
             } else if let Some(bytes) = self.stream.send_next(now, &mut *self.transport, out) {
-                self.stream_turn_bytes = self.stream_turn_bytes.saturating_sub(bytes);
+                self.streamed_since_bytes += bytes;
                 self.stream_bytes += bytes as u64;
             } else {
                 return;
@@ -260,11 +289,8 @@ impl Sender {
             return;
         }
         self.fetches.submit(pool, &self.sizes, self.read_errors.unreadable_sample());
-        if !self.read_errors.is_blocked() {
+        if !self.read_errors.holds_stream() {
             self.stream.submit(pool, &self.sizes);
-        }
-        if !self.stream.is_encoding() && !self.fetches.is_encoding() {
-            self.read_errors.forget_transient();
         }
     }
 
@@ -277,7 +303,11 @@ impl Sender {
             address: self.transport.address(),
             uses_its_rate: self.transport.uses_its_rate(),
             stream_bytes: self.stream_bytes,
-            problem: self.read_errors.problem(),
+            problem: self
+                .read_errors
+                .problem(now, self.is_reading())
+                .or_else(|| self.watchdog.problem())
+                .or_else(|| self.fingerprints.problem()),
             is_blocked: self.read_errors.is_blocked(),
         };
         // The count changes all the time, so it waits for a heartbeat.
@@ -319,6 +349,7 @@ impl Machine for Sender {
         self.handle_transport_events(out);
         self.collect_tasks(now, out);
         self.send(now, out);
+        self.give_up_reads(now, out);
         self.submit_tasks(now);
         self.report(now, out);
         wake.min(now + POLL_EVERY).min(self.transport.due_at(now).unwrap_or(Time::MAX))
