@@ -350,13 +350,7 @@ class Checker(Record):
                 f"{read['worker']} could read its old slice after it had got the next",
             )
         for exit in self.of["exit"]:
-            # A master that starts with no record rightly refuses a corpus that has changed.
-            if not (
-                exit["node"][0] == "m"
-                and exit["code"] == 2
-                and "changed after the corpus was indexed" in exit["text"]
-            ):
-                yield "no_crash", exit["t"], f"{exit['node']} ended with {exit['code']}: {exit['text']!r}"
+            yield "no_crash", exit["t"], f"{exit['node']} ended with {exit['code']}: {exit['text']!r}"
 
     def check_progress(self):
         done = collections.defaultdict(dict)
