@@ -81,6 +81,17 @@ def test_a_stand_in_for_azure(up, folder, contents, monkeypatch):
         )
 
 
+def test_a_prefix_inside_a_table_in_a_bucket_is_refused(folder, monkeypatch):
+    (folder / "bucket/table").mkdir(parents=True)
+    write_text_parquet(folder / "bucket/table/data", compression="zstd")
+    write_files(folder / "bucket/table", "_delta_log/0.json")
+    with serving(folder, signature="sesame") as server:
+        monkeypatch.setenv("AZURE_STORAGE_ACCOUNT_NAME", "account")
+        monkeypatch.setenv("AZURE_STORAGE_ENDPOINT", server.url)
+        monkeypatch.setenv("AZURE_STORAGE_SAS_TOKEN", "sig=sesame")
+        assert_refused(["index", "az://bucket/table/data"], "Delta")
+
+
 def test_webdav_under_tls(up, tmp_path, folder, contents, monkeypatch):
     authority, port = trustme.CA(), free_port()
     authority.cert_pem.write_to_path(tmp_path / "authority.pem")
