@@ -148,6 +148,22 @@ def test_a_changed_file_is_named_never_delivered_and_waited_for(up, tmp_path, co
     wait_until(lambda: "the job goes on" in cluster.log.read_text(), "`up` says so")
 
 
+def test_a_sender_that_restarts_while_the_corpus_is_missing_waits_for_it(up, tmp_path, corpus):
+    cluster = up(3)
+    assert_whole(cluster.epoch(0), corpus)
+    cluster.kill("s0")
+    (tmp_path / "corpus").rename(tmp_path / "away")
+    cluster.restart("s0")
+
+    def problem():
+        return next((it["problem"] for it in cluster.status()["nodes"] if it["name"] == "s0"), None)
+
+    wait_until(lambda: problem() or "\nerror: " in cluster.log.read_text(), "the sender tells of it")
+    assert "\nerror: " not in cluster.log.read_text()
+    (tmp_path / "away").rename(tmp_path / "corpus")
+    assert_whole(cluster.epoch(50), corpus)
+
+
 @pytest.mark.parametrize("transport", ["relay", "peers"])
 def test_two_senders_that_each_lack_other_files_do_the_work_together(up, tmp_path, corpus, transport):
     cluster = up(3, "--senders", 2, "--transport", transport, "--scheme", "uncoded", "--spare", 0)
