@@ -92,16 +92,16 @@ impl World {
                 let other = self.random.pick(&self.folders).disk.snapshot();
                 self.swap_disk(worker, &other, lasts)?;
             }
-            Fault::FlipBytes => self.judge.damage(worker, || {
+            Fault::FlipBytes => {
                 for _ in 0..self.random.scale(1..8) {
                     let file = self.random.pick(&[File::Data, File::Data, File::Index]);
                     // The index is mostly empty at its end.
-                    disk.flip_byte(
-                        file,
-                        if file == File::Data { self.random.any() } else { self.random.scale(1..16_384) },
-                    );
+                    let at =
+                        if file == File::Data { self.random.any() } else { self.random.scale(1..16_384) };
+                    // One at a time, since a failed sync may keep the first of two flips that cancel out.
+                    self.judge.damage(worker, || disk.flip_byte(file, at));
                 }
-            }),
+            }
             Fault::FailWrites | Fault::FailSyncs | Fault::FullDisk | Fault::DyingDisk => {
                 self.break_disk(worker, fault, lasts)
             }
