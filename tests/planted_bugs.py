@@ -144,6 +144,19 @@ BUGS = {
     "forget what an earlier master proposed": [
         (ELECTION, "accepted.filter(is_news)", "accepted.filter(is_news).filter(|_| false)"),
     ],
+    "hand a release over before it is saved": [
+        ("node/src/worker/trainers/answers.rs", "if state.awaits_save =>", "if false =>"),
+    ],
+    "report a roster before it is saved": [
+        (
+            "node/src/worker/event_loop/report.rs",
+            "self.record.saved_roster()",
+            "state.map_or(0, |state| state.job.roster.digest())",
+        ),
+    ],
+    "confirm a change that no quorum has saved": [
+        ("node/src/master/roster.rs", "it.saved_roster == digest", "it.saved_roster == digest || true"),
+    ],
     "trust a wiped worker's old map": [
         (
             "node/src/master/reports.rs",
@@ -290,6 +303,9 @@ FOR_THE_SIMULATION_ONLY = {
     "count a restarted worker before it has caught up",
     "release before a quorum has voted",
     "forget what an earlier master proposed",
+    "hand a release over before it is saved",
+    "report a roster before it is saved",
+    "confirm a change that no quorum has saved",
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
     "take the rest of an epoch for the whole",

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use reshuffle_plan::{JobId, SampleId};
 use reshuffle_store::{BlockingStore, File, MemoryDisk, Snapshot, Store};
 use reshuffle_wire::control::{GoalId, WorkerReport};
+use serde::Serialize;
 
 use super::{Verdict, damage::Damage, ensure};
 
@@ -137,6 +138,12 @@ impl DiskWatch {
         let after = self.visible();
         self.damage.note(&before, &after);
         self.recent_damage.note(&before, &after);
+    }
+
+    /// Whether the worker's own record holds this value, or a fault of the disk may have kept it from that.
+    pub fn has_saved(&self, value: &impl Serialize) -> bool {
+        let value = postcard::to_stdvec(value).expect("writing to a Vec cannot fail");
+        self.has_failed || self.disk.snapshot().header.windows(value.len()).any(|bytes| bytes == value)
     }
 
     /// What would come through a power cut that loses every unsynced write.

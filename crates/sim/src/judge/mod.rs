@@ -119,7 +119,7 @@ impl Judge {
         match (from.host, from.peer) {
             (Host::Master(_), _) => {
                 let order: FromMaster = read(body);
-                self.quorums.entry(from.host).and_modify(|watch| watch.ordered(from, &order.order));
+                self.quorums.get_mut(&from.host).map_or(Ok(()), |watch| watch.ordered(from, &order.order))?;
                 self.fence.ordered(from, &order)?;
                 self.launches.get(&from.host).map_or(Ok(()), |watch| watch.ordered(from, &order.order))?;
                 self.masters.ordered(from, &order.order)

@@ -1,7 +1,11 @@
-//! A master claims a term only while it hears a quorum, and releases only on its votes. Every member that it removes of its own accord was
+//! A master claims a term only while it hears a quorum, and releases only on its votes. It confirms a change only once a
+//! quorum has saved it. Every member that it removes of its own accord was
 //! silent for long enough while it heard a majority, and leaves a majority whose disks hold the corpus.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshuffle_node::Time;
 use reshuffle_plan::Membership;
@@ -32,6 +36,10 @@ pub struct QuorumWatch {
     workers: BTreeMap<String, Heard>,
     /// Removals that are not this master's own idea. Each holds until the master answers on its connection.
     asked_to_remove: Vec<(usize, String)>,
+    /// The connections on which an operator awaits the answer to a change.
+    changes: BTreeSet<usize>,
+    /// As last saved.
+    roster: Option<Roster>,
     remembered: Vec<Roster>,
     last_turn: Option<Time>,
     /// The number of the last poll.
@@ -51,6 +59,7 @@ struct Heard {
     /// The run that its last hello remembered.
     run: Option<RunId>,
     last_vote: u64,
+    saved_roster: u64,
     disk_bytes: Option<u64>,
 }
 
@@ -66,6 +75,8 @@ impl QuorumWatch {
             voters: scenario.members_for(master),
             workers: workers.collect(),
             asked_to_remove: Vec::new(),
+            changes: BTreeSet::new(),
+            roster: None,
             remembered: Vec::new(),
             last_turn: None,
             round: 0,
@@ -97,6 +108,7 @@ impl QuorumWatch {
 
     pub fn heard(&mut self, at: End, message: &ToMaster) {
         if let ToMaster::ChangeMembers { remove, .. } = message {
+            self.changes.insert(at.connection);
             self.asked_to_remove.extend(remove.iter().map(|name| (at.connection, name.clone())));
         }
         let Some(heard) = self.workers.get_mut(&at.peer.to_string()) else { return };
@@ -110,6 +122,7 @@ impl QuorumWatch {
                 }
             }
             ToMaster::Vote { round } => heard.last_vote = *round,
+            ToMaster::Worker(report) => heard.saved_roster = report.saved_roster,
             // A probe says nothing of whom the worker follows.
             ToMaster::AskStanding => return,
             _ => {}
@@ -117,7 +130,18 @@ impl QuorumWatch {
         (heard.ago, heard.silence) = (Some(Duration::ZERO), Duration::ZERO);
     }
 
-    pub fn ordered(&mut self, from: End, order: &Order) {
+    pub fn ordered(&mut self, from: End, order: &Order) -> Verdict {
+        if let (true, Order::Status(_), Some(roster)) =
+            (self.changes.remove(&from.connection), order, &self.roster)
+        {
+            let has_saved = |name: &String| self.workers[name].saved_roster == roster.digest();
+            let mut kept = roster.members.names().iter().filter(|name| self.voters.contains(name));
+            ensure!(
+                self.is_majority(has_saved) || kept.all(has_saved),
+                "members: {} confirms a change that no quorum has saved",
+                from.host
+            );
+        }
         self.asked_to_remove.retain(|(connection, _)| *connection != from.connection);
         match (order, self.workers.get_mut(&from.peer.to_string())) {
             (Order::Poll(poll), _) => self.round = poll.round,
@@ -127,6 +151,7 @@ impl QuorumWatch {
             }
             _ => {}
         }
+        Ok(())
     }
 
     /// Checks the votes for a release of this master's own, which it has just saved.
@@ -150,7 +175,7 @@ impl QuorumWatch {
                 "fencing: {master} claims term {term} without a quorum, and so would unseat a master that has one"
             );
         }
-        self.run = state.roster.run;
+        (self.run, self.roster) = (state.roster.run, Some(state.roster.clone()));
         let members = &state.roster.members;
         let before = self.members.replace(members.clone()).unwrap_or_else(|| members.clone());
         let voters = state.release_since_launch().map_or(&self.first_members, |release| &release.members);

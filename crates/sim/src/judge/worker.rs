@@ -11,7 +11,7 @@ use reshuffle_node::{HEARTBEAT, Time};
 use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Stream, Wanted};
 use reshuffle_wire::{
     control::{
-        Directive, EarlyStart, FromMaster, Goal, Launch, Order, Release, Term, ToMaster, WorkerReport,
+        Directive, EarlyStart, FromMaster, Goal, Launch, Order, Release, Roster, Term, ToMaster, WorkerReport,
     },
     local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
     message,
@@ -54,6 +54,8 @@ struct Knowledge {
     /// Of the last directive, with its running time when it first reported after one of that term.
     term: (Term, Option<Duration>),
     roster: Option<Membership>,
+    /// Those that it has been told since the last that it has reported as saved.
+    unsaved_rosters: Vec<Roster>,
     launch: Launch,
     release: Option<Release>,
     goal: Option<Goal>,
@@ -129,6 +131,7 @@ impl WorkerWatch {
         if let Some(launch) = roster.as_ref().map(|it| it.launch).filter(|launch| *launch != known.launch) {
             (known.launch, known.release, known.held_over, known.handed_over) = (launch, None, None, None);
         }
+        known.unsaved_rosters.extend(roster.clone());
         known.roster = roster.map(|roster| roster.members).or(known.roster.take());
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         let mut is_new_release = false;
@@ -253,6 +256,11 @@ impl WorkerWatch {
                 may_start_early || !report.asks_early,
                 "barrier: not all ranks of {name} would start early"
             );
+        }
+        if let Some(at) = known.unsaved_rosters.iter().position(|it| it.digest() == report.saved_roster) {
+            let is_saved = known.unsaved_rosters[at..].iter().any(|roster| self.disk.has_saved(roster));
+            ensure!(is_saved, "members: {} reports a roster that it has not saved", self.name);
+            known.unsaved_rosters.drain(..=at);
         }
         let is_ready = report.progress.is_some_and(|progress| progress.ready.is_some());
         if !std::mem::replace(&mut known.acknowledged, is_ready) && is_ready {
@@ -440,6 +448,10 @@ impl WorkerWatch {
             None => *request == Request::Reopen { lease: header.lease },
         };
         ensure!(was_asked_for, "promise 1: {name} answered {request:?} with {release:?}");
+        ensure!(
+            wish_of(request).is_none() || self.disk.has_saved(release) || self.disk.has_saved(&known.release),
+            "promise 4: {name} hands over {release:?}, which a crash would make it forget"
+        );
         ensure!(
             header.count as usize == known.served.1.len(),
             "promise 1: {name}'s slice has the wrong length"
