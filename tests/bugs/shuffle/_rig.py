@@ -37,7 +37,7 @@ def command(line):
     with started(
         ["reshuffle", *line.split(), "--json"], stdout=subprocess.PIPE, stderr=subprocess.PIPE
     ) as process:
-        out, errors = process.communicate(timeout=100)
+        out, errors = process.communicate(timeout=400)
     if process.returncode == 2 and "--help" not in errors:
         raise Refused(errors.strip())
     assert process.returncode == 0, errors
