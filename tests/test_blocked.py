@@ -149,11 +149,15 @@ def test_a_changed_file_is_named_never_delivered_and_waited_for(up, tmp_path, co
 
 
 def test_a_sender_that_restarts_while_the_corpus_is_missing_waits_for_it(up, tmp_path, corpus):
-    cluster = up(3)
+    # With the usual spare each worker would hold the whole corpus, and the sender have nothing to read.
+    cluster = up(3, "--scheme", "uncoded", "--spare", 0)
     assert_whole(cluster.epoch(0), corpus)
     cluster.kill("s0")
     (tmp_path / "corpus").rename(tmp_path / "away")
     cluster.restart("s0")
+    for name in cluster.workers:
+        with pytest.raises(reshuffle.Timeout):
+            cluster.connect(name).epoch(50, 0)
 
     def problem():
         return next((it["problem"] for it in cluster.status()["nodes"] if it["name"] == "s0"), None)

@@ -412,16 +412,9 @@ def test_the_report_is_of_whichever_master_led(site, corpus, tmp_path):
     assert "No epoch has been released" not in (tmp_path / "report.html").read_text()
 
 
-def test_a_sender_that_restarts_while_the_corpus_is_away_waits_for_it(site, corpus, tmp_path):
-    machine = site.start("a")
-    wait_until(lambda: "keep-command" in machine.nodes(), "the command runs")
-    (tmp_path / "corpus").rename(tmp_path / "away")
-    os.kill(machine.nodes()["sender"], signal.SIGKILL)
-    log = machine.dir / "run-0/logs/s0.log"
-    wait_until(lambda: re.search("is missing; put it back|error", log.read_text()), "the sender misses it")
-    assert "is missing; put it back" in log.read_text()
-    (tmp_path / "away").rename(tmp_path / "corpus")
-    train([machine], 0, corpus)
+def test_a_missing_corpus_is_refused_though_there_is_a_manifest(site, corpus, tmp_path):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    assert_refused_by_all(site.launch("ab", "--corpus", "nowhere", "--manifest", "manifest"), "nowhere")
 
 
 def test_the_forecasts_warnings_are_shown_for_the_workers_own_disks(site, tmp_path):

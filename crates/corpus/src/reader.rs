@@ -38,10 +38,18 @@ pub trait Corpus: Send + Sync {
 /// For a disk of this machine.
 const LOCAL_CONCURRENCY: usize = 4;
 
-/// Does not list the corpus: a file that has changed is found out when it is read. A copy that `staging` lacks is
-/// made when it is first read, which holds up that read; [`stage`](crate::stage) makes them all beforehand.
+/// Does not list the corpus: a file that has changed, or a folder that is away, is found out when it is read.
+/// A copy that `staging` lacks is made when it is first read, which holds up that read; [`stage`](crate::stage) makes
+/// them all beforehand.
 pub fn open(location: &Location, manifest: Manifest, staging: &Path) -> Result<Arc<dyn Corpus>, CorpusError> {
-    match (source::connect(location)?, manifest.origin()) {
+    let storage = match (source::connect(location), location) {
+        (Err(CorpusError::NoCorpus { .. }), Location::Folder(path)) => {
+            let Entry { key, place, .. } = manifest.entry(0)?;
+            source::missing_folder(path, &key[..place.map_or(0, |place| place.path_bytes)])
+        }
+        (outcome, _) => outcome?,
+    };
+    match (storage, manifest.origin()) {
         (Storage::Files(source), Origin::Files(files)) => Ok(Arc::new(FileCorpus {
             source,
             files: files.clone(),

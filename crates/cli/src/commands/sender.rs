@@ -1,15 +1,13 @@
-use std::{num::NonZeroU16, thread, time::Duration};
+use std::num::NonZeroU16;
 
 use anyhow::Result;
-use reshuffle_corpus::{Location, Manifest, default_staging_root};
+use reshuffle_corpus::{CorpusError, Manifest, default_staging_root};
 use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
 use reshuffle_wire::access::Role;
 
 use super::node;
-use crate::{corpus::CorpusSpec, flags, host, indexing};
-
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+use crate::{flags, host, indexing};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,12 +35,15 @@ pub fn run(args: Args) -> Result<()> {
     network.set_interface_options(InterfaceOptions { interface: args.interface, port_for_workers });
     let (corpus, manifest) = args.corpus.resolve()?;
     let corpus = corpus.staged_by_default_in(default_staging_root());
-    await_folder(&corpus);
     // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
     let manifest = Manifest::open(&manifest)
         .or_else(|_| indexing::index(&corpus.location, &manifest, &corpus.index_options()))?;
     manifest.check_selection(&corpus.selection)?;
-    indexing::stage(&corpus, &manifest)?;
+    match indexing::stage(&corpus, &manifest) {
+        // Its mount may come back, and a sender that refuses its input is not started again. Reads say what is missing.
+        Err(error @ CorpusError::NoCorpus { .. }) => tracing::warn!("{error}"),
+        outcome => outcome?,
+    }
     let sizes = manifest.sizes().clone();
     let corpus = reshuffle_corpus::open(&corpus.location, manifest, &corpus.staging_path())?;
 
@@ -51,17 +52,4 @@ pub fn run(args: Args) -> Result<()> {
     let pool =
         SenderThreads::start(&Encoder::new(corpus, config.identity.incarnation), threads, &network.waker());
     node::serve(network, &mut Sender::new(config, Box::new(pool)))
-}
-
-/// A folder that has been indexed on this machine is no mistyped path. If it is missing, its mount is likely to come
-/// back, and a sender that refused its input would not be started again.
-fn await_folder(corpus: &CorpusSpec) {
-    let Location::Folder(folder) = &corpus.location else { return };
-    let is_away = || !folder.exists() && corpus.default_manifest_path().exists();
-    if is_away() {
-        tracing::warn!("{} is missing; put it back, and this sender will go on", folder.display());
-    }
-    while is_away() {
-        thread::sleep(LOOK_EVERY);
-    }
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, bail, ensure};
-use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, default_staging_root};
+use reshuffle_corpus::{CorpusError, IndexOptions, Location, Manifest, default_staging_root};
 use reshuffle_forecast::{KeyBytes, warnings};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_wire::{access::Role, control::LaunchId};
@@ -264,6 +264,10 @@ impl Launch {
         let path = self.manifest_path();
         let manifest = if self.args.manifest.is_some() {
             indexing::check_given(&corpus, &path)?;
+            // A sender that has a manifest would wait for the folder to come back.
+            if let (Location::Folder(folder), true) = (&corpus.location, roles.has(NodeKind::Sender)) {
+                ensure!(folder.exists(), CorpusError::NoCorpus { corpus: corpus.location.to_string() });
+            }
             Manifest::open(&path)?
         } else if self.args.new_job {
             indexing::index(

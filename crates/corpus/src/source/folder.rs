@@ -59,6 +59,15 @@ impl Folder {
         }
     }
 
+    /// The path is that one file if it has the file's name, and else the folder that holds it.
+    pub fn missing(path: &Path, file: &[u8]) -> Self {
+        let location = Location::Folder(path.into());
+        match path.parent().filter(|_| path.file_name().is_some_and(|name| name.as_bytes() == file)) {
+            Some(root) => Self { location, root: root.into(), only: Some(file.into()) },
+            None => Self { location, root: path.into(), only: None },
+        }
+    }
+
     fn full_path(&self, path: &[u8]) -> PathBuf {
         self.root.join(OsStr::from_bytes(path))
     }

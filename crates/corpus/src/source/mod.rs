@@ -22,3 +22,8 @@ pub fn connect(location: &Location) -> Result<Storage<'_>, CorpusError> {
         Location::Synthetic(synthetic) => Storage::Synthetic(synthetic),
     })
 }
+
+/// For a corpus that is not there now, and is known to have had this file.
+pub fn missing_folder(path: &std::path::Path, file: &[u8]) -> Storage<'static> {
+    Storage::Files(Box::new(folder::Folder::missing(path, file)))
+}
