@@ -97,8 +97,10 @@ impl RecordSaver {
         self.due_at.get_or_insert(Time::ZERO);
     }
 
+    /// Zero while another may be taking its place on the disk.
     pub fn saved_roster(&self) -> u64 {
-        self.saved.roster_digest
+        let digest = self.saved.roster_digest;
+        if self.saving.as_ref().is_none_or(|next| next.roster_digest == digest) { digest } else { 0 }
     }
 
     /// Whether trainers may have this release. If they had it before the disk does, a crash could undo it under
@@ -133,6 +135,10 @@ impl RecordSaver {
             Ok(()) => (self.saved, self.failure) = (contents, None),
             Err(error) => {
                 tracing::warn!(%error, "cannot save this worker's copy of the job record");
+                // It may have reached the disk all the same.
+                if contents.roster_digest != self.saved.roster_digest {
+                    self.saved.roster_digest = 0;
+                }
                 self.failure = Some(format!("cannot save its copy of the job record: {error}"));
                 self.due_at = Some(now + TRY_AGAIN_AFTER);
             }
