@@ -112,6 +112,7 @@ impl World {
     /// Loses the master's record, or puts an older one back.
     pub fn lose_record(&mut self, master: Host, put_back: bool, down_for: Duration) {
         self.stop(master, down_for, true);
+        self.judge.history.record_was_lost();
         let ledger_store = self.ledger_store(master);
         // The lease is kept with the record, so no master has it now.
         drop(LedgerStore::elect(&ledger_store));

@@ -1,7 +1,8 @@
 //! No two releases with one serial differ, whichever masters made them.
 //!
-//! Without a shared ledger that rests on the workers, and `docs/promises.md` names two cases in which it
-//! cannot: all that knew of a release forget it, or an operator removes a majority. Each launch has a history
+//! Without a shared ledger that rests on the workers, and there are two cases in which it cannot: all that knew
+//! of a release forget it, or an operator removes a majority. Even then the masters' records keep it, unless one is
+//! lost, or a blank master begins the job anew. Each launch has a history
 //! of its own, which goes on from the release that it found.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,8 @@ pub struct History {
     knowledge: BTreeMap<String, Knowledge>,
     removed_by_operator: BTreeSet<String>,
     is_lost: bool,
+    /// No record has been lost, no majority removed, and the job begun only once.
+    is_on_record: bool,
 }
 
 /// What one worker remembers.
@@ -40,7 +43,16 @@ struct Knowledge {
 impl History {
     pub fn new(first_members: Membership, launch: LaunchId) -> Self {
         let (found, releases, knowledge, removed_by_operator) = Default::default();
-        Self { first_members, launch, found, releases, knowledge, removed_by_operator, is_lost: false }
+        Self {
+            first_members,
+            launch,
+            found,
+            releases,
+            knowledge,
+            removed_by_operator,
+            is_lost: false,
+            is_on_record: true,
+        }
     }
 
     pub fn launch(&self) -> LaunchId {
@@ -55,7 +67,13 @@ impl History {
 
     /// Two masters of a launch find different releases only if all its workers lack one that a master has.
     pub fn launch_took_effect(&mut self, state: &JobState) {
-        self.is_lost |= *self.found.get_or_insert_with(|| state.release.clone()) != state.release;
+        if *self.found.get_or_insert_with(|| state.release.clone()) != state.release {
+            (self.is_lost, self.is_on_record) = (true, false);
+        }
+    }
+
+    pub fn record_was_lost(&mut self) {
+        self.is_on_record = false;
     }
 
     fn first_serial(&self) -> u64 {
@@ -107,9 +125,11 @@ impl History {
     }
 
     pub fn released(&mut self, release: &Release) -> Verdict {
+        self.is_on_record &= release.serial != self.first_serial() || self.releases.is_empty();
         match self.release(release.serial) {
             Some(earlier) => {
-                ensure!(earlier == release || self.is_lost, "promise 1: {release:?} contradicts {earlier:?}");
+                let is_excused = self.is_lost && !self.is_on_record;
+                ensure!(earlier == release || is_excused, "promise 1: {release:?} contradicts {earlier:?}");
             }
             None => self.releases.push(release.clone()),
         }
@@ -118,15 +138,18 @@ impl History {
     }
 
     fn look_for_loss(&mut self) {
+        let mut lacks_majority = false;
         let is_lost = self.electorates().zip(self.first_serial()..).any(|(voters, serial)| {
             let kept = voters.names().iter().filter(|name| !self.removed_by_operator.contains(*name));
             let is_forgotten = |release: &Release| {
                 let knows = |it: &Knowledge| it.told >= serial || it.voted.as_ref() == Some(release);
                 !kept.clone().filter_map(|name| self.knowledge.get(name)).any(knows)
             };
-            kept.clone().count() * 2 < voters.names().len() || self.release(serial).is_some_and(is_forgotten)
+            lacks_majority = kept.clone().count() * 2 < voters.names().len();
+            lacks_majority || self.release(serial).is_some_and(is_forgotten)
         });
         self.is_lost |= is_lost;
+        self.is_on_record &= !lacks_majority;
     }
 }
 
