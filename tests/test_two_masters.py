@@ -1,6 +1,7 @@
 """With no etcd, only the workers keep two masters apart, and a master that is cut off from evicting them."""
 
 import contextlib
+import errno
 import json
 import os
 import re
@@ -542,3 +543,24 @@ def test_a_master_with_no_record_takes_over_while_a_file_is_changed_but_begins_n
     if job == "under way":
         (tmp_path / "corpus" / key).write_bytes(corpus[key])
         assert_whole(cluster.epoch(1), corpus)
+
+
+def test_a_release_that_no_worker_could_save_outlives_the_masters_record(up, disks):
+    with up(2, environment=disks.environment) as cluster:
+        cluster.epoch(0)
+        wait_until(
+            lambda: all(it["ready"] for it in cluster.status()["workers"]), "all hold their next slices"
+        )
+        with contextlib.ExitStack() as faults:
+            for name in cluster.workers:
+                faults.enter_context(
+                    disks.intercepting_syncs(Path(cluster.nodes[name]["dir"]), lambda: errno.EIO)
+                )
+            cluster.epoch(1)
+            for name in ("m0", *cluster.workers):
+                cluster.kill(name)
+        shutil.rmtree(cluster.nodes["m0"]["dir"])
+        for name in ("m0", *cluster.workers):
+            cluster.restart(name)
+        wait_until(lambda: status_of(cluster, "m0").get("leads"), "the replacement leads")
+        assert cluster.status()["epoch"] == 1

@@ -137,3 +137,13 @@ fn a_made_up_term_leaves_room_to_count_on() {
     follow(&mut blank);
     assert!(blank.status().leads && blank.status().term < 1 << 20);
 }
+
+/// A disk from 0.1.0 looks the same.
+#[test]
+#[ignore = "a known issue"]
+fn a_blank_standby_that_only_a_liar_has_come_to_believes_no_forgery() {
+    let (_, state, _) = having_released(OURS);
+    let mut standby = blank_master(OURS);
+    standby.greet(LIAR, "w0", forged(state, None));
+    assert_eq!(standby.status().epoch, None);
+}

@@ -367,3 +367,41 @@ fn a_restarted_worker_is_not_charged_for_a_stall_at_whose_end_it_was_heard() {
     send_heartbeats(&mut stage, &[W0, W2], 1);
     assert_eq!(polls(&stage), before + 1);
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_forced_removal_does_not_split_a_job_whose_other_side_runs() {
+    let voter = || Voter { knows_other_masters: true, ..caught_up_in(RUN, 1) };
+    let (mut near, mut far) = (with_record(false), with_record(false));
+    near.greet_as(W0, "w0", WORKER, voter());
+    near.say(OPERATOR, &change(&[], &["w1", "w2"], true));
+    far.greet_as(W1, "w1", WORKER, voter());
+    far.greet_as(W2, "w2", WORKER, voter());
+    for _ in 0..2 {
+        near.answer_polls(&[W0]);
+        far.answer_polls(&[W1, W2]);
+    }
+    assert!(!(near.status().leads && far.status().leads));
+}
+
+/// The job has grown, and goes on at the second master. But a new one whose standby is not running looks the same.
+#[test]
+#[ignore = "a known issue"]
+fn a_wiped_first_master_and_first_members_do_not_begin_the_job_again() {
+    let mut stage = Stage::new(1, Default::default());
+    stage.greet_as(W0, "w0", WORKER, Voter { knows_other_masters: true, ..Voter::default() });
+    let roll_call =
+        Some(RollCall { masters: 2, is_first: true, silent: Some("m1".into()), ahead: None }.into());
+    stage.say(W0, &ToMaster::Worker(WorkerReport { roll_call, ..Default::default() }));
+    stage.answer_polls(&[W0]);
+    assert!(!stage.status().leads);
+}
+
+/// A job that has lost its record and its other disks looks the same.
+#[test]
+#[ignore = "a known issue"]
+fn a_new_job_does_not_resume_a_leftover_that_began_with_the_same_workers() {
+    let mut stage = Stage::new(3, Default::default());
+    stage.greet(W0, "w0", remembering(Some(record().state), None));
+    assert_eq!(stage.status().epoch, None);
+}

@@ -16,7 +16,7 @@ from _rig import Etcd, Job, case, one_history
 def main():
     with Job("--evict-after", "3s") as job:
         etcd = "--etcd" in sys.argv and Etcd(job)
-        names = job.start(3)
+        names = job.start(3, "a")
         pair = names[:2]
         time.sleep(1)
         put_back = ["a", *pair] + ["etcd"] * bool(etcd)
@@ -38,7 +38,7 @@ def main():
         job.master("a", 3)
         job.sender_and_relay("a")
         for name in (second := pair if etcd else names):
-            job.worker(name)
+            job.worker(name, "a")
         return one_history(2, first, job.ask(2, second, 25))
 
 
