@@ -11,6 +11,9 @@ use super::{
 };
 use crate::{Outbox, Time, names::some_of};
 
+/// Until then it is no cause for alarm that workers have yet to hear from the other masters.
+const ROLL_CALL_TAKES: Duration = Duration::from_secs(3);
+
 impl Master {
     fn hears_majority(&self, now: Time) -> bool {
         self.electorate.is_majority(
@@ -69,9 +72,11 @@ impl Master {
     fn has_waited_long(&self, now: Time) -> bool {
         let is_long_silent =
             |slot: &WorkerSlot| !slot.is_live(now) && now >= slot.heard_at + self.evict_after;
+        let has_settled =
+            |slot: &WorkerSlot| slot.is_live(now) && now >= slot.told.hello_at + ROLL_CALL_TAKES;
         // An evicted voter was silent that long already, and matters only if nothing goes on without it.
         self.members().any(|(_, slot)| is_long_silent(slot))
-            || self.members().all(|(_, slot)| slot.is_live(now)) && !self.hears_quorum(now)
+            || self.members().all(|(_, slot)| has_settled(slot)) && !self.hears_quorum(now)
     }
 
     /// Why the other members could not hold the corpus, if so.
