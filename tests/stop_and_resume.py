@@ -137,8 +137,8 @@ def with_epoch_loader(run):
     set_epoch = run.chance.choice([loader.set_epoch, loader.dataset.set_epoch, lambda _: None])
 
     def visit(place):
-        # Before its first step the loader cannot know that there is an optimizer.
-        if batches >= run.accumulation + (place == "gradient") and run.is_stop(place):
+        # Before the first gradient the loader cannot know that there is an optimizer.
+        if batches and run.is_stop(place):
             raise Stop
 
     try:

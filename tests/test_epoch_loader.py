@@ -325,6 +325,12 @@ def test_a_position_from_before_the_first_step_leaves_out_its_batches(open_datas
     assert rest_after(loader.state_dict(), open_dataset) == order
 
 
+def test_a_position_from_before_the_first_gradient_leaves_out_its_batch(open_dataset, order):
+    loader, _optimizer = EpochLoader(DataLoader(open_dataset(), 8)), torch.optim.SGD(Model().parameters())
+    states = [loader.state_dict() for _ in islice(loader, 1)]
+    assert rest_after(states[0], open_dataset) == order
+
+
 def test_one_rank_may_peek_before_the_others_have_come_to_the_epoch(up):
     socket = up(1).socket("w0")
     loader = EpochLoader(DataLoader(Dataset(socket, tail="pad", local=(0, 2), timeout=2), 8))

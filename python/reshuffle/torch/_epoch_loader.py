@@ -113,7 +113,7 @@ class EpochLoader:
         """The position after the batches that have reached the weights. One rank's serves for all.
 
         Those are the ones handed out before the last step of a PyTorch optimizer. Until there has been such
-        a step, they are all that have been handed out.
+        a step, or a backward pass for one, they are all that have been handed out.
         """
         self._catch_up()
         return asdict(self._position())

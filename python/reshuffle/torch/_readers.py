@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from reshuffle.torch._passes import PEEK_BATCHES, is_repeat
+from reshuffle.torch._steps import FirstStep
 
 
 @dataclass(frozen=True)
@@ -64,7 +65,8 @@ class Reader:
 class Readers:
     """Puts each optimizer step down to an iterator. The others are peeks, which move nothing.
 
-    Until a step has been seen there is nothing to go by, so every batch counts that is no evident peek.
+    Until a step has been seen, or gradients wait for one, there is nothing to go by, so every batch
+    counts that is no evident peek.
 
     Args:
         count_steps: Gives a number that changes with each step, or None if steps cannot be seen.
@@ -72,6 +74,7 @@ class Readers:
 
     def __init__(self, count_steps: Callable[[], int | None]) -> None:
         self._sees_steps = False
+        self._first_step: FirstStep | None = None
         self._count_steps = count_steps
         self._steps = count_steps()
         self._readers: list[Reader] = []  # the one that read last comes first
@@ -89,6 +92,9 @@ class Readers:
     @contextmanager
     def open(self, over: Pass) -> Iterator[Reader]:
         self._look()
+        self._look_for_first_step()
+        if not self._sees_steps and not self.is_being_read(over):
+            self._first_step = FirstStep()
         # Of an earlier pass, keep only what a step or a checkpoint may yet be about.
         self._readers = [it for it in self._readers if it.over is over or it is self._guess_trainer()]
         reader = Reader(over)
@@ -109,6 +115,7 @@ class Readers:
     def position(self, accumulating: int) -> Position | None:
         """None if nothing has been trained on. `accumulating` batches are known not to have been."""
         self._look()
+        self._look_for_first_step()
         if self._sees_steps:
             return self._trainer.over.position_after(self._trainer.trained) if self._trainer else None
         reader = self._guess_trainer()
@@ -147,6 +154,10 @@ class Readers:
     def _guess_trainer(self) -> Reader | None:
         latest = (it for it in self._readers if it.over is self._readers[0].over)
         return max(latest, key=lambda it: (it.is_long and it.taken, it.is_open), default=None)
+
+    def _look_for_first_step(self) -> None:
+        if not self._sees_steps and self._first_step and self._first_step.is_under_way():
+            self.expect_steps()
 
     def _look(self) -> None:
         """Takes in the steps since the last look. Comes before every change, so that their order is known."""

@@ -1,11 +1,12 @@
 """Notices when an optimizer steps, since only then have the batches before it reached the weights."""
 
 import functools
+import gc
 import weakref
 from typing import Any
 
 import torch
-from torch.optim.optimizer import register_optimizer_step_post_hook
+from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 
 class StepWatch:
@@ -31,6 +32,27 @@ class StepWatch:
         self.last_optimizer = weakref.ref(optimizer)
         # The replays of a CUDA graph call no hooks.
         self._is_blind |= torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()
+
+
+class FirstStep:
+    """Notices a step that is under way before any has been taken, by gradients that appear from now on."""
+
+    def __init__(self) -> None:
+        # PyTorch keeps no list of optimizers, but each refers to its class. `gc.get_objects` would also hold
+        # on to a tuple that another thread is still filling, which then fails.
+        classes = [Optimizer]
+        for kind in classes:
+            classes += kind.__subclasses__()
+        optimizers = [it for it in gc.get_referrers(*classes) if issubclass(type(it), Optimizer)]
+        self._optimizers = [weakref.ref(it) for it in optimizers if not _has_gradients(it)]
+
+    def is_under_way(self) -> bool:
+        return any(_has_gradients(optimizer()) for optimizer in self._optimizers)
+
+
+def _has_gradients(optimizer: Optimizer | None) -> bool:
+    groups = getattr(optimizer, "__dict__", {}).get("param_groups", ())
+    return any(getattr(weights, "grad", None) is not None for group in groups for weights in group["params"])
 
 
 @functools.cache
