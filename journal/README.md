@@ -147,6 +147,21 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 ### Masters
 
+- [Changes of membership were confirmed, and then lost](bug-changes-confirmed-and-lost.md)
+- [A release that trainers held was forgotten](bug-releases-forgotten-in-a-crash.md)
+- [A record of another run replaced this one's](bug-records-of-other-runs.md)
+- [etcd was trusted after it had lost data](bug-etcd-trusted-after-a-loss.md)
+- [A flipped bit in the record was believed](bug-the-record-had-no-checksum.md)
+- [A worker's key could make up a release, a vote or a term](bug-forged-records.md)
+- [Workers that had forgotten were a quorum](bug-quorums-that-had-forgotten.md)
+- [A replaced worker still had its vote](bug-one-name-voted-twice.md)
+- [Removing a majority split the job](bug-removing-a-majority.md)
+- [An epoch went to a worker that had just been removed](bug-a-removed-worker-was-released.md)
+- [A master did not outlive its disk's faults](bug-a-masters-disk.md)
+- [Followers stayed with a master whose name had moved](bug-a-moved-address.md)
+- [A replacement master exited on a changed file](bug-a-replacement-and-a-changed-file.md)
+- [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
+
 ### Security
 
 - [Any user of the machine could join a job](bug-other-users-on-loopback.md)
@@ -178,6 +193,17 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](bug-a-request-taken-back.md)
 - [Rot before a release](bug-rot-before-a-release.md)
+- [Room that was not reserved](bug-room-that-was-not-reserved.md)
+- [One bad sector](bug-one-bad-sector.md)
+- [A failing disk over its budget](bug-a-failing-disk-over-its-budget.md)
+- [A lease that could not be revoked](bug-a-lease-that-could-not-be-revoked.md)
+- [A wipe after an install](bug-a-wipe-after-an-install.md)
+- [A budget that stopped growing](bug-a-budget-that-stopped-growing.md)
+- [A small disk that went unsaid](bug-a-small-disk-unsaid.md)
+- [A crash as Python exits](bug-a-crash-as-python-exits.md)
+- [A folder whose name is not UTF-8](bug-a-folder-that-is-not-utf8.md)
+- [A fork during a read](bug-a-fork-during-a-read.md)
+- [Sound samples counted as damaged](bug-sound-samples-counted-as-damaged.md)
 
 ### Senders and transports
 
