@@ -25,13 +25,17 @@ const RECORD_BYTES: u64 = 20 * BLOCK_BYTES;
 /// What `tar --blocking-factor` is usually set to. They pass only at a shard's end: elsewhere, a lost part of a download
 /// looks the same.
 const LONG_RECORD_BYTES: [u64; 7] = [16 << 10, 32 << 10, 64 << 10, 128 << 10, 256 << 10, 512 << 10, 1 << 20];
+/// GNU tar takes any factor, and one that gives over this much is taken for damage.
+const MAX_RECORD_BYTES: u64 = 4 << 20;
+const PAGE_BYTES: u64 = 4096;
 
 const REPACK: &str = "repack it from inside its folder with `tar --sort=name --dereference \
                       --hard-dereference`, or make each tar one sample with --format files";
 
 /// Returns how many entries are no data.
 pub fn divide(reader: impl BufRead, rules: Rules, sink: &mut dyn Sink) -> Result<u64, FormatError> {
-    let mut shard = Shard { reader, rules, position: 0, archive_start: 0, zeros: 0 };
+    let mut shard =
+        Shard { reader, rules, position: 0, archive_start: 0, zeros: 0, is_gnu: false, last_nonzero: 0 };
     let (mut current, mut stems) = (None::<Sample>, FxHashSet::<Box<[u8]>>::default());
     let (mut fields, mut left_out) = (FxHashSet::default(), 0);
     while let Some(member) = shard.next_file()? {
@@ -140,6 +144,10 @@ struct Shard<R> {
     archive_start: u64,
     /// How many bytes of zeros have just been read where a header was due.
     zeros: u64,
+    /// Whether the last header was in GNU tar's format.
+    is_gnu: bool,
+    /// Where the last byte that is not zero was.
+    last_nonzero: u64,
 }
 
 impl<R: BufRead> Shard<R> {
@@ -151,20 +159,35 @@ impl<R: BufRead> Shard<R> {
             }
         }
         if self.zeros >= END_MARKER_BYTES + RECORD_BYTES {
-            self.end_archive(self.position, &LONG_RECORD_BYTES)?;
+            if self.may_have_any_record() {
+                self.end_archive(
+                    self.position,
+                    (1..=MAX_RECORD_BYTES / BLOCK_BYTES).map(|it| it * BLOCK_BYTES),
+                )?;
+            } else {
+                self.end_archive(self.position, LONG_RECORD_BYTES)?;
+            }
         }
         Ok(None)
     }
 
+    /// Whether the zeros that end the shard are likelier to come from GNU tar's `--blocking-factor` than from damage,
+    /// which starts inside an entry, or else where a page starts in a shard of default records.
+    fn may_have_any_record(&self) -> bool {
+        let start = self.position - self.zeros;
+        let is_cut_at_a_page = start.is_multiple_of(PAGE_BYTES) && self.position.is_multiple_of(RECORD_BYTES);
+        self.is_gnu && start - self.last_nonzero <= BLOCK_BYTES && !is_cut_at_a_page
+    }
+
     /// Refuses the zeros before `end` unless they end a tar file with records of one of these lengths. A download that
     /// reserved its room and stopped leaves others.
-    fn end_archive(&mut self, end: u64, records: &[u64]) -> Result<(), FormatError> {
+    fn end_archive(&mut self, end: u64, records: impl IntoIterator<Item = u64>) -> Result<(), FormatError> {
         let (zeros, length) = (self.zeros, end - self.archive_start);
         (self.zeros, self.archive_start) = (0, end);
-        let ends_in = |&record: &u64| {
+        let ends_in = |record: u64| {
             length.is_multiple_of(record) && (END_MARKER_BYTES..END_MARKER_BYTES + record).contains(&zeros)
         };
-        if self.rules == Rules::First || records.iter().any(ends_in) {
+        if self.rules == Rules::First || records.into_iter().any(ends_in) {
             return Ok(());
         }
         let start = end - zeros;
@@ -185,12 +208,13 @@ impl<R: BufRead> Shard<R> {
                 return Ok(None);
             }
             if self.zeros > 0 {
-                self.end_archive(offset, &[BLOCK_BYTES, RECORD_BYTES])?;
+                self.end_archive(offset, [BLOCK_BYTES, RECORD_BYTES])?;
             }
             let header = Header::from_byte_slice(&headers[start..]).clone();
             let bytes = header.entry_size().ok().filter(|_| has_good_checksum(&header));
             let bytes = bytes.ok_or_else(|| damaged_at(offset))?;
             let kind = header.entry_type();
+            self.is_gnu = header.as_gnu().is_some();
             if !(kind.is_gnu_longname() || kind.is_gnu_longlink() || kind.is_pax_local_extensions()) {
                 overrides.bytes.get_or_insert(bytes);
                 break header;
@@ -224,12 +248,16 @@ impl<R: BufRead> Shard<R> {
     fn read_blocks(
         &mut self,
         bytes: u64,
-        take: impl FnMut(&[u8]) -> Result<(), FormatError>,
+        mut take: impl FnMut(&[u8]) -> Result<(), FormatError>,
     ) -> Result<(), FormatError> {
         let padded = bytes.checked_next_multiple_of(BLOCK_BYTES).ok_or(FormatError::Truncated)?;
-        read_pieces(&mut self.reader, padded, take)?;
-        self.position += padded;
-        Ok(())
+        read_pieces(&mut self.reader, padded, |piece| {
+            if let Some(at) = piece.iter().rposition(|&byte| byte != 0) {
+                self.last_nonzero = self.position + at as u64;
+            }
+            self.position += piece.len() as u64;
+            take(piece)
+        })
     }
 
     fn append_blocks(&mut self, bytes: u64, to: &mut Vec<u8>) -> Result<(), FormatError> {

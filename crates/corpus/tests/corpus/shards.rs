@@ -114,8 +114,21 @@ fn zeros_in_place_of_entries_are_damage() {
 }
 
 #[test]
+fn zeros_from_a_page_that_starts_with_an_entry_are_damage() {
+    let files =
+        Vec::from_iter((0..39).map(|number| entries(&[(&format!("{number}.jpg"), &noise(number, 1000))])));
+    let mut damaged = files[..8].concat();
+    damaged.resize(files.concat().len().next_multiple_of(10_240), 0);
+    in_folder(|corpus| {
+        corpus.put("0.tar", damaged);
+        assert_refused(corpus.index(), &[&corpus.name("0.tar"), "zeros"]);
+    });
+}
+
+#[test]
 fn the_zeros_that_the_systems_tar_ends_in_are_no_damage() {
-    for factors in [["1", "20"], ["20", "128"], ["20", "2048"]] {
+    for factors in [["1", "20"], ["20", "128"], ["20", "2048"], ["20", "126"], ["1", "1000"], ["20", "8192"]]
+    {
         in_folder(|corpus| {
             let archives = [("a.jpg", factors[0]), ("b.jpg", factors[1])].map(|(name, blocks)| {
                 corpus.put(format!("../{name}"), name);
