@@ -3,7 +3,7 @@
 //! Nothing is left out on a guess. The guess only decides whether to ask, so it may err, but seldom should:
 //! `test_tube` and `bullet_train` are classes, and `crash-test.jpg` is an image.
 
-use std::collections::BTreeSet;
+use std::{borrow::Cow, collections::BTreeSet};
 
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -17,10 +17,11 @@ use crate::{
 
 const TRAINING: [&str; 3] = ["train", "training", "trainval"];
 /// These can hardly mean anything else.
-const HELD_OUT: [&str; 6] = ["eval", "evaluation", "heldout", "holdout", "val", "validation"];
+const HELD_OUT: [&str; 9] =
+    ["devtest", "eval", "evaluation", "heldout", "holdout", "minival", "val", "validate", "validation"];
 /// These name classes too.
 const TESTS: [&str; 2] = ["test", "testing"];
-/// These need a training split beside them.
+/// Among plain files, these need a training split beside them.
 const WEAK: [&str; 2] = ["dev", "valid"];
 /// Words that say nothing of what a split holds.
 const FILLERS: [&str; 26] = [
@@ -83,7 +84,7 @@ fn find(files: &[File], format: Format, is_decided: impl Fn(&[u8]) -> bool + Syn
         if training.contains(others) {
             true
         } else if has_many(file) {
-            is_beside_training || HELD_OUT.contains(word) || (is_plain && TESTS.contains(word))
+            is_beside_training || HELD_OUT.contains(word) || is_plain
         } else if is_folder && is_beside_training {
             is_plain || HELD_OUT.contains(word) || mirrors.contains(&file.path[..*end])
         } else {
@@ -118,7 +119,8 @@ pub fn names_a_split(folder: &[u8]) -> bool {
 }
 
 /// The name in a path that says which split the file is of. In a tree of plain files that is the first, since
-/// classes come below it. Files of many samples have no classes, but may lie in a folder such as `human_eval`.
+/// classes come below it. Files of many samples have no classes, but may lie in a folder such as `human_eval`
+/// or `training_data`.
 fn split_of(path: &[u8], has_many: bool) -> Option<SplitName> {
     let (folder, mut start) = (folder_of(path), 0);
     let name = &split_compression(path).0[folder.len()..];
@@ -131,19 +133,26 @@ fn split_of(path: &[u8], has_many: bool) -> Option<SplitName> {
         start += name.len();
         split_name(name, start - 1).filter(|_| !is_value(name))
     });
-    let mut found = None;
+    let mut found = None::<SplitName>;
     for name in folders.chain(std::iter::once_with(|| split_name(stem, path.len())).flatten()) {
         // `train_test_split` holds both.
         let is_both = name.others.iter().any(|word| split_word(word).is_some());
-        if name.others.is_empty() || !(has_many || is_both) {
+        let is_plain = name.others.is_empty();
+        let is_last_word = if has_many { is_plain && !name.is_training() } else { is_plain || !is_both };
+        if is_last_word {
             return Some(name);
         }
-        found = Some(name);
+        // Under `train`, such as `unit_test.jsonl` is no split.
+        let is_under_training = found.as_ref().is_some_and(|it| it.is_training() && it.others.is_empty());
+        if !is_under_training || HELD_OUT.contains(&name.word) {
+            found = Some(name);
+        }
     }
     found
 }
 
 fn split_name(name: &[u8], end: usize) -> Option<SplitName> {
+    let name = &*joined(name);
     let all = || words(name).filter_map(split_word);
     let word = all().find(|word| TRAINING.contains(word)).or_else(|| all().next())?;
     let says_more =
@@ -153,6 +162,17 @@ fn split_name(name: &[u8], end: usize) -> Option<SplitName> {
         others: words(name).filter(says_more).map(<[u8]>::to_ascii_lowercase).collect(),
         end,
     })
+}
+
+/// Makes one word of `held_out` and `hold-out`.
+fn joined(name: &[u8]) -> Cow<'_, [u8]> {
+    let is_parted = |part: &[u8]| {
+        is_among(&part[..4], &["held", "hold"]).is_some() && part[5..].eq_ignore_ascii_case(b"out")
+    };
+    match name.windows(8).position(is_parted) {
+        Some(at) => [&name[..at + 4], b"out", &name[at + 8..]].concat().into(),
+        None => name.into(),
+    }
 }
 
 fn split_word(word: &[u8]) -> Option<&'static str> {
@@ -209,6 +229,10 @@ mod tests {
             "train/00.jsonl.zst val.jsonl.zst! test.jsonl.zst!",
             "mnli/train-0.parquet mnli/validation_matched-0.parquet! mnli/test_matched-0.parquet!",
             "split=train/0.parquet split=test/0.parquet!",
+            "training_data/train.jsonl training_data/val.jsonl! training_data/test.jsonl!",
+            "train/c4-train.0.json.gz train/c4-validation.0.json.gz! val/train-0.json.gz!",
+            "corpus.jsonl valid.jsonl! dev.jsonl!",
+            "train/a/1.jpg held_out/a/1.jpg! Hold-Out/a/1.jpg! validate/a/1.jpg! minival2014/1.jpg!",
             "shard-0.tar val-0.tar! test-0.tar!",
         ]);
     }
@@ -227,6 +251,8 @@ mod tests {
             "test-0.parquet test-1.parquet",
             "human_eval/train-0.parquet dev-tools/train-0.parquet",
             "lang=en/0.parquet lang=val/0.parquet",
+            "train/news.jsonl train/unit_test.jsonl train/dev_Latn/0.jsonl",
+            "train/1.jpg household_outlet/2.jpg",
             "dev.to.jsonl news.jsonl unit_test.jsonl",
         ]);
     }
