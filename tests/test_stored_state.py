@@ -6,6 +6,7 @@ stored_state.py made the archives, and says what is in them.
 import json
 import re
 import subprocess
+import sys
 import tarfile
 
 import pyarrow.parquet as pq
@@ -13,7 +14,7 @@ import pytest
 
 import reshuffle
 from cluster import PATIENCE_S, Cluster, assert_whole
-from launches import finish, train
+from launches import assert_refused_by_all, finish, train
 from stored_state import BATCH, EPOCH, MACHINES, STORED, WORKERS, dataset_of, keys_of, keys_on, loader_of
 from test_bad_files import tar_of
 from test_bad_input import assert_refused
@@ -86,6 +87,7 @@ def test_run_goes_on_from_its_stored_disks(site, saved, corpus):
 
 
 FIRST_RULES = ("--corpus-rules", "0.1.0")
+READ_AN_EPOCH = "import reshuffle; reshuffle.connect().epoch(0)"
 # Corpora that are now refused or give other samples or labels: files, flags, and the job's id under 0.1.0.
 CHANGED = {
     "hidden": ("cat/1.jpg cat/.DS_Store", (), "85bcdefdf05a39301156db8cae26fbda"),
@@ -143,6 +145,23 @@ def test_a_job_on_a_corpus_that_now_reads_otherwise_goes_on_only_with_the_flag(u
     assert (cluster.run / "manifest").read_bytes() == manifest
     with Cluster(folder, cluster.run, 1, *flags, *FIRST_RULES) as resumed:
         assert resumed.epoch(1)["w0"].job == job
+
+
+@pytest.mark.parametrize("name", ["hidden", "held out", "labels"])
+def test_run_keeps_such_a_job_until_the_user_gives_it_up(site, name):
+    flags, _ = write_changed(site.folder / "corpus", name)
+
+    def job_after(*more):
+        (machine,) = site.launch("a", *flags, *more, command=[sys.executable, "-c", READ_AN_EPOCH])
+        assert machine.exit_code() == 0
+        return json.loads((machine.dir / "run-0/launch.json").read_text())["job"], machine.log.read_text()
+
+    job, _ = job_after(*FIRST_RULES)
+    assert_refused_by_all(site.launch("a", *flags, command=["true"]), " ".join(FIRST_RULES))
+    assert "replacing" not in job_after(*FIRST_RULES)[1]
+    new_job, log = job_after("--new-job", *(["--train-on=val.jsonl", "--exclude=_*"] * (name == "held out")))
+    assert new_job != job
+    assert "replacing the data of an earlier job" in log
 
 
 def test_a_job_on_rows_that_read_as_before_needs_no_flag(up, folder):

@@ -34,7 +34,8 @@ pub fn of(files: &[File], selection: &Selection, validation: &Filter) -> Classes
             1 if !split.is_empty() => deeper > 0,
             _ if !is_current || 2 * deeper <= training.len() => false,
             1 => has_training || !selection.exclude.is_empty() || !selection.train_on.is_empty(),
-            _ => !selection.train_on.is_empty() && names.iter().all(|name| held_out::names_a_split(name)),
+            _ if selection.train_on.is_empty() => names.iter().all(|name| held_out::is_training(name)),
+            _ => names.iter().all(|name| held_out::names_a_split(name)),
         }
     };
     let depth = (0..).find(|&depth| !is_above_classes(depth)).expect("paths end");
@@ -100,6 +101,7 @@ mod tests {
             ("val", ["train/cat/1", "train/train/2", "val/train/3"], 1, 1),
             ("val", ["cat/1", "train/deep/2", "val/cat/3"], 0, 1),
             ("*.val", ["cat/1", "train/2", "cat/train/3.val"], 0, 0),
+            ("val.X", ["train.X1/cat/1", "train.X2/train/2", "val.X/cat/3"], 1, 1),
             ("val", ["all/fit/cat/1", "all/fit/train/2", "all/val/cat/3"], 2, 2),
         ] {
             assert_eq!(

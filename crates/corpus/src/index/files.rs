@@ -51,6 +51,7 @@ pub fn index(
         held_out::refuse(source.location(), &files, selection.format, is_decided)?;
     }
     let classes = classes::of(&files, selection, &validation);
+    findings.is_relabelled = classes != classes::of(&files, &selection.under(Rules::First), &validation);
     let (mut known, expected) = match old.as_ref().map(|old| earlier_results(old, options)).transpose() {
         Ok(Some(known)) if !options.refresh => (known.clone(), Some(known)),
         Err(error) if !options.refresh => return Err(error),

@@ -73,6 +73,8 @@ pub struct Findings {
     pub ending: Vec<u8>,
     /// Whether ids go by the samples' stored sizes, and not by those before compression.
     pub by_stored_size: bool,
+    /// Whether the rules of 0.1.0 give these files other classes.
+    pub is_relabelled: bool,
     /// What was left out, in lines for the user.
     pub notices: Vec<String>,
     /// By path, for the files of which there is anything to note.

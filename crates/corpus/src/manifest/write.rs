@@ -71,6 +71,10 @@ impl Draft<'_> {
         if matches!(&self.origin, Origin::Files(files) if files.findings.by_stored_size) {
             covered.extend(b"\0by stored size");
         }
+        // Nor may disks and checkpoints with the old labels pass for this job's.
+        if matches!(&self.origin, Origin::Files(files) if files.findings.is_relabelled) {
+            covered.extend(b"\0relabelled");
+        }
         let digest = blake3::derive_key("reshuffle corpus digest 1", &covered);
 
         let summary =
