@@ -158,7 +158,10 @@ def write_numbers_as_mds(folder, numbers, **options):
 
 @pytest.mark.parametrize(
     "algorithm",
-    ["md5", "sha1", "sha256", "sha512", "sha3_256", "xxh32", "xxh64", "xxh128", "xxh3_64", "xxh3_128"],
+    [
+        *("blake2b", "blake2s", "md5", "sha1", "sha256", "sha512", "sha3_224", "sha3_256"),
+        *("xxh32", "xxh64", "xxh128", "xxh3_64", "xxh3_128"),
+    ],
 )
 @pytest.mark.parametrize("compression", [None, "zstd"])
 def test_an_mds_shard_is_held_to_its_hash_in_the_index(folder, algorithm, compression):
@@ -217,6 +220,12 @@ def test_a_table_with_a_log_is_refused_unless_the_log_is_excluded_by_name(folder
     assert_refused(["index", folder, "--exclude", f"/table/{log[:3]}*"], table, kind)
     assert indexed(folder, *(f"--exclude={glob}" for glob in globs))[0] == 40
     assert indexed(folder, "--exclude", "table")[0] == 20
+
+
+def test_a_file_that_only_ends_like_icebergs_log_makes_no_table(folder):
+    write_files(folder, "metadata/books.metadata.json data/README.md")
+    pq.write_table(TABLE, folder / "data/a.parquet")
+    assert indexed(folder / "data")[0] == 20
 
 
 def test_an_excluded_name_of_a_record_need_not_be_readable(folder):

@@ -120,6 +120,9 @@ pub enum Record {
 }
 
 impl Record {
+    /// Where a table keeps its log.
+    pub const LOG_FOLDERS: [&str; 3] = ["_delta_log", ".hoodie", "metadata"];
+
     /// Also returns the folder that it speaks for, which is empty or ends in a slash.
     pub fn of(path: &[u8]) -> Option<(Self, &[u8])> {
         let (name, folder) = (file_name(path), folder_of(path));
@@ -127,7 +130,9 @@ impl Record {
         match (file_name(parent), name) {
             (b"_delta_log", _) => Some((Self::DeltaLog, folder_of(parent))),
             (b".hoodie", _) => Some((Self::HudiLog, folder_of(parent))),
-            (b"metadata", _) if split_compression(name).0.ends_with(b".metadata.json") => {
+            (b"metadata", [b'0'..=b'9', ..] | [b'v', b'0'..=b'9', ..])
+                if split_compression(name).0.ends_with(b".metadata.json") =>
+            {
                 Some((Self::IcebergLog, folder_of(parent)))
             }
             (_, b"index.json") => Some((Self::MdsIndex, folder)),

@@ -96,7 +96,7 @@ impl<'a> Sieve<'a> {
     /// Refuses Parquet files that are a part of a table. Returns the `--exclude` by which the user has allowed them.
     fn refuse_table_above(&self, source: &dyn Source) -> Result<Option<&'static str>, CorpusError> {
         let applies = self.selection.rules == Rules::Current && self.ending == b"parquet";
-        match applies.then(|| source.table_above()).flatten() {
+        match applies.then(|| source.table_above()).transpose()?.flatten() {
             Some((log, table)) if !self.selection.exclude.contains(log.name()) => {
                 Err(records::is_a_table(log, table))
             }

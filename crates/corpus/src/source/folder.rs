@@ -131,16 +131,18 @@ impl Source for Folder {
         self.walk(self.only.clone().unwrap_or_default(), &[], filter, rules, found)
     }
 
-    fn table_above(&self) -> Option<(Record, String)> {
-        let root = self.root.canonicalize().ok().filter(|_| self.only.is_none())?;
-        root.ancestors().skip(1).find_map(|folder| {
-            let logs = ["_delta_log", ".hoodie", "metadata"].into_iter().flat_map(|log| {
+    fn table_above(&self) -> Result<Option<(Record, String)>, CorpusError> {
+        let Some(root) = self.root.canonicalize().ok().filter(|_| self.only.is_none()) else {
+            return Ok(None);
+        };
+        Ok(root.ancestors().skip(1).find_map(|folder| {
+            let logs = Record::LOG_FOLDERS.into_iter().flat_map(|log| {
                 let entries = fs::read_dir(folder.join(log)).into_iter().flatten().flatten();
                 entries.map(move |entry| Path::new(log).join(entry.file_name()))
             });
             let mut records = logs.filter_map(|path| Some(Record::of(path.as_os_str().as_bytes())?.0));
             Some((records.find(|record| record.is_log())?, shown(folder)))
-        })
+        }))
     }
 
     /// Compares the size but not the times, so that each sender may have its own copy of the corpus.

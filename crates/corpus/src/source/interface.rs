@@ -45,10 +45,8 @@ pub trait Source: Send + Sync {
     /// Reports every file that passes the filter, in any order and from any thread.
     fn list(&self, filter: &Filter, rules: Rules, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError>;
 
-    /// The log and the name of a table that the corpus lies inside. A bucket's keys may not reach so far.
-    fn table_above(&self) -> Option<(Record, String)> {
-        None
-    }
+    /// The log and the name of a table that the corpus lies inside, as far as this user may look.
+    fn table_above(&self) -> Result<Option<(Record, String)>, CorpusError>;
 
     /// Fills all of `into`, or says how the file has changed.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError>;

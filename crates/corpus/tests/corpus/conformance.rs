@@ -35,6 +35,7 @@ for_every_source!(
     a_change_during_a_job_is_named,
     a_truncated_shard_is_named,
     indexing_resumes,
+    a_folder_inside_a_table_is_refused,
     a_manifest_serves_only_the_selection_that_it_was_made_under,
     collections_of_samples_are_not_taken_whole_unasked,
     rows_come_back_from_their_staged_copies,
@@ -156,6 +157,12 @@ fn a_truncated_shard_is_named(corpus: Fixture) {
         corpus.put("cut.tar", &run[..bytes]);
         assert_refused(corpus.index(), &[&corpus.name("cut.tar"), "truncated"]);
     }
+}
+
+fn a_folder_inside_a_table_is_refused(corpus: Fixture) {
+    corpus.put("0.parquet", "PAR1");
+    corpus.put("../_delta_log/0.json", "{}");
+    assert_refused(corpus.index(), &["is a Delta table", "--exclude _delta_log"]);
 }
 
 fn indexing_resumes(corpus: Fixture) {

@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, Location, ObjectUrl, Rules,
+    file_kind::Record,
     filter::Filter,
     key::printable,
     object_url::Store,
@@ -178,6 +179,38 @@ impl Objects {
         stream::iter(wanted).map(head).buffered(LISTING_HEADS).try_collect().await
     }
 
+    /// The log that lies in `folder`, which ends in a slash. None if the credentials do not reach so far.
+    async fn log_in(&self, folder: &str) -> Result<Option<Record>, CorpusError> {
+        let first_log = async || {
+            let mut options = PaginatedListOptions { delimiter: Some("/".into()), ..Default::default() };
+            loop {
+                let (listing, token) = match &self.client.pages {
+                    Some(pages) => {
+                        let page = pages.list_paginated(Some(folder), options.clone()).await?;
+                        (page.result, page.page_token)
+                    }
+                    None => {
+                        (self.client.objects.list_with_delimiter(Some(&Path::parse(folder)?)).await?, None)
+                    }
+                };
+                let records =
+                    listing.objects.iter().filter_map(|it| Record::of(it.location.as_ref().as_bytes()));
+                let log = records.map(|(record, _)| record).find(|record| record.is_log());
+                options.page_token = token.filter(|token| !token.is_empty());
+                if log.is_some() || options.page_token.is_none() {
+                    return Ok(log);
+                }
+            }
+        };
+        let about = |error| {
+            Failure::from(error).about(printable(format!("{}{folder}", self.url).as_bytes()), self.store)
+        };
+        match again_if_cut_short(first_log).await.map_err(about) {
+            Err(error) if !error.is_transient() => Ok(None),
+            found => found,
+        }
+    }
+
     /// Asks again for as long as the store throttles this request while it serves others, since it is busy and not down.
     async fn get(&self, object: &Path, options: &GetOptions) -> Result<GetResult, Failure> {
         loop {
@@ -304,6 +337,19 @@ impl Source for Objects {
             (None, Some(pages)) => block_on(self.list_pages(&**pages, filter, rules, found)),
             (None, None) => block_on(self.list_webdav(filter, found)),
         }
+    }
+
+    fn table_above(&self) -> Result<Option<(Record, String)>, CorpusError> {
+        let mut table = &self.root[..];
+        while let Some(inner) = table.strip_suffix('/').filter(|_| self.only.is_none()) {
+            table = &inner[..inner.rfind('/').map_or(0, |slash| slash + 1)];
+            for folder in Record::LOG_FOLDERS {
+                if let Some(log) = block_on(self.log_in(&format!("{table}{folder}/")))? {
+                    return Ok(Some((log, printable(format!("{}{table}", self.url).as_bytes()))));
+                }
+            }
+        }
+        Ok(None)
     }
 
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
