@@ -178,6 +178,7 @@ def test_rows_have_the_columns_that_they_were_partitioned_by(up, folder):
     assert_as_in_pyarrow("year")
     # The labels that are left are all numbers.
     shutil.rmtree(folder / "label=a%20b%2Fc")
+    shutil.copytree(folder / "label=7", folder / "label=0x1F")
     subprocess.run(["reshuffle", "index", folder], check=True)
     assert_as_in_pyarrow()
 

@@ -60,5 +60,9 @@ fn pairs(path: &[u8]) -> impl Iterator<Item = (String, String)> {
 }
 
 fn integer(text: &str) -> Option<i32> {
-    text.parse().ok().filter(|_| !text.starts_with('+'))
+    let parsed = match text.strip_prefix("0x").or(text.strip_prefix("0X")) {
+        Some(digits) if digits.len() <= 8 => u32::from_str_radix(digits, 16).map(u32::cast_signed),
+        _ => text.parse(),
+    };
+    parsed.ok().filter(|_| !text.contains('+'))
 }
