@@ -8,8 +8,11 @@ An abort cannot be caught.
 **Fix.** Text and bytes are read as views, which share a value, so the limit on a row's size is reached first. The footer is walked for its depth
 before the library sees it.
 
-**Cost.** A schema may nest 128 deep. Pages that lie about their own counts are still for the library to survive.
+**Cost.** A schema may nest 128 deep.
 
 **Tests.** `test_a_schema_that_nests_without_end_is_named` and `test_a_bomb_whose_footer_hides_its_size_…` in test_bad_files.py.
+
+**Found later.** A count in a dictionary's header, or at the start of a run of deltas, had the library reserve up to 8 TB. `parquet_pages.rs` checks those
+first, and unpacks such pages twice to do so. It looks for deltas only where the footer lists their encoding. The test is `test_a_page_that_overstates_its_count_is_named`.
 
 **Cases.** `corpus/parquet_kills_the_process`.

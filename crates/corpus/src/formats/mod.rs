@@ -11,6 +11,7 @@ mod mds_index;
 mod packed_row;
 mod parquet;
 mod parquet_depth;
+mod parquet_pages;
 mod parquet_types;
 mod sink;
 mod tar;

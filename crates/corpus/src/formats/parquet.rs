@@ -1,7 +1,8 @@
 //! Parquet, a row group at a time. Only the footer and the chosen columns are read, each byte once.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
+use bytes::Bytes;
 use parquet::{
     DecodeResult,
     arrow::{ProjectionMask, arrow_reader::ArrowReaderOptions, push_decoder::ParquetPushDecoderBuilder},
@@ -14,7 +15,7 @@ use super::{
     arrow_rows::{Projection, RowWriter},
     error::FormatError,
     input::Input,
-    parquet_depth, parquet_types,
+    parquet_depth, parquet_pages, parquet_types,
     sink::Sink,
 };
 
@@ -36,6 +37,10 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Str
     input.check_expansion(unpacked_bytes)?;
 
     let batch_rows = (BATCH_BYTES / (unpacked_bytes / rows.max(1)).max(1)).clamp(1, MAX_BATCH_ROWS);
+    let footer = builder.metadata().clone();
+    let chunks = footer.row_groups().iter().flat_map(|group| group.columns().iter().enumerate());
+    let chunks = chunks.filter(|&(leaf, _)| mask.leaf_included(leaf));
+    let chunks = BTreeMap::from_iter(chunks.map(|(_, chunk)| (chunk.byte_range(), chunk)));
     let mut decoder = builder.with_projection(mask).with_batch_size(batch_rows as usize).build()?;
     let mut writer = RowWriter::new(sink);
     loop {
@@ -43,7 +48,11 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Str
             DecodeResult::NeedsData(ranges) => {
                 decoder.clear_all_ranges();
                 for range in joined(ranges) {
-                    decoder.push_range(range.clone(), input.read(range)?.into())?;
+                    let bytes = Bytes::from(input.read(range.clone())?);
+                    for (&(start, _), chunk) in chunks.range((range.start, 0)..(range.end, 0)) {
+                        parquet_pages::check(chunk, bytes.slice((start - range.start) as usize..))?;
+                    }
+                    decoder.push_range(range, bytes)?;
                 }
             }
             DecodeResult::Data(batch) => writer.write(&batch, &projection)?,

@@ -3,6 +3,8 @@
 //! The library follows any depth by recursion, and a stack that overflows ends the process. So the footer, which is
 //! in Thrift's compact protocol, is walked here first.
 
+use super::parquet_pages::varint;
+
 /// Deeper than pyarrow reads.
 const MAX_DEPTH: usize = 128;
 /// Thrift's own structures in a footer nest far less.
@@ -91,8 +93,7 @@ impl Thrift<'_> {
     }
 
     fn unsigned(&mut self) -> Option<u64> {
-        let length = self.0.iter().take(10).position(|byte| byte & 128 == 0)? + 1;
-        Some(self.take(length as u64)?.iter().rfold(0, |number, byte| number << 7 | u64::from(byte & 127)))
+        varint(&mut self.0)
     }
 
     fn take(&mut self, bytes: u64) -> Option<&[u8]> {
