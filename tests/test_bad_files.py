@@ -5,10 +5,12 @@ import io
 import json
 import lzma
 import random
+import re
 import shutil
 import subprocess
 import tarfile
 
+import datasets
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -179,6 +181,49 @@ def test_an_mds_shard_of_another_write_is_refused(tmp_path, folder):
     write_numbers_as_mds(tmp_path / "other", range(3))
     shutil.copy(tmp_path / "other/shard.00000.mds", folder)
     assert_refused(["index", folder], "shard.00000.mds", "3 rows", "says 9")
+
+
+@pytest.mark.parametrize("lost", ["a/data-00001-of-00002.arrow", "b", "shard.00001.mds"])
+def test_what_a_record_lists_is_missed_until_it_is_excluded(folder, lost):
+    if lost.endswith(".mds"):
+        write_numbers_as_mds(folder, range(200), size_limit=1000)
+    else:
+        rows = datasets.Dataset(TABLE)
+        datasets.DatasetDict(a=rows, b=rows).save_to_disk(folder, num_shards={"a": 2, "b": 1})
+    whole = indexed(folder)[0]
+    (folder / lost).rename(folder.with_name("lost"))
+    assert_refused(["index", folder], folder / lost, "is missing", "--exclude")
+    assert 0 < indexed(folder, "--exclude", lost)[0] < whole
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize(
+    ("encoding", "before_count", "run"),
+    [
+        (None, b"\x4c\x15", 0),
+        ("DELTA_LENGTH_BYTE_ARRAY", b"\x80\x01\x04", 0),
+        ("DELTA_BYTE_ARRAY", b"\x80\x01\x04", 0),
+        ("DELTA_BYTE_ARRAY", b"\x80\x01\x04", 1),
+    ],
+)
+def test_a_page_that_overstates_its_count_is_named(folder, version, encoding, before_count, run):
+    texts = [[f"{number**3}", None] for number in range(300)] + [None]
+    options = {"column_encoding": encoding, "use_dictionary": not encoding, "data_page_version": version}
+    pq.write_table(pa.table({"texts": texts}), path := folder / "a.parquet", compression="none", **options)
+    assert indexed(folder)[0] == len(texts)
+    whole = bytearray(path.read_bytes())
+    at = [found.end() for found in re.finditer(re.escape(before_count), whole)][run]
+    # The count takes two bytes. What follows it moves up, over some values.
+    lie, end = b"\xfe\xff\xff\xff\x0f", at + 100
+    whole[at:end] = (lie + whole[at + 2 : end])[: end - at]
+    path.write_bytes(whole)
+    assert_refused(["index", folder], "a.parquet", "counts more values")
+
+
+def test_a_shard_whose_long_record_starts_like_damage_is_read(folder):
+    (folder / "a.jpg").write_bytes(b"x" * (4096 - 512))
+    subprocess.run(["tar", "-b", "1000", "-cf", "0.tar", "--remove-files", "a.jpg"], cwd=folder, check=True)
+    assert indexed(folder)[0] == 1
 
 
 def test_the_top_index_of_mds_says_which_shards_count(folder):

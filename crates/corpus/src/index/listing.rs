@@ -162,7 +162,6 @@ impl Listing {
         sieve.skips_metadata = example.is_some() && selection.format != Format::Tar;
         sieve.ending = example.as_ref().map_or(&[][..], |file| extension(&file.path)).into();
         let log_above = sieve.refuse_table_above(source)?;
-        let unmatched = sieve.exclude.unmatched().find(|&glob| Some(glob) != log_above).map(String::from);
         let fingerprint =
             files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
         let others: Vec<_> = files.extract_if(.., |file| !sieve.is_data(file)).collect();
@@ -205,6 +204,8 @@ impl Listing {
             notices.extend(names(passed_over).map(|names| format!("leaving out {names}: it is hidden")));
             notices.extend(check_shards(source, &files, selection.format)?);
         }
+        // Only now, since a glob may match what a record lists and the corpus lacks.
+        let unmatched = sieve.exclude.unmatched().find(|&glob| Some(glob) != log_above).map(String::from);
         let findings = Findings { ending: sieve.ending, notices, ..Findings::default() };
         Ok(Self { files, listed, unmatched, skips_metadata: sieve.skips_metadata, fingerprint, findings })
     }

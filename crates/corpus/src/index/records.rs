@@ -60,6 +60,13 @@ impl Records<'_> {
         for (dict, folder) in self.of_kind(Record::DatasetDict, files) {
             let Some(splits) = self.read::<Saved>(dict)?.splits else { continue };
             let splits = Vec::from_iter(splits.iter().map(|split| [folder, split.as_bytes(), b"/"].concat()));
+            for split in splits.iter().filter(|split| under(files, split).is_empty()) {
+                // A split with no rows has a state and no files, and one that is excluded may have neither.
+                let has_state = self.found.iter().any(|record| folder_of(&record.path) == *split);
+                if !has_state && !self.exclude.matches(&[split, &b"state.json"[..]].concat()) {
+                    return Err(self.missing(&split[..split.len() - 1], dict));
+                }
+            }
             let is_split = |inner: &&[u8]| inner.strip_suffix(b"/").is_some_and(|it| folder_of(it) == folder);
             let saved = states.iter().map(|&(_, inner)| inner).filter(is_split);
             old_splits.extend(saved.filter(|inner| !splits.iter().any(|split| split == inner)));
