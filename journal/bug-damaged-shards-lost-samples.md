@@ -6,7 +6,9 @@
 
 **Fix.** Zeros must be what a writer ends a tar file with: two blocks, and the rest of a record. A repeated field is refused, as WebDataset does.
 
-**Cost.** A shard written with an unusual blocking factor may be refused. Zeros inside one entry's contents, or in a shard's last 10 KiB, cannot be
+**Cost.** A shard that is zeroed from a header on has the same bytes as a shorter one with a long record, so no rule is right for both. The usual factors pass.
+So does any up to 8,192 in GNU's format, unless the last entry ends in a block of zeros, or the zeros start at a page of a shard whose length fits the default factor.
+Such damage passes only if it starts just at a header and takes under 4 MiB. Zeros inside one entry's contents, or in a shard's last 10 KiB, cannot be
 told from data or padding.
 
 **Tests.** `zeros_in_place_of_entries_are_damage` and `entries_that_could_lead_outside_are_refused` in crates/corpus/tests/corpus/shards.rs.

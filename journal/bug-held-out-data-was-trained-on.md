@@ -17,4 +17,7 @@ a corpus that reads as before is the same job with no flag. A manifest under oth
 **Tests.** `test_held_out_data_is_refused_until_the_user_says_what_it_is_for` and `test_an_exclusion_that_matches_nothing_…` in test_selection.py, the
 layouts in `held_out.rs`, and the last two of test_stored_state.py, whose ids come from 0.1.0 itself.
 
+**Found later.** `training_data/val.jsonl` was trained on, since the first plain name in a path decided. That is right only above classes, and rows have none.
+`held_out/`, `validate/`, `minival/`, and a `valid.jsonl` beside `corpus.jsonl` passed too. They are among the layouts in `held_out.rs`.
+
 **Cases.** `corpus/held_out_is_trained_on`.
