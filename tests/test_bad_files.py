@@ -5,10 +5,12 @@ import io
 import json
 import lzma
 import random
+import re
 import shutil
 import subprocess
 import tarfile
 
+import datasets
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -158,7 +160,10 @@ def write_numbers_as_mds(folder, numbers, **options):
 
 @pytest.mark.parametrize(
     "algorithm",
-    ["md5", "sha1", "sha256", "sha512", "sha3_256", "xxh32", "xxh64", "xxh128", "xxh3_64", "xxh3_128"],
+    [
+        *("blake2b", "blake2s", "md5", "sha1", "sha256", "sha512", "sha3_224", "sha3_256"),
+        *("xxh32", "xxh64", "xxh128", "xxh3_64", "xxh3_128"),
+    ],
 )
 @pytest.mark.parametrize("compression", [None, "zstd"])
 def test_an_mds_shard_is_held_to_its_hash_in_the_index(folder, algorithm, compression):
@@ -180,6 +185,49 @@ def test_an_mds_shard_of_another_write_is_refused(tmp_path, folder):
     write_numbers_as_mds(tmp_path / "other", range(3))
     shutil.copy(tmp_path / "other/shard.00000.mds", folder)
     assert_refused(["index", folder], "shard.00000.mds", "3 rows", "says 9")
+
+
+@pytest.mark.parametrize("lost", ["a/data-00001-of-00002.arrow", "b", "shard.00001.mds"])
+def test_what_a_record_lists_is_missed_until_it_is_excluded(folder, lost):
+    if lost.endswith(".mds"):
+        write_numbers_as_mds(folder, range(200), size_limit=1000)
+    else:
+        rows = datasets.Dataset(TABLE)
+        datasets.DatasetDict(a=rows, b=rows).save_to_disk(folder, num_shards={"a": 2, "b": 1})
+    whole = indexed(folder)[0]
+    (folder / lost).rename(folder.with_name("lost"))
+    assert_refused(["index", folder], folder / lost, "is missing", "--exclude")
+    assert 0 < indexed(folder, "--exclude", lost)[0] < whole
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize(
+    ("encoding", "before_count", "run"),
+    [
+        (None, b"\x4c\x15", 0),
+        ("DELTA_LENGTH_BYTE_ARRAY", b"\x80\x01\x04", 0),
+        ("DELTA_BYTE_ARRAY", b"\x80\x01\x04", 0),
+        ("DELTA_BYTE_ARRAY", b"\x80\x01\x04", 1),
+    ],
+)
+def test_a_page_that_overstates_its_count_is_named(folder, version, encoding, before_count, run):
+    texts = [[f"{number**3}", None] for number in range(300)] + [None]
+    options = {"column_encoding": encoding, "use_dictionary": not encoding, "data_page_version": version}
+    pq.write_table(pa.table({"texts": texts}), path := folder / "a.parquet", compression="none", **options)
+    assert indexed(folder)[0] == len(texts)
+    whole = bytearray(path.read_bytes())
+    at = [found.end() for found in re.finditer(re.escape(before_count), whole)][run]
+    # The count takes two bytes. What follows it moves up, over some values.
+    lie, end = b"\xfe\xff\xff\xff\x0f", at + 100
+    whole[at:end] = (lie + whole[at + 2 : end])[: end - at]
+    path.write_bytes(whole)
+    assert_refused(["index", folder], "a.parquet", "counts more values")
+
+
+def test_a_shard_whose_long_record_starts_like_damage_is_read(folder):
+    (folder / "a.jpg").write_bytes(b"x" * (4096 - 512))
+    subprocess.run(["tar", "-b", "1000", "-cf", "0.tar", "--remove-files", "a.jpg"], cwd=folder, check=True)
+    assert indexed(folder)[0] == 1
 
 
 def test_the_top_index_of_mds_says_which_shards_count(folder):
@@ -221,6 +269,12 @@ def test_a_table_with_a_log_is_refused_unless_the_log_is_excluded_by_name(folder
     assert_refused(["index", folder, "--exclude", f"/table/{log[:3]}*"], table, kind)
     assert indexed(folder, *(f"--exclude={glob}" for glob in globs))[0] == 40
     assert indexed(folder, "--exclude", "table")[0] == 20
+
+
+def test_a_file_that_only_ends_like_icebergs_log_makes_no_table(folder):
+    write_files(folder, "metadata/books.metadata.json data/README.md")
+    pq.write_table(TABLE, folder / "data/a.parquet")
+    assert indexed(folder / "data")[0] == 20
 
 
 def test_an_excluded_name_of_a_record_need_not_be_readable(folder):
