@@ -240,6 +240,10 @@ pub struct NodeFlags {
     /// Each worker's budget for samples [default: its slice plus the spare]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     pub disk: Option<u64>,
+    /// Before an epoch, read back the samples that were last hashed longer than this before trainers asked for it
+    /// [default: 5s]
+    #[arg(long, value_name = "TIME", value_parser = units::duration, allow_hyphen_values = true)]
+    pub trust_hashes_for: Option<Duration>,
     /// How many senders divide the reading and coding
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub senders: u8,

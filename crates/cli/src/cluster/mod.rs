@@ -168,7 +168,10 @@ impl Cluster {
         for sender in 0..nodes.senders {
             self.launch("sender", &format!("s{sender}"), [&master_args[..], corpus_args].concat())?;
         }
-        let disk = nodes.disk.map_or(Vec::new(), |bytes| vec!["--disk".to_owned(), bytes.to_string()]);
+        let disk = crate::flags::to_args([
+            ("--disk", nodes.disk.map(|bytes| bytes.to_string())),
+            ("--trust-hashes-for", nodes.trust_hashes_for.map(|time| time.as_secs_f64().to_string())),
+        ]);
         let names: Vec<_> = (0..nodes.workers.count()).map(|number| format!("w{number}")).collect();
         for name in &names {
             self.launch("worker", name, [&master_args[..], &disk].concat())?;
