@@ -1,7 +1,7 @@
 use std::num::NonZeroU16;
 
 use anyhow::Result;
-use reshuffle_corpus::{Manifest, default_staging_root};
+use reshuffle_corpus::{CorpusError, Manifest, default_staging_root};
 use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
 use reshuffle_wire::access::Role;
@@ -39,7 +39,11 @@ pub fn run(args: Args) -> Result<()> {
     let manifest = Manifest::open(&manifest)
         .or_else(|_| indexing::index(&corpus.location, &manifest, &corpus.index_options()))?;
     manifest.check_selection(&corpus.selection)?;
-    indexing::stage(&corpus, &manifest)?;
+    match indexing::stage(&corpus, &manifest) {
+        // Its mount may come back, and a sender that refuses its input is not started again. Reads say what is missing.
+        Err(error @ CorpusError::NoCorpus { .. }) => tracing::warn!("{error}"),
+        outcome => outcome?,
+    }
     let sizes = manifest.sizes().clone();
     let corpus = reshuffle_corpus::open(&corpus.location, manifest, &corpus.staging_path())?;
 
