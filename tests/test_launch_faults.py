@@ -140,9 +140,9 @@ def test_a_fixed_launch_that_evicts_ends_all_the_same_if_a_command_fails(site, c
     assert_refused_by_all(others, "the command on the machine of w3 has ended")
 
 
-def without_the_head(site, corpus, masters):
+def without_the_head(site, corpus, masters, **variables):
     flags = ["--masters", masters, "--senders", masters, "--evict-after", "5s", "--launch-timeout", "20s"]
-    head, *others = machines = site.launch("abcd", *flags)
+    head, *others = machines = site.launch("abcd", *flags, **variables)
     train(machines, 0, corpus)
     train(machines, 1, corpus)
     head.cut_power()
@@ -172,6 +172,49 @@ def test_with_no_head_nobody_waits_for_ever_for_the_last_masters_command(site, c
         machine.tell(3)
     assert last_master.exit_code() == code
     assert_refused_by_all(others, "no master of the launch has answered")
+
+
+@pytest.mark.parametrize("credentials", ["credentials", "another user's"])
+def test_another_job_at_the_lost_heads_address_does_not_end_the_launch(site, corpus, credentials):
+    for name in {"credentials", credentials}:
+        subprocess.run(["reshuffle", "credentials", site.folder / name], check=True)
+    others = without_the_head(site, corpus, 2, RESHUFFLE_CREDENTIALS="credentials")
+    train(site.launch("ef", "--seed", 1, RESHUFFLE_CREDENTIALS=credentials), 0, corpus)
+    time.sleep(6)  # They have called it by then.
+    assert [machine.process.poll() for machine in others] == [None] * 3
+    train(others, 3, corpus)
+    others[1].tell("exit 0")
+    others[2].tell(4)
+    others[0].tell(4)
+    assert_refused_by_all(others[:1], "the command on the machine of w2 has ended")
+
+
+def test_a_trial_on_the_lost_heads_machine_waits_for_the_launch_that_went_on(site, corpus):
+    others = without_the_head(site, corpus, 2)
+    trial, _ = site.launch("ae", "--launch-timeout", "10s")
+    assert_refused_by_all([trial], "an earlier launch of this job to end")
+    train(others, 3, corpus)
+
+
+@pytest.mark.parametrize("role", ["sender", "relay"])
+def test_a_launch_whose_only_sender_or_relay_stands_still_ends(site, corpus, role):
+    machines = site.launch("ab", "--transport", "relay", "--spare", 0, "--launch-timeout", "15s")
+    train(machines, 0, corpus)
+    os.kill(machines[0].nodes()[role], signal.SIGSTOP)
+    for machine in machines:
+        machine.tell(7)
+    assert_refused_by_all(machines, f"no {role} answers")
+
+
+@pytest.mark.usefixtures("corpus")
+def test_a_command_that_once_ignored_a_signal_does_not_outlive_its_launch(site):
+    command = ["sh", "-c", "trap 'echo ignored' HUP; echo ready; while :; do sleep 0.1; done"]
+    head, other = site.launch("ab", "--launch-timeout", "15s", command=command)
+    other.await_line("ready")
+    other.process.send_signal(signal.SIGHUP)
+    other.await_line("ignored")
+    head.cut_power()
+    assert_refused_by_all([other], "the master's machine has left the launch")
 
 
 def test_a_launch_that_is_typed_while_the_last_one_stops_gets_a_head(site, corpus):

@@ -169,7 +169,7 @@ impl Operator {
 impl LastLaunch {
     /// A later launch may have a master at one of the addresses.
     pub fn ask_leader(&self, security: &Security, request: &ToMaster) -> Option<Status> {
-        let status = operator::ask(&self.master_addresses(), request, security, ASK_WITHIN).ok();
-        status.filter(|status| status.launch == self.id)
+        let is_ours = |status: &Status| status.launch == self.id;
+        operator::ask_among(&self.master_addresses(), &is_ours, request, security, ASK_WITHIN).ok()
     }
 }

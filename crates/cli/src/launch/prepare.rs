@@ -268,7 +268,12 @@ impl Launch {
             if let (Location::Folder(folder), true) = (&corpus.location, roles.has(NodeKind::Sender)) {
                 ensure!(folder.exists(), CorpusError::NoCorpus { corpus: corpus.location.to_string() });
             }
-            Manifest::open(&path)?
+            let manifest = Manifest::open(&path)?;
+            // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
+            if roles.has(NodeKind::Sender) {
+                indexing::stage(&corpus, &manifest)?;
+            }
+            manifest
         } else if self.args.new_job {
             indexing::index(
                 &corpus.location,

@@ -194,9 +194,11 @@ impl<'a> Session<'a> {
     }
 
     fn await_command(&mut self, keeper: &mut Keeper) -> Result<Ending> {
-        let mut was_signalled = false;
+        let (mut was_signalled, mut failure) = (false, None);
         loop {
-            let tended = self.tend();
+            if let Err(error) = self.tend() {
+                failure.get_or_insert((error, self.attendee.now()));
+            }
             for received in self.signals.pending() {
                 keeper.signal(received.signal);
                 was_signalled |= received.is_to_stop();
@@ -204,9 +206,10 @@ impl<'a> Session<'a> {
             if let Some(code) = keeper.exit_code(self.nodes.pids())? {
                 return Ok(Ending { code, was_signalled });
             }
-            // A command that has been told to stop may be saving a checkpoint, and must not be hurried.
-            if !was_signalled {
-                tended?;
+            // A command that has been told to stop may be saving a checkpoint. Or it has ignored that, long ago.
+            let grace = if was_signalled { self.launch.args.launch_timeout } else { Duration::ZERO };
+            if let Some((error, _)) = failure.take_if(|(_, since)| self.attendee.now() >= *since + grace) {
+                return Err(error);
             }
         }
     }

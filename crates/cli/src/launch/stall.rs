@@ -4,11 +4,15 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::Time;
-use reshuffle_wire::status::{Presence, Status, WorkerStatus};
+use reshuffle_wire::{
+    access::Role,
+    status::{Presence, Status, WorkerStatus},
+};
 
 use super::{
     Launch,
     operator::{Look, Situation},
+    rendezvous::protocol::Settings,
 };
 
 /// A trainer that has only just asked may be about to give up by itself.
@@ -23,7 +27,8 @@ pub struct Stalls {
     member_timeout: Duration,
     /// How long they may wait for one whose command has ended. An eviction must not come first, and hide that.
     deadlock_timeout: Duration,
-    runs_senders: bool,
+    /// The roles, besides masters and workers, that the launch's own machines fill.
+    own_roles: Vec<Role>,
     /// Each reason to end the launch that has held at every look since that time.
     since: BTreeMap<String, Time>,
 }
@@ -35,11 +40,13 @@ impl Stalls {
             true => launch_timeout.max(evict_after + EVICTION_SLACK),
             false => launch_timeout.min(evict_after),
         };
+        let Settings { senders, relays, .. } = launch.settings();
+        let counts = [(Role::Sender, senders), (Role::Relay, relays)];
         Self {
             launch_timeout,
             member_timeout,
             deadlock_timeout: DEADLOCK_AFTER.min(evict_after / 4),
-            runs_senders: launch.args.senders > 0,
+            own_roles: counts.into_iter().filter_map(|(role, count)| (count > 0).then_some(role)).collect(),
             since: BTreeMap::new(),
         }
     }
@@ -71,15 +78,10 @@ impl Stalls {
         if situation.is_head_silent {
             ended.extend(reports.iter().flat_map(|report| &report.ended));
         }
-        status.as_ref().map(|status| self.why_trainers_wait(status, &ended, situation)).unwrap_or_default()
+        status.as_ref().map(|status| self.why_trainers_wait(status, &ended)).unwrap_or_default()
     }
 
-    fn why_trainers_wait(
-        &self,
-        status: &Status,
-        ended: &[&String],
-        situation: &Situation,
-    ) -> Vec<(String, Duration)> {
+    fn why_trainers_wait(&self, status: &Status, ended: &[&String]) -> Vec<(String, Duration)> {
         let members = || status.workers.iter().filter(|worker| worker.member);
         let at_work = || members().filter(|it| it.presence == Presence::Live && !ended.contains(&&it.name));
         let epoch = at_work().find_map(|worker| worker.asking);
@@ -102,11 +104,13 @@ impl Stalls {
             let line = format!("trainers wait, and no master has the workers' votes; {REMEDY}");
             reasons.push((line, self.launch_timeout.max(self.member_timeout)));
         }
-        // While there is a head, that sees to the senders' machines.
-        let has_sender =
-            status.nodes.iter().any(|node| node.role == "sender" && node.presence == Presence::Live);
-        if situation.is_head_silent && self.runs_senders && !has_sender {
-            reasons.push((format!("trainers wait, and no sender is left; {REMEDY}"), self.launch_timeout));
+        // Under `peers` a job can do without a sender, and trainers may be waiting for another's long validation.
+        let do_all_wait = at_work().all(|worker| worker.has_waiting_trainer);
+        for role in self.own_roles.iter().filter(|_| do_all_wait) {
+            if !status.nodes.iter().any(|node| node.role == role.name() && node.presence == Presence::Live) {
+                reasons
+                    .push((format!("trainers wait, and no {role} answers; {REMEDY}"), self.launch_timeout));
+            }
         }
         reasons
     }

@@ -19,7 +19,7 @@ use reshuffle_wire::{
 };
 
 use super::{
-    HEARTBEAT_EVERY, SILENT_AFTER, TICK,
+    ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK,
     awake::AwakeClock,
     protocol::{Arrival, FromHead, Stage, ToHead},
 };
@@ -50,6 +50,7 @@ impl Attendee {
             head,
             arrival,
             launch: None,
+            needs_the_head: true,
             stage: Stage::Waiting,
             new_stages,
             pass_on,
@@ -132,6 +133,8 @@ struct HeadLink {
     head: SocketAddr,
     arrival: Arrival,
     launch: Option<LaunchId>,
+    /// If not, a stranger at the head's address counts as silence.
+    needs_the_head: bool,
     stage: Stage,
     new_stages: Receiver<Stage>,
     pass_on: Sender<FromHead>,
@@ -148,7 +151,16 @@ fn printable(line: &str) -> String {
 
 impl Machine for HeadLink {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        if self.link != Some(link) {
+            return;
+        }
         let news = match message::decode(&body) {
+            Ok(FromHead::Stranger) | Err(DecodeError::OtherVersion(_)) if !self.needs_the_head => {
+                out.close(link);
+                (self.link, self.deadline) = (None, now + SILENT_AFTER);
+                return;
+            }
+            Ok(FromHead::Stranger) => FromHead::Abort(ANOTHER_LAUNCH.into()),
             Ok(FromHead::Wait(line)) => FromHead::Wait(printable(&line)),
             Ok(FromHead::Abort(line)) => FromHead::Abort(printable(&line)),
             Ok(news) => news,
@@ -157,7 +169,9 @@ impl Machine for HeadLink {
         };
         self.deadline = now + SILENT_AFTER;
         match &news {
-            FromHead::Start(start) => self.launch = Some(start.launch),
+            FromHead::Start(start) => {
+                (self.launch, self.needs_the_head) = (Some(start.launch), start.needs_the_head)
+            }
             FromHead::Over | FromHead::Abort(_) => {
                 out.close(link);
                 (self.link, self.deadline) = (None, Time::MAX);

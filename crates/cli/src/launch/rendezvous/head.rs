@@ -15,7 +15,7 @@ use reshuffle_wire::{
 };
 
 use super::{
-    HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
+    ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
     awake::AwakeClock,
     caller::{Answers, Caller},
     protocol::{Arrival, FromHead, Job, NodeKind, Preparation, Roles, Settings, Stage, Start, ToHead},
@@ -75,7 +75,13 @@ impl Head {
         let (mut answers, mut fitting) = (Vec::new(), Vec::new());
         for (&link, caller) in &self.callers {
             if caller.launch.is_some() && caller.launch != current {
-                answers.push((link, FromHead::Abort("the head has begun another launch".into())));
+                // A launch with several masters outlives its head, and a trial on that machine must not end it.
+                let is_replaced = current.is_some()
+                    && caller.arrival.settings == self.settings
+                    && self.marks.difference(&caller.arrival.marks).is_none();
+                let answer =
+                    if is_replaced { FromHead::Abort(ANOTHER_LAUNCH.into()) } else { FromHead::Stranger };
+                answers.push((link, answer));
             } else if caller.arrival.settings != self.settings {
                 answers.push((link, FromHead::Wait(self.objection_to(&caller.arrival.settings))));
             } else if let Some((ours, theirs)) = self.marks.difference(&caller.arrival.marks) {
@@ -263,7 +269,9 @@ impl Machine for Head {
                     told: None,
                 };
                 self.callers.insert(link, caller);
-                self.last_arrival_at = now;
+                if launch.is_none() {
+                    self.last_arrival_at = now;
+                }
             }
             (Ok(ToHead::Report(stage)), Some(caller)) => (caller.stage, caller.heard_at) = (stage, now),
             (outcome, _) => {

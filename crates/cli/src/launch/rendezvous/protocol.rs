@@ -37,6 +37,8 @@ pub enum FromHead {
     Over,
     /// The launch cannot go on, for this reason.
     Abort(String),
+    /// This head is not that of the machine's launch, and its own launch does not take that one's place.
+    Stranger,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
