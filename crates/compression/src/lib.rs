@@ -77,7 +77,7 @@ mod tests {
     #[test]
     fn the_encoder_gives_the_same_bytes_as_ever() {
         // zstd has other parameters for each of these sizes.
-        let digests = [200, 5000, 100_000, 200_000, 3_000_000].map(|bytes: usize| {
+        let digests = [200, 5000, 16_000, 100_000, 200_000, 3_000_000].map(|bytes: usize| {
             let mut noise = vec![0; bytes];
             blake3::Hasher::new().finalize_xof().fill(&mut noise);
             let text = String::from_iter(noise.iter().map(|byte| format!("w{} ", byte / 4 * (byte % 4))));
@@ -91,6 +91,7 @@ mod tests {
             [
                 "c22806c55ee434fa",
                 "33965ede04af8a9f",
+                "9293770b8e881c5a",
                 "041230bd99444590",
                 "0c57157e22b7b4da",
                 "d0c6392d632ed419"
