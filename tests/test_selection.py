@@ -174,11 +174,22 @@ def test_hidden_files_are_left_out_and_counted(up, folder):
     write_files(folder, "cat/1.jpg cat/.DS_Store cat/._1.jpg .git/HEAD .cache/a.jsonl")
     samples, warning = indexed(folder)
     assert (samples, ".cache/a.jsonl (and 3 more)" in warning) == (1, True)
+    assert indexed(folder, "--exclude", ".*") == (1, "")
     assert indexed(folder, "--train-on", "*")[0] == 1
     assert indexed(folder, "--train-on", ".git")[0] == 2
     cluster = up(1, corpus=folder)
     assert reshuffle.connect(cluster.socket("w0")).job().classes == ["cat"]
     assert "(and 3 more)" in cluster.log.read_text()
+
+
+def test_a_name_that_only_starts_like_the_folder_above_can_be_a_sample(up, folder):
+    write_files(folder, "..dots")
+    assert list(up(1, "--train-on", "..dots", corpus=folder).epoch(0)["w0"].keys) == ["..dots"]
+
+
+def test_a_class_named_test_needs_no_word_beside_a_validation_split(folder):
+    write_files(folder, "train/test/1 train/a/2 val/a/3")
+    assert indexed(folder, "--validation", "val") == (2, "")
 
 
 @pytest.mark.parametrize(
