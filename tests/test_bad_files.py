@@ -176,10 +176,6 @@ def test_an_mds_shard_is_held_to_its_hash_in_the_index(folder, algorithm, compre
     assert_refused(plan_of(folder), "shard.00000.mds", algorithm)
 
 
-def test_an_mds_shard_is_held_to_a_blake2_hash(folder):
-    test_an_mds_shard_is_held_to_its_hash_in_the_index(folder, "blake2b", None)
-
-
 def test_an_mds_shard_of_another_write_is_refused(tmp_path, folder):
     write_numbers_as_mds(folder, range(9))
     write_numbers_as_mds(tmp_path / "other", range(3))
