@@ -33,6 +33,7 @@ FIRST_SEEDS = {
     "damage": 4_000_000_000,
     "unheard releases": 5_000_000_000,
     "capped peers": 6_000_000_000,
+    "forgeries": 7_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
 THINNED = {"slow owners": 50, "capped peers": 5}
@@ -156,6 +157,19 @@ BUGS = {
     ],
     "confirm a change that no quorum has saved": [
         ("node/src/master/roster.rs", "it.saved_roster == digest", "it.saved_roster == digest || true"),
+    ],
+    "go on while another master is silent": [
+        ("node/src/master/callers.rs", "self.is_cleared || !self.knows_other_masters", "true"),
+    ],
+    "believe a forged release": [
+        ("node/src/master/seals.rs", "self.key.is_none() || seal.is_some_and", "true || seal.is_some_and"),
+    ],
+    "believe a forged vote": [
+        (
+            "node/src/master/seals.rs",
+            "self.key.is_none() || self.seal_proposal",
+            "true || self.seal_proposal",
+        ),
     ],
     "trust a wiped worker's old map": [
         (
@@ -306,6 +320,9 @@ FOR_THE_SIMULATION_ONLY = {
     "hand a release over before it is saved",
     "report a roster before it is saved",
     "confirm a change that no quorum has saved",
+    "go on while another master is silent",
+    "believe a forged release",
+    "believe a forged vote",
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
     "take the rest of an epoch for the whole",
@@ -318,6 +335,8 @@ ONLY_IN = {
     "multicast": "multicast",
     "slow": "slow owners",
     "no cap": "capped peers",
+    "master is silent": "unheard releases",
+    "a forged": "forgeries",
     "peer|receipt|owed": "peers",
 }
 

@@ -51,6 +51,8 @@ pub enum Fault {
     Launch,
     /// The next release is made, and its master cut off before it can tell anybody. Only in jobs that are aimed at it.
     UnheardRelease,
+    /// Somebody with a worker's key makes up a release, a vote or a term. Only in jobs that are aimed at it.
+    Forgery,
 }
 
 impl Fault {

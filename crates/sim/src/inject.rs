@@ -125,6 +125,7 @@ impl World {
                 self.repair_after(lasts, Repair::Corpus);
             }
             Fault::UnheardRelease => self.injection.awaits_release = true,
+            Fault::Forgery => self.forge_hello(),
             Fault::Launch => self.launch(lasts)?,
             Fault::Join | Fault::Leave => {
                 let names = vec![Host::Worker(worker).to_string()];

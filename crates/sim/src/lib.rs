@@ -18,6 +18,7 @@ mod corpus;
 mod datagrams;
 mod fabric;
 mod faults;
+mod forgery;
 pub mod fuzz;
 mod inject;
 mod judge;
@@ -42,7 +43,8 @@ pub use self::{
     faults::Fault,
     run::{Outcome, Sweep, replay, run, sweep},
     scenario::{
-        FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED,
-        FIRST_PEERS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_VALIDATION_SEED,
+        FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED,
+        FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_UNHEARD_RELEASE_SEED,
+        FIRST_VALIDATION_SEED,
     },
 };

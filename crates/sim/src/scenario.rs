@@ -36,6 +36,9 @@ pub const FIRST_UNHEARD_RELEASE_SEED: u64 = 5_000_000_000;
 /// In jobs from this seed on, peers have a cap, and nodes keep being paused.
 pub const FIRST_CAPPED_PEERS_SEED: u64 = 6_000_000_000;
 
+/// From here on, somebody with a worker's key lies to rival masters.
+pub const FIRST_FORGERY_SEED: u64 = 7_000_000_000;
+
 /// In each transport's range of seeds, jobs from this one on are launched again and again.
 pub const FIRST_LAUNCH_SEED: u64 = 500_000_000;
 
@@ -106,6 +109,7 @@ impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_FORGERY_SEED.. => return Self::forgeries(random),
             FIRST_CAPPED_PEERS_SEED.. => return Self::capped_peers(random),
             FIRST_UNHEARD_RELEASE_SEED.. => return Self::unheard_releases(random),
             FIRST_DAMAGE_SEED.. => return Self::damage_and_restarts(random),
@@ -338,6 +342,14 @@ impl Scenario {
         let mut scenario = Self::rival_masters(random);
         scenario.faults.truncate(random.below(3));
         scenario.faults.extend([Fault::UnheardRelease; 2]);
+        scenario
+    }
+
+    fn forgeries(random: &mut Random) -> Self {
+        let mut scenario = Self::rival_masters(random);
+        scenario.faults.truncate(random.below(3));
+        scenario.faults.retain(|fault| !matches!(fault, Fault::LoseRecord | Fault::OlderRecord));
+        scenario.faults.extend([Fault::Forgery; 2]);
         scenario
     }
 

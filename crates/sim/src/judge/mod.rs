@@ -126,7 +126,10 @@ impl Judge {
             }
             (host, Host::Master(_)) => {
                 let message = read(body);
-                self.fence.told_master(from, &message);
+                // Its only hellos are forgeries, and no node's word on the terms that it has seen.
+                if host != Host::Operator {
+                    self.fence.told_master(from, &message);
+                }
                 if !self.is_stale(host) {
                     self.history.told_master(host, &message);
                 }
