@@ -6,7 +6,7 @@
 
 **Fix.** `master/seals.rs`. Masters seal the term, roster and release in each directive, and each proposal, with a keyed hash derived from their private key. Workers store the seal and echo it.
 An unsealed vote never counts, since votes do not outlive a process. An unsealed copy counts only while no quorum or launch has vouched for the record under these credentials, and gives way to a sealed one.
-An unsealed term counts up to 65,536 above a proven one: it must count for something, or a worker from before the seals would refuse every order.
+An unsealed term counts up to 65,536 above the highest known, so no liar can use the terms up: it must count for something, or a worker from before the seals would refuse every order.
 
 **What is left.** Disks of 0.1.0 and replaced credentials must resume, so a blank master believes an unsealed copy until its first election or the first sealed copy. A liar that takes the names of
 absent workers can win that election at an idle standby. Any worker can cause an election.

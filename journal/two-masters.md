@@ -98,3 +98,8 @@ That includes a second master that takes over after the first has put its stale 
   machine that stays down after a power cut. `status` gives the command.
 - Two workers never evict.
 - Eviction now asks for disk for an unlucky slice, not the mean one: four standard deviations and the largest sample more.
+
+## Since 0.1.0
+
+Several of the limits above are gone: see [workers that had forgotten](bug-quorums-that-had-forgotten.md), [etcd after a loss](bug-etcd-trusted-after-a-loss.md),
+[removing a majority](bug-removing-a-majority.md) and [one name that voted twice](bug-one-name-voted-twice.md).

@@ -121,6 +121,10 @@ impl Master {
                 let copy = remembered.as_ref().map(|state| self.examine(state, seal));
                 self.observe_proven_term(now, copy.as_ref().map_or(0, |copy| copy.proven_term));
                 self.observe_term(now, term_seen);
+                // It would refuse every order.
+                if term_seen > self.election.highest_term() {
+                    return self.hang_up(now, link, out);
+                }
                 if let Some(copy) = copy {
                     self.restore_if_later(now, &name, &copy, term_seen, out);
                 }

@@ -22,7 +22,7 @@ use crate::{Outbox, Time, master_link::SETTLED_AFTER};
 
 /// No honest term, serial or version gets this far, and believing one would leave no room to count on.
 pub const MAX_COUNT: u64 = u64::MAX / 2;
-/// How far a worker's bare word can take the term beyond one that a master is known to have claimed. It must count
+/// How far a worker's bare word can take the term at one go. It must count
 /// for something, since a disk's seal may be missing, older than its term, or of other credentials.
 const MAX_UNSEALED_TERMS: u64 = 1 << 16;
 
@@ -31,8 +31,6 @@ pub struct Election {
     phase: Phase,
     /// Of the record and of every node heard. Above the record's, another master has led since.
     highest_term: Term,
-    /// The highest that a seal, a sender or a relay has vouched for.
-    proven_term: Term,
     /// The latest that this master has made or heard of.
     proposal: Option<Proposal>,
     /// The last of its own that it has taken back.
@@ -78,7 +76,6 @@ impl Election {
             incarnation,
             phase,
             highest_term: recorded_term,
-            proven_term: 0,
             proposal: None,
             withdrawn: None,
             restarts: BTreeMap::new(),
@@ -158,22 +155,17 @@ impl Master {
         self.election.proposal.as_ref().filter(|proposal| proposal.serial == self.record.state.serial() + 1)
     }
 
-    /// Takes in a term that some master has surely claimed.
-    pub(super) fn observe_proven_term(&mut self, now: Time, term: Term) {
-        if term < MAX_COUNT {
-            self.election.proven_term = self.election.proven_term.max(term);
+    /// Takes in a worker's bare word on a term. One that is out of all proportion is a lie if a quorum has told us
+    /// theirs, and is otherwise approached a hello at a time.
+    pub(super) fn observe_term(&mut self, now: Time, term: Term) {
+        let limit = self.election.highest_term.saturating_add(MAX_UNSEALED_TERMS);
+        if term <= limit || !self.election.is_won() {
+            self.observe_proven_term(now, term.min(limit));
         }
-        self.observe_term(now, term);
     }
 
-    /// Steps down if the term is news. One that is out of all proportion is a lie if a quorum has just told us
-    /// theirs, and is otherwise approached an election at a time.
-    pub(super) fn observe_term(&mut self, now: Time, term: Term) {
-        let limit = self.record.term.max(self.election.proven_term).saturating_add(MAX_UNSEALED_TERMS);
-        if term > limit && self.election.is_won() {
-            return;
-        }
-        let term = term.min(limit);
+    /// Steps down if the term is news. A seal, a sender or a relay must have vouched for it.
+    pub(super) fn observe_proven_term(&mut self, now: Time, term: Term) {
         if term <= self.election.highest_term || term >= MAX_COUNT {
             return;
         }
