@@ -4,6 +4,19 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 
 | commit | runs | jobs | rounds | releases | jobs with a breach, by promise |
 |---|---|---|---|---|---|
-| 9c50b6a | the review of 0.1.0 | 417 | | | D26 in 27, D23 in 25, D11 in 24; also D24, D27, D28 and D33 |
+| 9c50b6a | the first runs | 417 | | | D26 in 27, D23 in 25, D11 in 24; also D24, D27, D28 and D33 |
 | 9c50b6a | seeds 810501 to 810512: each transport, with and without etcd, 5 and 17 members | 44 | 275 | 3,374 | D26 in 8, D11 in 6, D23 in 5, D28 in 1 |
 | 9c50b6a | trials of the new rounds | 8 | 19 | 350 | `liar`: D8, D10, D26 or D27 in all 4. `hung_sender`: D31 in its one |
+| 943ee1b | trials of `failing_disk`, `one_power_cut`, `slow_port`, `lose_half`, `stays_down` and `--launches` | 16 | 117 | 1,080 | D74 in 1: an elastic launch that lost a machine as it began |
+| ef3a08e | seeds 820601 to 820612, as above, but without six rounds whose bugs were still open | 27 | 185 | 1,869 | D26 in 1 |
+| b14c9f2 | seeds 830701 to 830712, as above, with no round left out | 39 | 211 | 2,363 | none |
+| b14c9f2 | `--launches`, seeds 41 to 43, and `liar`, seed 45 | 12 | 45 | 260 | none |
+| 1c81eb8 | seeds 51 to 54 on the rounds that aim at masters, and 57 on `hung_sender` and `failing_disk` | 27 | 121 | 1,719 | none |
+| 1c81eb8 | `--upgrade-from` 9c50b6a, seeds 55 and 56 | 8 | 48 | 574 | none |
+| 5bdb37a | seeds 840801 to 840812, as above, with no round left out | 30 | 177 | 1,824 | D28 in 1. D23 and D26 in 1, below |
+| 5bdb37a | `--launches`, seeds 61 and 62; `stays_down`, 63; `slow_port` with large samples, 64 | 6 | 34 | 163 | D28 in 1 |
+
+Under `--launches`, the releases are the epochs that were trained to their end. Most runs shared a machine that was overloaded several times.
+
+**The split at 5bdb37a** (seed 840808, 17 members, no etcd) took one cut, and a `members remove` without `--force` 2.1 s later. The master took the standby for reachable, it seems on an answer from just before
+the cut. A fresh answer would not have been safe either, since it does not keep the standby from leading later.
