@@ -481,3 +481,21 @@ fn only_hashes_that_are_old_when_trainers_ask_are_made_anew() {
         assert!(asks.peek().is_some() && asks.all(|it| it.progress.unwrap().ready.is_some() == is_ready));
     }
 }
+
+#[test]
+fn an_earlier_request_that_still_waits_takes_no_slice_from_a_later_one() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    stage.ask_for(3);
+    let roster = Some(Roster::first(Membership::numbered(1).unwrap()));
+    stage.order(Order::Direct(Box::new(Directive {
+        roster,
+        release: None,
+        goal: None,
+        checkpoint: None,
+        seal: None,
+    })));
+    stage.ask_on(LinkId(1001), 7);
+    stage.release_epoch_7(to_epoch_8());
+    assert_eq!(stage.last_report().asking, None);
+}

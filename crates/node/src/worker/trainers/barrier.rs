@@ -62,6 +62,10 @@ struct Word {
     ask: Ask,
     /// When the rank first asked for this.
     made_at: Time,
+    /// It has been found to need a release.
+    has_waited: bool,
+    /// A later ask of the same rank has been released since, so this one's trainer is not the one that trains.
+    is_overtaken: bool,
 }
 
 #[derive(Default)]
@@ -81,7 +85,13 @@ impl Barrier {
     /// The rank wants something other than the slice that trainers have.
     pub fn ask(&mut self, rank: LocalRank, ask: Ask, link: LinkId, made_at: Time) {
         let same = self.asks.get(&rank.index).filter(|word| word.rank == rank && word.ask == ask);
-        let word = Word { made_at: same.map_or(made_at, |word| word.made_at), rank, ask };
+        let word = Word {
+            made_at: same.map_or(made_at, |word| word.made_at),
+            rank,
+            ask,
+            has_waited: false,
+            is_overtaken: false,
+        };
         self.waiting.insert(link, word.clone());
         if self.is_latest(rank, link) {
             self.set_last(rank, link, Some(word));
@@ -92,7 +102,7 @@ impl Barrier {
     /// The rank wants the slice that trainers have. Call it for as long as the request is unanswered.
     pub fn take_back(&mut self, rank: LocalRank, link: LinkId) {
         let is_another_process = if rank.of == self.local_ranks {
-            self.all_have_asked() && self.waiting.values().any(|word| word.rank == rank)
+            self.all_have_asked() && self.waiting.values().any(|word| word.rank == rank && !word.is_overtaken)
         } else {
             // It is one of new trainers, if the old ones have given the slice up and gone.
             !(self.asks.is_empty() || (self.all_have_asked() && self.waiting.is_empty()))
@@ -128,6 +138,12 @@ impl Barrier {
         // Whoever has waited for the slice is the one who trains on it, so nobody else's word may take it away.
         for (link, word) in Vec::from_iter(self.waiting.extract_if(.., |_, word| is_settled(&word.ask))) {
             self.set_last(word.rank, link, None);
+            for (_, earlier) in self.waiting.range_mut(..link).filter(|(_, it)| it.rank == word.rank) {
+                earlier.is_overtaken |= word.has_waited;
+            }
+        }
+        for word in self.waiting.values_mut() {
+            word.has_waited = true;
         }
         self.count();
     }
@@ -145,8 +161,9 @@ impl Barrier {
     }
 
     fn count(&mut self) {
-        self.local_ranks = self.waiting.values().next_back().map_or(self.last_ranks, |word| word.rank.of);
-        let words = self.last.values().filter_map(|(_, word)| word.as_ref()).chain(self.waiting.values());
+        let waiting = self.waiting.values().filter(|word| !word.is_overtaken);
+        self.local_ranks = waiting.clone().next_back().map_or(self.last_ranks, |word| word.rank.of);
+        let words = self.last.values().filter_map(|(_, word)| word.as_ref()).chain(waiting);
         let words = words.filter(|word| word.rank.of == self.local_ranks);
         self.asks = words.map(|word| (word.rank.index, word.clone())).collect();
     }
