@@ -16,6 +16,10 @@ trainer's reads raised `SliceExpired`. And when a notebook opened the current ep
 - *A request counts for as long as its trainer is connected* (`trainers/barrier.rs`). Only once it has hung up can a later word of the same rank take it back.
   A look at a slice that all ranks have given up waits, and raises `SliceExpired` at the release.
 
+The first form of this had two faults. A worker that came back on an older record served the slice before the one that its trainers had just been given, which the fault run saw.
+So a hand-over now waits until the record names the right slice, and a process expires its own earlier slices when it gets another. And an old request that was still connected
+could take the slice from a later one of the same rank; it no longer counts once that has been released.
+
 We weighed two other ways. To hand the slice back only once a quorum has heard would make an ordinary restart of trainers need the master. To make reads wait until the epoch is
 released again hangs them if the other trainers have gone on.
 

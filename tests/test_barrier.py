@@ -101,6 +101,18 @@ def test_a_slice_that_trainers_have_gone_back_to_outlasts_a_wipe(up, corpus, dis
     assert read == [corpus[key] for key in part.keys]
 
 
+def test_an_old_disk_does_not_bring_back_a_slice_that_trainers_have_left(up):
+    cluster = up(3)
+    old, folder = cluster.epoch(0)["w0"], Path(cluster.nodes["w0"]["dir"])
+    header = (folder / "reshuffle.header").read_bytes()
+    cluster.epoch(1)
+    cluster.kill("w0")
+    (folder / "reshuffle.header").write_bytes(header)
+    cluster.restart("w0")
+    with pytest.raises(reshuffle.SliceExpired):
+        old[0]
+
+
 def test_trainers_that_go_back_after_a_release_join_one_that_went_back_before(up, corpus, disks):
     cluster = up(3, environment=disks.environment)
     first = go_back_during_a_release(cluster, disks, ["w0"])

@@ -275,7 +275,7 @@ impl Worker {
             held_over: state.held_over().cloned(),
         };
         self.record.save_if_due(now, record, cache.store(), pool);
-        state.awaits_save = !self.record.has_dealt_with(state.job.release.as_ref());
+        state.awaits_save = !self.record.has_dealt_with(state.job.release.as_ref(), state.held_over());
         if !state.is_directed() {
             return None;
         }

@@ -90,6 +90,7 @@ pub struct RecordSaver {
 struct Contents {
     roster_digest: u64,
     release: Option<Release>,
+    held_over: Option<Release>,
 }
 
 impl RecordSaver {
@@ -105,8 +106,9 @@ impl RecordSaver {
 
     /// Whether trainers may have this release. If they had it before the disk does, a crash could undo it under
     /// them. But a disk that is full may get room only once they have moved on, so they wait for no second try.
-    pub fn has_dealt_with(&self, release: Option<&Release>) -> bool {
-        self.saved.release.as_ref() == release || self.failure.is_some()
+    pub fn has_dealt_with(&self, release: Option<&Release>, held_over: Option<&Release>) -> bool {
+        (self.saved.release.as_ref(), self.saved.held_over.as_ref()) == (release, held_over)
+            || self.failure.is_some()
     }
 
     pub fn problem(&self) -> Option<String> {
@@ -124,7 +126,8 @@ impl RecordSaver {
             let record = record();
             let header = Header { worker_record: record.encode(), ..store.header().clone() };
             let JobState { roster, release, .. } = record.state;
-            self.saving = Some(Contents { roster_digest: roster.digest(), release });
+            self.saving =
+                Some(Contents { roster_digest: roster.digest(), release, held_over: record.held_over });
             pool.submit(Task::SaveRecord(header));
         }
     }
