@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from cluster import assert_whole, wait_until
+from cluster import Cluster, assert_whole, wait_until, write_corpus
 
 
 def test_each_worker_keeps_to_its_own_spare_as_its_slice_changes(up, corpus):
@@ -37,3 +37,30 @@ def test_a_worker_takes_only_one_kind_of_budget(tmp_path):
         refusal = subprocess.run([*argv, *flags], capture_output=True, text=True, timeout=60)
         assert refusal.returncode == 2
         assert "--own-spare" in refusal.stderr
+
+
+def test_a_job_that_has_begun_goes_on_with_a_spare_that_no_longer_fits(tmp_path):
+    write_corpus(tmp_path / "even", samples=1600)
+    corpus_bytes = sum(path.stat().st_size for path in (tmp_path / "even").rglob("*") if path.is_file())
+    flags = ["--spare", 4, "--disk", corpus_bytes * 31 // 160]
+    with Cluster(tmp_path / "even", tmp_path / "job", 16, *flags, "--keep-spare") as cluster:
+        cluster.epoch(0)
+    with Cluster(tmp_path / "even", tmp_path / "job", 16, *flags) as cluster:
+        cluster.epoch(1)
+        assert "cannot hold the layout" in cluster.log.read_text()
+
+
+def test_the_master_warns_when_the_members_disks_come_to_cost_over_half(up, tmp_path):
+    write_corpus(tmp_path / "even", samples=1600)
+    cluster = up(8, corpus=tmp_path / "even")
+
+    def has_warned(text):
+        return any(text in log.read_text() for log in cluster.run.rglob("m0*.log"))
+
+    cluster.epoch(0)
+    assert not has_warned("half of uncoded")
+    for worker in cluster.workers:
+        cluster.kill(worker)
+        cluster.nodes[worker]["argv"] += ["--own-spare", "0.25"]
+        cluster.restart(worker)
+    wait_until(lambda: has_warned("cannot hold the layout"), "the master has warned of the disks")

@@ -132,6 +132,50 @@ def test_slices_too_short_for_ring_are_warned_of_with_the_remedy(command):
     assert "warning" not in run(f"{job} --scheme lookahead").stderr
 
 
+def test_a_new_job_whose_spare_does_not_fit_is_refused_with_one_that_does():
+    job = "bench --workers 16 --samples 3200 --sample-size 10000 --disk 6MB"
+    refused = run(f"{job} --spare 4 --epochs 1")
+    assert (refused.returncode, len(refused.stderr.splitlines())) == (2, 1)
+    (spare,) = re.findall(r"begin the job with --spare ([\d.]+)", refused.stderr)
+    for epoch in ask(f"{job} --spare {spare} --epochs 6")["epochs"][1:]:
+        assert epoch["link_bytes"] < epoch["uncoded_bytes"] / 4
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        # The first epoch leaves these disks supplied for eight more.
+        "--workers 32 --samples 6400 --sample-size 4000 --disk 7.2MB --spare 20",
+        "--workers 64 --samples 1920 --sample-size 8KB --scheme structured",
+        "--workers 4 --samples 8000 --sample-size 20 --scheme lookahead",
+    ],
+)
+def test_a_job_that_goes_over_half_late_or_under_another_scheme_is_warned_of(job):
+    assert "half of uncoded" in run(f"plan {job} --epochs 1 --json").stderr
+
+
+def test_the_part_of_a_disk_that_validation_takes_is_no_spare(tmp_path):
+    for split, samples in [("train", 800), ("val", 480)]:
+        (tmp_path / split).mkdir()
+        for number in range(samples):
+            (tmp_path / split / str(number)).write_bytes(bytes(2000))
+    job = f"bench --corpus {tmp_path} --workers 16 --disk 240kB --epochs 1"
+    assert "half of uncoded" in run(f"{job} --validation val").stderr
+    assert "half of uncoded" not in run(f"{job} --exclude val").stderr
+
+
+def test_on_disks_below_the_layout_the_forecast_is_of_a_job_that_has_settled():
+    job = "plan --workers 32 --samples 6400 --sample-size 4000 --disk 8MB --spare 16"
+    early, late = (epochs * ask(f"{job} --epochs {epochs}")["link_bytes"] for epochs in (26, 78))
+    assert ask(job)["link_bytes"] == pytest.approx((late - early) / 52, rel=0.05)
+
+
+def test_a_forecast_for_a_few_large_samples_says_that_it_may_be_low():
+    job = "plan --workers 16 --samples 64 --json --sample-size"
+    assert "too low" in run(f"{job} 3MB").stderr
+    assert "too low" not in run(f"{job} 300kB").stderr
+
+
 @pytest.mark.parametrize(
     ("flags", "remedy"),
     [

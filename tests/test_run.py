@@ -113,6 +113,19 @@ def test_a_node_that_refuses_its_input_ends_the_commands_of_all(site, corpus):
 
 
 @pytest.mark.usefixtures("corpus")
+def test_the_forecasts_warnings_reach_the_terminal(site):
+    machines = site.launch("abcd", "--transport", "relay", "--own-spare", "0.1", command=["true"])
+    assert [machine.exit_code() for machine in machines] == [0] * 4
+    assert "half of uncoded" in machines[0].log.read_text()
+
+
+def test_a_new_job_whose_spare_the_machines_cannot_hold_is_refused(site, tmp_path):
+    write_corpus(tmp_path / "even", samples=3200)
+    flags = ["--corpus", tmp_path / "even", "--transport", "relay", "--spare", "4", "--own-spare", "2"]
+    assert_refused_by_all(site.launch("abcdefghijklmnop", *flags), "begin the job with --spare 2")
+
+
+@pytest.mark.usefixtures("corpus")
 @pytest.mark.parametrize(("command", "code"), [("exit 7", 7), ("kill -KILL $$", 137)])
 def test_a_machine_alone_needs_no_settings_and_exits_as_its_command_does(site, command, code):
     assert (

@@ -38,6 +38,9 @@ pub struct JobFlags {
     /// Disk beyond its slice that each worker gives to the layout, in slices
     #[arg(long, default_value_t = 2.0, value_parser = spare, allow_negative_numbers = true)]
     pub spare: f64,
+    /// Take a --spare that the disks cannot hold, as for a job that began with it elsewhere
+    #[arg(long)]
+    pub keep_spare: bool,
     /// How the stream reaches the workers
     #[arg(long, value_enum, default_value_t = Transport::Relay)]
     pub transport: Transport,

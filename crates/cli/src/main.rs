@@ -1,5 +1,6 @@
 //! The `reshuffle` program. Each subcommand has a module in [`commands`].
 
+mod advice;
 mod bench;
 mod cluster;
 mod commands;

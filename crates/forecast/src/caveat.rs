@@ -4,23 +4,29 @@
 //! found by forecasting again with one thing after another put right. See
 //! journal/warnings-from-the-forecast.md.
 
-use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
+use reshuffle_plan::{Budget, JobSpec, Membership, Restart, SchemeKind, SizeProfile, heaviest_restart};
 
 use crate::{
     figures::Figures,
     job::{Job, KeyBytes},
     network::{Rates, Transport},
-    run::plan_epochs,
+    run::{plan_epochs, settling_epochs},
 };
 
-/// Why a job that has the default scheme and two slices of spare may still save less than half.
+/// Why a job that has two slices of spare may still save less than half.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub enum Caveat {
     #[error(
-        "a --disk of {slices:.2} slices cannot hold the layout, so an epoch may cost more than half of uncoded \
-         delivery; raise it, or lower --spare to what fits"
+        "disks of {slices:.2} slices cannot hold the layout, so an epoch may cost more than half of uncoded \
+         delivery; raise --disk or --own-spare, or begin the job with --spare {}",
+        fitting_spare(*slices)
     )]
     SmallDisk { slices: f64 },
+    #[error(
+        "structured costs more than half of uncoded delivery in every 1024th epoch, and in all if workers are many \
+         and slices short; if that matters, use --scheme ring"
+    )]
+    Structured,
     #[error(
         "so many of the bytes are in a few large samples, of up to {largest_bytes} bytes, that an epoch may cost \
          more than half of uncoded delivery, and a jump over a pass; split them, use fewer workers or raise --disk"
@@ -43,15 +49,23 @@ pub enum Caveat {
     UnevenCompression,
 }
 
+/// The most spare that disks of so many slices hold, to a twentieth.
+pub fn fitting_spare(disk_slices: f64) -> f64 {
+    // A disk that was meant to be a whole number of slices may have been rounded down.
+    ((disk_slices - 1.0) * 20.0 + 0.01).floor().max(0.0) / 20.0
+}
+
 /// Bounds the time that the check takes: the copies of samples that it follows, summed over its epochs.
 const MAX_COPIES_PLANNED: f64 = 400_000.0;
-/// Enough for a disk that is too small to show its full cost.
+/// Beyond those in which the job settles.
 const MIN_EPOCHS: u32 = 8;
 const MAX_EPOCHS: u32 = 96;
 
 /// A scaled-down copy keeps at least so many workers and samples.
 const MIN_MODEL_WORKERS: f64 = 8.0;
 const MIN_MODEL_SAMPLES: u32 = 1024;
+/// With fewer samples for each copy, `ring` would choose a leaner shape than the job's.
+const MIN_MODEL_SAMPLES_A_COPY: f64 = 128.0;
 /// No ring uses more, and more would only slow the check down.
 const MAX_MODEL_SPARE: f64 = 40.0;
 
@@ -66,7 +80,7 @@ const DEVIATIONS: f64 = 4.5;
 /// The most that the master's orders to one worker add to a short epoch. A forecast counts only the least.
 const MAX_ORDER_BYTES: f64 = 200.0;
 
-/// Checks the job in a fraction of a second, whatever its size. `None` also for the schemes and spares of
+/// Checks the job in a fraction of a second, whatever its size. `None` also for `uncoded` and the spares of
 /// which nothing is promised, and where workers pass samples on.
 pub fn caveat(
     spec: &JobSpec,
@@ -80,8 +94,12 @@ pub fn caveat(
     // A disk of less than one slice is an error, which gets a line of its own.
     let is_refused = disk_slices.is_some_and(|slices| slices < 1.0);
     let is_coded = !matches!(transport, Transport::Peers);
-    if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || workers == 1 || is_refused || !is_coded {
+    if spec.scheme == SchemeKind::Uncoded || spec.spare < 2.0 || workers == 1 || is_refused || !is_coded {
         return None;
+    }
+    // A scaled-down copy says nothing of a scheme whose gain depends on the workers' subsets.
+    if spec.scheme == SchemeKind::Structured && !Budget::holds_whole_corpus(disk, spec, workers) {
+        return Some(Caveat::Structured);
     }
     let tiny_slices = Caveat::TinySlices { samples: sizes.samples() / workers, bytes: slice_bytes as u64 };
     if sizes.samples() < workers.max(MIN_SAMPLES) {
@@ -129,7 +147,10 @@ fn min_model_workers(copies: f64) -> u32 {
 /// A job that is small enough to forecast at once.
 struct Model {
     seed: u64,
+    scheme: SchemeKind,
     spare: f64,
+    /// The job's own, since a copy has other lanes. It comes far too late to be planned.
+    restart: Restart,
     workers: u32,
     /// Before compression, which is what the layout goes by, and as stored. In rising order of the first.
     sizes: Vec<(u64, u64)>,
@@ -150,11 +171,21 @@ impl Model {
     ) -> Self {
         let spare = spec.spare.min(MAX_MODEL_SPARE);
         let disk_slices = disk_slices.map(|slices| slices.min(1.0 + MAX_MODEL_SPARE));
-        let mut model =
-            Self { seed: spec.seed, spare, workers, sizes: Vec::new(), key_bytes, disk_slices, transport };
+        let mut model = Self {
+            seed: spec.seed,
+            scheme: spec.scheme,
+            restart: heaviest_restart(spec),
+            spare,
+            workers,
+            sizes: Vec::new(),
+            key_bytes,
+            disk_slices,
+            transport,
+        };
         let all = u64::from(spec.sizes.samples());
         let affordable = (MAX_COPIES_PLANNED / model.copies() / f64::from(MIN_EPOCHS)) as u32;
-        let kept = all.min(affordable.max(MIN_MODEL_SAMPLES).into());
+        let least = MIN_MODEL_SAMPLES.max((MIN_MODEL_SAMPLES_A_COPY * (1.0 + spare)) as u32);
+        let kept = all.min(affordable.max(least).into());
         let in_proportion = (u64::from(workers) * kept / all) as u32;
         model.workers = in_proportion.max(min_model_workers(model.copies())).min(workers);
         let uncompressed = spec.sizes.uncompressed();
@@ -177,7 +208,7 @@ impl Model {
         let sizes = SizeProfile::of(self.sizes.len() as u32, |id| self.sizes[id as usize].0).compressed(size);
         let slice_bytes = sizes.bytes() as f64 / f64::from(self.workers);
         let job = Job {
-            spec: JobSpec { seed: self.seed, ..JobSpec::of_sizes(SchemeKind::Ring, self.spare, sizes) },
+            spec: JobSpec { seed: self.seed, ..JobSpec::of_sizes(self.scheme, self.spare, sizes) },
             members: Membership::numbered(self.workers as usize).expect("no more than the job has"),
             sizes: &size,
             key_bytes: self.key_bytes,
@@ -187,7 +218,8 @@ impl Model {
             transport: self.transport,
         };
         let affordable = MAX_COPIES_PLANNED / self.copies() / self.sizes.len() as f64;
-        let epochs = (affordable as u32).clamp(MIN_EPOCHS, MAX_EPOCHS);
+        let settling = settling_epochs(&job);
+        let epochs = settling + (affordable as u32).clamp(MIN_EPOCHS, MAX_EPOCHS);
         // The global pool would leave a thread for each core behind, in processes that run for months.
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
         let Ok(epochs) = pool.install(|| plan_epochs(&job, epochs)) else { return false };
@@ -195,8 +227,14 @@ impl Model {
         let cost =
             |epoch: &Figures| (epoch.link_bytes as f64 + order_bytes) / epoch.uncoded_bytes.max(1) as f64;
         let costs: Vec<f64> = epochs.later.iter().map(cost).collect();
-        let (mean, deviation) = mean_and_deviation(&costs);
-        costs.iter().all(|&cost| cost <= MAX_PLANNED_COST) && mean + DEVIATIONS * deviation <= 0.5
+        let (mean, deviation) = mean_and_deviation(&costs[settling as usize..]);
+        let is_sent = !Budget::holds_whole_corpus(job.disk, &job.spec, self.workers);
+        let Restart { of_corpus, of_step } = if is_sent { self.restart } else { Restart::default() };
+        let moved_bytes = job.spec.sizes.bytes() as f64 - slice_bytes;
+        let plain = epochs.first.link_bytes as f64 / moved_bytes.max(1.0);
+        let at_a_restart = mean * (1.0 - of_step).max(0.0) + plain * of_corpus;
+        costs.iter().all(|&cost| cost <= MAX_PLANNED_COST)
+            && (mean + DEVIATIONS * deviation).max(at_a_restart) <= 0.5
     }
 }
 

@@ -6,7 +6,7 @@ use crate::load::Bottleneck;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Forecast {
-    /// The mean of the epochs after the first, with the highest of their peaks of disk.
+    /// The mean of the epochs after the first, or of those in which the job has settled, with the highest of their peaks of disk.
     #[serde(flatten)]
     pub steady: Figures,
     /// The one of those epochs that saves the least, or between peers the longest.

@@ -18,14 +18,14 @@ mod traffic;
 mod warning;
 
 pub use self::{
-    caveat::{Caveat, caveat},
+    caveat::{Caveat, caveat, fitting_spare},
     figures::{DiskTooSmall, Figures, Forecast},
     idle::{Idle, Training, idle_times},
     job::{Job, KeyBytes},
     limit::least_passes,
     load::Bottleneck,
     network::{Multicast, Rates, Transport},
-    run::{forecast, usual_epochs},
+    run::{forecast, steady_forecast},
     target::{MAX_SPARE_SEARCHED, least_spare},
-    warning::{Warning, warnings},
+    warning::{Warning, may_be_too_low, warnings},
 };

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use reshuffle_plan::{
-    Budget, Epoch, Needs, SEGMENTS, SampleId, SchemeKind, Share, StorageMap, Stream, WorkerIx,
+    Budget, Epoch, Needs, SEGMENTS, SampleId, SchemeKind, Share, StorageMap, Stream, WorkerIx, cycle_epochs,
 };
 
 use crate::disk::{Disk, DiskEpoch};
@@ -22,19 +22,37 @@ const FOLLOWED_WORKERS: u64 = 8;
 /// the same whatever other workers do, and the followed workers' cost can be scaled up.
 const MAX_SCALED_EXCEPTIONS: f64 = 0.02;
 
-/// Enough epochs for a steady figure. A large job needs fewer, since its epochs differ less.
-pub fn usual_epochs(job: &Job) -> u32 {
-    let samples = job.spec.sizes.samples();
-    match job.spec.scheme {
+/// How many epochs a job takes to show its full cost. On disks below the layout the first epoch leaves what is due
+/// soonest, and it is a whole cycle of the scheme until all that did not fit has been missed.
+pub(crate) fn settling_epochs(job: &Job) -> u32 {
+    let is_short = job.disk.is_some_and(|disk| disk as f64 <= (0.95 + job.spec.spare) * job.slice_bytes());
+    let is_sent = !matches!(job.transport, Transport::Peers)
+        && !Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count());
+    if is_short && is_sent { cycle_epochs(&job.spec, &job.members) } else { 0 }
+}
+
+/// The forecast of a job that has run for long. A large job needs fewer epochs for that, since they differ less.
+pub fn steady_forecast(job: &Job) -> Result<Forecast, DiskTooSmall> {
+    let (samples, settling) = (job.spec.sizes.samples(), settling_epochs(job));
+    let epochs = match job.spec.scheme {
         SchemeKind::Uncoded | SchemeKind::Structured => (1_000_000 / samples).clamp(1, 12),
-        // A disk that is too small takes a few epochs to show its full cost.
         SchemeKind::Lookahead | SchemeKind::Ring => (12_000_000 / samples).clamp(4, 12),
-    }
+    };
+    // The epochs of such a job differ much within a cycle.
+    Ok(sum_up(job, plan_epochs(job, settling + epochs.next_multiple_of(settling.max(1)))?, settling))
 }
 
 /// Plans epoch 0 and so many `epochs` after it, at least one, and sums them up.
 pub fn forecast(job: &Job, epochs: u32) -> Result<Forecast, DiskTooSmall> {
-    let PlannedEpochs { first, later, workers_followed } = plan_epochs(job, epochs.max(1))?;
+    Ok(sum_up(job, plan_epochs(job, epochs.max(1))?, 0))
+}
+
+fn sum_up(
+    job: &Job,
+    PlannedEpochs { first, later, workers_followed }: PlannedEpochs,
+    settling: u32,
+) -> Forecast {
+    let (epochs_planned, later) = (later.len() as u32, &later[settling as usize..]);
     let mean = |bytes: fn(&Figures) -> u64| {
         (later.iter().map(|epoch| u128::from(bytes(epoch))).sum::<u128>() / later.len() as u128) as u64
     };
@@ -54,8 +72,7 @@ pub fn forecast(job: &Job, epochs: u32) -> Result<Forecast, DiskTooSmall> {
         bottleneck: worst_epoch.bottleneck,
         peak_disk_slices: later.iter().map(|epoch| epoch.peak_disk_slices).fold(0.0, f64::max),
     };
-    let epochs_planned = later.len() as u32;
-    Ok(Forecast { steady, worst_epoch, first_epoch: first, epochs_planned, workers_followed })
+    Forecast { steady, worst_epoch, first_epoch: first, epochs_planned, workers_followed }
 }
 
 pub(crate) struct PlannedEpochs {

@@ -1,16 +1,22 @@
-//! All that a job should hear before it starts. It takes under a second to work out, whatever the job.
+//! All that a job should hear before it starts. It takes about a second to work out, or some more for a
+//! large spare on small disks.
 
-use reshuffle_plan::{Budget, JobSpec, Membership, SchemeKind, excess_returns};
+use reshuffle_plan::{Budget, DiskLimit, Excess, JobSpec, Membership, SchemeKind, excess};
+use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
 use crate::{
-    caveat::{Caveat, caveat},
+    caveat::{Caveat, caveat, fitting_spare},
     job::{Job, KeyBytes},
     network::{Rates, Transport},
     traffic::{TrafficMeter, orders},
 };
 
 const MOST_JUMP_PASSES: f64 = 1.05;
-const MOST_EXCESS_RETURNS: f64 = 0.05;
+const MOST_EXCESS: f64 = 0.05;
+/// A slice and the least spare of which half is promised.
+const PROMISED_DISK_SLICES: f64 = 3.0;
+/// On a disk that holds more samples than this, the few that are in flight make no difference.
+const FEW_SAMPLES: f64 = 64.0;
 
 /// A limit that this job will not keep, or may not. Figures are rounded up, lest they read as within it.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -24,29 +30,76 @@ pub enum Warning {
     )]
     CostlyJumps { passes: f64 },
     #[error(
-        "with slices this short, ring gives a sample to the same worker again {}% more often than chance; if \
-         that matters, use --scheme lookahead",
+        "with slices this short, ring gives a sample the same worker, or the same company, again {}% more often \
+         than chance; if that matters, use --scheme lookahead",
         (excess * 100.0).ceil()
     )]
     ShortSlices { excess: f64 },
 }
 
+impl Warning {
+    /// Whether the disks would keep the promise of half, and only the job's own `--spare` is in the way. That is part
+    /// of a job's identity, so it can be put right only before the job begins.
+    pub fn forbids_a_new_job(&self) -> bool {
+        matches!(*self, Self::OverHalf(Caveat::SmallDisk { slices }) if 1.0 + fitting_spare(slices) >= PROMISED_DISK_SLICES)
+    }
+}
+
+/// `disks` has each member's limit, or one that all have.
 pub fn warnings(
     spec: &JobSpec,
     key_bytes: KeyBytes,
     members: &Membership,
-    disk: Option<u64>,
+    disks: &[DiskLimit],
     transport: Transport,
 ) -> Vec<Warning> {
-    let (passes, excess) =
-        (jump_passes(spec, key_bytes, members, disk, transport), excess_returns(spec, members));
+    let disk = typical_disk(spec, members.count(), disks);
+    let spec = &JobSpec { sizes: spec.sizes.clone().without_validation(), ..spec.clone() };
+    let passes = jump_passes(spec, key_bytes, members, disk, transport);
+    let Excess { returns, meetings } = excess(spec, members);
+    let excess = returns.max(meetings);
     let all = [
         caveat(spec, key_bytes, members.count(), disk, transport).map(Warning::OverHalf),
         // A corpus of empty files has no pass to measure by.
         (passes > MOST_JUMP_PASSES && passes.is_finite()).then_some(Warning::CostlyJumps { passes }),
-        (excess > MOST_EXCESS_RETURNS).then_some(Warning::ShortSlices { excess }),
+        (excess > MOST_EXCESS).then_some(Warning::ShortSlices { excess }),
     ];
     all.into_iter().flatten().collect()
+}
+
+/// One disk for training samples that stands for all, or `None` for the default. What a worker has beyond the
+/// layout is of no use to one that is short.
+fn typical_disk(spec: &JobSpec, workers: u32, disks: &[DiskLimit]) -> Option<u64> {
+    let with_spare =
+        |spare: f64| ((1.0 + spare) * spec.sizes.bytes() as f64 / f64::from(workers)).ceil() as u64;
+    let bytes = |limit: &DiskLimit| match *limit {
+        DiskLimit::JobSpare => with_spare(spec.spare),
+        DiskLimit::OwnSpare(spare) => with_spare(spare),
+        DiskLimit::Bytes(bytes) => {
+            bytes.saturating_sub(spec.sizes.validation_bytes().div_ceil(workers.into()))
+        }
+    };
+    let (least, layout) = (disks.iter().map(bytes).min()?, with_spare(spec.spare));
+    if least >= layout {
+        return disks.iter().all(|limit| *limit != DiskLimit::JobSpare).then_some(least);
+    }
+    let total: u128 = disks.iter().map(|limit| u128::from(bytes(limit).min(layout))).sum();
+    Some((total / disks.len() as u128) as u64)
+}
+
+/// Whether a real job may send well over its forecast. That takes one group at a time, but the stripes of several
+/// interleave, and then the side information for one makes way for another.
+pub fn may_be_too_low(job: &Job) -> bool {
+    let sizes = &job.spec.sizes;
+    let disk_bytes = job.disk.map_or((1.0 + job.spec.spare) * job.slice_bytes(), |disk| disk as f64);
+    let is_in_the_way =
+        |bytes: f64| 2.0 * bytes > MAX_PAYLOAD_BYTES as f64 && FEW_SAMPLES * bytes > disk_bytes;
+    let large = sizes.runs(0..sizes.samples()).filter(|&(_, bytes)| is_in_the_way(bytes));
+    let large_bytes: f64 = large.map(|(run, bytes)| run.len() as f64 * bytes).sum();
+    matches!(job.spec.scheme, SchemeKind::Ring | SchemeKind::Structured)
+        && !matches!(job.transport, Transport::Peers)
+        && !Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count())
+        && 10.0 * large_bytes > sizes.bytes() as f64
 }
 
 /// What a jump costs, in passes. Each sample goes once, plain, to as many workers as the layout has copies.

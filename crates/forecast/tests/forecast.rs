@@ -73,7 +73,7 @@ impl Case {
 
     fn warnings(self) -> Vec<Warning> {
         let members = Membership::numbered(self.workers as usize).unwrap();
-        warnings(&self.spec(), self.key_bytes, &members, None, self.transport)
+        warnings(&self.spec(), self.key_bytes, &members, &[Default::default()], self.transport)
     }
 
     fn plan(self) -> Forecast {
@@ -316,7 +316,7 @@ fn warnings_count_the_headers_of_multicast() {
 fn short_slices_are_warned_of_only_where_the_ring_shuffle_is_over_five_percent_off() {
     let is_warned = |case: Case| case.warnings().iter().any(|it| matches!(it, Warning::ShortSlices { .. }));
     let job = |(workers, samples_each, sigma)| Case { workers, samples_each, sigma, ..USUAL };
-    for case in [(240, 10, 0.0), (64, 30, 1.0)].map(job) {
+    for case in [(240, 10, 0.0), (64, 30, 1.0), (16, 4, 0.0)].map(job) {
         assert!(is_warned(case) && !is_warned(Case { scheme: SchemeKind::Lookahead, ..case }), "{case:?}");
     }
     for case in [(240, 40, 0.0), (16, 100, 1.0), (1000, 120, 1.0), (240, 75_000, 0.0), (1, 3, 0.0)].map(job) {

@@ -254,7 +254,7 @@ mod tests {
             let ratios: Vec<_> = (1..=LAGS).flat_map(at_lag).collect();
             let measured = ratios.iter().sum::<f64>() / ratios.len() as f64;
             let derived =
-                1.0 + reshuffle_plan::excess_returns(&spec, &Membership::numbered(workers as usize).unwrap());
+                1.0 + reshuffle_plan::excess(&spec, &Membership::numbered(workers as usize).unwrap()).returns;
             assert!((derived / measured - 1.0).abs() < 0.01, "{workers} workers: {derived}, not {measured}");
         }
     }

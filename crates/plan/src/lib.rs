@@ -32,7 +32,7 @@ pub use pace::Pace;
 pub use permutation::{Permutation, RandomKey};
 pub use reading_order::ReadingOrder;
 pub use rest::{Checkpoint, CheckpointError, CheckpointId, Portion, PortionId, Rest};
-pub use ring::is_unbalanced_by_compression;
+pub use ring::{Excess, Restart, is_unbalanced_by_compression};
 pub use scheme::{
     Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme, Stream, chain,
 };
@@ -64,10 +64,27 @@ pub fn first_restarts(spec: &JobSpec) -> Vec<Epoch> {
     if spec.scheme == SchemeKind::Ring { ring::RingScheme::first_restarts(spec) } else { Vec::new() }
 }
 
-/// How much more often than by chance a sample has the same worker in two epochs; 0.05 is 5%. Where that
-/// is slight, this is only a bound.
-pub fn excess_returns(spec: &JobSpec, members: &Membership) -> f64 {
-    if spec.scheme == SchemeKind::Ring { ring::excess_returns(spec, members) } else { 0.0 }
+/// In so many epochs the scheme sends every sample once.
+pub fn cycle_epochs(spec: &JobSpec, members: &Membership) -> u32 {
+    match spec.scheme {
+        SchemeKind::Structured | SchemeKind::Uncoded => 1,
+        SchemeKind::Lookahead => lookahead::Lookahead::new(spec, members).longest_window(),
+        SchemeKind::Ring => ring::RingScheme::longest_rotation(spec),
+    }
+}
+
+/// The most that one step sends plain because eras end.
+pub fn heaviest_restart(spec: &JobSpec) -> Restart {
+    if spec.scheme == SchemeKind::Ring {
+        ring::RingScheme::heaviest_restart(spec)
+    } else {
+        Restart::default()
+    }
+}
+
+/// How far the shuffle is from an independent one.
+pub fn excess(spec: &JobSpec, members: &Membership) -> Excess {
+    if spec.scheme == SchemeKind::Ring { ring::excess(spec, members) } else { Excess::default() }
 }
 
 /// The worker's slice in training order. The order is drawn afresh for each epoch and worker, so

@@ -37,6 +37,10 @@ impl Lookahead {
         Self { shuffle, window: window as u32, longer_before, step_segments, layout_segments }
     }
 
+    pub fn longest_window(&self) -> u32 {
+        self.window(0)
+    }
+
     fn window(&self, sample: SampleId) -> u32 {
         self.window + u32::from(sample < self.longer_before)
     }

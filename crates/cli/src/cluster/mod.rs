@@ -21,7 +21,6 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_folder::overwrite;
-use reshuffle_forecast::{KeyBytes, warnings};
 use reshuffle_plan::JobId;
 use reshuffle_shell::{
     operator::{self, OperatorError},
@@ -41,6 +40,7 @@ pub use self::{
     process::{NodeEntry, Process},
 };
 use crate::{
+    advice::Adviser,
     corpus::CorpusSpec,
     flags::{JobFlags, NodeFlags, Transport},
     host::{self, path_text},
@@ -85,7 +85,9 @@ impl Cluster {
         if folder.recorded_scheme().is_none() {
             check_workers_folders(&folder, job.spec(&manifest).id(), nodes)?;
         }
-        let key_bytes = KeyBytes::of(&manifest.some_keys()?);
+        let is_new = folder.recorded_scheme().is_none() && workers_before.is_none();
+        let warnings =
+            Adviser::new(job, &manifest)?.before_start(&nodes.workers, &[nodes.disk.into()], is_new)?;
         let masters = masters::addresses(nodes)?;
         let mut cluster = Self {
             processes: Vec::new(),
@@ -107,8 +109,7 @@ impl Cluster {
             [corpus.to_args()?, vec!["--manifest".into(), path_text(&cluster.folder.manifest())?]].concat();
         cluster.start_masters(&corpus_args, job, nodes)?;
         check_workers_folders(&cluster.folder, job.spec(&cluster.manifest).id(), nodes)?;
-        let (spec, transport) = (job.spec(&cluster.manifest), job.transport_to_forecast()?);
-        for warning in warnings(&spec, key_bytes, &nodes.workers, nodes.disk, transport) {
+        for warning in warnings {
             logging::warning(&warning.to_string());
         }
         let status = cluster.start_followers(&corpus_args, job, nodes)?;

@@ -8,7 +8,6 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, Manifest, Rules};
-use reshuffle_forecast::{KeyBytes, warnings};
 use reshuffle_node::{
     Exit, Time,
     master::{Master, MasterConfig, Standby},
@@ -25,6 +24,7 @@ use reshuffle_wire::{access::Role, control::LaunchId};
 
 use super::node;
 use crate::{
+    advice::{Advice, Adviser},
     flags,
     flags::{EtcdFlag, JobFlags, MetricsFlag},
     host::retry_while_disk_is_full,
@@ -129,39 +129,36 @@ pub fn run(args: Args) -> Result<()> {
         sealer: network.security().sealer(),
         objection_to_founding,
     };
-    // A damaged label is for the senders to report. It must not keep a replacement from taking over.
-    let key_bytes = KeyBytes::of(&manifest.some_keys().unwrap_or_default());
-    let (spec, members, span) = (config.spec.clone(), config.members.clone(), tracing::Span::current());
-    let transport = args.job.transport_to_forecast()?;
-    // The warnings take a short forecast, which a replacement should not wait for.
-    std::thread::spawn(move || {
-        let _entered = span.enter();
-        for warning in warnings(&spec, key_bytes, &members, None, transport) {
-            tracing::warn!("{warning}");
-        }
-    });
+    let advice = Adviser::new(&job, &manifest)?.in_background();
     retry_while_disk_is_full(|| ledger.post_address(address, identity.incarnation).with_context(unreadable))?;
 
     if etcd_urls.is_empty() {
-        return lead_alone(network, &config, ledger, &args.dir, address);
+        return lead_alone(network, &config, &advice, ledger, &args.dir, address);
     }
     let job = args.etcd_job.unwrap_or_else(|| format!("{:032x}", u128::from_be_bytes(config.spec.id().0)));
     let etcd = Etcd::new(etcd_urls, &job).map_err(|line| anyhow!(line))?;
     tracing::info!("the job's keys in etcd are under /reshuffle/{job}/");
     let mirror = Mirror::of(ledger);
-    lead_when_elected(network, &config, Candidate::new(etcd, args.name, &config, mirror.clone()), &mirror)
+    lead_when_elected(
+        network,
+        &config,
+        &advice,
+        Candidate::new(etcd, args.name, &config, mirror.clone()),
+        &mirror,
+    )
 }
 
 fn lead_alone(
     mut network: Network,
     config: &MasterConfig,
+    advice: &Advice,
     mut ledger: FileLedger,
     dir: &Path,
     address: SocketAddr,
 ) -> Result<()> {
     loop {
         let exit = match take_over_folder(config, &mut ledger, dir, address, network.now()) {
-            Ok(mut master) => network.run(&mut master)?,
+            Ok(master) => network.run(&mut advice.to(master))?,
             Err(exit) => exit,
         };
         step_down(&mut network, exit)?;
@@ -191,6 +188,7 @@ fn take_over_folder(
 fn lead_when_elected(
     mut network: Network,
     config: &MasterConfig,
+    advice: &Advice,
     mut candidate: Candidate,
     mirror: &Mirror,
 ) -> Result<()> {
@@ -199,7 +197,7 @@ fn lead_when_elected(
         let Leadership { lease, ledger, found } =
             network.answer_callers_during(&mut standby, || candidate.win())??;
         let exit = match Master::take_over(config.clone(), found, Box::new(ledger), network.now()) {
-            Ok(master) => network.run(&mut WhileLeading { lease: &lease, master })?,
+            Ok(master) => network.run(&mut WhileLeading { lease: &lease, master: advice.to(master) })?,
             Err(exit) => exit,
         };
         drop(lease);

@@ -134,6 +134,7 @@ impl Launch {
             head_address,
             may_run,
             last: self.folder.last_launch().cloned(),
+            disk: self.args.disk.limit(),
         })
     }
 

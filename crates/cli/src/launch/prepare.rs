@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, default_staging_root};
-use reshuffle_plan::Membership;
+use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_wire::{access::Role, control::LaunchId};
 
 use super::{
@@ -21,7 +21,9 @@ use super::{
     },
     wait::{FIRST_NOTICE_AFTER, Wait},
 };
-use crate::{cluster::claim_port, corpus::describe_validation, indexing, logging, units::show_bytes};
+use crate::{
+    advice::Adviser, cluster::claim_port, corpus::describe_validation, indexing, logging, units::show_bytes,
+};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// How far the id of a launch may be ahead of this machine's clock, and of its last launch.
@@ -35,6 +37,8 @@ struct Findings {
     manifest: Option<Manifest>,
     job: Option<Job>,
     master_port: Option<u16>,
+    /// The disks of which the user has heard what the forecast says.
+    advised_on: Vec<DiskLimit>,
 }
 
 impl Launch {
@@ -95,7 +99,7 @@ impl Launch {
     }
 
     fn prepare(&self, preparation: &Preparation, found: &mut Findings, is_head: bool) -> Result<Stage> {
-        let Preparation { roles, earlier_jobs, machines, round } = preparation;
+        let Preparation { roles, earlier_jobs, machines, round, disks } = preparation;
         let (request, last) = (self.request(), self.folder.last_launch());
         // Now, and not after the start: with etcd, a new master takes the job over as soon as it runs.
         if let Some(last) =
@@ -136,6 +140,14 @@ impl Launch {
              your job began with, or empty that folder if it is left from a trial",
             self.folder.path.display()
         );
+        if roles.has_first_master() && found.advised_on != *disks {
+            let adviser = Adviser::new(&self.args.job.resuming(Some(job.scheme)), manifest)?;
+            let is_new_job = earlier_jobs.iter().all(|earlier| earlier.job != job);
+            for warning in adviser.before_start(&Membership::numbered(disks.len())?, disks, is_new_job)? {
+                logging::warning(&warning.to_string());
+            }
+            found.advised_on.clone_from(disks);
+        }
         if is_new {
             self.keep(manifest)?;
         }

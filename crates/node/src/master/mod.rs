@@ -51,7 +51,7 @@ mod waits;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_plan::{JobId, JobSpec, Membership};
+use reshuffle_plan::{DiskLimit, JobId, JobSpec, Membership};
 use reshuffle_wire::{
     control::{FromMaster, JobState, LaunchId, LinkSettings, Order, RelayAddress, Roster, RunId, ToMaster},
     frame::Incarnation,
@@ -245,6 +245,13 @@ impl Master {
 
     fn members(&self) -> impl Iterator<Item = (&String, &WorkerSlot)> + Clone {
         self.workers.iter().filter(|(_, slot)| slot.index.is_some())
+    }
+
+    /// The members and their disks, once each has said what it has.
+    pub fn member_disks(&self) -> Option<(Membership, Vec<DiskLimit>)> {
+        let disks = self.members().map(|(_, slot)| slot.incarnation.map(|_| slot.disk));
+        let disks = disks.collect::<Option<_>>()?;
+        Some((self.record.state.roster.members.clone(), disks))
     }
 
     fn is_ready_to_act(&self) -> bool {

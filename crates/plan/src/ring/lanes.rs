@@ -54,6 +54,15 @@ struct LaneSpec {
     link_bytes: f64,
 }
 
+/// The lanes that one step sends plain.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Restart {
+    /// Their share of the corpus.
+    pub of_corpus: f64,
+    /// About the share that they would have had of a usual step.
+    pub of_step: f64,
+}
+
 impl Lanes {
     pub fn new(spec: &JobSpec) -> Self {
         let (sizes, key) = (&spec.sizes.uncompressed(), RandomKey::new(spec.seed, "ring"));
@@ -104,6 +113,23 @@ impl Lanes {
         from_first
             .take_while(move |spec| spec.seats.start.max(seats.start) < seats.end)
             .map(|spec| self.lane(spec))
+    }
+
+    pub fn longest_rotation(&self) -> u32 {
+        self.parts.iter().map(|part| part.shape.rotation_epochs()).max().unwrap_or(0)
+    }
+
+    /// Later eras repeat the first restarts.
+    pub fn heaviest_restart(&self) -> Restart {
+        let all_bytes: f64 = self.lanes.iter().map(|spec| spec.link_bytes).sum();
+        let mut by_epoch = BTreeMap::<Epoch, Restart>::new();
+        for (spec, lane) in self.lanes.iter().zip(self.all()) {
+            let (restart, share) =
+                (by_epoch.entry(lane.first_restart()).or_default(), spec.link_bytes / all_bytes);
+            restart.of_corpus += share;
+            restart.of_step += share * f64::from(lane.shape.rotation_epochs());
+        }
+        by_epoch.into_values().max_by(|a, b| a.of_corpus.total_cmp(&b.of_corpus)).unwrap_or_default()
     }
 
     /// The segments of a stream that fills empty disks. A sample counts as the seat with its slot.
@@ -196,7 +222,7 @@ pub(super) struct StepSegments(BTreeMap<Epoch, Segments>);
 impl StepSegments {
     pub fn to(&mut self, lanes: &Lanes, epoch: Epoch) -> &Segments {
         if !self.0.contains_key(&epoch) {
-            let longest = lanes.parts.iter().map(|part| part.shape.rotation_epochs()).max().unwrap_or(0);
+            let longest = lanes.longest_rotation();
             self.0.retain(|kept, _| kept.abs_diff(epoch) <= longest.into());
         }
         self.0.entry(epoch).or_insert_with(|| lanes.step_segments(epoch))

@@ -23,13 +23,16 @@ mod shape;
 mod strata;
 mod worker;
 
-pub use self::lanes::is_unbalanced_by_compression;
-pub(crate) use self::returns::excess_returns;
+pub(crate) use self::returns::excess;
 use self::{
     cache::Cache,
     lanes::{Lanes, StepSegments},
     sender::LaneCursor,
     worker::OwnSeats,
+};
+pub use self::{
+    lanes::{Restart, is_unbalanced_by_compression},
+    returns::Excess,
 };
 use crate::{
     Arrival, Epoch, Group, Holding, JobSpec, LastUse, Membership, SampleId, Scheme, Stream, WorkerIx,
@@ -55,6 +58,14 @@ pub(crate) struct RingScheme {
 impl RingScheme {
     pub fn first_restarts(spec: &JobSpec) -> Vec<Epoch> {
         Lanes::new(spec).all().map(|lane| lane.first_restart()).collect()
+    }
+
+    pub fn longest_rotation(spec: &JobSpec) -> u32 {
+        Lanes::new(spec).longest_rotation()
+    }
+
+    pub fn heaviest_restart(spec: &JobSpec) -> Restart {
+        Lanes::new(spec).heaviest_restart()
     }
 
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {

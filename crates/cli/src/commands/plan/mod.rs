@@ -16,7 +16,7 @@ use reshuffle_corpus::Location;
 use reshuffle_folder::{open_output, write_output};
 use reshuffle_forecast::{
     Forecast, Idle, Job, KeyBytes, Rates, Training, caveat, forecast, idle_times, least_passes, least_spare,
-    usual_epochs, warnings,
+    may_be_too_low, steady_forecast, warnings,
 };
 use reshuffle_plan::{Budget, Classes, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
 use reshuffle_wire::repair::RepairMode;
@@ -46,7 +46,7 @@ pub struct Args {
     /// Draw period against spare, for every scheme, into this file
     #[arg(long, value_name = "PATH")]
     svg: Option<PathBuf>,
-    /// How many epochs to plan after the first [default: 12, or fewer for a large job]
+    /// How many epochs to plan after the first [default: 12, fewer for a large job, and more if disks are short]
     #[arg(long, value_name = "E", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     epochs: Option<u32>,
     /// Say how long trainers stand idle, if an epoch's training takes this long
@@ -125,8 +125,14 @@ pub fn run(args: Args) -> Result<()> {
     let validation = ValidationCost::of(&corpus.profile, args.workers.count(), rates.link);
     let job = args.job(&corpus, rates, validation)?;
     let caveat = caveat(&job.spec, job.key_bytes, job.members.count(), job.disk, job.transport);
-    for warning in warnings(&job.spec, job.key_bytes, &job.members, job.disk, job.transport) {
+    for warning in warnings(&job.spec, job.key_bytes, &job.members, &[job.disk.into()], job.transport) {
         eprintln!("warning: {warning}");
+    }
+    if may_be_too_low(&job) {
+        eprintln!(
+            "warning: a disk holds so few of these large samples that the forecast may be too low, by up to a \
+             third; measure with `reshuffle bench`, or raise --disk"
+        );
     }
     // A path that cannot be written should fail now, not after minutes of planning.
     let unwritable = |path: &PathBuf| format!("cannot write {}; choose another --svg", path.display());
@@ -236,7 +242,7 @@ impl Args {
         let spinner = indicatif::ProgressBar::new_spinner();
         spinner.set_message(format!("planning {} with spare {}", job.spec.scheme, job.spec.spare));
         spinner.enable_steady_tick(Duration::from_millis(100));
-        let forecast = forecast(job, self.epochs.unwrap_or_else(|| usual_epochs(job)));
+        let forecast = self.epochs.map_or_else(|| steady_forecast(job), |epochs| forecast(job, epochs));
         spinner.finish_and_clear();
         Ok(forecast?)
     }

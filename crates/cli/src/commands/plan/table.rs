@@ -140,7 +140,7 @@ fn show_bottleneck(bottleneck: Bottleneck) -> &'static str {
 /// Suggests the spare that fits `--disk`, if the job's does not. A layout that the disks cannot hold costs
 /// more than a leaner one that they can.
 pub fn write_disk_advice(out: &mut impl Write, job: &Job) -> Result<()> {
-    let room = job.disk.map(|disk| ((disk as f64 / job.slice_bytes() - 1.0) * 20.0).floor().max(0.0) / 20.0);
+    let room = job.disk.map(|disk| reshuffle_forecast::fitting_spare(disk as f64 / job.slice_bytes()));
     if let Some(spare) = room.filter(|&room| room + 0.05 < job.spec.spare) {
         writeln!(
             out,

@@ -137,9 +137,10 @@ impl Head {
         let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
         for ((link, _), roles) in machines.iter().zip(&roles) {
             let (roles, earlier_jobs) = (roles.clone(), earlier_jobs.clone());
+            let disks = arrivals.iter().filter(|_| roles.has_first_master()).map(|it| it.disk).collect();
             answers.push((
                 *link,
-                FromHead::Prepare(Preparation { roles, earlier_jobs, machines: count, round }),
+                FromHead::Prepare(Preparation { roles, earlier_jobs, machines: count, round, disks }),
             ));
         }
         let Some(job) = agreed_job(&machines, &roles, round)? else { return Ok(None) };

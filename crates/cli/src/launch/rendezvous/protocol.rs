@@ -3,7 +3,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use reshuffle_plan::{JobId, Membership, SchemeKind};
+use reshuffle_plan::{DiskLimit, JobId, Membership, SchemeKind};
 use reshuffle_wire::{
     access::Role,
     control::LaunchId,
@@ -48,6 +48,9 @@ pub struct Preparation {
     pub machines: usize,
     #[serde(default)]
     pub round: u64,
+    /// Of all those machines, for the one that has the first master.
+    #[serde(default)]
+    pub disks: Vec<DiskLimit>,
 }
 
 /// One `reshuffle run`.
@@ -64,6 +67,8 @@ pub struct Arrival {
     /// The nodes, besides a worker, for which it has credentials. A master takes the operator's as well.
     pub may_run: Vec<NodeKind>,
     pub last: Option<LastLaunch>,
+    #[serde(default)]
+    pub disk: DiskLimit,
 }
 
 /// What all machines of a launch must agree on.

@@ -19,6 +19,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         incarnation: number,
         host: format!("host{number}"),
         rank: None,
+        disk: Default::default(),
         settings: Settings {
             machines: machines.parse().unwrap(),
             masters: 1,
