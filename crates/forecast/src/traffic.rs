@@ -114,7 +114,7 @@ pub(crate) struct TrafficMeter<'a> {
 
 impl<'a> TrafficMeter<'a> {
     pub fn new(job: &'a Job<'a>) -> Self {
-        let header = Header { labels: Vec::new(), packets: Default::default(), stripe: 0 };
+        let header = Header::new(Vec::new(), Default::default(), 0);
         Self {
             job,
             header,
@@ -206,9 +206,10 @@ impl<'a> TrafficMeter<'a> {
     /// Makes the header that of this group.
     fn describe(&mut self, samples: &[SampleId], packets: &[Mask]) {
         let label = |&sample| Label { sample, size: self.job.size(sample), hash: [0; 32], key: Vec::new() };
-        self.header.labels.clear();
-        self.header.labels.extend(samples.iter().map(label));
-        self.header.packets = packets.into();
+        let mut labels = std::mem::take(&mut self.header.labels);
+        labels.clear();
+        labels.extend(samples.iter().map(label));
+        self.header = Header::new(labels, packets.into(), 0);
     }
 
     fn stripe_traffic(&mut self, stripe: u32, receivers: usize, envelope: &mut Envelope) -> Traffic {

@@ -19,6 +19,8 @@ pub struct Label {
 pub type Fingerprint = [u8; 16];
 
 impl Label {
+    /// Beside a sample of up to this size, its label and the block around it are much of what crosses the link.
+    pub const TINY_SAMPLE_BYTES: u64 = 128;
     pub const MAX_KEY_BYTES: usize = 4096;
 
     /// The label of a sample whose bytes are at hand.

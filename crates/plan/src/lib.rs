@@ -1,6 +1,7 @@
 //! Who owns, holds and is sent which sample. Everything here is a pure function of the job, the
 //! membership and the epoch, so every process reaches the same answer without being told.
 
+mod bundle;
 mod disk_plan;
 mod independent;
 mod job;
@@ -23,6 +24,7 @@ mod structured;
 mod uncoded;
 mod validation;
 
+pub use bundle::Bundle;
 pub use disk_plan::{Budget, Cohort, Departure, Discard, DiskLimit, DiskPlan, Share};
 pub use job::{Classes, JobId, JobSpec, SchemeKind};
 pub use label::{Fingerprint, Label};

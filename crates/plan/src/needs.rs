@@ -6,6 +6,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::{
     Epoch, Group, Mask, ReadingOrder, Receiver, SEGMENTS, SampleId, Scheme, SizeProfile, Stream, WorkerIx,
+    bundle::Bundle,
 };
 
 /// How one worker departs from the layout. Without faults both lists are empty. Lists are sorted.
@@ -53,7 +54,7 @@ impl Needs {
 }
 
 /// Packets ready to be sent, and who hears them.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Broadcast {
     pub samples: SmallVec<[SampleId; 4]>,
     pub packets: SmallVec<[Mask; 4]>,
@@ -93,7 +94,13 @@ impl StorageMap {
             }
         };
         match stream {
-            Stream::Step => scheme.groups(epoch, segment, &mut |group| emit(self.adapt(group))),
+            Stream::Step => {
+                let mut bundle = Bundle::new(&self.sizes);
+                scheme.groups(epoch, segment, &mut |group| {
+                    emit(self.adapt(group).and_then(|broadcast| bundle.add(broadcast)))
+                });
+                emit(bundle.take());
+            }
             Stream::Fill => scheme.holders(epoch, segment, &mut |sample, holders| {
                 emit(self.plain(sample, holders.iter().copied()))
             }),

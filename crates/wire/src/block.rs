@@ -9,6 +9,9 @@
 //! ```
 //!
 //! Numbers are varints, and keys are [packed](crate::key). The form names the usual packets of a first stripe.
+//!
+//! Tiny samples would be outweighed by their hashes. If whoever can decode one of them can decode all, the block has one
+//! *joint hash* behind the labels instead: the BLAKE3 of all their hashes. A receiver works those out from the bytes.
 
 use std::ops::Range;
 
@@ -33,6 +36,10 @@ const CHAIN: u8 = MAX_GROUP_SAMPLES as u8;
 /// All samples in one packet.
 const SUM: u8 = 2 * CHAIN;
 const LISTED: u8 = 3 * CHAIN;
+/// As `CHAIN`, with a joint hash.
+const JOINT_CHAIN: u8 = 4 * CHAIN;
+/// Each sample by itself, with a joint hash.
+const JOINT_PLAIN: u8 = 5 * CHAIN;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -40,9 +47,26 @@ pub struct Header {
     /// Each packet is the XOR of the samples whose bits are set.
     pub packets: SmallVec<[Mask; 4]>,
     pub stripe: u32,
+    /// If there is one, the labels' own hashes do not travel. They are zeros until [`Block::decode`] has checked it.
+    joint_hash: Option<[u8; 32]>,
 }
 
 impl Header {
+    pub fn new(labels: Vec<Label>, packets: SmallVec<[Mask; 4]>, stripe: u32) -> Self {
+        let mut header = Self { labels, packets, stripe, joint_hash: None };
+        if header.may_be_joint() {
+            header.joint_hash = Some(joint_hash(header.labels.iter().map(|label| label.hash)));
+        }
+        header
+    }
+
+    fn may_be_joint(&self) -> bool {
+        let (samples, packets) = (self.labels.len(), self.packets.iter().copied());
+        samples > 1
+            && self.labels.iter().all(|label| label.size <= Label::TINY_SAMPLE_BYTES)
+            && (packets.clone().eq(chain(samples)) || packets.eq(each_alone(samples)))
+    }
+
     /// Appends the header. There must be 1 to [`MAX_GROUP_SAMPLES`] labels.
     pub fn write(&self, out: &mut Vec<u8>) {
         assert!(
@@ -56,10 +80,13 @@ impl Header {
             if form != PLAIN {
                 put_varint(label.size, out);
             }
-            out.extend_from_slice(&label.hash);
+            if self.joint_hash.is_none() {
+                out.extend_from_slice(&label.hash);
+            }
             key::write(&label.key, before, out);
             before = &label.key;
         }
+        out.extend(self.joint_hash.iter().flatten());
         if form == LISTED {
             put_varint(self.packets.len() as u64, out);
             for &packet in &self.packets {
@@ -81,17 +108,21 @@ impl Header {
         let take_u32 = |bytes: &mut &[u8]| u32::try_from(take_varint(bytes)?).ok();
         let lead = *bytes.split_off_first()?;
         let (form, samples) = (lead - lead % CHAIN, usize::from(lead % CHAIN) + 1);
+        let take_hash = |bytes: &mut &[u8]| <[u8; 32]>::try_from(bytes.split_off(..32)?).ok();
+        let is_joint = matches!(form, JOINT_CHAIN | JOINT_PLAIN);
         let mut labels = Vec::<Label>::with_capacity(samples);
         for _ in 0..samples {
             let sample = take_u32(bytes)?;
             let size = if form == PLAIN { None } else { Some(take_varint(bytes)?) };
-            let hash = bytes.split_off(..32)?.try_into().ok()?;
+            let hash = if is_joint { [0; 32] } else { take_hash(bytes)? };
             let key = key::read(bytes, labels.last().map_or(&[], |before| &before.key))?;
             labels.push(Label { sample, size: size.unwrap_or(bytes.len() as u64), hash, key });
         }
+        let joint_hash = if is_joint { Some(take_hash(bytes)?) } else { None };
         let (packets, stripe) = match form {
             PLAIN if samples == 1 => (sum(1).collect(), 0),
-            CHAIN => (chain(samples).collect(), 0),
+            CHAIN | JOINT_CHAIN => (chain(samples).collect(), 0),
+            JOINT_PLAIN => (each_alone(samples).collect(), 0),
             SUM => (sum(samples).collect(), 0),
             LISTED => {
                 let count = take_u32(bytes).filter(|&count| count as usize <= MAX_PACKETS)?;
@@ -99,12 +130,14 @@ impl Header {
             }
             _ => return None,
         };
-        Some(Self { labels, packets, stripe }).filter(Self::is_valid)
+        Some(Self { labels, packets, stripe, joint_hash }).filter(Self::is_valid)
     }
 
     fn form(&self) -> u8 {
         let (samples, packets) = (self.labels.len(), self.packets.iter().copied());
-        if self.stripe > 0 {
+        if self.joint_hash.is_some() {
+            if self.packets.len() == samples { JOINT_PLAIN } else { JOINT_CHAIN }
+        } else if self.stripe > 0 {
             LISTED
         } else if packets.clone().eq(sum(samples)) {
             if samples == 1 && self.labels[0].size <= MAX_PAYLOAD_BYTES { PLAIN } else { SUM }
@@ -161,11 +194,24 @@ impl Header {
             && self.labels.iter().all(|label| label.size <= MAX_SAMPLE_BYTES)
             && self.packets.iter().all(|&packet| packet != 0 && u64::from(packet) >> samples == 0)
             && self.stripe < self.stripes()
+            && (self.joint_hash.is_none() || self.may_be_joint())
     }
 }
 
 fn sum(samples: usize) -> impl Iterator<Item = Mask> {
     std::iter::once(Mask::MAX >> (MAX_GROUP_SAMPLES - samples))
+}
+
+fn each_alone(samples: usize) -> impl Iterator<Item = Mask> {
+    (0..samples).map(|sample| 1 << sample)
+}
+
+fn joint_hash(hashes: impl Iterator<Item = [u8; 32]>) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new();
+    for hash in hashes {
+        hasher.update(&hash);
+    }
+    hasher.finalize().into()
 }
 
 /// Builds a block at the start of `buffer`. `read(sample, offset, into)` is called once for each sample.
@@ -225,8 +271,35 @@ impl<'a> Block<'a> {
     }
 
     /// Decodes what it can of `wants`, once. `read(sample, offset, into)` supplies those of `holds` that
-    /// it needs. Nothing is verified: wrong side information gives wrong bytes.
+    /// it needs. Wrong side information gives wrong bytes, which then fail the hashes in the header's labels.
     pub fn decode<E>(
+        &mut self,
+        holds: Mask,
+        wants: Mask,
+        scratch: &mut Vec<u8>,
+        mut read: impl FnMut(&Label, u64, &mut [u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let Some(expected) = self.header.joint_hash.filter(|_| wants != 0) else {
+            return self.decode_packets(holds, wants, scratch, read);
+        };
+        // A chain needs one sample from the disk, and the joint hash needs all the others.
+        let is_chain = self.header.packets.len() < self.header.labels.len();
+        let side = bits(holds & !wants).next().filter(|_| is_chain).map_or(0, |sample| 1 << sample);
+        let mut side_hash = None;
+        self.decode_packets(side, !side, scratch, |label, offset, into| {
+            read(label, offset, into).inspect(|()| side_hash = Some(blake3::hash(into)))
+        })?;
+        let hash = |sample| self.decoded(sample).map(blake3::hash).or(side_hash).map(<[u8; 32]>::from);
+        let hashes: Option<SmallVec<[_; 8]>> = (0..self.header.labels.len()).map(hash).collect();
+        if let Some(hashes) = hashes.filter(|hashes| joint_hash(hashes.iter().copied()) == expected) {
+            for (label, hash) in self.header.labels.iter_mut().zip(hashes) {
+                label.hash = hash;
+            }
+        }
+        Ok(())
+    }
+
+    fn decode_packets<E>(
         &mut self,
         holds: Mask,
         wants: Mask,
@@ -310,7 +383,7 @@ mod tests {
     fn check_chain(sizes: &[u64], held: usize) {
         let label = |(sample, &size)| Label { sample, size, hash: [0; 32], key: vec![] };
         let packets = chain(sizes.len()).collect();
-        let mut header = Header { labels: (0..).zip(sizes).map(label).collect(), packets, stripe: 0 };
+        let mut header = Header::new((0..).zip(sizes).map(label).collect(), packets, 0);
         let (mut buffer, mut scratch, mut received) = (vec![0xaa; 500], vec![], vec![vec![]; sizes.len()]);
         for stripe in 0..header.stripes() {
             header.stripe = stripe;
@@ -341,25 +414,54 @@ mod tests {
 
     #[test]
     fn every_form_reads_back_and_the_usual_ones_spend_one_byte_on_their_packets() {
-        let (small, huge) = (100, MAX_PAYLOAD_BYTES + 1);
+        let (small, huge) = (200, MAX_PAYLOAD_BYTES + 1);
         // Beside an id, a hash and an empty key for each sample.
         let cases: [(usize, u64, &[Mask], u32, usize); 7] = [
             (1, small, &[1], 0, 1),
             (1, huge, &[1], 0, 1 + 4),
             (1, huge, &[1], 1, 1 + 4 + 3),
-            (3, small, &[0b011, 0b110], 0, 1 + 3),
-            (3, small, &[0b111], 0, 1 + 3),
-            (3, small, &[0b011, 0b100], 0, 1 + 3 + 4),
-            (MAX_GROUP_SAMPLES, small, &[Mask::MAX], 0, 1 + 32),
+            (3, small, &[0b011, 0b110], 0, 1 + 6),
+            (3, small, &[0b111], 0, 1 + 6),
+            (3, small, &[0b011, 0b100], 0, 1 + 6 + 4),
+            (MAX_GROUP_SAMPLES, small, &[Mask::MAX], 0, 1 + 64),
         ];
         for (samples, size, packets, stripe, other_bytes) in cases {
             let label = |sample| Label { sample, size, hash: [sample as u8; 32], key: vec![] };
-            let header =
-                Header { labels: (0..samples as u32).map(label).collect(), packets: packets.into(), stripe };
+            let header = Header::new((0..samples as u32).map(label).collect(), packets.into(), stripe);
             let mut bytes =
                 encode(&header, &mut vec![], &mut vec![], |_, _, _| Ok::<_, ()>(())).unwrap().to_vec();
             assert_eq!(bytes.len(), 34 * samples + other_bytes + header.payload_bytes());
             assert_eq!(Block::parse(&mut bytes).unwrap().header, header);
+        }
+    }
+
+    #[test]
+    fn tiny_samples_share_one_hash_that_no_wrong_byte_passes() {
+        let samples: [&[u8]; 3] = [b"one", b"", b"three"];
+        let labels = Vec::from_iter((0..).zip(samples).map(|(id, bytes)| Label::of(id, "", bytes)));
+        for (packets, holds) in [(&[0b011, 0b110][..], 0b001), (&[0b011, 0b110], 0b011), (&[1, 2, 4], 0)] {
+            let header = Header::new(labels.clone(), packets.into(), 0);
+            let copy = |sample: usize, _, into: &mut [u8]| {
+                Ok::<_, ()>(samples[sample]).map(|it| into.copy_from_slice(it))
+            };
+            let sent = encode(&header, &mut vec![], &mut vec![], copy).unwrap().to_vec();
+            let hash_at = 1 + 3 * 3;
+            assert_eq!(sent.len(), hash_at + 32 + header.payload_bytes());
+
+            let passes = |mut bytes: Vec<u8>, side: &[u8]| {
+                let mut block = Block::parse(&mut bytes).unwrap();
+                let read =
+                    |_: &Label, _, into: &mut [u8]| Ok::<_, ()>(side).map(|it| into.copy_from_slice(it));
+                block.decode(holds, 0b100, &mut vec![], read).unwrap();
+                block.header.labels[2].matches(block.decoded(2).unwrap())
+            };
+            assert!(passes(sent.clone(), b"one"));
+            assert_eq!(passes(sent.clone(), b"owe"), holds == 0);
+            for at in hash_at..sent.len() {
+                let mut spoilt = sent.clone();
+                spoilt[at] ^= 1;
+                assert!(!passes(spoilt, b"one"), "byte {at} of {packets:?}");
+            }
         }
     }
 

@@ -303,5 +303,5 @@ impl Encoder {
 
 fn header_of(corpus: &dyn Corpus, item: &Item) -> Result<Header, CorpusError> {
     let labels = item.samples.iter().map(|&sample| corpus.label(sample)).collect::<Result<_, _>>()?;
-    Ok(Header { labels, packets: item.packets.clone(), stripe: 0 })
+    Ok(Header::new(labels, item.packets.clone(), 0))
 }

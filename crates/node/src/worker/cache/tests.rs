@@ -133,7 +133,7 @@ impl Rig {
     fn accept_labelled(&mut self, samples: Vec<(Label, Vec<u8>)>, stripe: u32) {
         let (labels, bytes): (Vec<_>, Vec<_>) = samples.into_iter().unzip();
         let (header, mut buffer) =
-            (Header { labels, packets: [(1 << bytes.len()) - 1].into_iter().collect(), stripe }, Vec::new());
+            (Header::new(labels, [(1 << bytes.len()) - 1].into_iter().collect(), stripe), Vec::new());
         let block = encode::<()>(&header, &mut buffer, &mut Vec::new(), |index, offset, into| {
             into.copy_from_slice(&bytes[index][offset as usize..][..into.len()]);
             Ok(())

@@ -26,7 +26,7 @@ impl ServeTask {
     pub fn run(self, disk: &dyn Disk) -> Served {
         let (mut heads, mut to_read) = (Vec::new(), Vec::new());
         for (label, read) in self.labels.run(disk) {
-            let header = Header { labels: vec![label], packets: smallvec![1], stripe: self.stripe };
+            let header = Header::new(vec![label], smallvec![1], self.stripe);
             if header.stripe < header.stripes() {
                 let start = heads.len();
                 header.write(&mut heads);
