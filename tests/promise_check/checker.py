@@ -55,6 +55,15 @@ def release(event):
     return event["epoch"], event["checkpoint"], tuple(event["members"])
 
 
+def _budget_for_uneven_sizes(sizes, workers, scheme, spare):
+    """The least default budget that docs/promises.md gives very uneven samples, or else 0."""
+    total = max(sum(sizes), 1)
+    variance = workers * (sum(size**2 for size in sizes) / total**2 - 1 / len(sizes))
+    if scheme != "ring" or spare < 2 or variance <= 0.2**2:
+        return 0
+    return total if workers <= 8 else min(total, (1 + spare) * (total / workers + max(sizes)))
+
+
 class Record:
     """Each `check_` method yields (rule, time, text) for every breach."""
 
@@ -408,6 +417,9 @@ class Checker(Record):
             + s["spare"] * whole / count
             + split
         )
+        if not self.job["disk"]:
+            sizes = [self.corpus[key][1] for key in self.left(0, None)[0]]
+            budget = max(budget, _budget_for_uneven_sizes(sizes, count, s["scheme"], s["spare"]) + split)
         for disks in self.of["disks"]:
             for worker, (samples, everything) in (
                 disks["bytes"].items() if self.job["disk"] or disks["t"] < calm_until - 2 else ()

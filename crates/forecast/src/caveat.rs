@@ -4,13 +4,17 @@
 //! found by forecasting again with one thing after another put right. See
 //! journal/warnings-from-the-forecast.md.
 
-use reshuffle_plan::{Budget, JobSpec, Membership, Restart, SchemeKind, SizeProfile, heaviest_restart};
+use reshuffle_plan::{
+    Broadcast, Budget, Bundle, JobSpec, Membership, Restart, SchemeKind, SizeProfile, cycle_epochs,
+    heaviest_restart,
+};
 
 use crate::{
     figures::Figures,
     job::{Job, KeyBytes},
     network::{Rates, Transport},
     run::{plan_epochs, settling_epochs},
+    traffic::TrafficMeter,
 };
 
 /// Why a job that has two slices of spare may still save less than half.
@@ -107,7 +111,11 @@ pub fn caveat(
     }
     let mut model = Model::of(spec, key_bytes, workers, disk_slices, transport);
     if model.stays_under_half() {
-        return None;
+        // Such a job's worst epochs are too rare for a short forecast to meet.
+        let lacks_the_corpus = Budget::holds_whole_corpus(None, spec, workers)
+            && !Budget::holds_whole_corpus(disk, spec, workers);
+        return (model.is_uneven && lacks_the_corpus)
+            .then_some(Caveat::UnevenSamples { largest_bytes: sizes.largest() });
     }
 
     if let Some(slices) = model.disk_slices.take_if(|slices| *slices < 1.0 + model.spare)
@@ -151,6 +159,8 @@ struct Model {
     spare: f64,
     /// The job's own, since a copy has other lanes. It comes far too late to be planned.
     restart: Restart,
+    /// Whether the job has the larger budget for very uneven sizes. A copy must not get that by itself.
+    is_uneven: bool,
     workers: u32,
     /// Before compression, which is what the layout goes by, and as stored. In rising order of the first.
     sizes: Vec<(u64, u64)>,
@@ -175,6 +185,7 @@ impl Model {
             seed: spec.seed,
             scheme: spec.scheme,
             restart: heaviest_restart(spec),
+            is_uneven: Budget::for_uneven_sizes(spec, workers).is_some(),
             spare,
             workers,
             sizes: Vec::new(),
@@ -188,6 +199,10 @@ impl Model {
         let kept = all.min(affordable.max(least).into());
         let in_proportion = (u64::from(workers) * kept / all) as u32;
         model.workers = in_proportion.max(min_model_workers(model.copies())).min(workers);
+        if model.is_uneven {
+            // With fewer, the largest samples would be less of a slice, and the budget more of the corpus.
+            model.workers = model.workers.max(workers.min(kept as u32 / MIN_SAMPLES));
+        }
         let uncompressed = spec.sizes.uncompressed();
         for index in 0..kept {
             let samples = (index * all / kept) as u32..((index + 1) * all / kept) as u32;
@@ -207,7 +222,7 @@ impl Model {
         let size = |sample| self.sizes[sample as usize].1;
         let sizes = SizeProfile::of(self.sizes.len() as u32, |id| self.sizes[id as usize].0).compressed(size);
         let slice_bytes = sizes.bytes() as f64 / f64::from(self.workers);
-        let job = Job {
+        let mut job = Job {
             spec: JobSpec { seed: self.seed, ..JobSpec::of_sizes(self.scheme, self.spare, sizes) },
             members: Membership::numbered(self.workers as usize).expect("no more than the job has"),
             sizes: &size,
@@ -217,6 +232,9 @@ impl Model {
             loss: 0.0,
             transport: self.transport,
         };
+        if !self.is_uneven && Budget::for_uneven_sizes(&job.spec, self.workers).is_some() {
+            job.disk.get_or_insert(((1.0 + self.spare) * slice_bytes) as u64 + job.spec.sizes.largest());
+        }
         let affordable = MAX_COPIES_PLANNED / self.copies() / self.sizes.len() as f64;
         let settling = settling_epochs(&job);
         let epochs = settling + (affordable as u32).clamp(MIN_EPOCHS, MAX_EPOCHS);
@@ -231,11 +249,26 @@ impl Model {
         let is_sent = !Budget::holds_whole_corpus(job.disk, &job.spec, self.workers);
         let Restart { of_corpus, of_step } = if is_sent { self.restart } else { Restart::default() };
         let moved_bytes = job.spec.sizes.bytes() as f64 - slice_bytes;
-        let plain = epochs.first.link_bytes as f64 / moved_bytes.max(1.0);
+        let plain = bytes_of_a_plain_step(&job) / moved_bytes.max(1.0);
         let at_a_restart = mean * (1.0 - of_step).max(0.0) + plain * of_corpus;
         costs.iter().all(|&cost| cost <= MAX_PLANNED_COST)
             && (mean + DEVIATIONS * deviation).max(at_a_restart) <= 0.5
     }
+}
+
+/// What it would take for a step to send every sample plain, to the owners of a whole cycle.
+fn bytes_of_a_plain_step(job: &Job) -> f64 {
+    let (sizes, workers) = (&job.spec.sizes, job.members.count());
+    let owners = cycle_epochs(&job.spec, &job.members).min(workers);
+    let plain = |sample: u32| Broadcast {
+        samples: [sample][..].into(),
+        packets: [1][..].into(),
+        receivers: (0..owners).map(|owner| (sample * owners + owner) % workers).collect(),
+    };
+    let (mut bundle, mut meter) = (Bundle::new(sizes), TrafficMeter::new(job));
+    let mut sent = Vec::from_iter((0..sizes.samples()).filter_map(|sample| bundle.add(plain(sample))));
+    sent.extend(bundle.take());
+    sent.iter().map(|broadcast| meter.broadcast(broadcast).link).sum()
 }
 
 fn mean_and_deviation(values: &[f64]) -> (f64, f64) {

@@ -2,12 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::JobSpec;
+use crate::{JobSpec, SchemeKind};
+
+/// Sizes are very uneven if the weight of a slice that is drawn at random deviates by more of its mean than this.
+const MOST_DEVIATION: f64 = 0.2;
+/// Among so few, a ring with a heavy sample often has too few receivers to pay for its padding, whatever the room.
+const FEW_WORKERS: u32 = 8;
 
 /// What the operator allows one worker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum DiskLimit {
-    /// Its slice plus the job's spare.
+    /// Its slice plus the job's spare, and at least [`Budget::for_uneven_sizes`].
     #[default]
     JobSpare,
     /// `--own-spare`: its slice plus so many slices.
@@ -45,7 +50,10 @@ pub enum Budget {
 impl Budget {
     pub fn new(limit: impl Into<DiskLimit>, spec: &JobSpec, workers: u32) -> Self {
         match limit.into() {
-            DiskLimit::JobSpare => Self::SlicePlus(spec.spare_bytes(workers)),
+            DiskLimit::JobSpare => {
+                let usual = Self::SlicePlus(spec.spare_bytes(workers));
+                Self::for_uneven_sizes(spec, workers).map_or(usual, |bytes| usual.at_least(bytes))
+            }
             DiskLimit::OwnSpare(spare) => {
                 Self::SlicePlus(JobSpec { spare, ..spec.clone() }.spare_bytes(workers))
             }
@@ -53,9 +61,25 @@ impl Budget {
         }
     }
 
+    /// The least default budget, where sizes are so uneven that a spare of mean slices would not halve `ring`'s bytes:
+    /// a heavy sample would find no room as side information, and be sent again and again. A slice then counts as
+    /// the mean one and the largest sample together. A few workers each get room for the whole corpus.
+    pub fn for_uneven_sizes(spec: &JobSpec, workers: u32) -> Option<u64> {
+        let sizes = &spec.sizes;
+        let variance = (sizes.unevenness() - 1.0) * f64::from(workers) / f64::from(sizes.samples());
+        let slice_bytes = sizes.bytes() as f64 / f64::from(workers) + sizes.largest() as f64;
+        let bytes = if workers > FEW_WORKERS { ((1.0 + spec.spare) * slice_bytes) as u64 } else { u64::MAX };
+        (spec.scheme == SchemeKind::Ring && spec.spare >= 2.0 && variance > MOST_DEVIATION.powi(2))
+            .then(|| bytes.min(sizes.bytes()).saturating_add(sizes.ample_validation_part(workers)))
+    }
+
     pub fn holds_whole_corpus(limit: impl Into<DiskLimit>, spec: &JobSpec, workers: u32) -> bool {
         match limit.into() {
-            DiskLimit::JobSpare => 1.0 + spec.spare >= f64::from(workers),
+            DiskLimit::JobSpare => {
+                1.0 + spec.spare >= f64::from(workers)
+                    || Self::for_uneven_sizes(spec, workers)
+                        .is_some_and(|bytes| Self::holds_whole_corpus(DiskLimit::Bytes(bytes), spec, workers))
+            }
             DiskLimit::OwnSpare(spare) => 1.0 + spare >= f64::from(workers),
             DiskLimit::Bytes(bytes) => {
                 bytes >= spec.sizes.bytes().saturating_add(spec.sizes.ample_validation_part(workers))
@@ -67,8 +91,9 @@ impl Budget {
     pub fn at_least(self, least_bytes: u64) -> Self {
         match self {
             Self::Fixed(bytes) => Self::Fixed(bytes.max(least_bytes)),
-            Self::SlicePlus(spare_bytes) | Self::SlicePlusAtLeast { spare_bytes, .. } => {
-                Self::SlicePlusAtLeast { spare_bytes, least_bytes }
+            Self::SlicePlus(spare_bytes) => Self::SlicePlusAtLeast { spare_bytes, least_bytes },
+            Self::SlicePlusAtLeast { spare_bytes, least_bytes: before } => {
+                Self::SlicePlusAtLeast { spare_bytes, least_bytes: least_bytes.max(before) }
             }
         }
     }

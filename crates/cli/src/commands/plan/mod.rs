@@ -37,7 +37,7 @@ pub struct Args {
     /// How many workers
     #[arg(long, value_name = "K", value_parser = flags::numbered_workers, allow_negative_numbers = true)]
     workers: Membership,
-    /// Each worker's budget for samples [default: its slice plus the spare]
+    /// Each worker's budget for samples [default: its slice plus the spare, or more if sizes are very uneven]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     disk: Option<u64>,
     /// Say how much spare this period needs
