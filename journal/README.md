@@ -217,3 +217,9 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [An exchange that trickled never counted as stalled](bug-an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
 
 ### Bytes and forecasts
+
+- [A spare above the disk](bug-a-spare-above-the-disk.md)
+- [Warnings that never came](bug-warnings-that-never-came.md)
+- [A forecast that stopped early](bug-a-forecast-that-stopped-early.md)
+- [Tiny rows cost over half](bug-tiny-rows-over-half.md)
+- [Heavy tails cost over half](bug-heavy-tails-over-half.md)

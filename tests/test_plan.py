@@ -154,6 +154,33 @@ def test_a_job_that_goes_over_half_late_or_under_another_scheme_is_warned_of(job
     assert "half of uncoded" in run(f"plan {job} --epochs 1 --json").stderr
 
 
+@pytest.mark.parametrize(
+    "job",
+    [
+        "--workers 8 --samples 16000 --sample-size 32 --epochs 5",
+        # A lane restarts in epoch 16663, and is sent plain.
+        "--workers 8 --samples 16000 --sample-size 60 --first-epoch 16660 --epochs 6",
+        "--workers 4 --samples 8000 --sample-size 60 --epochs 4 --scheme lookahead",
+    ],
+)
+def test_tiny_rows_cost_at_most_half(job):
+    for epoch in ask(f"bench {job}")["epochs"][1:]:
+        assert epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        "--workers 3 --samples 144 --sigma 1.9 --seed 9 --first-epoch 240",
+        "--workers 4 --samples 152 --sigma 1.3 --seed 3 --first-epoch 152",
+        "--workers 16 --samples 256 --sigma 2",
+    ],
+)
+def test_very_uneven_samples_cost_at_most_half_on_default_disks(job):
+    for epoch in ask(f"bench {job} --sample-size 20000 --epochs 12")["epochs"][1:]:
+        assert epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2
+
+
 def test_the_part_of_a_disk_that_validation_takes_is_no_spare(tmp_path):
     for split, samples in [("train", 800), ("val", 480)]:
         (tmp_path / split).mkdir()
