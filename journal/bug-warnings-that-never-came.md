@@ -10,4 +10,4 @@ Cases: `shuffle/run_hides_the_warnings`, `shuffle/validation_takes_the_spare_unw
 
 **Cost.** About a second at the start of `run`.
 
-**Tests.** `test_the_forecasts_warnings_reach_the_terminal`, `test_the_part_of_a_disk_that_validation_takes_is_no_spare`, `test_a_job_that_goes_over_half_late_or_under_another_scheme_is_warned_of`, `test_the_master_warns_when_the_members_disks_come_to_cost_over_half`, `short_slices_are_warned_of_only_where_the_ring_shuffle_is_over_five_percent_off`.
+**Tests.** `test_the_forecasts_warnings_are_shown_for_the_workers_own_disks`, `test_the_part_of_a_disk_that_validation_takes_is_no_spare`, `test_a_job_that_goes_over_half_late_or_under_another_scheme_is_warned_of`, `test_the_master_warns_when_the_members_disks_come_to_cost_over_half`, `short_slices_are_warned_of_only_where_the_ring_shuffle_is_over_five_percent_off`.

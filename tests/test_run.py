@@ -112,13 +112,6 @@ def test_a_node_that_refuses_its_input_ends_the_commands_of_all(site, corpus):
         assert "its --disk is 100" in machine.log.read_text()
 
 
-@pytest.mark.usefixtures("corpus")
-def test_the_forecasts_warnings_reach_the_terminal(site):
-    machines = site.launch("abcd", "--transport", "relay", "--own-spare", "0.1", command=["true"])
-    assert [machine.exit_code() for machine in machines] == [0] * 4
-    assert "half of uncoded" in machines[0].log.read_text()
-
-
 def test_a_new_job_whose_spare_the_machines_cannot_hold_is_refused(site, tmp_path):
     write_corpus(tmp_path / "even", samples=3200)
     flags = ["--corpus", tmp_path / "even", "--transport", "relay", "--spare", "4", "--own-spare", "2"]
@@ -379,6 +372,7 @@ def test_a_signal_that_a_slow_keeper_is_sent_too_still_reaches_the_command(site)
     machine.await_line("ready")
     keeper = machine.nodes()["keep-command"]
     os.kill(keeper, signal.SIGSTOP)
+    wait_until(lambda: ") T " in Path(f"/proc/{keeper}/stat").read_text(), "the keeper has stopped")
     for pid in (keeper, machine.process.pid):
         os.kill(pid, signal.SIGUSR1)
     time.sleep(0.5)
@@ -422,3 +416,13 @@ def test_the_report_is_of_whichever_master_led(site, corpus, tmp_path):
     train(machines, 1, corpus)
     finish(machines)
     assert "No epoch has been released" not in (tmp_path / "report.html").read_text()
+
+
+def test_a_missing_corpus_is_refused_though_there_is_a_manifest(site, corpus, tmp_path):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    assert_refused_by_all(site.launch("ab", "--corpus", "nowhere", "--manifest", "manifest"), "nowhere")
+
+
+def test_the_forecasts_warnings_are_shown_for_the_workers_own_disks(site, tmp_path):
+    write_corpus(tmp_path / "corpus", samples=400, sample_bytes=10_000)
+    site.launch("abcd", "--transport", "relay", "--own-spare", 0.3)[0].await_line("cannot hold the layout")

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, bail, ensure};
-use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, default_staging_root};
+use reshuffle_corpus::{CorpusError, IndexOptions, Location, Manifest, default_staging_root};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_wire::{access::Role, control::LaunchId};
 
@@ -51,13 +51,13 @@ impl Launch {
         let record = self.record_of(&start);
         let is_rival = |last: &&LastLaunch| last.job == start.job && last.id != start.launch;
         if let Some(last) = self.folder.last_launch().filter(is_rival).filter(|_| !found.is_clear) {
-            self.wait_while(&mut meeting.attendee, || self.objection_to(last))?;
+            self.wait_while(&mut meeting.attendee, last, || self.objection_to(last))?;
         }
         if self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master) {
             let awaited = format!("a master to answer, at {}", start.master_list());
             let unproved =
                 || Ok(record.ask_masters(&self.security, false).is_empty().then(|| awaited.clone()));
-            self.wait_while(&mut meeting.attendee, unproved)?;
+            self.wait_while(&mut meeting.attendee, &record, unproved)?;
         }
         Ok(start)
     }
@@ -109,7 +109,7 @@ impl Launch {
             // The head's words keep meanwhile, and none of them can be to start.
             while let Some(awaited) = self.objection_to(last)? {
                 wait.go_on(&awaited)?;
-                thread::sleep(ASK_AGAIN_AFTER);
+                thread::sleep(last.pause(ASK_AGAIN_AFTER));
             }
             found.is_clear = true;
         }
@@ -176,12 +176,13 @@ impl Launch {
     fn wait_while(
         &self,
         attendee: &mut Attendee,
+        asked: &LastLaunch,
         mut awaited: impl FnMut() -> Result<Option<String>>,
     ) -> Result<()> {
         let mut wait = Wait::new(self.args.launch_timeout);
         while let Some(awaited) = awaited()? {
             wait.go_on(&awaited)?;
-            thread::sleep(ASK_AGAIN_AFTER);
+            thread::sleep(asked.pause(ASK_AGAIN_AFTER));
             while let Some(news) = attendee.next() {
                 if let FromHead::Abort(line) = news {
                     bail!("{line}");
@@ -252,6 +253,10 @@ impl Launch {
         let path = self.manifest_path();
         let manifest = if self.args.manifest.is_some() {
             indexing::check_given(&corpus, &path)?;
+            // A sender that has a manifest would wait for the folder to come back.
+            if let (Location::Folder(folder), true) = (&corpus.location, roles.has(NodeKind::Sender)) {
+                ensure!(folder.exists(), CorpusError::NoCorpus { corpus: corpus.location.to_string() });
+            }
             Manifest::open(&path)?
         } else if self.args.new_job {
             indexing::index(
