@@ -314,13 +314,16 @@ mod tests {
 
     #[test]
     fn a_large_job_is_judged_by_a_copy_that_keeps_its_largest_samples() {
-        let with_tail = |tail_bytes: u64| {
+        let with_tail = |tail_bytes: u64, disk| {
             let sizes =
                 SizeProfile::of(1_000_000, |sample| if sample < 999_980 { 10_000 } else { tail_bytes });
-            caveat(&ring(sizes), KeyBytes::default(), 240, None, Transport::Relay)
+            caveat(&ring(sizes), KeyBytes::default(), 240, disk, Transport::Relay)
         };
-        assert_eq!(with_tail(1_000_000), None);
-        assert_eq!(with_tail(1_000_000_000), Some(Caveat::UnevenSamples { largest_bytes: 1_000_000_000 }));
+        assert_eq!((with_tail(1_000_000, None), with_tail(1_000_000_000, None)), (None, None));
+        assert_eq!(
+            with_tail(1_000_000_000, Some(400_000_000)),
+            Some(Caveat::UnevenSamples { largest_bytes: 1_000_000_000 })
+        );
     }
 
     /// `reshuffle bench` has shown each of these jobs with an epoch over half.
@@ -343,15 +346,15 @@ mod tests {
         assert_eq!((of_three(1, Some(1 << 20)), of_three(100, None)), (None, None));
     }
 
-    /// With 20 of them, `reshuffle bench` has shown epochs at 0.6 of uncoded delivery.
+    /// With 20 of them, `reshuffle bench` has shown epochs at 0.6 of uncoded delivery on disks of three slices.
     #[test]
     fn a_few_heavy_samples_among_many_light_ones_are_warned_of() {
-        let with_heavy = |heavy: u32| {
+        let with_heavy = |heavy: u32, disk| {
             let sizes = SizeProfile::of(200, |sample| if sample < 200 - heavy { 100 } else { 45_000 });
-            caveat(&ring(sizes), KeyBytes::default(), 4, None, Transport::Relay)
+            caveat(&ring(sizes), KeyBytes::default(), 4, disk, Transport::Relay)
         };
-        assert!(matches!(with_heavy(20), Some(Caveat::UnevenSamples { .. })));
-        assert_eq!(with_heavy(80), None);
+        assert!(matches!(with_heavy(20, Some(700_000)), Some(Caveat::UnevenSamples { .. })));
+        assert_eq!((with_heavy(20, None), with_heavy(80, None)), (None, None));
     }
 
     #[test]

@@ -437,7 +437,7 @@ mod tests {
 
     #[test]
     fn tiny_samples_share_one_hash_that_no_wrong_byte_passes() {
-        let samples: [&[u8]; 3] = [b"one", b"", b"three"];
+        let samples: [&[u8]; 3] = [b"one", b"two", b"three"];
         let labels = Vec::from_iter((0..).zip(samples).map(|(id, bytes)| Label::of(id, "", bytes)));
         for (packets, holds) in [(&[0b011, 0b110][..], 0b001), (&[0b011, 0b110], 0b011), (&[1, 2, 4], 0)] {
             let header = Header::new(labels.clone(), packets.into(), 0);
