@@ -405,3 +405,18 @@ fn a_new_job_does_not_resume_a_leftover_that_began_with_the_same_workers() {
     stage.greet(W0, "w0", remembering(Some(record().state), None));
     assert_eq!(stage.status().epoch, None);
 }
+
+#[test]
+fn a_majority_that_is_not_heard_is_removed_only_by_force_whatever_other_masters_have_answered() {
+    for force in [false, true] {
+        let mut stage = with_record(false);
+        stage.greet_as(W0, "w0", WORKER, Voter { knows_other_masters: true, ..caught_up_in(RUN, 1) });
+        let roll_call = Some(RollCall { masters: 2, is_first: true, silent: None, ahead: None }.into());
+        stage.say(W0, &ToMaster::Worker(WorkerReport { roll_call, ..Default::default() }));
+        stage.answer_polls(&[W0]);
+        stage.say(OPERATOR, &change(&[], &["w1", "w2"], force));
+        stage.answer_polls(&[W0]);
+        let is_refused = |order| matches!(order, Order::Refused(line) if line.contains("--force"));
+        assert_eq!((stage.orders_to(OPERATOR).any(is_refused), stage.status().leads), (!force, force));
+    }
+}

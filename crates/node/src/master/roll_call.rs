@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use reshuffle_wire::election::RollCall;
 
-use super::{Master, callers::clipped};
+use super::{Master, callers::clipped, quorum::Witness};
 use crate::{Action, Exit, Outbox, Time, machine::ms};
 
 /// Time enough for a worker that knows as much as the standby to come.
@@ -59,9 +59,16 @@ impl Master {
         let mut calls = self.roll_calls(now).map(|(call, _)| call);
         let asked = self.workers.values().filter(|slot| slot.is_live(now) && slot.votes.knows_other_masters);
         let most = calls.clone().map(|call| call.masters).max();
-        calls.clone().count() >= asked.count()
+        !self.majority_may_be_elsewhere(now)
+            && calls.clone().count() >= asked.count()
             && calls.clone().all(|call| call.ahead.is_none())
             && calls.any(|call| Some(call.masters) == most && call.silent.is_none())
+    }
+
+    /// If so, a master's answer settles nothing: they may come to it a moment later.
+    fn majority_may_be_elsewhere(&self, now: Time) -> bool {
+        let heard = self.workers.values().filter(|slot| slot.rights.is_voter && slot.is_live(now)).count();
+        self.witness() == Witness::Workers && heard * 2 < self.electorate.voters().len()
     }
 
     fn master_ahead(&self, now: Time) -> Option<(String, Time)> {
@@ -79,6 +86,9 @@ impl Master {
         Some(match (self.master_ahead(now), silent) {
             (Some((address, _)), _) => format!("the master at {address} has got further"),
             (None, Some(address)) => format!("the master at {} does not answer", clipped(address)),
+            (None, None) if self.majority_may_be_elsewhere(now) => {
+                "most workers may follow another master".into()
+            }
             (None, None) => "the other masters have yet to answer".into(),
         })
     }

@@ -86,7 +86,7 @@ impl Master {
                 && let Some(doubt) = self.doubt_about_other_masters(now)
             {
                 return Err(format!(
-                    "that leaves no majority, and {doubt}, so the job may be going on there; once that master or \
+                    "that leaves no majority, and {doubt}, so the job may go on there; once the other masters or \
                      the workers that you remove are stopped, repeat this with --force"
                 ));
             }
