@@ -19,4 +19,4 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 Under `--launches`, the releases are the epochs that were trained to their end. Most runs shared a machine that was overloaded several times.
 
 **The split at 5bdb37a** (seed 840808, 17 members, no etcd) took one cut, and a `members remove` without `--force` 2.1 s later. The master took the standby for reachable, it seems on an answer from just before
-the cut. A fresh answer would not have been safe either, since it does not keep the standby from leading later.
+the cut. A fresh answer would not have been safe either, since it does not keep the standby from leading later. [It is fixed](bug-removing-a-majority.md).
