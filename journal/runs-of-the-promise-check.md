@@ -15,6 +15,7 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 1c81eb8 | `--upgrade-from` 9c50b6a, seeds 55 and 56 | 8 | 48 | 574 | none |
 | 5bdb37a | seeds 840801 to 840812, as above, with no round left out | 30 | 177 | 1,824 | D28 in 1. D23 and D26 in 1, below |
 | 5bdb37a | `--launches`, seeds 61 and 62; `stays_down`, 63; `slow_port` with large samples, 64 | 6 | 34 | 163 | D28 in 1 |
+| c2cdd93 | `remove_half` and `lose_half` with 17 members, seeds 71 to 73 | 3 | 4 | 86 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. Most runs shared a machine that was overloaded several times.
 
