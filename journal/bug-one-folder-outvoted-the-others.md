@@ -18,3 +18,6 @@ no `job=`, is unchecked, as those of 0.1.0 are.
 in tests/test_elastic.py.
 
 **Cases.** `launch/replacement_changes_the_shuffle`, `launch/replacement_keeps_a_stale_name`, `launch/tested_machine_cannot_rejoin`.
+
+**Later.** Only the names of the last 16 slices were remembered, so `members` that a program kept from its first epoch gave checkpoints that named no job. Each job
+now hands out the same objects for good (`test_members_that_were_kept_from_long_ago_still_tie_a_checkpoint_to_its_job` in tests/test_elastic.py).

@@ -302,6 +302,15 @@ def test_a_rank_that_has_run_out_still_counts_the_steps_of_the_others(up, tmp_pa
     run_group(tmp_path, resume_twice_from_a_rank_that_has_run_out, sockets)
 
 
+def test_members_that_were_kept_from_long_ago_still_tie_a_checkpoint_to_its_job(up):
+    cluster = up(1)
+    first = cluster.epoch(0)["w0"]
+    members, job = first.members, first.job
+    for _ in range(40):
+        assert cluster.epoch(0)["w0"].members == members
+    assert reshuffle.checkpoint(members, 20) == reshuffle.checkpoint(["w0"], 20, job=job)
+
+
 def test_a_checkpoint_is_refused_by_a_job_that_shuffles_differently(up):
     ours, other = up(1), up(1, "--seed", 1)
     part = ours.epoch(0)["w0"]

@@ -1,6 +1,5 @@
 """How far training has come in an epoch, in a form from which another membership can go on."""
 
-from collections import deque
 from collections.abc import Iterable, Mapping
 
 from reshuffle import _native
@@ -11,18 +10,17 @@ MAX_COUNT = 2**32 - 1
 # Counts of samples mean nothing in another shuffle, so a checkpoint names its job. It learns that from the
 # names in a slice's `members`: from the very objects, which outlast `list` and `sorted`. They stay plain
 # strings in a plain list, since programs save them with their models.
-_handed_out: deque[tuple[str, str]] = deque(maxlen=16)
+_handed_out: dict[tuple[str, str], str] = {}
 
 
 def remember_job(members: list[str], job: str) -> list[str]:
     # Python has only one object for each string of one letter, so that could have come from anywhere.
-    if len(name := max(members, key=len)) > 1:
-        _handed_out.appendleft((name, job))
-    return members
+    return [_handed_out.setdefault((job, name), name) if len(name) > 1 else name for name in members]
 
 
 def _job_of(names: list[str]) -> str | None:
-    return next((job for known, job in _handed_out.copy() if any(name is known for name in names)), None)
+    objects = set(map(id, names))
+    return next((job for (job, _), name in _handed_out.copy().items() if id(name) in objects), None)
 
 
 def checkpoint(
