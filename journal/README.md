@@ -184,7 +184,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [The head of a launch was believed](bug-the-head-was-believed.md)
 - [Launches waited for ever](bug-launches-waited-for-ever.md)
 - [A trial ended a launch that had outlived its head](bug-a-trial-ended-a-headless-launch.md)
-- [Two waits of a launch had no end, and one ended too soon](bug-three-waits-of-a-launch.md)
+- [Three waits of a launch had no end, and one ended too soon](bug-waits-of-a-launch.md)
 - [Machines that came back were not members](bug-machines-that-came-back.md)
 - [The head was not found](bug-the-head-was-not-found.md)
 - [`run` killed the wrong processes, and missed signals](bug-run-and-other-processes.md)

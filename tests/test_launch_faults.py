@@ -217,6 +217,16 @@ def test_a_command_that_once_ignored_a_signal_does_not_outlive_its_launch(site):
     assert_refused_by_all([other], "the master's machine has left the launch")
 
 
+@pytest.mark.usefixtures("corpus")
+def test_a_machine_whose_disk_is_full_says_so_and_gives_up(site, tmp_path):
+    (tmp_path / "b").mkdir()
+    fills = 'mount -t tmpfs -o size=4k,mode=755 none b && head -c 4096 /dev/zero > b/full && exec "$@"'
+    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", fills, "sh"]
+    site.start("a", NNODES=2, NODE_RANK=0).await_line("waiting for")
+    full = site.start("b", "--launch-timeout", "15s", prefix=prefix, NNODES=2, NODE_RANK=1)
+    assert_refused_by_all([full], "waiting for room on the disk")
+
+
 def test_a_launch_that_is_typed_while_the_last_one_stops_gets_a_head(site, corpus):
     def launch(hosts):
         return [site.start(host, NNODES=2, PET_RDZV_BACKEND="c10d") for host in hosts]

@@ -15,6 +15,7 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::symlink,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -24,7 +25,10 @@ use reshuffle_shell::ledger::FileLedger;
 use reshuffle_store::{FolderDisk, Header};
 use reshuffle_wire::access::Role;
 
-use super::rendezvous::protocol::{Job, LastLaunch, Origin};
+use super::{
+    rendezvous::protocol::{Job, LastLaunch, Origin},
+    wait::Wait,
+};
 use crate::{host, logging};
 
 const LAST_LAUNCH: &str = "launch.json";
@@ -170,7 +174,7 @@ impl MachineFolder {
     }
 
     /// Records a new launch. Data that is in its way goes first.
-    pub fn begin(&self, launch: &LastLaunch) -> Result<()> {
+    pub fn begin(&self, launch: &LastLaunch, timeout: Duration) -> Result<()> {
         let shown = self.path.display();
         if self.is_in_the_way_of(launch) {
             self.remove_data()
@@ -178,7 +182,9 @@ impl MachineFolder {
         }
         let (current, next) = (self.path.join(LAST_LAUNCH), self.path.join(NEXT_LAST_LAUNCH));
         let json = serde_json::to_vec(launch)?;
+        let mut wait = Wait::new(timeout);
         host::retry_while_disk_is_full(|| {
+            wait.go_on(&format!("room on the disk of {shown}"))?;
             let write = || overwrite(&next, &json)?.sync_data();
             self.handle.swap_in(&current, &next, write).with_context(|| format!("cannot write in {shown}"))
         })

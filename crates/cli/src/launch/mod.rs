@@ -88,7 +88,7 @@ impl Launch {
     pub fn run(&self) -> Result<u8> {
         let mut meeting = self.attend()?;
         let outcome = self.await_start(&mut meeting).and_then(|start| {
-            self.folder.begin(&self.record_of(&start))?;
+            self.folder.begin(&self.record_of(&start), self.args.launch_timeout)?;
             Session::start(self, &start, &mut meeting.attendee)?.run()
         });
         let Meeting { mut attendee, head } = meeting;
