@@ -141,6 +141,10 @@ def test_a_new_job_whose_spare_does_not_fit_is_refused_with_one_that_does():
         assert epoch["link_bytes"] < epoch["uncoded_bytes"] / 4
 
 
+def test_a_spare_that_does_not_fit_is_not_refused_while_it_keeps_under_half():
+    ask("bench --workers 32 --samples 6400 --sample-size 4000 --disk 8MB --spare 16 --epochs 1")
+
+
 @pytest.mark.parametrize(
     "job",
     [

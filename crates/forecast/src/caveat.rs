@@ -25,7 +25,11 @@ pub enum Caveat {
          delivery; raise --disk or --own-spare, or begin the job with --spare {}",
         fitting_spare(*slices)
     )]
-    SmallDisk { slices: f64 },
+    SmallDisk {
+        slices: f64,
+        /// A planned epoch was over half, and not just near it.
+        is_certain: bool,
+    },
     #[error(
         "structured costs more than half of uncoded delivery in every 1024th epoch, and in all if workers are many \
          and slices short; if that matters, use --scheme ring"
@@ -110,7 +114,8 @@ pub fn caveat(
         return Some(tiny_slices);
     }
     let mut model = Model::of(spec, key_bytes, workers, disk_slices, transport);
-    if model.stays_under_half() {
+    let outlook = model.outlook();
+    if outlook == Outlook::UnderHalf {
         // Such a job's worst epochs are too rare for a short forecast to meet.
         let lacks_the_corpus = Budget::holds_whole_corpus(None, spec, workers)
             && !Budget::holds_whole_corpus(disk, spec, workers);
@@ -121,7 +126,7 @@ pub fn caveat(
     if let Some(slices) = model.disk_slices.take_if(|slices| *slices < 1.0 + model.spare)
         && model.stays_under_half()
     {
-        return Some(Caveat::SmallDisk { slices });
+        return Some(Caveat::SmallDisk { slices, is_certain: outlook == Outlook::OverHalf });
     }
     if model.sizes.iter().any(|(uncompressed, stored)| uncompressed != stored) {
         model.sizes = model.sizes.iter().map(|&(_, stored)| (stored, stored)).collect();
@@ -150,6 +155,13 @@ pub fn caveat(
 /// copy would flatter the job.
 fn min_model_workers(copies: f64) -> u32 {
     MIN_MODEL_WORKERS.max(2.0 * copies) as u32
+}
+
+#[derive(PartialEq)]
+enum Outlook {
+    UnderHalf,
+    Doubtful,
+    OverHalf,
 }
 
 /// A job that is small enough to forecast at once.
@@ -219,6 +231,10 @@ impl Model {
     }
 
     fn stays_under_half(&self) -> bool {
+        self.outlook() == Outlook::UnderHalf
+    }
+
+    fn outlook(&self) -> Outlook {
         let size = |sample| self.sizes[sample as usize].1;
         let sizes = SizeProfile::of(self.sizes.len() as u32, |id| self.sizes[id as usize].0).compressed(size);
         let slice_bytes = sizes.bytes() as f64 / f64::from(self.workers);
@@ -240,7 +256,7 @@ impl Model {
         let epochs = settling + (affordable as u32).clamp(MIN_EPOCHS, MAX_EPOCHS);
         // The global pool would leave a thread for each core behind, in processes that run for months.
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
-        let Ok(epochs) = pool.install(|| plan_epochs(&job, epochs)) else { return false };
+        let Ok(epochs) = pool.install(|| plan_epochs(&job, epochs)) else { return Outlook::Doubtful };
         let order_bytes = MAX_ORDER_BYTES * f64::from(self.workers);
         let cost =
             |epoch: &Figures| (epoch.link_bytes as f64 + order_bytes) / epoch.uncoded_bytes.max(1) as f64;
@@ -251,8 +267,14 @@ impl Model {
         let moved_bytes = job.spec.sizes.bytes() as f64 - slice_bytes;
         let plain = bytes_of_a_plain_step(&job) / moved_bytes.max(1.0);
         let at_a_restart = mean * (1.0 - of_step).max(0.0) + plain * of_corpus;
-        costs.iter().all(|&cost| cost <= MAX_PLANNED_COST)
-            && (mean + DEVIATIONS * deviation).max(at_a_restart) <= 0.5
+        let worst = costs.iter().copied().fold(0.0, f64::max);
+        if worst > 0.5 {
+            Outlook::OverHalf
+        } else if worst > MAX_PLANNED_COST || (mean + DEVIATIONS * deviation).max(at_a_restart) > 0.5 {
+            Outlook::Doubtful
+        } else {
+            Outlook::UnderHalf
+        }
     }
 }
 
@@ -293,7 +315,10 @@ mod tests {
 
     #[test]
     fn disks_far_below_the_layout_are_warned_of() {
-        assert_eq!(of(12, 1200, 10_000, Some(1_300_000)), Some(Caveat::SmallDisk { slices: 1.3 }));
+        assert_eq!(
+            of(12, 1200, 10_000, Some(1_300_000)),
+            Some(Caveat::SmallDisk { slices: 1.3, is_certain: true })
+        );
         assert_eq!(of(12, 1200, 10_000, Some(3_000_000)), None);
     }
 
@@ -309,7 +334,7 @@ mod tests {
     #[test]
     fn light_samples_need_a_disk_nearer_to_the_layout_than_heavy_ones() {
         assert_eq!(of(12, 1200, 10_000, Some(2_400_000)), None);
-        assert_eq!(of(12, 1200, 100, Some(24_000)), Some(Caveat::SmallDisk { slices: 2.4 }));
+        assert!(matches!(of(12, 1200, 100, Some(24_000)), Some(Caveat::SmallDisk { slices: 2.4, .. })));
     }
 
     #[test]

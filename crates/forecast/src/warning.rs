@@ -41,7 +41,7 @@ impl Warning {
     /// Whether the disks would keep the promise of half, and only the job's own `--spare` is in the way. That is part
     /// of a job's identity, so it can be put right only before the job begins.
     pub fn forbids_a_new_job(&self) -> bool {
-        matches!(*self, Self::OverHalf(Caveat::SmallDisk { slices }) if 1.0 + fitting_spare(slices) >= PROMISED_DISK_SLICES)
+        matches!(*self, Self::OverHalf(Caveat::SmallDisk { slices, is_certain: true }) if 1.0 + fitting_spare(slices) >= PROMISED_DISK_SLICES)
     }
 }
 
