@@ -16,18 +16,21 @@ trainer's reads raised `SliceExpired`. And when a notebook opened the current ep
 - *A request counts for as long as its trainer is connected* (`trainers/barrier.rs`). Only once it has hung up can a later word of the same rank take it back.
   A look at a slice that all ranks have given up waits, and raises `SliceExpired` at the release.
 
-The first form of this had two faults. A worker that came back on an older record served the slice before the one that its trainers had just been given, which the fault run saw.
-So a hand-over now waits until the record names the right slice, and a process expires its own earlier slices when it gets another. And an old request that was still connected
+The first form of this had two faults. A restarted worker took the release in its record for one that trainers might still have. So on an old disk it served the slice before the one that
+they had just been given. The fault run saw that now and then; with its trainers slowed down, 12 `roll_back` faults gave 10 stale reads. Now only a slice that the record names as *gone back to* outlasts a release
+after a restart, and a hand-over waits until the record says so, or no longer does. 24 such faults then gave none. We also tried to have a process expire its own earlier slices.
+That helped no other process, and hid the worker from every test of expiry. And an old request that was still connected
 could take the slice from a later one of the same rank; it no longer counts once that has been released.
 
 We weighed two other ways. To hand the slice back only once a quorum has heard would make an ordinary restart of trainers need the master. To make reads wait until the epoch is
 released again hangs them if the other trainers have gone on.
 
 **Cost.** Only where the race is lost. The disk does not keep the released slice for later, so up to a slice is fetched again; if all trainers went back, up to two passes.
-The worker's record may name a second release.
+The worker's record may name a second release, so a request that is taken back waits for one save of it.
 
-**What is left.** A worker that loses its disk while it serves such a slice knows nothing of it, and reads then raise `SliceExpired`. Between the calls of a trainer that
+**What is left.** A worker that loses its disk while it serves such a slice knows nothing of it, and reads then raise `SliceExpired`. So does one that restarts twice, before the trainers go back and
+again before it hears of the release. An old disk from just after they went back looks exactly like a restart at that moment, so it serves that slice again. Between the calls of a trainer that
 polls, a look with the same rank cannot be told from a restart, and costs what that does. A look that names an epoch other than the current one is a request like any other.
 
-**Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and the two after it. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`.
+**Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and the five after it. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`.
 The simulation's judge now fails any run in which a slice that was handed over expires before all ranks have asked for another.

@@ -52,7 +52,7 @@ def test_a_trainer_that_asked_for_the_next_epoch_can_go_back_to_the_current(up, 
     assert_whole(parts, corpus)
 
 
-def go_back_during_a_release(cluster, disks, workers):
+def go_back_during_a_release(cluster, disks, workers, restarted=()):
     """The master dies as it saves the release of epoch 1, and completes it after these have gone back."""
     cluster.epoch(0)
     wait_until(lambda: cluster.status()["epochs"][0]["payload_bytes"], "the master has no more to save")
@@ -69,9 +69,13 @@ def go_back_during_a_release(cluster, disks, workers):
         cluster.signal("m0", signal.SIGKILL)
         is_dead.set()
     parts = cluster.epoch(0, workers)
+    for worker in restarted:
+        cluster.kill(worker)
+        cluster.restart(worker)
     wait_until(lambda: not is_running(cluster.nodes["m0"]["pid"]), "the master is dead")
     cluster.restart("m0")
-    wait_until(lambda: all(cluster.connect(it).job().epoch == 1 for it in cluster.workers), "it is released")
+    for worker in map(cluster.connect, cluster.workers):
+        wait_until(lambda worker=worker: (job := worker.job()) and job.epoch == 1, "it is released")
     return parts
 
 
@@ -101,16 +105,36 @@ def test_a_slice_that_trainers_have_gone_back_to_outlasts_a_wipe(up, corpus, dis
     assert read == [corpus[key] for key in part.keys]
 
 
-def test_an_old_disk_does_not_bring_back_a_slice_that_trainers_have_left(up):
-    cluster = up(3)
-    old, folder = cluster.epoch(0)["w0"], Path(cluster.nodes["w0"]["dir"])
+def test_a_slice_that_trainers_have_gone_back_to_outlasts_a_restart_before_the_release(up, corpus, disks):
+    cluster = up(3, environment=disks.environment)
+    part = go_back_during_a_release(cluster, disks, ["w0"], restarted=["w0"])["w0"]
+    assert list(part) == [corpus[key] for key in part.keys]
+    assert_whole(cluster.epoch(1), corpus)
+
+
+def assert_an_old_disk_brings_nothing_back(cluster, old):
+    folder = Path(cluster.nodes["w0"]["dir"])
     header = (folder / "reshuffle.header").read_bytes()
     cluster.epoch(1)
     cluster.kill("w0")
     (folder / "reshuffle.header").write_bytes(header)
     cluster.restart("w0")
-    with pytest.raises(reshuffle.SliceExpired):
-        old[0]
+    read = None
+    with contextlib.suppress(reshuffle.SliceExpired):
+        read = old[0]
+    assert read is None
+
+
+def test_an_old_disk_does_not_bring_back_a_slice_that_trainers_have_left(up):
+    cluster = up(3)
+    assert_an_old_disk_brings_nothing_back(cluster, cluster.epoch(0)["w0"])
+
+
+def test_an_old_disk_does_not_bring_back_a_slice_that_trainers_went_back_to_and_then_left(up):
+    cluster = up(3)
+    cluster.epoch(0)
+    assert_waits(cluster, "w0", 1)
+    assert_an_old_disk_brings_nothing_back(cluster, cluster.connect("w0").epoch(0, PATIENCE_S))
 
 
 def test_trainers_that_go_back_after_a_release_join_one_that_went_back_before(up, corpus, disks):

@@ -9,28 +9,10 @@ from typing import Any, SupportsIndex, TypeVar, overload
 
 from reshuffle import _native
 from reshuffle._checkpoint import remember_job
-from reshuffle.errors import SliceExpired
 
 T = TypeVar("T")
 
 _open_slices: weakref.WeakSet[_native.Slice] = weakref.WeakSet()
-
-
-_unexpired: "weakref.WeakValueDictionary[int, Slice]" = weakref.WeakValueDictionary()
-
-
-def slices_so_far() -> "list[Slice]":
-    return [part for reference in _unexpired.valuerefs() if (part := reference()) is not None]
-
-
-def expire(earlier: "list[Slice]", new: "Slice") -> None:
-    """Expires the slices that this process had from a worker before it asked, if it was given another.
-
-    The worker would refuse their reads too, unless it came back on an old disk that has them as the last.
-    """
-    for old in earlier:
-        if old._socket == new._socket and old.lease != new.lease:
-            _unexpired.pop(id(old), None)
 
 
 def _close_files() -> None:
@@ -132,15 +114,7 @@ class Slice(Samples):
 
     def __init__(self, socket: str, native: _native.Slice, tied_to: str | None = None) -> None:
         super().__init__(socket, native)
-        _unexpired[id(self)] = self
         self._tie = f"@{tied_to}" if tied_to else ""
-
-    def _fetch(self, position: int) -> bytes:
-        if id(self) not in _unexpired:
-            raise SliceExpired(
-                "this slice was given up when another epoch was requested; read from the new one"
-            )
-        return super()._fetch(position)
 
     @classmethod
     def reopen(cls, socket: str, lease: int) -> "Slice":

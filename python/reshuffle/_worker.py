@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from reshuffle import _native
 from reshuffle._checkpoint import check_job, split
 from reshuffle._progress import Progress, ProgressDisplay
-from reshuffle._slice import Slice, expire, slices_so_far
+from reshuffle._slice import Slice
 from reshuffle._validation import ValidationPart
 
 SOCKET_VARIABLE = "RESHUFFLE_SOCKET"
@@ -98,7 +98,6 @@ class Worker:
                 on_wait(now)
 
         names = None if members is None else list(members)
-        earlier = slices_so_far()
         early_from = first_position if early_start else None
         stages, saved_in = split(checkpoint)
         # Asking gives up the present slice, so refuse before that if the worker knows its job already.
@@ -109,9 +108,7 @@ class Worker:
         finally:
             display.clear()
         check_job(checkpoint, native.job)
-        part = Slice(self.socket, native, saved_in)
-        expire(earlier, part)
-        return part
+        return Slice(self.socket, native, saved_in)
 
     def validation(
         self, timeout: float | None = None, *, members: Iterable[str] | None = None

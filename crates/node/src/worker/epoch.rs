@@ -37,6 +37,8 @@ pub struct EpochState {
     /// The release before the last, if this process has seen it.
     earlier_release: Option<Release>,
     in_hand: InHand,
+    /// All local ranks have asked for another since the last release, so the next may come whatever they say now.
+    has_asked: bool,
     /// Absent while a new master has yet to set one.
     pub goal: Option<Goal>,
     /// What the cache is, or is about to be, planned for. Absent until a master has spoken, since what the disk
@@ -73,7 +75,7 @@ enum Phase {
 enum InHand {
     /// They have none, or all have asked for another.
     Nothing,
-    /// They may have had it before this process began, and none has been heard from since.
+    /// The record says that they had gone back to it, and none has been heard from since this process began.
     Perhaps(Release),
     Reading(Release),
 }
@@ -102,7 +104,8 @@ impl EpochState {
             name,
             disk,
             memory,
-            in_hand: job.release.clone().map_or(InHand::Nothing, InHand::Perhaps),
+            in_hand: InHand::Nothing,
+            has_asked: false,
             job,
             seal: None,
             awaits_save: true,
@@ -121,14 +124,15 @@ impl EpochState {
         }
     }
 
-    /// For the worker's record: the release that trainers have, unless that is the last.
+    /// For the worker's record: the release that trainers have gone back to. Only that outlasts a later release
+    /// after a restart. Any other may be from an old disk, and trainers may have left it long ago.
     pub fn held_over(&self) -> Option<&Release> {
-        self.in_hand.release().filter(|release| release.serial != self.job.serial())
+        self.in_hand.release().filter(|release| self.has_asked || release.serial != self.job.serial())
     }
 
     pub fn restore_held_over(&mut self, release: Option<Release>) {
         if let Some(release) = release {
-            self.in_hand = InHand::Perhaps(release);
+            (self.in_hand, self.has_asked) = (InHand::Perhaps(release), true);
         }
     }
 
@@ -145,6 +149,7 @@ impl EpochState {
 
     /// All local ranks have asked for another.
     pub fn let_go_of_the_slice(&mut self) {
+        self.has_asked = true;
         self.set_in_hand(InHand::Nothing);
     }
 
@@ -279,6 +284,7 @@ impl EpochState {
         let known = self.job.release.clone();
         self.job.apply_release(release);
         if self.job.release != known {
+            self.has_asked = false;
             self.earlier_release = known.filter(|known| known.serial + 1 == self.job.serial());
         }
         // A release without this worker ends its slice, as does one of another history.

@@ -24,7 +24,7 @@ pub struct JobRecord {
     pub state: JobState,
     pub discards: SavedDiscards,
     pub seal: Option<(Term, Seal)>,
-    /// The release that trainers have, unless that is the last.
+    /// The release that trainers have gone back to, after they had asked for another.
     pub held_over: Option<Release>,
 }
 
