@@ -114,6 +114,12 @@ fn seeds_that_have_failed_pass() {
     }
 }
 
+/// The judge took a lease that had been refused for that of a slice held over.
+#[test]
+fn a_lease_that_is_refused_after_a_wipe_holds_nothing_over() {
+    assert_eq!(run(3381).err(), None);
+}
+
 /// Every worker's first fetch went to the same relay.
 #[test]
 fn workers_that_all_fetch_at_once_use_all_relays() {

@@ -399,6 +399,9 @@ impl WorkerWatch {
                 let leased = self.leases.get(&lease).cloned();
                 self.serves(|it| Some(it) == leased.as_ref(), slices)?;
             }
+            (Response::Refused(Refusal::Expired), Some(lease)) => {
+                self.process.held_over.take_if(|(held, _)| Some(&*held) == self.leases.get(&lease));
+            }
             _ => {}
         }
         let (known, name) = (&self.process, &self.name);
