@@ -215,8 +215,13 @@ proptest! {
         // Another version's number before another body is how a later version's header looks, and is refused.
         let (number, body) = split_header(&files.header);
         let (own_number, own_body) = split_header(&disk.snapshot().header);
-        prop_assume!(number.is_none() || number == own_number || body == own_body);
         disk.restore(&files);
+        if number.is_some() && number != own_number && body != own_body {
+            let opened = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 2);
+            prop_assert!(matches!(opened, Err(OpenError::UnknownVersion { .. })), "it is not refused");
+            prop_assert_eq!(disk.snapshot(), files);
+            return Ok(());
+        }
 
         let mut store = open(&disk);
         for id in ids(&store) {
