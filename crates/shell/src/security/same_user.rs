@@ -44,6 +44,13 @@ pub fn check_caller(socket: &impl AsFd) -> io::Result<()> {
 
 /// As [`check_caller`], for a socket that we have connected.
 pub fn check_dialled(socket: &impl AsFd) -> io::Result<()> {
+    check_dialled_with(find, socket)
+}
+
+fn check_dialled_with(
+    find: impl Fn(SocketAddr, SocketAddr) -> io::Result<Option<KernelSocket>>,
+    socket: &impl AsFd,
+) -> io::Result<()> {
     let (ours, theirs) = ends(socket)?;
     let refusal = || SecurityError::OtherUser(theirs.to_string());
     // In this order: a connection that waits to be accepted after that has waited at this very listener.
@@ -53,11 +60,15 @@ pub fn check_dialled(socket: &impl AsFd) -> io::Result<()> {
     }
     let other_end = find(theirs, ours)?.ok_or_else(hung_up)?;
     ends(socket)?;
-    match other_end.holder() {
-        Some(user) => trust(user, refusal()),
-        None if listener.is_some() && matches!(other_end.state, ESTABLISHED | SYN_RECEIVED) => Ok(()),
-        None => Err(hung_up()),
+    if let Some(user) = other_end.holder() {
+        return trust(user, refusal());
     }
+    // gVisor lists no socket that is in nobody's hands. Our own end then tells one that waits from one that has closed.
+    let state = match other_end.state {
+        LISTENING => find(ours, theirs)?.ok_or_else(hung_up)?.state,
+        state => state,
+    };
+    if listener.is_some() && matches!(state, ESTABLISHED | SYN_RECEIVED) { Ok(()) } else { Err(hung_up()) }
 }
 
 impl KernelSocket {
@@ -192,7 +203,10 @@ fn parse_address(text: &str) -> Option<SocketAddr> {
 
 #[cfg(test)]
 mod tests {
-    use std::{io::Write, net::TcpStream};
+    use std::{
+        io::{Read, Write},
+        net::TcpStream,
+    };
 
     use super::*;
 
@@ -222,6 +236,21 @@ mod tests {
             let dialled = dial();
             listener.accept().unwrap().0.write_all(b"an order").unwrap();
             assert!(check_dialled(&dialled).is_err());
+        }
+    }
+
+    #[test]
+    fn a_dial_passes_before_the_accept_where_only_held_sockets_are_listed() {
+        let as_gvisor = |local, remote| match find(local, remote)? {
+            Some(socket) if !socket.is_held => find(local, nowhere(local)),
+            found => Ok(found),
+        };
+        for listener in listeners() {
+            let mut dialled = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            check_dialled_with(as_gvisor, &dialled).unwrap();
+            listener.accept().unwrap().0.write_all(b"an order").unwrap();
+            dialled.read_to_end(&mut Vec::new()).unwrap();
+            assert!(check_dialled_with(as_gvisor, &dialled).is_err());
         }
     }
 
