@@ -1,5 +1,6 @@
 """The files in deploy/, on loopback. `make test-schedulers` also puts them through systemd and Slurm."""
 
+import json
 import os
 import re
 import shlex
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, free_port, in_parallel
+from cluster import PATIENCE_S, free_port, in_parallel, wait_until
 
 DEPLOY = Path(__file__).parents[1] / "deploy"
 
@@ -32,7 +33,9 @@ def start(tmp_path):
         process.wait(PATIENCE_S)
 
 
-def test_the_systemd_units_command_and_settings_run_a_job(start, tmp_path, corpus):
+@pytest.fixture
+def unit(tmp_path, corpus):
+    """`unit("relay")` is the systemd unit's command, on its settings."""
     settings = (DEPLOY / "systemd/job.toml").read_text()
     for there, here in {
         "s3://bucket/train": tmp_path / "corpus",
@@ -50,17 +53,36 @@ def test_the_systemd_units_command_and_settings_run_a_job(start, tmp_path, corpu
     unit = (DEPLOY / "systemd/reshuffle@.service").read_text()
     command = re.search(r"^ExecStart=/usr/local/bin/(.*)", unit, re.MULTILINE)[1]
     command = command.replace("/etc/reshuffle", str(tmp_path))
+    return lambda role: shlex.split(command.replace("%i", role))
+
+
+def test_the_systemd_units_command_and_settings_run_a_job(start, unit, tmp_path, corpus):
     for role in ["master", "relay", "sender"]:
-        start(shlex.split(command.replace("%i", role)), RESHUFFLE_NAME="head")
+        start(unit(role), RESHUFFLE_NAME="head")
     hosts = [f"gpu{number}" for number in range(4)]
     for host in hosts:
-        start(shlex.split(command.replace("%i", "worker")), RESHUFFLE_NAME=host, RESHUFFLE_DIR=host)
+        start(unit("worker"), RESHUFFLE_NAME=host, RESHUFFLE_DIR=host)
 
     def first_slice(host):
         return reshuffle.connect(tmp_path / host / "worker.sock", timeout=PATIENCE_S).epoch(0, PATIENCE_S)
 
     parts = in_parallel(first_slice, hosts)
     assert {key: part[place] for part in parts for place, key in enumerate(part.keys)} == corpus
+
+
+@pytest.mark.parametrize("role", ["sender", "relay", "worker"])
+def test_a_unit_that_starts_outlasts_a_stranger_at_its_masters_address(start, unit, tmp_path, capfd, role):
+    subprocess.run(["reshuffle", "credentials", tmp_path / "theirs"], check=True)
+    start(unit("master"), RESHUFFLE_CREDENTIALS=tmp_path / "theirs")
+    start(unit(role), RESHUFFLE_NAME="gpu0")
+    lines = []
+
+    def complaints():
+        lines.extend(capfd.readouterr().err.splitlines())
+        return [line for line in lines if "has other credentials" in line]
+
+    wait_until(complaints, "it has met him")
+    assert json.loads(complaints()[0])["level"].lower() == "warn"
 
 
 def test_a_warning_to_every_process_of_the_batch_scripts_step_ends_none(tmp_path, corpus):

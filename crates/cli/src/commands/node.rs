@@ -22,6 +22,9 @@ pub struct FollowerFlags {
     // TOML lets no file have both a key `master` and a section `[master]`, hence the alias.
     #[arg(long = "master", alias = "master-address", value_name = "HOST:PORT", required = true, value_delimiter = ',', value_parser = flags::address)]
     masters: Vec<String>,
+    /// Wait for the master, rather than exit, if what answers there has other credentials or is another user's
+    #[arg(long)]
+    keep_trying: bool,
     #[command(flatten)]
     metrics: MetricsFlag,
     #[command(flatten)]
@@ -33,6 +36,9 @@ impl FollowerFlags {
     pub fn begin(self, role: Role, name: String) -> Result<(Identity, Network, Vec<String>)> {
         let (identity, mut network) = begin(role, name, &self.security)?;
         network.expect_masters(BTreeSet::from_iter(&self.masters).len());
+        if self.keep_trying {
+            network.outlast_strangers();
+        }
         // A standby that may not be dialled is better found now than when it is needed.
         for master in &self.masters {
             network.security().permit_later(master)?;
