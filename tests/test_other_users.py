@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import socket
 import struct
 import subprocess
@@ -160,6 +161,67 @@ def test_no_output_follows_another_users_link(up, tmp_path, public, precious):
 
 
 @pytest.mark.root
+def test_nothing_is_taken_from_credentials_settings_or_a_manifest_that_another_user_has_planted(
+    corpus, tmp_path, public
+):
+    (theirs := public / "job").mkdir()
+    (theirs / "job.toml").touch()
+    assert reshuffle("credentials", theirs / "keys").returncode == 0
+    assert reshuffle("index", tmp_path / "corpus", "--manifest", theirs / "manifest").returncode == 0
+    give_away(theirs)
+    job = ("--corpus", tmp_path / "corpus", "--manifest", theirs / "manifest")
+    for command in [
+        ("run", *job, "--dir", tmp_path / "disk", "--port", free_port(), "--", "true"),
+        ("sender", *job, "--master", "127.0.0.1:1"),
+        ("credentials", theirs / "keys"),
+        ("status", "127.0.0.1:1", "--credentials", theirs / "keys"),
+        ("status", "127.0.0.1:1", "--config", theirs / "job.toml"),
+    ]:
+        assert f"{theirs} belongs to another user" in refusal(*command)
+
+
+@pytest.mark.root
+def test_a_mounted_volume_can_be_used_where_statx_does_not_tell_of_mounts(tmp_path, public):
+    (volume := public / "a volume").mkdir()
+    give_away(volume)
+    old_kernel = ["strace", "-f", "-o", "/dev/null", "-e", "inject=statx:error=ENOSYS"]
+    command = [*old_kernel, "reshuffle", "credentials", volume / "keys"]
+    assert subprocess.run(command, timeout=PATIENCE_S).returncode == 2
+    mounted = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$0" && exec "$@"', volume]
+    subprocess.run([*mounted, *command], check=True, timeout=PATIENCE_S)
+
+
+@pytest.mark.root
+def test_in_a_user_namespace_roots_links_and_folders_can_be_used_but_no_planted_ones():
+    user = OTHER_USER - 1
+    # That user must be able to reach it, which he cannot under tmp_path.
+    with tempfile.TemporaryDirectory(dir="/tmp") as roots:
+        os.chmod(roots, 0o755)
+        program = shutil.copy(shutil.which("reshuffle"), roots)
+        (own := Path(roots, "job-7")).mkdir(mode=0o755)
+        os.chown(own, user, -1)
+        (own / "scratch").symlink_to(".")
+        (own / "chart.svg").symlink_to("elsewhere.svg")
+        (public := Path(roots, "public")).mkdir()
+        public.chmod(0o1777)
+        (public / "folder").mkdir()
+        (public / "folder/link").symlink_to(own)
+        (public / "link").symlink_to(own)
+        give_away(public / "folder", public / "folder/link", public / "link")
+
+        def contained(*command):
+            argv = ["unshare", "--map-root-user", program, *command]
+            options = {"user": user, "group": user, "cwd": "/", "timeout": PATIENCE_S}
+            return subprocess.run(argv, capture_output=True, text=True, **options)
+
+        plan = ("plan", "--workers", "4", "--samples", "100", "--sample-size", "1KB", "--svg")
+        for done in (contained("credentials", own / "scratch"), contained(*plan, own / "chart.svg")):
+            assert done.returncode == 0, done.stderr
+        for planted in ("folder/keys", "folder/link/keys", "link/keys"):
+            assert "belongs to another user" in contained("credentials", public / planted).stderr
+
+
+@pytest.mark.root
 def test_a_teams_folder_a_shared_one_and_a_mounted_volume_can_be_used(corpus, tmp_path, public):
     for theirs in (team := tmp_path / "team", public / "run-0", volume := tmp_path / "volume"):
         theirs.mkdir()
@@ -187,6 +249,19 @@ def test_a_trainer_talks_to_another_users_socket_only_as_one_of_its_group():
             connect(path)
 
 
+@pytest.mark.root
+@pytest.mark.parametrize("trainer", [0, OTHER_USER - 1], ids=["root", "one of his group"])
+def test_no_trainer_talks_to_a_planted_socket(trainer):
+    with tempfile.TemporaryDirectory(dir="/tmp") as public, socket.socket(socket.AF_UNIX) as impostor:
+        os.chmod(public, 0o1777)
+        with as_user(OTHER_USER):
+            impostor.bind(path := f"{public}/worker.sock")
+            impostor.listen()
+        os.chmod(path, 0o660)
+        with contextlib.suppress(Unreachable), as_user(trainer):
+            assert not connect(path)
+
+
 def test_a_worker_follows_no_link_named_as_its_lease(tmp_path, precious):
     (tmp_path / "w0").mkdir()
     (tmp_path / "w0/lease").symlink_to(precious)
@@ -196,6 +271,14 @@ def test_a_worker_follows_no_link_named_as_its_lease(tmp_path, precious):
         )
         assert worker.poll() == 2
         assert "lease" in worker.stderr.read()
+
+
+def test_no_umask_lets_everybody_change_a_launchs_files(corpus, tmp_path):
+    job = ["--corpus", tmp_path / "corpus", "--dir", tmp_path / "disk", "--port", str(free_port())]
+    subprocess.run(["reshuffle", "run", *job, "--", "true"], umask=0, check=True, timeout=PATIENCE_S)
+    files = [path for path in (tmp_path / "disk").rglob("*") if not path.is_symlink()]
+    assert any(path.name == "job.json" for path in files)
+    assert [path for path in files if mode(path) & 0o002] == []
 
 
 def test_a_staged_corpus_is_closed_to_other_users_even_if_it_was_open(folder, tmp_path):

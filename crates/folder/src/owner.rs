@@ -18,6 +18,7 @@ use rustix::{
 };
 
 pub(crate) const WRITABLE_BY_ALL: u32 = 0o002;
+const WRITABLE_BY_OTHERS: u32 = 0o022;
 /// Begins the name of a file that lives for a moment, unless its process dies just then.
 pub(crate) const PROBE: &str = ".reshuffle-probe-";
 /// As many as the kernel follows in one path.
@@ -52,9 +53,9 @@ pub fn refuse_planted(path: &Path) -> io::Result<()> {
     while let Some(path) = paths.pop() {
         for step in path.ancestors().filter(|step| step.file_name().is_some()) {
             let (Ok(found), Some(parent)) = (step.symlink_metadata(), step.parent()) else { continue };
-            let is_exposed =
-                fs::metadata(parent)?.mode() & WRITABLE_BY_ALL != 0 || (found.is_symlink() && step == path);
-            if is_exposed && !is_ours(step, &found) {
+            let is_exposed = fs::metadata(parent)?.mode() & WRITABLE_BY_ALL != 0
+                || (found.is_symlink() && step == path && !is_trusted_link(step, &found));
+            if is_exposed && !is_ours(step, &found) && !may_be_roots_on_the_way(step, &path) {
                 return Err(not_ours(step));
             }
             if found.is_symlink() {
@@ -89,17 +90,18 @@ pub fn withhold(path: &Path, permissions: u32) -> io::Result<()> {
     }
 }
 
-/// Options that refuse to open a link, which would lead our writes into somebody's file.
+/// Options that refuse to open a link, which would lead our writes into somebody's file. Whatever the umask, a
+/// new file is not writable by all.
 pub fn no_follow() -> OpenOptions {
     let mut options = File::options();
-    options.custom_flags(OFlags::NOFOLLOW.bits() as i32);
+    options.custom_flags(OFlags::NOFOLLOW.bits() as i32).mode(0o666 & !WRITABLE_BY_ALL);
     options
 }
 
 /// Opens a file that the user has named for writing, and keeps what it holds. It may be a link of the user's own, such
 /// as `/dev/stdout`, but none that was planted, even just after the check.
 pub fn open_output(path: &Path) -> io::Result<File> {
-    let is_own_link = path.symlink_metadata().is_ok_and(|found| found.is_symlink() && is_ours(path, &found));
+    let is_own_link = path.symlink_metadata().is_ok_and(|found| is_trusted_link(path, &found));
     refuse_planted(path)?;
     let mut options = if is_own_link { File::options() } else { no_follow() };
     options.write(true).create(true).truncate(false).open(path)
@@ -139,9 +141,51 @@ fn is_ours(path: &Path, found: &Metadata) -> bool {
         || folder.and_then(owner_of_new_files) == Some(found.uid())
 }
 
+/// In a user namespace root has the number of every other outsider, and so has /proc.
+fn may_be_roots(found: &Metadata) -> bool {
+    fs::metadata("/proc").is_ok_and(|roots| roots.uid() == found.uid())
+}
+
+/// Whether it is a link of ours, or may be root's and lies where only one user can write, as `/dev/stdout` does.
+fn is_trusted_link(path: &Path, found: &Metadata) -> bool {
+    let is_guarded =
+        || fs::metadata(path.with_file_name(".")).is_ok_and(|folder| folder.mode() & WRITABLE_BY_OTHERS == 0);
+    found.is_symlink() && ((may_be_roots(found) && is_guarded()) || is_ours(path, found))
+}
+
+/// Whether `path` goes on from `step` to a folder of our own, through folders that may be root's and that we cannot
+/// write to. Only root can give a folder away, as a scheduler does with a job's.
+fn may_be_roots_on_the_way(step: &Path, path: &Path) -> bool {
+    let mut onwards: Vec<_> = path.ancestors().take_while(|next| next.starts_with(step)).collect();
+    onwards.reverse();
+    let mut folders = onwards.iter().map_while(|next| next.symlink_metadata().ok().filter(Metadata::is_dir));
+    folders
+        .find(|found| !may_be_roots(found) || found.mode() & WRITABLE_BY_OTHERS != 0)
+        .is_some_and(|it| it.uid() == geteuid().as_raw())
+}
+
 fn is_mount_point(path: &Path) -> bool {
-    statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::empty())
-        .is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+    match statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::empty()) {
+        Ok(found) if found.stx_attributes_mask.contains(StatxAttributes::MOUNT_ROOT) => {
+            found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+        }
+        // Linux before 5.8 and some sandboxes do not say.
+        _ => is_in_mount_table(path).unwrap_or(false),
+    }
+}
+
+fn is_in_mount_table(path: &Path) -> Option<bool> {
+    let path = std::path::absolute(path).ok()?;
+    let path = path.parent()?.canonicalize().ok()?.join(path.file_name()?);
+    let escape = |&byte: &u8| match byte {
+        b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
+        _ => vec![byte],
+    };
+    let listed: Vec<u8> = path.as_os_str().as_encoded_bytes().iter().flat_map(escape).collect();
+    let table = fs::read("/proc/self/mountinfo").ok()?;
+    Some(
+        table.split(|&byte| byte == b'\n').any(|row| row.split(|&byte| byte == b' ').nth(4) == Some(&listed)),
+    )
 }
 
 /// Whom the file system takes us for. NFS may turn root into nobody, and SMB gives all files one owner.

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
     sync::atomic::Ordering::Relaxed,
 };
@@ -47,7 +47,7 @@ impl Folder {
 /// Writes `bytes` over the file, without syncing. That keeps its blocks, where truncating it first would let
 /// a neighbour take them.
 pub fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<File> {
-    let file = no_follow().write(true).create(true).truncate(false).open(path)?;
+    let file = no_follow().write(true).create(true).truncate(false).mode(0o644).open(path)?;
     // In a volume that all can write to, somebody else may have made it since the claim.
     refuse_intruder(path)?;
     file.write_all_at(bytes, 0)?;

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ffi::OsString, fs, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Arg, Command};
+use reshuffle_folder::refuse_planted;
 use toml::{Table, Value};
 
 use super::{Setting, flags, names};
@@ -19,7 +20,8 @@ pub struct SettingsFile {
 impl SettingsFile {
     pub fn read(path: &Path, program: &Command) -> Result<Self> {
         let mut file = Self { path: path.display().to_string(), values: BTreeMap::new() };
-        let text = fs::read_to_string(path)
+        let text = refuse_planted(path)
+            .and_then(|()| fs::read_to_string(path))
             .map_err(|error| anyhow!("cannot read the settings in {}: {error}; check --config", file.path))?;
         file.parse(&text, program).with_context(|| path.display().to_string())?;
         Ok(file)

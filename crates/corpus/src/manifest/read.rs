@@ -31,14 +31,16 @@ pub(super) struct Opened {
 impl Manifest {
     /// Reads only the summary, whatever the number of samples.
     pub fn open(path: &Path) -> Result<Self, CorpusError> {
-        let file = open_without_blocking(path).map_err(|cause| {
-            let remedy = "run `reshuffle index` on the corpus";
-            CorpusError::unusable(
-                format!("manifest {}", shown(path)),
-                format!("cannot be opened: {cause}"),
-                remedy,
-            )
-        })?;
+        let file = reshuffle_folder::refuse_planted(path)
+            .and_then(|()| open_without_blocking(path))
+            .map_err(|cause| {
+                let remedy = "run `reshuffle index` on the corpus";
+                CorpusError::unusable(
+                    format!("manifest {}", shown(path)),
+                    format!("cannot be opened: {cause}"),
+                    remedy,
+                )
+            })?;
         let mut header = [0; HEADER_BYTES];
         if file.read_exact_at(&mut header, 0).is_err() || !header.starts_with(MAGIC) {
             return Err(CorpusError::unusable(

@@ -16,7 +16,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
     KeyUsagePurpose,
 };
-use reshuffle_folder::create_folder;
+use reshuffle_folder::{create_folder, refuse_planted};
 use reshuffle_node::master::Sealer;
 use reshuffle_wire::access::Role;
 use rustls::{
@@ -51,14 +51,14 @@ impl Credentials {
     /// Makes a part for every role in `dir`. Overwrites nothing, since a running job may depend on it.
     pub fn create(dir: &Path) -> Result<(), String> {
         let shown = dir.display();
+        let unwritable = |error| format!("cannot write in {shown}: {error}; give a folder you can write to");
+        refuse_planted(dir).map_err(unwritable)?;
         let mut names = Role::ALL.map(Role::name).into_iter().chain([CERTIFICATE]);
         if let Some(name) = names.find(|name| dir.join(name).exists()) {
             return Err(format!("{shown} already holds {name}; use those credentials, or give a new folder"));
         }
         for (role, files) in issue().map_err(|error| format!("cannot make a certificate: {error}"))? {
-            write_part(&dir.join(role.name()), &files).map_err(|error| {
-                format!("cannot write in {shown}: {error}; give a folder you can write to")
-            })?;
+            write_part(&dir.join(role.name()), &files).map_err(unwritable)?;
         }
         Ok(())
     }
@@ -161,7 +161,9 @@ fn configure(
 }
 
 fn read<T: PemObject>(part: &Path, name: &str) -> Result<T, String> {
-    let pem = fs::read(part.join(name)).map_err(|error| format!("{name}: {error}"))?;
+    let path = part.join(name);
+    let pem =
+        refuse_planted(&path).and_then(|()| fs::read(path)).map_err(|error| format!("{name}: {error}"))?;
     T::from_pem_slice(&pem).map_err(|_| format!("{name} is damaged"))
 }
 
