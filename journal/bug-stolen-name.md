@@ -10,7 +10,9 @@
 so the master has nothing to tell the two apart by. Giving the name to the older disk, or holding releases during a clash, would let a replaced machine that wakes up stop the job, and would
 not hinder an impostor while the real worker is down. It takes a certificate for each name.
 
-**Cost.** A worker that was replaced and still runs no longer exits by itself. If it gets the name back when its replacement or the master restarts, the job waits until it is stopped.
+**Cost.** A worker that was replaced and still runs no longer exits by itself. If it gets the name back when its replacement or the master restarts, the job waits until it is stopped:
+`test_a_replaced_worker_that_still_runs_leaves_the_name_to_its_replacement` is expected to fail. A process that has once been turned away could yield to any later one,
+but then an impostor could take the name from a real worker that is up, which is a wrong answer in place of a wait.
 
 **Tests.** `a_second_that_has_served_the_job_keeps_trying_and_the_status_shows_the_clash` in `crates/node/tests/namesakes.rs`.
 

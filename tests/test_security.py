@@ -8,6 +8,7 @@ import http.client
 import json
 import os
 import shutil
+import signal
 import socket
 import ssl
 import stat
@@ -16,7 +17,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, free_port, wait_until
+from cluster import PATIENCE_S, free_port, in_parallel, wait_until
+from reshuffle import Timeout, connect
 
 ROLES = ["master", "sender", "relay", "worker", "operator", "monitor"]
 SECRET = "s3cr3tW0rd"
@@ -236,6 +238,32 @@ def test_a_stranger_at_one_address_stops_no_node_that_restarts(up, corpus, ours)
     for name in ("r0", "s0", "w1"):
         restart(name, f"{stranger},{master}")
     assert delivered(cluster, 1) == sorted(corpus.items())
+
+
+def test_a_replaced_worker_that_still_runs_leaves_the_name_to_its_replacement(up, tmp_path):
+    cluster = up(2)
+    cluster.epoch(0)
+    argv, folder = cluster.nodes["w1"]["argv"][1:], tmp_path / "replacement"
+    argv[argv.index("--dir") + 1] = folder
+
+    def is_contested():
+        return "claims this name" in (cluster.worker_status("w1").get("problem") or "")
+
+    def slice_within(worker, epoch, seconds):
+        with contextlib.suppress(Timeout):
+            return worker.epoch(epoch, seconds)
+
+    cluster.signal("w1", signal.SIGSTOP)
+    with running(*argv):
+        connect(folder / "worker.sock", timeout=PATIENCE_S).epoch(0, PATIENCE_S)
+        cluster.signal("w1", signal.SIGCONT)
+        wait_until(is_contested, "the old one has been turned away")
+    wait_until(
+        lambda: cluster.worker_status("w1").get("presence") == "live" and not is_contested(), "it is back"
+    )
+    with running(*argv):
+        workers = [cluster.connect("w0"), connect(folder / "worker.sock", timeout=PATIENCE_S)]
+        assert all(in_parallel(lambda worker: slice_within(worker, 1, 10), workers))
 
 
 @pytest.mark.parametrize(
