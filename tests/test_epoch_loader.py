@@ -6,7 +6,7 @@ Another batch size stands in for another number of machines: both change how man
 import json
 import pickle
 from contextlib import suppress
-from itertools import islice
+from itertools import islice, pairwise
 from pathlib import Path
 
 import pytest
@@ -431,6 +431,15 @@ def test_lightning_goes_on_with_an_epoch_that_a_stop_cut_short(lightning_parts, 
 
 
 @pytest.mark.filterwarnings("ignore")
+def test_another_fit_goes_on_also_with_a_new_data_module(lightning_parts, order):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, first = make_trainer(), make_module(), make_data()
+    for trainer.fit_loop.epoch_loop.max_steps, data in [(3, first), (16, make_data()), (-1, first)]:
+        trainer.fit(module, data)
+    assert module.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_lightning_may_stop_before_the_first_step_of_a_resumed_epoch(lightning_parts, order, tmp_path):
     import lightning
 
@@ -506,3 +515,135 @@ def test_the_hugging_face_trainer_trains_whole_epochs_after_a_short_rest(open_da
     saved = {"checkpoint": tmp_path / "checkpoint-9", "save_strategy": "no"}
     assert train(10, largest_batch=9, auto_find_batch_size=True, **saved) == order[90:]
     assert train(20, dataloader_drop_last=True, ignore_data_skip=True, **saved) == order[101:201]
+
+
+def resumed_after(batches, open_dataset):
+    """A new loader of batches of 8, with the state of a loop that has stepped on so many."""
+    saver, step = EpochLoader(DataLoader(open_dataset(), 8)), stepper()
+    for _ in islice(saver, batches):
+        step()
+    loader = EpochLoader(DataLoader(open_dataset(), 8))
+    loader.load_state_dict(saver.state_dict())
+    return loader
+
+
+def test_a_resumed_loop_is_known_to_step_before_its_first_gradient(open_dataset, order):
+    loader = resumed_after(5, open_dataset)
+    states = [loader.state_dict() for _ in islice(loader, 1)]
+    assert rest_after(states[0], open_dataset) == order[40:]
+
+
+def test_a_peek_at_all_that_a_resume_left_is_undone_by_naming_the_epoch(open_dataset, order):
+    loader = resumed_after(11, open_dataset)
+    list(islice(loader, 3))
+    loader.set_epoch(0)
+    assert numbers_in(loader) == order[88:101]
+
+
+def test_a_peek_at_all_that_a_resume_left_does_not_use_it_up(open_dataset, order):
+    loader = resumed_after(11, open_dataset)
+    list(islice(loader, 3))
+    assert numbers_in(loader) == order[88:101]
+
+
+def test_a_long_look_in_mid_pass_may_reach_the_end_of_a_resumed_epoch(open_dataset, order):
+    loader, step, trained = resumed_after(8, open_dataset), stepper(), []
+    saved = {}
+    for batch in islice(loader, 4):
+        list(islice(loader, 6))
+        saved[64 + len(trained)] = loader.state_dict()
+        trained += numbers_in([batch])
+        step()
+    assert trained == order[64:96]
+    for count, state in saved.items():
+        assert rest_after(state, open_dataset) == order[count:]
+
+
+def test_a_peek_that_stays_open_does_not_hold_a_short_rest_back(open_dataset, order):
+    """The rest's gradients wait for a step in the next epoch."""
+    loader = resumed_after(11, open_dataset)
+    next(_peek := iter(loader))
+    assert numbers_in(loader) + numbers_in(loader) == order[88:]
+
+
+def test_a_step_before_any_batch_does_not_stop_the_count_of_a_loop_with_no_optimizer(open_dataset, order):
+    loader = EpochLoader(DataLoader(open_dataset(), 8))
+    stepper()()
+    list(islice(loader, 5))
+    assert rest_after(loader.state_dict(), open_dataset) == order[40:]
+
+
+def test_a_first_step_is_noticed_though_a_warm_up_has_left_gradients(open_dataset, order):
+    loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
+    _optimizer = torch.optim.SGD(model.parameters())
+    model(torch.ones(1))["loss"].backward()
+    for batch in islice(loader, 2):
+        model(**batch)["loss"].backward()
+    assert rest_after(loader.state_dict(), open_dataset) == order
+
+
+def test_a_position_leaves_out_a_batch_that_a_wrapper_has_fetched_ahead(open_dataset, order):
+    loader, step = EpochLoader(DataLoader(open_dataset(), 8)), stepper()
+    for _batch, _next in islice(pairwise(loader), 5):
+        step()
+    assert rest_after(loader.state_dict(), open_dataset) == order[40:]
+
+
+def test_a_loop_that_counts_epochs_itself_resumes_after_batches_that_took_no_step(open_dataset, order):
+    loader, step = EpochLoader(DataLoader(open_dataset(), 8)), stepper()
+    for number, _ in enumerate(loader, 1):
+        if number % 4 == 0:
+            step()
+    resumed = EpochLoader(DataLoader(open_dataset(), 8))
+    resumed.load_state_dict(loader.state_dict())
+    assert numbers_in(resumed)[-101:] == order[101:]
+
+
+def test_a_position_follows_updates_by_hand_beside_an_optimizer_that_never_steps(open_dataset, order):
+    loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
+    optimizer = torch.optim.SGD(model.parameters())
+    for batch in islice(loader, 5):
+        optimizer.zero_grad()
+        model(**batch)["loss"].backward()
+        model.weight.data -= model.weight.grad
+    assert rest_after(loader.state_dict(), open_dataset) == order[40:]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("hook", ["on_train_batch_start", "on_train_batch_end", "on_train_epoch_end"])
+def test_lightning_resumes_a_module_that_has_no_optimizer(lightning_parts, order, tmp_path, hook):
+    import lightning
+
+    make_trainer, make_module, make_data = lightning_parts
+    saved, callback = {}, lightning.Callback()
+
+    class ByHand(make_module):
+        automatic_optimization = False
+
+        def configure_optimizers(self):
+            return None
+
+    def save(trainer, module, *_):
+        if len(module.model.trained_on) in (40, 101, 202):
+            saved[len(module.model.trained_on)] = path = tmp_path / f"{len(saved)}.ckpt"
+            trainer.save_checkpoint(path)
+
+    setattr(callback, hook, save)
+    make_trainer(callbacks=callback).fit(ByHand(), make_data())
+    for trained, path in saved.items():
+        make_trainer().fit(module := ByHand(), make_data(), ckpt_path=path)
+        assert module.model.trained_on == order[trained:]
+
+
+@pytest.mark.parametrize(("consumed", "processes"), [(96, 0), (72, 2)])
+def test_a_datasets_short_rest_outlasts_a_peek_but_not_training(open_dataset, order, consumed, processes):
+    dataset = open_dataset()
+    dataset.set_epoch(0)
+    dataset.load_state_dict(dataset.state_dict(consumed))
+    dataset.set_epoch(0)
+    loader, step = DataLoader(dataset, 8, num_workers=processes), stepper()
+    next(iter(loader))
+    dataset.set_epoch(0)
+    assert numbers_in(batch for batch in loader if not step()) == order[consumed:101]
+    dataset.set_epoch(0)
+    assert numbers_in(loader) == order[:101]

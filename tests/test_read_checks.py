@@ -6,6 +6,8 @@ import multiprocessing
 import random
 import traceback
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from accelerate import skip_first_batches
@@ -629,6 +631,31 @@ def divide_or_stop_half_way(rank, socket):
 
 def test_ranks_tell_a_division_from_an_early_stop_by_asking_each_other(up, large_corpus, tmp_path):
     run_group(tmp_path, divide_or_stop_half_way, [up(1, corpus=large_corpus).socket("w0")] * 2)
+
+
+def divide_with_a_seed_for_each_rank(rank, socket):
+    dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S)
+    dataset.set_epoch(0)
+    share = random.Random(rank).sample(range(len(dataset)), len(dataset))[rank::2]
+    read(DataLoader(IterableWrapper(dataset, share), BATCH))
+    with suppress(reshuffle.DividedTwice):
+        dataset.set_epoch(1)
+        Path(socket).with_name("went_on").touch()
+
+
+def test_a_division_raises_though_each_rank_shuffles_by_its_own_seed(up, large_corpus, tmp_path):
+    socket = up(1, corpus=large_corpus).socket("w0")
+    run_group(tmp_path, divide_with_a_seed_for_each_rank, [socket] * 2)
+    assert not Path(socket).with_name("went_on").exists()
+
+
+def test_two_short_passes_may_precede_training(dataset):
+    loader, keys = DataLoader(dataset, 1), []
+    read(loader, 10)
+    read(loader, 10)
+    with suppress(reshuffle.EpochRepeated):
+        keys = read(loader)
+    assert keys == dataset.part.keys
 
 
 def test_a_peek_and_a_pass_make_the_same_calls_if_processes_read_the_whole_epoch_ahead(dataset):

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from typing import Any
 
 from lightning.pytorch import Callback, LightningDataModule, Trainer
+from lightning.pytorch.core.optimizer import _MockOptimizer
 from torch.utils.data import DataLoader
 
 from reshuffle.torch import EpochLoader, ValidationLoader
@@ -35,9 +36,12 @@ class DataModule(LightningDataModule):
     def train_dataloader(self) -> EpochLoader:
         assert self.trainer, "only a Trainer can ask for this loader"
         loader, loop = self._loader_for(self.trainer), self.trainer.fit_loop
+        last: Any = getattr(loop.on_run_start, "__self__", None)
+        # No hook comes before every callback's `on_train_start`.
+        loop.on_run_start = loader._start_run  # type: ignore[method-assign]
         # Another fit() of the same Trainer goes on from the last one, as if from a checkpoint.
-        if loop._combined_loader is None and loader.has_trained and not loop.is_resuming:
-            counts, state = loop.state_dict(), loader.state_dict()
+        if loop._combined_loader is None and loader.goes_on_from(last) and not loop.is_resuming:
+            counts, state = loop.state_dict(), last.state_dict()
             loader.load_state_dict(state)
             _align(counts, Position(**state))
             loop.load_state_dict(counts)
@@ -134,17 +138,26 @@ class _TrainerLoader(EpochLoader):
         self._follow(self._global_step)
         # Lightning tells a loader's sampler of each epoch, and not the loader.
         self.sampler = SimpleNamespace(set_epoch=self._start_epoch)
-        # No hook comes before every callback's `on_train_start`.
-        trainer.fit_loop.on_run_start = self._start_run  # type: ignore[method-assign]
+
+    def goes_on_from(self, last: object) -> bool:
+        """Whether that is a loader which has trained on the same samples, be it another data module's."""
+        if not (isinstance(last, _TrainerLoader) and last.has_trained):
+            return False
+        return (last._job, last.dataset.tail) == (self._job, self.dataset.tail)
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         super().load_state_dict(state)
         self.has_trained = False
 
     def _global_step(self) -> int:
-        # A module that steps by hand may pass Lightning's count by.
-        by_hand = not self.trainer.lightning_module.automatic_optimization and count_steps()
-        return self.trainer.global_step + (by_hand or 0)
+        trainer = self.trainer
+        if trainer.lightning_module.automatic_optimization:
+            return trainer.global_step
+        # A module that steps by hand may pass Lightning's count by, or change its weights with no optimizer.
+        steps = count_steps()
+        if steps is None or all(isinstance(it, _MockOptimizer) for it in trainer.optimizers):
+            return int(trainer.fit_loop.epoch_loop.batch_progress.state_dict()["total"]["processed"])
+        return trainer.global_step + steps
 
     def _most_batches(self) -> int | None:
         most = self.trainer.num_training_batches

@@ -57,6 +57,7 @@ class ReadChecks:
     def __init__(self) -> None:
         self._samples_read = Shared(Count(0, 0))
         self._passes_read = Shared(Count(0, 0))
+        self._is_past_peeking = Shared(Count(0, 0))
         # 0 while the latest loader reads in order.
         self._shuffled_batch_size = Shared(Count(0, 0))
         self._share = Shared(Share(0, 0, 0, 0, 0))
@@ -122,9 +123,9 @@ class ReadChecks:
         self._record_share(current)
         self._check_repeat(current, epoch)
 
-    def has_been_read(self, generation: int) -> bool:
-        """Whether there has been more than a peek."""
-        return self._samples_read.get().at(generation) > 0
+    def has_been_read(self, generation: int, *, has_stepped: bool) -> bool:
+        """Whether there has been more than a peek. In a short epoch only an optimizer's step can tell."""
+        return (self._samples_read if has_stepped else self._is_past_peeking).get().at(generation) > 0
 
     def check_finished_epoch(
         self, rank_counts: Collection[int], generation: int, *, can_ask_ranks: bool
@@ -259,6 +260,8 @@ class ReadChecks:
         if current.has_wrapped_round():
             fix = f"end each pass after len(dataset) samples, and {_framework(current).to_set_epoch}"
             raise epoch_repeated(epoch, fix)
+        if not current.may_be_a_peek():
+            self._is_past_peeking.set(Count(1, generation))
         self._passes_read.set(Count(passes + 1, generation))
         self._samples_read.set(Count(earlier_samples + samples, generation))
 

@@ -23,6 +23,7 @@ from reshuffle.torch._replicas import Replica
 from reshuffle.torch._shared import Shared
 from reshuffle.torch._shares import Suspicion
 from reshuffle.torch._state import Division
+from reshuffle.torch._steps import count_steps
 
 T = TypeVar("T")
 
@@ -98,6 +99,7 @@ class Dataset(WorkerDataset[T]):
         self._loaded_state: dict[str, Any] | None = None
         # The state that the present epoch was resumed from.
         self._resumed_from: dict[str, Any] | None = None
+        self._steps_at_resume: int | None = None
         # The epoch that the program last asked for, until a loader with a count of its own has heard of it.
         self._asked_epoch: int | None = None
         self._accelerate_count: int | None = None
@@ -153,6 +155,7 @@ class Dataset(WorkerDataset[T]):
 
         start = _state.start_in(state, self._division(part)) if state else 0
         self._loaded_state, self._resumed_from = None, saved
+        self._steps_at_resume = count_steps() if saved else None
         self._report_tail(part)
         self._slice = part
         self._start_at(part, start)
@@ -320,8 +323,10 @@ class Dataset(WorkerDataset[T]):
         """The state that was loaded for this epoch. It holds until more than a peek has been read."""
         if state := self._loaded_state:
             _state.check_job(state, self._await_job().id)
-        elif state is None and self._checks and not self._checks.has_been_read(self._generation):
-            state = self._resumed_from
+        elif state is None and self._resumed_from and self._checks:
+            has_stepped = count_steps() != self._steps_at_resume
+            if not self._checks.has_been_read(self._generation, has_stepped=has_stepped):
+                state = self._resumed_from
         return state if state and state["epoch"] == epoch else None
 
     def _start_at(self, part: Slice, start: int) -> None:

@@ -55,7 +55,7 @@ class EpochLoader:
     def next_epoch(self) -> int:
         """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
         self._catch_up()
-        return self._start.epoch
+        return self._start.epoch + self._has_finished()
 
     @next_epoch.setter
     def next_epoch(self, epoch: int) -> None:
@@ -131,12 +131,15 @@ class EpochLoader:
         self.dataset._take_asked_epoch()
         self._move_to(position)
         self._loaded, self._earlier_optimizer = position, None
+        if position.is_at_step:
+            self._readers.expect_steps()
         if position.is_over:
             self._start = self._edge(position.epoch + 1)
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy has the position, and none of the iterators."""
         self._catch_up()
+        self._move_past_finished()
         fresh = {"_readers": Readers(count_steps), "_pass": None, "_earlier_optimizer": None}
         return self.__dict__ | fresh | {"_settled": self._position()}
 
@@ -169,15 +172,20 @@ class EpochLoader:
     def _move_past(self) -> None:
         """Leaves the position as it is, since the last batches may still be waiting for their step."""
         self._settled = self._position()
-        self._start, self._pass, self._loaded = self._edge(self._start.epoch + 1), None, None
+        # A loaded state that no step has moved still holds for its epoch: the pass may have been a peek.
+        if self._start.is_over or self._start != self._settled:
+            self._loaded = None
+        self._start, self._pass = self._edge(self._start.epoch + 1), None
+
+    def _has_finished(self) -> bool:
+        return not self._is_led and self._pass is not None and self._readers.has_finished(self._pass)
 
     def _move_past_finished(self) -> None:
-        if not self._is_led and self._pass and self._readers.has_finished(self._pass):
+        if self._has_finished():
             self._move_past()
 
     def _catch_up(self) -> None:
-        """Takes in the end of a pass, and an epoch that the program has given to the dataset itself."""
-        self._move_past_finished()
+        """Takes in an epoch that the program has given to the dataset itself."""
         if self._is_led or (epoch := self.dataset._take_asked_epoch()) is None:
             return
         if self._loaded and epoch < self._loaded.epoch and self._position() == self._loaded:
@@ -190,6 +198,7 @@ class EpochLoader:
     def _open(self) -> Pass:
         """The next pass. One that stopped early is not left behind, so that a peek costs no epoch."""
         self._catch_up()
+        self._move_past_finished()
         start = self._start
         if (asked := self.dataset._take_asked_epoch()) not in (None, start.epoch):
             raise Error(

@@ -95,7 +95,11 @@ class DirectPass(Pass):
 
     def may_be_a_share(self) -> bool:
         """Whether these reads, if no more follow, could be one rank's share of the dataset."""
-        return self.samples > 4 * PEEK_BATCHES
+        return not self.may_be_a_peek()
+
+    def may_be_a_peek(self) -> bool:
+        """Whether the reads are so few, even if they are all of a short epoch."""
+        return self.samples <= 4 * PEEK_BATCHES
 
 
 class LoaderPass(Pass):
@@ -169,16 +173,23 @@ class LoaderPass(Pass):
         is_judged = self.loader.planned_batches is not None and self.is_scattered()
         return not is_judged and not self._is_peek(self._batches())
 
+    def may_be_a_peek(self) -> bool:
+        """Whether the reads are so few, even if they are all of a short epoch."""
+        return self._taken(self._batches()) <= PEEK_BATCHES
+
+    def _taken(self, batches: int) -> int:
+        """The fewest batches that the trainer has taken when this process has begun so many."""
+        # A loader asks for one more batch each time that the trainer takes one.
+        return (batches - 1) * self.processes + 1 - self.loader.batches_ahead
+
     def _batches(self) -> int:
         return math.ceil(self.samples / self.batch_size)
 
     def _is_peek(self, batches: int) -> bool:
         """Whether the trainer may have taken only a few batches when this process has begun so many."""
-        # A loader asks for one more batch each time that the trainer takes one.
-        taken = (batches - 1) * self.processes + 1 - self.loader.batches_ahead
         # Shorten the peek in a short epoch, where otherwise no pass would ever count.
         room = (self.length // self.batch_size - self.loader.batches_ahead) // 2
-        return taken <= max(min(PEEK_BATCHES, room), 1)
+        return self._taken(batches) <= max(min(PEEK_BATCHES, room), 1)
 
 
 def _count(request: object) -> int:

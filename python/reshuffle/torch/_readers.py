@@ -3,7 +3,7 @@
 import json
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from reshuffle.torch._passes import PEEK_BATCHES, is_repeat
@@ -30,6 +30,14 @@ class Position:
     @property
     def is_mid_epoch(self) -> bool:
         return "epoch" in self.dataset_state
+
+    @property
+    def is_at_step(self) -> bool:
+        """Whether an optimizer's step led here, so that the loop which resumes will take steps too."""
+        return "at_step" in self.dataset_state
+
+    def at_step(self) -> "Position":
+        return replace(self, dataset=json.dumps(self.dataset_state | {"at_step": True}))
 
 
 @dataclass(eq=False)
@@ -117,7 +125,8 @@ class Readers:
         self._look()
         self._look_for_first_step()
         if self._sees_steps:
-            return self._trainer.over.position_after(self._trainer.trained) if self._trainer else None
+            trainer = self._trainer
+            return trainer.over.position_after(trainer.trained).at_step() if trainer else None
         reader = self._guess_trainer()
         return reader.over.position_after(max(reader.taken - accumulating, 0)) if reader else None
 
@@ -128,12 +137,15 @@ class Readers:
         return any(it.is_long for it in self._of(over))
 
     def has_finished(self, over: Pass) -> bool:
-        whole = [it for it in self._of(over) if it.taken == len(over.turns)]
-        if any(it.trained or it.taken > PEEK_BATCHES for it in whole):
+        readers, is_finished = self._of(over), False
+        if any(it.trained and it.taken == len(over.turns) for it in readers):
             return True
-        # So few batches may have been a peek's, in the middle of training's own pass.
-        is_pass = any(it.has_run_out or (not self._sees_steps and it.taken > 1) for it in whole)
-        return is_pass and not self.is_being_read(over)
+        for reader in reversed(readers):
+            if reader.taken == len(over.turns):
+                is_finished |= reader.is_long or (not self._sees_steps and reader.taken > 1)
+            elif reader.is_open and (reader.trained or is_finished):
+                return False  # training's own pass goes on, around a look that reached the end
+        return is_finished
 
     def is_repeat(self, reader: Reader) -> bool:
         """Whether training takes batches from this iterator that it has had from others."""
@@ -164,8 +176,9 @@ class Readers:
         steps, before = self._count_steps(), self._steps
         if steps == before:
             return
-        self._steps, self._sees_steps = steps, steps is not None
-        candidates = [it for it in self._readers if it.has_read_since_step and self._may_be_training(it)]
+        candidates = [it for it in self._readers if it.has_read_since_step and (it.is_open or it.is_long)]
+        # A step on none of these batches says nothing of the loop that reads them.
+        self._steps, self._sees_steps = steps, steps is not None and (self._sees_steps or bool(candidates))
         if candidates:
             latest = (it for it in candidates if it.over is candidates[0].over)
             self._trainer = max(latest, key=lambda it: (it.trained > 0, it.is_open))

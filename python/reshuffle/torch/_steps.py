@@ -3,6 +3,7 @@
 import functools
 import gc
 import weakref
+from itertools import chain
 from typing import Any
 
 import torch
@@ -35,7 +36,7 @@ class StepWatch:
 
 
 class FirstStep:
-    """Notices a step that is under way before any has been taken, by gradients that appear from now on."""
+    """Notices a step that is under way before any has been taken, by gradients that change from now on."""
 
     def __init__(self) -> None:
         # PyTorch keeps no list of optimizers, but each refers to its class. `gc.get_objects` would also hold
@@ -44,15 +45,17 @@ class FirstStep:
         for kind in classes:
             classes += kind.__subclasses__()
         optimizers = [it for it in gc.get_referrers(*classes) if issubclass(type(it), Optimizer)]
-        self._optimizers = [weakref.ref(it) for it in optimizers if not _has_gradients(it)]
+        self._optimizers = [weakref.ref(it) for it in optimizers]
+        self._before = self._gradients()
 
     def is_under_way(self) -> bool:
-        return any(_has_gradients(optimizer()) for optimizer in self._optimizers)
+        return bool(self._gradients() - self._before)
 
-
-def _has_gradients(optimizer: Optimizer | None) -> bool:
-    groups = getattr(optimizer, "__dict__", {}).get("param_groups", ())
-    return any(getattr(weights, "grad", None) is not None for group in groups for weights in group["params"])
+    def _gradients(self) -> set[tuple[int, int]]:
+        """Which there are, and how often each has been written to."""
+        groups = (getattr(it(), "__dict__", {}).get("param_groups", ()) for it in self._optimizers)
+        gradients = (getattr(it, "grad", None) for group in chain(*groups) for it in group["params"])
+        return {(id(it), it._version) for it in gradients if it is not None}
 
 
 @functools.cache

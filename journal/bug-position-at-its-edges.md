@@ -1,0 +1,36 @@
+# A position stood still, and a peek used up a short rest
+
+**How it showed.** In programs written to break [the position at a step](bug-position-counted-batches-handed-out.md):
+
+- A Lightning module with no optimizer resumed at the start of its epoch, and a finished fit did its last epoch again. A loop with no optimizer stayed at the job's start for good, once any optimizer in the process had stepped.
+- A Trainer's second `fit` skipped the rest of the epoch, if it was given a new `DataModule`.
+- A resumed process that saved before its first backward pass lost the batch in hand. So did one whose warm-up had left gradients.
+- With few batches left after a resume, a peek and a second `set_epoch` gave the whole epoch again. Under 8 loader processes, "few" is 16.
+- A look at the next batches in mid-pass made the pass raise, if it reached the epoch's end. A peek that stayed open had a short rest served twice.
+
+**Cause.** Any step, or Lightning's mere presence, was taken to mean that the loop steps, while a state did not say that it does. And reading to the
+end of an epoch was taken for training, however little was left.
+
+**Fix.** Only a step that follows the loader's batches shows that the loop steps, and the state records it for the next process. A first step shows
+in gradients that change. A Lightning module with no optimizer moves with each batch that it has processed. Another `fit` goes on from the Trainer's last loader, whichever
+data module that had.
+
+A loaded state holds for its epoch until a step has been taken, or more has been read than a peek can be. Every rank sees the same steps. An iterator that has been
+stepped on, or that reads on after another has reached the end, keeps its pass open. `state_dict` and `next_epoch` no longer end a pass.
+
+**Cost.** A loop that takes no steps cannot go on from a state of one that did: its position stays. Nor can it redo a whole epoch by `set_epoch` after a
+resume that left only a peek's worth.
+
+**Still open.** In each of these a right program makes the same calls as another that needs the opposite answer:
+
+| this | looks like |
+|---|---|
+| a wrapper that fetches one batch ahead | a first step on two batches |
+| updates by hand beside an optimizer that has their gradients | a long accumulation |
+| last batches that a loop skips | last batches that wait for the next epoch's step, with gradients that a sharded optimizer hides |
+| a peek that runs out | a short rest whose batches the loop skips |
+| a division with a seed for each rank | a shuffled pass that stops early |
+| two short passes before training | the first two of many that are trained on |
+
+**Tests.** In `test_epoch_loader.py`, `test_another_fit_goes_on_also_with_a_new_data_module`, and those from `test_a_resumed_loop_is_known_to_step_before_its_first_gradient` to
+`test_a_datasets_short_rest_outlasts_a_peek_but_not_training`.
