@@ -38,6 +38,9 @@ pub struct JobFlags {
     /// Disk beyond its slice that each worker gives to the layout, in slices
     #[arg(long, default_value_t = 2.0, value_parser = spare, allow_negative_numbers = true)]
     pub spare: f64,
+    /// Take a --spare that the disks cannot hold, as for a job that began with it elsewhere
+    #[arg(long)]
+    pub keep_spare: bool,
     /// How the stream reaches the workers
     #[arg(long, value_enum, default_value_t = Transport::Relay)]
     pub transport: Transport,
@@ -237,9 +240,13 @@ pub struct NodeFlags {
     /// How many workers; they are named w0, w1 and so on
     #[arg(long, value_name = "K", value_parser = numbered_workers, allow_negative_numbers = true)]
     pub workers: Membership,
-    /// Each worker's budget for samples [default: its slice plus the spare]
+    /// Each worker's budget for samples [default: its slice plus the spare, or more if sizes are very uneven]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     pub disk: Option<u64>,
+    /// Before an epoch, read back the samples that were last hashed longer than this before trainers asked for it
+    /// [default: 5s]
+    #[arg(long, value_name = "TIME", value_parser = units::duration, allow_hyphen_values = true)]
+    pub trust_hashes_for: Option<Duration>,
     /// How many senders divide the reading and coding
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub senders: u8,
@@ -262,7 +269,7 @@ pub struct NodeFlags {
 
 #[derive(clap::Args)]
 pub struct DiskFlags {
-    /// The most sample bytes that the worker may hold [default: its slice plus the job's spare]
+    /// The most sample bytes that the worker may hold [default: its slice plus the job's spare, or more if sizes are very uneven]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     disk: Option<u64>,
     /// Instead of --disk: hold its slice, whatever its size in each epoch, plus so many slices
