@@ -22,6 +22,9 @@ after a restart, and a hand-over waits until the record says so, or no longer do
 That helped no other process, and hid the worker from every test of expiry. And an old request that was still connected
 could take the slice from a later one of the same rank; it no longer counts once that has been released.
 
+A notebook that asked for *another* epoch, as one rank of one, still ended the slice of a machine's eight ranks. The worker now notes how many ranks each trainer that got the slice said that there are.
+If only a process with another number gives the slice up, a read of it waits for that process to hang up, and then cancels its request. And once the trainers' later request is released, that process no longer counts.
+
 We weighed two other ways. To hand the slice back only once a quorum has heard would make an ordinary restart of trainers need the master. To make reads wait until the epoch is
 released again hangs them if the other trainers have gone on.
 
@@ -30,7 +33,8 @@ The worker's record may name a second release, so a request that is taken back w
 
 **What is left.** A worker that loses its disk while it serves such a slice knows nothing of it, and reads then raise `SliceExpired`. So does one that restarts twice, before the trainers go back and
 again before it hears of the release. An old disk from just after they went back looks exactly like a restart at that moment, so it serves that slice again. Between the calls of a trainer that
-polls, a look with the same rank cannot be told from a restart, and costs what that does. A look that names an epoch other than the current one is a request like any other.
+polls, a look with the same rank cannot be told from a restart, and costs what that does. A look that names another epoch is a request like any other if it gives the same number of ranks as a process that got the slice,
+or if the worker has restarted since: nothing then tells it from a trainer.
 
-**Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and the five after it. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`.
+**Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and the five after it, and the two named `…_from_other_ranks`. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`.
 The simulation's judge now fails any run in which a slice that was handed over expires before all ranks have asked for another.

@@ -165,6 +165,44 @@ def test_a_look_at_the_slice_leaves_a_waiting_trainers_request_alone(up, corpus,
         assert_whole({"w0": waited.result(), "w1": parts[-1]}, corpus)
 
 
+@pytest.mark.parametrize("epoch", [0, 4])
+def test_a_process_that_asks_for_another_epoch_takes_no_slice_from_other_ranks(up, corpus, epoch):
+    cluster = up(2, "--spare", 0.2)
+    trainers = [cluster.connect("w0", local_rank=rank, local_ranks=2) for rank in range(2)]
+    trainers.append(cluster.connect("w1"))
+    part, *_ = in_parallel(lambda trainer: trainer.epoch(3, PATIENCE_S), trainers)
+    expected = [corpus[key] for key in part.keys]
+    assert_waits(cluster, "w0", epoch)
+    wait_until(lambda: cluster.worker_status("w0")["asking"] == epoch, "the master knows")
+    assert list(part) == expected
+
+    with ThreadPoolExecutor() as threads:
+        look = threads.submit(cluster.connect("w0").epoch, epoch, 3)
+        wait_until(lambda: look.done() or cluster.worker_status("w0")["asking"] == epoch, "it asks again")
+        assert list(part) == expected
+    parts = in_parallel(lambda trainer: trainer.epoch(4, PATIENCE_S), trainers)
+    assert_whole({"w0": parts[0], "w1": parts[-1]}, corpus)
+
+
+def test_a_process_that_still_waits_for_another_epoch_keeps_no_slice_from_other_ranks(up, corpus):
+    cluster, is_waiting, is_over = up(1), threading.Event(), threading.Event()
+
+    def stop_when_over(now):
+        if "membership" in now.waiting_for:
+            is_waiting.set()
+        if is_over.is_set():
+            raise InterruptedError
+
+    with ThreadPoolExecutor() as threads:
+        threads.submit(cluster.connect("w0").epoch, 9, None, members=["w1"], on_wait=stop_when_over)
+        try:
+            assert is_waiting.wait(PATIENCE_S)
+            ranks = [cluster.connect("w0", local_rank=rank, local_ranks=2) for rank in range(2)]
+            assert_whole({"w0": in_parallel(lambda rank: rank.epoch(0, PATIENCE_S), ranks)[0]}, corpus)
+        finally:
+            is_over.set()
+
+
 def test_one_confused_trainer_holds_up_the_release_and_spoils_nothing(up, corpus):
     cluster = up(3)
     cluster.epoch(0)

@@ -43,7 +43,9 @@ impl TrainerSessions {
             }
             Request::Reopen { lease } | Request::Locate { lease, .. } | Request::Await { lease, .. } => {
                 let Some(open) = open.filter(|(_, open)| open == lease) else {
-                    return refuse(Refusal::Expired);
+                    let may_open_again =
+                        waiter.reads_the_slice(state) && self.barrier.only_strangers_have_asked();
+                    return refuse(Refusal::Expired).filter(|_| !may_open_again);
                 };
                 open
             }
@@ -73,6 +75,9 @@ impl TrainerSessions {
             Request::Reopen { .. } => lookup.whole_slice(Completeness::AllNames, &mut waiter.phase),
             _ => lookup.whole_slice(Completeness::AllSamples, &mut self.whole_slice.phase),
         };
+        if is_fit && let Request::Epoch { rank, .. } = waiter.request {
+            self.barrier.holders.insert(rank.of);
+        }
         is_fit.then(|| Answer::Slice(self.header(release, lease, slice.len(), state), slice.clone()))
     }
 

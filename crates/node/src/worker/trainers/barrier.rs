@@ -3,7 +3,10 @@
 //! A request counts for as long as its trainer waits for it, whatever any other process asks meanwhile. After that it
 //! stands only if it is the rank's last word. So a trainer that restarts can take it back, and a notebook cannot.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshuffle_plan::{Membership, Portion};
 use reshuffle_wire::{
@@ -64,7 +67,7 @@ struct Word {
     made_at: Time,
     /// It has been found to need a release.
     has_waited: bool,
-    /// A later ask of the same rank has been released since, so this one's trainer is not the one that trains.
+    /// A later ask of the same rank, or of another number of ranks, has been released since. So this one does not train.
     is_overtaken: bool,
 }
 
@@ -79,6 +82,8 @@ pub struct Barrier {
     /// What all that comes to.
     local_ranks: u16,
     asks: BTreeMap<u16, Word>,
+    /// Of each trainer that has been handed the released slice, how many ranks it said that there are.
+    pub holders: BTreeSet<u16>,
 }
 
 impl Barrier {
@@ -138,7 +143,8 @@ impl Barrier {
         // Whoever has waited for the slice is the one who trains on it, so nobody else's word may take it away.
         for (link, word) in Vec::from_iter(self.waiting.extract_if(.., |_, word| is_settled(&word.ask))) {
             self.set_last(word.rank, link, None);
-            for (_, earlier) in self.waiting.range_mut(..link).filter(|(_, it)| it.rank == word.rank) {
+            let is_rival = |rank: LocalRank| rank == word.rank || rank.of != word.rank.of;
+            for (_, earlier) in self.waiting.range_mut(..link).filter(|(_, it)| is_rival(it.rank)) {
                 earlier.is_overtaken |= word.has_waited;
             }
         }
@@ -171,6 +177,19 @@ impl Barrier {
     /// Whether every rank wants something other than the released slice, which may then be given up.
     pub fn all_have_asked(&self) -> bool {
         !self.asks.is_empty() && self.asks.len() == usize::from(self.local_ranks)
+    }
+
+    /// Whether those who give the slice up never had it. They are new trainers, or else some other program.
+    pub fn only_strangers_have_asked(&self) -> bool {
+        self.all_have_asked() && !self.holders.is_empty() && !self.holders.contains(&self.local_ranks)
+    }
+
+    /// The slice is still being read, so the asks of strangers end when they hang up.
+    pub fn drop_strangers(&mut self) {
+        if self.only_strangers_have_asked() && self.waiting.is_empty() {
+            self.last.values_mut().for_each(|(_, word)| *word = None);
+            self.count();
+        }
     }
 
     /// What all ranks have asked for, under a membership that they can accept.

@@ -85,6 +85,21 @@ struct Waiter {
     reassure_at: Time,
 }
 
+impl Waiter {
+    fn reads_the_slice(&self, state: &EpochState) -> bool {
+        state.leased().is_some_and(|(_, lease)| lease_in(&self.request) == Some(lease))
+    }
+}
+
+fn lease_in(request: &Request) -> Option<Lease> {
+    match *request {
+        Request::Reopen { lease } | Request::Locate { lease, .. } | Request::Await { lease, .. } => {
+            Some(lease)
+        }
+        _ => None,
+    }
+}
+
 impl TrainerSessions {
     pub fn new(
         name: String,
@@ -291,6 +306,10 @@ impl TrainerSessions {
             .filter(|missed| state.leased().is_none() && first.portion == *missed && first.members.is_none());
         if !state.is_member() {
             Some(format!("{name} to become a member (`reshuffle members RUN add {name}`)"))
+        } else if self.barrier.only_strangers_have_asked()
+            && self.waiters.values().any(|it| it.reads_the_slice(state))
+        {
+            Some(format!("another program on {name} to stop asking for {}", first.portion))
         } else if let Some(missed) = missed {
             Some(format!("{missed} to be redone, since it was released without {name}; or ask for the next"))
         } else if !silent_ranks.is_empty() {
@@ -332,6 +351,7 @@ impl TrainerSessions {
         if mem::replace(&mut self.known_lease, state.leased().map(|(_, lease)| lease)) != self.known_lease {
             self.slice_use = SliceUse::NotBegun;
             self.listing.clear();
+            self.barrier.holders.clear();
             (self.whole_slice, self.pages) = Default::default();
             for waiter in self.waiters.values_mut() {
                 waiter.phase = LookupPhase::New;
@@ -341,17 +361,15 @@ impl TrainerSessions {
     }
 
     fn note_readers(&mut self, now: Time, state: &mut EpochState) {
+        if self.waiters.values().any(|waiter| waiter.reads_the_slice(state)) {
+            self.barrier.drop_strangers();
+        }
         if self.barrier.all_have_asked() {
             return;
         }
         for Waiter { request, .. } in self.waiters.values() {
-            let lease = match *request {
-                Request::Reopen { lease } | Request::Locate { lease, .. } | Request::Await { lease, .. } => {
-                    Some(lease)
-                }
-                _ => Ask::of(request).filter(|ask| ask.is_met(state)).and(state.leased()).map(|it| it.1),
-            };
-            if let Some(lease) = lease {
+            let asked = || Ask::of(request).filter(|ask| ask.is_met(state)).and(state.leased());
+            if let Some(lease) = lease_in(request).or_else(|| Some(asked()?.1)) {
                 state.note_reader(lease);
             }
         }
