@@ -27,7 +27,6 @@ resume that left only a peek's worth.
 |---|---|
 | a wrapper that fetches one batch ahead | a first step on two batches |
 | updates by hand beside an optimizer that has their gradients | a long accumulation |
-| last batches that a loop skips | last batches that wait for the next epoch's step, with gradients that a sharded optimizer hides |
 | a peek that runs out | a short rest whose batches the loop skips |
 | a division with a seed for each rank | a shuffled pass that stops early |
 | two short passes before training | the first two of many that are trained on |

@@ -589,14 +589,37 @@ def test_a_position_leaves_out_a_batch_that_a_wrapper_has_fetched_ahead(open_dat
     assert rest_after(loader.state_dict(), open_dataset) == order[40:]
 
 
-def test_a_loop_that_counts_epochs_itself_resumes_after_batches_that_took_no_step(open_dataset, order):
-    loader, step = EpochLoader(DataLoader(open_dataset(), 8)), stepper()
+def accelerated(loader):
+    from accelerate import Accelerator
+
+    from reshuffle.accelerate import prepare
+
+    return prepare(Accelerator(cpu=True), loader)
+
+
+@pytest.mark.parametrize("wrap", [EpochLoader, accelerated])
+def test_a_loop_that_counts_epochs_itself_resumes_after_batches_that_took_no_step(open_dataset, order, wrap):
+    def resumed(state):
+        loader = wrap(DataLoader(open_dataset(), 8))
+        loader.load_state_dict(state)
+        return loader
+
+    loader, step = wrap(DataLoader(open_dataset(), 8)), stepper()
     for number, _ in enumerate(loader, 1):
         if number % 4 == 0:
             step()
-    resumed = EpochLoader(DataLoader(open_dataset(), 8))
-    resumed.load_state_dict(loader.state_dict())
-    assert numbers_in(resumed)[-101:] == order[101:]
+        at_last_batch = loader.state_dict()
+    assert numbers_in(resumed(at_last_batch)) == order[96:101]
+
+    for state in [loader.state_dict(), *(loader.state_dict() for _ in islice(loader, 2))]:
+        counting, naming = resumed(resumed(state).state_dict()), resumed(state)
+        next(iter(counting))
+        assert counting.next_pass_length() == 14
+        assert numbers_in(batch for batch in counting if not step()) == order[96:]
+        assert counting.next_epoch == EPOCHS
+        naming.set_epoch(0)
+        assert numbers_in(naming) == order[96:101]
+        assert rest_after(state, open_dataset) == order[96:]
 
 
 def test_a_position_follows_updates_by_hand_beside_an_optimizer_that_never_steps(open_dataset, order):

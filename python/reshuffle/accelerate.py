@@ -107,12 +107,12 @@ class _PreparedLoader(EpochLoader):
         super().__init__(loader, dp_rank=data_parallel_rank(accelerator))
         self._accelerator = accelerator
 
-    def __iter__(self) -> Iterator[Any]:
+    def _rest_of_epoch(self) -> Iterator[Any]:
         accelerator = self._accelerator
         steps_by_itself = accelerator.distributed_type in OWN_OPTIMIZERS or accelerator.has_lomo_optimizer
         if accelerator._optimizers and not steps_by_itself:
             self._readers.expect_steps()
-        yield from _on_device(accelerator, super().__iter__(), self.next_pass_length())
+        yield from _on_device(accelerator, super()._rest_of_epoch(), len(self._open().turns))
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         super().load_state_dict(state)

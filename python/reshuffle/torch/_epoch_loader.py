@@ -50,12 +50,14 @@ class EpochLoader:
         self._start = self._settled = self._edge(0)
         self._pass: Pass | None = None
         self._loaded: Position | None = None
+        # The epoch in which a resumed loop believes itself, unless it has since asked for one or named one.
+        self._loop_epoch = 0
 
     @property
     def next_epoch(self) -> int:
         """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
-        self._catch_up()
-        return self._start.epoch + self._has_finished()
+        self._loop_epoch = 0
+        return self._next_epoch()
 
     @next_epoch.setter
     def next_epoch(self, epoch: int) -> None:
@@ -72,7 +74,7 @@ class EpochLoader:
         saved batch.
         """
         self.dataset._take_asked_epoch()
-        self._earlier_optimizer = None
+        self._earlier_optimizer, self._loop_epoch = None, 0
         self._move_past_finished()
         if epoch == self._start.epoch:
             if self._pass and self._readers.has_begun(self._pass):
@@ -86,10 +88,18 @@ class EpochLoader:
 
     def next_pass_length(self) -> int:
         """How many batches the next pass has. Waits for its epoch, so every rank must call it."""
-        return len(self._open().turns)
+        return len(self._open().turns) + max(self._loop_epoch - self._start.epoch, 0) * len(self)
 
     def __iter__(self) -> Iterator[Any]:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
+        epoch, loop_epoch = self._next_epoch(), self._loop_epoch
+        yield from self._rest_of_epoch()
+        # A loop that counts epochs itself has no pass to spare for batches that had had no step.
+        while epoch < loop_epoch and self._next_epoch() == epoch + 1:
+            epoch += 1
+            yield from self._rest_of_epoch()
+
+    def _rest_of_epoch(self) -> Iterator[Any]:
         current = self._open()
         if not current.turns:
             self._move_past()
@@ -116,11 +126,14 @@ class EpochLoader:
         a step, or a backward pass for one, they are all that have been handed out.
         """
         self._catch_up()
-        return asdict(self._position())
+        if self._is_led:
+            return asdict(self._position())
+        has_left = self._pass is not None and self._readers.has_been_left(self._pass)
+        return asdict(self._position().with_loop_epoch(max(self._start.epoch + has_left, self._loop_epoch)))
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes the next pass go on from there. With `Dataset(elastic=True)`, also on other machines."""
-        position = Position(**state)
+        position, loop_epoch = Position(**state).split_loop_epoch()
         _state.check_job(position.dataset_state, self._job)
         if position.turn and position.layout != self._layout():
             raise StateMismatch(
@@ -130,7 +143,7 @@ class EpochLoader:
             )
         self.dataset._take_asked_epoch()
         self._move_to(position)
-        self._loaded, self._earlier_optimizer = position, None
+        self._loaded, self._earlier_optimizer, self._loop_epoch = position, None, loop_epoch
         if position.is_at_step:
             self._readers.expect_steps()
         if position.is_over:
@@ -155,6 +168,10 @@ class EpochLoader:
     def _most_batches(self) -> int | None:
         """After how many batches a whole epoch ends, if that is early."""
         return None
+
+    def _next_epoch(self) -> int:
+        self._catch_up()
+        return self._start.epoch + self._has_finished()
 
     def _position(self) -> Position:
         return self._readers.position(self._accumulating()) or self._settled

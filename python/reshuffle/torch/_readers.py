@@ -39,6 +39,18 @@ class Position:
     def at_step(self) -> "Position":
         return replace(self, dataset=json.dumps(self.dataset_state | {"at_step": True}))
 
+    def with_loop_epoch(self, epoch: int) -> "Position":
+        """Notes the epoch that the loop has come to, if batches of an earlier one have had no step."""
+        if epoch <= self.epoch + self.is_over:
+            return self
+        return replace(self, dataset=json.dumps(self.dataset_state | {"loop_epoch": epoch}))
+
+    def split_loop_epoch(self) -> tuple["Position", int]:
+        """The position without that note, and the note's epoch or 0."""
+        state = self.dataset_state
+        epoch = state.pop("loop_epoch", 0)
+        return replace(self, dataset=json.dumps(state)) if epoch else self, epoch
+
 
 @dataclass(eq=False)
 class Pass:
@@ -132,6 +144,11 @@ class Readers:
 
     def is_being_read(self, over: Pass) -> bool:
         return any(it.is_open and it.taken < len(over.turns) for it in self._of(over))
+
+    def has_been_left(self, over: Pass) -> bool:
+        """Whether the loop has finished the pass, and is not still at its last batch."""
+        is_at_last_batch = any(it.is_open and it.taken == len(over.turns) for it in self._of(over))
+        return self.has_finished(over) and not is_at_last_batch
 
     def has_begun(self, over: Pass) -> bool:
         return any(it.is_long for it in self._of(over))
