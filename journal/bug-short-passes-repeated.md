@@ -4,11 +4,16 @@
 
 **Cause.** A pass counted as a repeat only once earlier ones had read half of the epoch.
 
-**Fix.** `EpochLoader` raises as soon as an optimizer steps on batches that it has stepped on before. Where steps are not known, as under a plain
-DataLoader, the third pass that is more than a peek raises. Not the second, since a right program may first read some batches for statistics.
+**Fix.** `EpochLoader` raises as soon as an optimizer steps on batches that it has stepped on before. Under a plain
+DataLoader, a pass raises after two in which an optimizer stepped, which loader processes see by a count in shared memory. One such pass may be a search for the learning rate.
+Where no steps are seen, the fifth pass that is more than a peek raises.
 
-**Cost.** A program that reads the start of an epoch three times, beyond a peek, must call `set_epoch` in between.
+At first the third raised, steps or none. That ended a right program, which read some batches for statistics and some for a learning rate. With no steps the two programs make the
+same calls until training reads on, so there only a number can part them.
 
-**Tests.** `test_short_passes_over_the_same_batches_raise_but_one_may_precede_training`.
+**Cost.** A hook in each optimizer step. A program that makes four short passes before training, or two with steps, must call `set_epoch` in between, as the error says.
+That is the lesser harm: without the check, a whole run trains on the same few batches with no sign.
+
+**Tests.** `test_short_passes_over_the_same_batches_raise_but_one_may_precede_training`, `test_short_passes_may_precede_training_unless_two_take_steps`.
 
 **Cases.** `trainers/blind_short_passes_repeat_the_same_batches`.

@@ -272,7 +272,7 @@ def test_short_passes_over_the_same_batches_raise_but_one_may_precede_training(o
     short_passes(1)
     dataset.set_epoch(1)
     with pytest.raises(reshuffle.EpochRepeated):
-        short_passes(3)
+        short_passes(3 if steps else 5)
 
 
 def test_a_new_loader_may_begin_epoch_0_again_only_for_a_new_optimizer(open_dataset):

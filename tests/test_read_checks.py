@@ -10,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+import torch
 from accelerate import skip_first_batches
 from torch.utils.data import (
     BatchSampler,
@@ -649,13 +650,23 @@ def test_a_division_raises_though_each_rank_shuffles_by_its_own_seed(up, large_c
     assert not Path(socket).with_name("went_on").exists()
 
 
-def test_two_short_passes_may_precede_training(dataset):
-    loader, keys = DataLoader(dataset, 1), []
-    read(loader, 10)
-    read(loader, 10)
-    with suppress(reshuffle.EpochRepeated):
-        keys = read(loader)
-    assert keys == dataset.part.keys
+@in_any_processes
+def test_short_passes_may_precede_training_unless_two_take_steps(large_dataset, processes):
+    loader, optimizer = DataLoader(large_dataset, 1, **processes), torch.optim.SGD([torch.zeros(1)])
+
+    def train(batches=None):
+        return read((batch for batch in loader if not optimizer.step()), batches)
+
+    read(loader, 20)
+    train(20)
+    read(loader, 20)
+    assert train() == large_dataset.part.keys
+
+    large_dataset.set_epoch(1)
+    train(20)
+    train(20)
+    with pytest.raises(reshuffle.EpochRepeated):
+        read(loader, 20)
 
 
 def test_a_peek_and_a_pass_make_the_same_calls_if_processes_read_the_whole_epoch_ahead(dataset):

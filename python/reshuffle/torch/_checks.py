@@ -19,6 +19,7 @@ from reshuffle.torch._loader import (
 from reshuffle.torch._passes import LOWEST_INDICES, DirectPass, LoaderPass, is_repeat
 from reshuffle.torch._shared import Shared
 from reshuffle.torch._shares import Suspicion
+from reshuffle.torch._steps import step_watch
 
 OPT_OUT = "If this is what you want, pass Dataset(check_reads=False)."
 
@@ -57,6 +58,8 @@ class ReadChecks:
     def __init__(self) -> None:
         self._samples_read = Shared(Count(0, 0))
         self._passes_read = Shared(Count(0, 0))
+        self._passes_stepped_on = Shared(Count(0, 0))
+        self._steps: Shared[tuple[int]] = Shared((0,))
         self._is_past_peeking = Shared(Count(0, 0))
         # 0 while the latest loader reads in order.
         self._shuffled_batch_size = Shared(Count(0, 0))
@@ -68,6 +71,10 @@ class ReadChecks:
         self._split = Shared(Split(0, 0, 0))
         self._spawned_by: Loader | None = None
         self._forget_passes()
+
+    def follow_steps(self) -> None:
+        """Call it in the process that trains, which may not be the one that made the dataset."""
+        self._steps = step_watch().shared_count
 
     def current_fetch(self) -> Fetch | None:
         return self._finder.current_fetch()
@@ -196,6 +203,7 @@ class ReadChecks:
             else:
                 process = get_worker_info()
                 current = DirectPass(length, generation, process.num_workers if process else 1)
+            (current.steps_at_start,) = self._steps.get()
             self._passes[reader] = current
         return current
 
@@ -253,15 +261,22 @@ class ReadChecks:
             return
         generation = current.generation
         if current.earlier is None:
-            current.earlier = self._passes_read.get().at(generation), self._samples_read.get().at(generation)
-        passes, earlier_samples = current.earlier
-        if is_repeat(passes, earlier_samples, current.length):
+            current.earlier = (
+                self._passes_read.get().at(generation),
+                self._passes_stepped_on.get().at(generation),
+                self._samples_read.get().at(generation),
+            )
+        passes, stepped_on, earlier_samples = current.earlier
+        # Allow one pass with steps, as in a search for the learning rate.
+        if stepped_on > 1 or is_repeat(passes, earlier_samples, current.length):
             raise epoch_repeated(epoch, _framework(current).to_set_epoch)
         if current.has_wrapped_round():
             fix = f"end each pass after len(dataset) samples, and {_framework(current).to_set_epoch}"
             raise epoch_repeated(epoch, fix)
         if not current.may_be_a_peek():
             self._is_past_peeking.set(Count(1, generation))
+        has_stepped = self._steps.get() != (current.steps_at_start,)
+        self._passes_stepped_on.set(Count(stepped_on + has_stepped, generation))
         self._passes_read.set(Count(passes + 1, generation))
         self._samples_read.set(Count(earlier_samples + samples, generation))
 

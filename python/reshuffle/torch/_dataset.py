@@ -126,6 +126,8 @@ class Dataset(WorkerDataset[T]):
 
     def _set_epoch(self, epoch: int, members: Iterable[str] | None) -> None:
         self._part_from_other_ranks()
+        if self._checks:
+            self._checks.follow_steps()
         self._learn_ranks(None)
         ranks = self._ranks
         saved = self._state_to_resume(epoch)

@@ -14,14 +14,13 @@ PEEK_BATCHES = 3
 STRIDE_SAMPLES = 48
 # How many of its lowest indices stand for a pass, when ranks compare theirs.
 LOWEST_INDICES = 32
+# How many short passes may precede training, as for a normalisation's statistics.
+SHORT_PASSES = 3
 
 
 def is_repeat(earlier_passes: int, earlier_read: int, length: int) -> bool:
-    """Whether one more pass repeats an epoch, if it is not known which were trained on. Peeks do not count.
-
-    One short pass may come first, as for a normalisation's statistics.
-    """
-    return earlier_passes > 1 or 2 * earlier_read > length
+    """Whether one more pass repeats an epoch, if it is not known which were trained on. Peeks don't count."""
+    return earlier_passes > SHORT_PASSES or 2 * earlier_read > length
 
 
 class Pass:
@@ -31,8 +30,9 @@ class Pass:
         self.length = length
         self.generation = generation
         self.processes = processes
-        self.earlier: tuple[int, int] | None = None
-        """The earlier passes over the epoch and their samples, without peeks. None while this may be one."""
+        self.earlier: tuple[int, int, int] | None = None
+        """The epoch's earlier passes, those with a step, and their samples. None while this may be a peek."""
+        self.steps_at_start = 0
         self.samples = 0
         self.batch_size = 1
         self.is_shuffled = False

@@ -9,12 +9,16 @@ from typing import Any
 import torch
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
+from reshuffle.torch._shared import Shared
+
 
 class StepWatch:
     """Follows all of PyTorch's optimizers in this process."""
 
     def __init__(self) -> None:
         self.last_optimizer: weakref.ref[Any] | None = None
+        self.shared_count: Shared[tuple[int]] = Shared((0,))
+        """For loader processes to see. It leaves out compiled steps."""
         self._count = 0
         self._has_stepped = False
         self._is_blind = False
@@ -31,6 +35,7 @@ class StepWatch:
         if torch.compiler.is_compiling():
             return
         self.last_optimizer = weakref.ref(optimizer)
+        self.shared_count.set((self.shared_count.get()[0] + 1,))
         # The replays of a CUDA graph call no hooks.
         self._is_blind |= torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()
 
