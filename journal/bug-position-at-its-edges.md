@@ -28,7 +28,6 @@ resume that left only a peek's worth.
 | a wrapper that fetches one batch ahead | a first step on two batches |
 | updates by hand beside an optimizer that has their gradients | a long accumulation |
 | a peek that runs out | a short rest whose batches the loop skips |
-| a division with a seed for each rank | a shuffled pass that stops early |
 
 **Tests.** In `test_epoch_loader.py`, `test_another_fit_goes_on_also_with_a_new_data_module`, and those from `test_a_resumed_loop_is_known_to_step_before_its_first_gradient` to
 `test_a_datasets_short_rest_outlasts_a_peek_but_not_training`.

@@ -618,16 +618,19 @@ def divide_or_stop_half_way(rank, socket):
     length, epochs = len(dataset), itertools.count(1)
     half = length // 2
 
-    def read_and_go_on(indices, processes):
-        read(DataLoader(IterableWrapper(dataset, indices), BATCH, **processes))
+    def read_and_go_on(indices, processes, batches=None):
+        read(DataLoader(IterableWrapper(dataset, indices), BATCH, **processes), batches)
         dataset.set_epoch(next(epochs))
 
     for processes in ({}, FORK):
         for share in shuffled(length)[rank::2], range(rank * half, (rank + 1) * half):
             with pytest.raises(reshuffle.DividedTwice, match="read only 1 in 2"):
                 read_and_go_on(share, processes)
-        for order in range(length), shuffled(length), random.Random(rank).sample(range(length), length):
+        for order in range(length), shuffled(length):
             read_and_go_on(order[:half], processes)
+        # Loader processes read up to four batches ahead.
+        for batches in range(half // BATCH - 4, half // BATCH + 1):
+            read_and_go_on(random.Random(rank).sample(range(length), length), processes, batches)
 
 
 def test_ranks_tell_a_division_from_an_early_stop_by_asking_each_other(up, large_corpus, tmp_path):
@@ -638,16 +641,35 @@ def divide_with_a_seed_for_each_rank(rank, socket):
     dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S)
     dataset.set_epoch(0)
     share = random.Random(rank).sample(range(len(dataset)), len(dataset))[rank::2]
-    read(DataLoader(IterableWrapper(dataset, share), BATCH))
+    loaders = [
+        hide(dataset, share, **PROCESSES[processes])
+        for hide in HIDING_PLACES.values()
+        for processes in ("inline", "fork", "fork-persistent")
+    ]
+    for epoch, loader in enumerate([*loaders, ([dataset[index]] for index in share)], 1):
+        read(loader)
+        with pytest.raises(reshuffle.DividedTwice, match="read only 1 in 2"):
+            dataset.set_epoch(epoch)
+
+
+def test_a_division_raises_though_each_rank_shuffles_by_its_own_seed(up, large_corpus, tmp_path):
+    run_group(tmp_path, divide_with_a_seed_for_each_rank, [up(1, corpus=large_corpus).socket("w0")] * 2)
+
+
+def stop_a_sampler_half_way(rank, socket):
+    dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S)
+    dataset.set_epoch(0)
+    order = random.Random(rank).sample(range(len(dataset)), len(dataset))
+    read(DataLoader(dataset, batch_sampler=Batches(order)), len(order) // 2 // BATCH)
     with suppress(reshuffle.DividedTwice):
         dataset.set_epoch(1)
         Path(socket).with_name("went_on").touch()
 
 
-def test_a_division_raises_though_each_rank_shuffles_by_its_own_seed(up, large_corpus, tmp_path):
+def test_a_sampler_with_no_length_and_a_seed_for_each_rank_may_stop_half_way(up, large_corpus, tmp_path):
     socket = up(1, corpus=large_corpus).socket("w0")
-    run_group(tmp_path, divide_with_a_seed_for_each_rank, [socket] * 2)
-    assert not Path(socket).with_name("went_on").exists()
+    run_group(tmp_path, stop_a_sampler_half_way, [socket] * 2)
+    assert Path(socket).with_name("went_on").exists()
 
 
 @in_any_processes

@@ -1,7 +1,9 @@
 """Raises on the ways of reading that would train on the wrong samples with no other sign."""
 
 import weakref
+import zlib
 from collections.abc import Collection, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 from torch.utils.data import ConcatDataset, IterableDataset, get_worker_info
@@ -12,6 +14,7 @@ from reshuffle.torch._loader import (
     Fetch,
     FetchFinder,
     Loader,
+    call_at_end,
     current_divider,
     current_framework,
     current_loader,
@@ -42,6 +45,13 @@ class Share(NamedTuple):
     length: int
     generation: int
     is_scattered: int
+    is_iterable: int
+    """Whether it is known if it ran out."""
+    order: int
+    """A digest of its first indices."""
+
+
+NO_SHARE = Share(0, 0, 0, 0, 0, 0, 0)
 
 
 class Split(NamedTuple):
@@ -63,7 +73,8 @@ class ReadChecks:
         self._is_past_peeking = Shared(Count(0, 0))
         # 0 while the latest loader reads in order.
         self._shuffled_batch_size = Shared(Count(0, 0))
-        self._share = Shared(Share(0, 0, 0, 0, 0))
+        self._share = Shared(NO_SHARE)
+        self._has_run_out = Shared(Count(0, 0))
         # One more than each, so that 0 is none.
         self._share_lowest: Shared[tuple[int, ...]] = Shared((0,) * LOWEST_INDICES)
         # The dataset's length when a wrapper was last seen to have the same.
@@ -124,6 +135,8 @@ class ReadChecks:
             if is_new:
                 self._check_split(current.loader, epoch)
                 self._check_wrapper_length(fetch.fetcher.dataset, length)
+                if current.loader.is_iterable:
+                    call_at_end(fetch.fetcher, partial(self._has_run_out.set, Count(1, generation)))
             # An EpochLoader sees what the trainer takes, and so judges repeats itself.
             if current.loader.framework == EPOCH_LOADER:
                 return
@@ -144,13 +157,16 @@ class ReadChecks:
         so that a caller who catches the error can go on.
         """
         share = self._share.get()
-        self._share.set(Share(0, 0, 0, 0, 0))
+        self._share.set(NO_SHARE)
         if share.generation != generation or self._samples_read.get().at(generation) > share.samples:
             return None
         for ranks in sorted(rank_counts):
             if share.samples and ranks > 1 and abs(share.samples - share.length / ranks) < share.margin:
                 if can_ask_ranks:
-                    return Suspicion(ranks, [it - 1 for it in self._share_lowest.get() if it], generation)
+                    has_stopped = share.is_iterable and not self._has_run_out.get().at(generation)
+                    order = share.order if share.is_scattered and not has_stopped else None
+                    lowest = [it - 1 for it in self._share_lowest.get() if it]
+                    return Suspicion(ranks, lowest, order, generation)
                 if share.is_scattered:
                     raise only_a_share(ranks)
         return None
@@ -213,7 +229,11 @@ class ReadChecks:
             return
         longest, generation = self._share.get(), current.generation
         if longest.generation != generation or longest.samples < samples:
-            self._share.set(Share(samples, margin, current.length, generation, current.is_scattered()))
+            is_iterable = isinstance(current, LoaderPass) and current.loader.is_iterable
+            order = zlib.crc32(repr(current.first_indices).encode())
+            self._share.set(
+                Share(samples, margin, current.length, generation, current.is_scattered(), is_iterable, order)
+            )
             lowest = [index + 1 for index in current.lowest_indices]
             self._share_lowest.set((*lowest, *[0] * (LOWEST_INDICES - len(lowest))))
 
@@ -299,9 +319,9 @@ def _check_coverage(current: LoaderPass) -> None:
 
 
 def only_a_share(ranks: int) -> DividedTwice:
-    return _divided_twice(
-        f"the last epoch read only 1 in {ranks} of this rank's samples", current_framework()
-    )
+    problem = f"the last epoch read only 1 in {ranks} of this rank's samples"
+    hint = "If the pass only stopped early, shuffle alike on all ranks, or give its sampler a __len__."
+    return DividedTwice(f"{_divided_twice(problem, current_framework())} {hint}")
 
 
 def _framework(current: DirectPass | LoaderPass) -> Framework:

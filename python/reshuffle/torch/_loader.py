@@ -13,7 +13,7 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Iterable, Iterator, Sequence, Sized
+from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from dataclasses import dataclass
 from types import FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -89,6 +89,21 @@ class FetchFinder:
         if fetch.fetcher not in self._reads_ours:
             self._reads_ours[fetch.fetcher] = any(part is self for part in parts_of(fetch.fetcher.dataset))
         return self._reads_ours[fetch.fetcher]
+
+
+def call_at_end(fetcher: Any, callback: Callable[[], None]) -> None:
+    """Calls back if the iterable dataset of this fetcher runs out, of which PyTorch tells nobody."""
+    # Weakly, or a cycle would keep the iterable open. Another dataset may have wrapped the call already.
+    own, kind, wrapped = weakref.ref(fetcher), type(fetcher), vars(fetcher).get("fetch")
+
+    def fetch_or_call_back(request: object) -> Any:
+        try:
+            return wrapped(request) if wrapped else kind.fetch(own(), request)
+        except StopIteration:
+            callback()
+            raise
+
+    fetcher.fetch = fetch_or_call_back
 
 
 def parts_of(wrapper: object) -> Iterator[object]:

@@ -14,6 +14,8 @@ PEEK_BATCHES = 3
 STRIDE_SAMPLES = 48
 # How many of its lowest indices stand for a pass, when ranks compare theirs.
 LOWEST_INDICES = 32
+# How many of its first indices stand for its order.
+FIRST_INDICES = 4
 # How many short passes may precede training, as for a normalisation's statistics.
 SHORT_PASSES = 3
 
@@ -36,6 +38,7 @@ class Pass:
         self.samples = 0
         self.batch_size = 1
         self.is_shuffled = False
+        self.first_indices: list[int] = []
         self.lowest_indices: list[int] = []
         self._stride = 0
         # Reads, counting several in a row of one sample once, since a wrapper may make views of it.
@@ -56,6 +59,8 @@ class Pass:
         if self._last_index is not None:
             self.is_shuffled |= index < self._last_index
             self._stride = math.gcd(self._stride, index - self._last_index)
+        if len(self.first_indices) < FIRST_INDICES and index != self._last_index:
+            self.first_indices.append(index)
         self._visits += index != self._last_index
         self._last_index = index
         lowest = self.lowest_indices

@@ -1,7 +1,8 @@
 """Asks the other ranks whether passes that ended at one rank's share were a division, or an early stop.
 
-Ranks that divide read different positions, and ranks that stop early share some. They talk through the
-process group's store, since `set_epoch` is no collective call.
+Ranks that divide read different positions, and ranks that stop early read the same. If each shuffles by its
+own seed, only the way that the pass ended can tell. They talk through the process group's store, since
+`set_epoch` is no collective call.
 """
 
 import json
@@ -19,10 +20,12 @@ class Suspicion(NamedTuple):
 
     ranks: int
     lowest_indices: Sequence[int]
+    order: int | None
+    """Stands for the order of a shuffled pass. None if it was not shuffled, or was seen to stop early."""
     generation: int
 
     def publish(self) -> None:
-        _store().set(self._key(dist.get_rank()), json.dumps(list(self.lowest_indices)))
+        _store().set(self._key(dist.get_rank()), json.dumps([list(self.lowest_indices), self.order]))
 
     def is_confirmed(self, group: "dist.ProcessGroup | None") -> bool:
         """Call it once all ranks have come to the next epoch, and so have published."""
@@ -31,8 +34,9 @@ class Suspicion(NamedTuple):
         keys = [self._key(rank) for rank in everyone[first : first + self.ranks][:WINDOW]]
         if len(keys) < 2 or not _store().check(keys):
             return False
-        indices = [index for key in keys for index in json.loads(_store().get(key))]
-        return len(set(indices)) == len(indices)
+        lowest, orders = zip(*(json.loads(_store().get(key)) for key in keys), strict=True)
+        indices = [index for of_rank in lowest for index in of_rank]
+        return len(set(indices)) == len(indices) or (None not in orders and len(set(orders)) > 1)
 
     def _key(self, rank: int) -> str:
         return f"reshuffle/share/{self.generation}/{rank}"
