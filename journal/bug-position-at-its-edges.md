@@ -12,7 +12,8 @@
 end of an epoch was taken for training, however little was left.
 
 **Fix.** Only a step that follows the loader's batches shows that the loop steps, and the state records it for the next process. A first step shows
-in gradients that change. A Lightning module with no optimizer moves with each batch that it has processed. Another `fit` goes on from the Trainer's last loader, whichever
+in gradients that change. If some of the weights' values change with no step, the loop updates them by hand, and the batches handed out count. Sharded weights are not read, since they may have
+been freed, nor are any once Accelerate has an optimizer. A Lightning module with no optimizer moves with each batch that it has processed. Another `fit` goes on from the Trainer's last loader, whichever
 data module that had.
 
 A loaded state holds for its epoch until a step has been taken, or more has been read than a peek can be. Every rank sees the same steps. An iterator that has been
@@ -26,7 +27,7 @@ resume that left only a peek's worth.
 | this | looks like |
 |---|---|
 | a wrapper that fetches one batch ahead | a first step on two batches |
-| updates by hand beside an optimizer that has their gradients | a long accumulation |
+| updates by hand beside an optimizer that Accelerate has prepared, or a sharded one | a long accumulation |
 | a peek that runs out | a short rest whose batches the loop skips |
 
 **Tests.** In `test_epoch_loader.py`, `test_another_fit_goes_on_also_with_a_new_data_module`, and those from `test_a_resumed_loop_is_known_to_step_before_its_first_gradient` to

@@ -628,6 +628,16 @@ def test_a_position_follows_updates_by_hand_beside_an_optimizer_that_never_steps
     for batch in islice(loader, 5):
         optimizer.zero_grad()
         model(**batch)["loss"].backward()
+        loader.state_dict()
+        model.weight.data -= model.weight.grad
+    assert rest_after(loader.state_dict(), open_dataset) == order[40:]
+
+
+def test_a_position_follows_updates_by_hand_beside_a_prepared_optimizer(open_dataset, order):
+    loader, model = accelerated(DataLoader(open_dataset(), 8)), Model()
+    loader._accelerator.prepare(torch.optim.SGD(model.parameters()))
+    for batch in islice(loader, 5):
+        model(**batch)["loss"].backward()
         model.weight.data -= model.weight.grad
     assert rest_after(loader.state_dict(), open_dataset) == order[40:]
 

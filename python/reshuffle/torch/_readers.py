@@ -103,7 +103,7 @@ class Readers:
     def expect_steps(self) -> None:
         """Counts no batch before the first step either."""
         self._look()
-        self._sees_steps = self._steps is not None
+        self._sees_steps, self._first_step = self._steps is not None, None
 
     def clear(self) -> None:
         self._look()
@@ -185,8 +185,10 @@ class Readers:
         return max(latest, key=lambda it: (it.is_long and it.taken, it.is_open), default=None)
 
     def _look_for_first_step(self) -> None:
-        if not self._sees_steps and self._first_step and self._first_step.is_under_way():
-            self.expect_steps()
+        if self._first_step and self._first_step.has_been_bypassed():
+            self._sees_steps, self._first_step = False, None
+        elif self._first_step and self._first_step.is_under_way():
+            self._sees_steps = self._steps is not None
 
     def _look(self) -> None:
         """Takes in the steps since the last look. Comes before every change, so that their order is known."""
@@ -199,6 +201,6 @@ class Readers:
         if candidates:
             latest = (it for it in candidates if it.over is candidates[0].over)
             self._trainer = max(latest, key=lambda it: (it.trained > 0, it.is_open))
-            self._trainer.trained = self._trainer.taken
+            self._trainer.trained, self._first_step = self._trainer.taken, None
         for reader in self._readers:
             reader.has_read_since_step = False

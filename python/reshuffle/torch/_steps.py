@@ -3,6 +3,7 @@
 import functools
 import gc
 import weakref
+from collections.abc import Iterator
 from itertools import chain
 from typing import Any
 
@@ -10,6 +11,9 @@ import torch
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 from reshuffle.torch._shared import Shared
+
+# How many of a parameter's values are compared, to see whether it has changed.
+WEIGHTS_COMPARED = 16
 
 
 class StepWatch:
@@ -52,15 +56,45 @@ class FirstStep:
         optimizers = [it for it in gc.get_referrers(*classes) if issubclass(type(it), Optimizer)]
         self._optimizers = [weakref.ref(it) for it in optimizers]
         self._before = self._gradients()
+        self._weights_before = self._weights()
 
     def is_under_way(self) -> bool:
         return bool(self._gradients() - self._before)
 
+    def has_been_bypassed(self) -> bool:
+        """Whether the weights have changed. With no step, the loop then updates them by hand."""
+        before = self._weights_before
+        return any(key in before and not torch.equal(it, before[key]) for key, it in self._weights().items())
+
+    def _parameters(self) -> Iterator[Any]:
+        groups = (getattr(it(), "__dict__", {}).get("param_groups", ()) for it in self._optimizers)
+        return (it for group in chain(*groups) for it in group["params"])
+
+    def _weights(self) -> dict[object, torch.Tensor]:
+        """Some values of each parameter. Its version would not do, since a write to `.data` passes it by."""
+        weights: dict[object, torch.Tensor] = {}
+        for it in filter(_is_plain, self._parameters()):
+            some = it.detach().view(-1)[:: max(it.numel() // WEIGHTS_COMPARED, 1)]
+            weights[id(it), it.shape, it.dtype, it.device] = some.nan_to_num()
+        return weights
+
     def _gradients(self) -> set[tuple[int, int]]:
         """Which there are, and how often each has been written to."""
-        groups = (getattr(it(), "__dict__", {}).get("param_groups", ()) for it in self._optimizers)
-        gradients = (getattr(it, "grad", None) for group in chain(*groups) for it in group["params"])
+        gradients = (getattr(it, "grad", None) for it in self._parameters())
         return {(id(it), it._version) for it in gradients if it is not None}
+
+
+def _is_plain(parameter: Any) -> bool:
+    """Whether its values can simply be read. Those of a sharded one may be elsewhere, or have been freed."""
+    return (
+        type(parameter) in (torch.Tensor, torch.nn.Parameter)
+        and parameter.device.type in ("cpu", "cuda")
+        and parameter.dtype in (torch.float64, torch.float32, torch.float16, torch.bfloat16)
+        and parameter.layout == torch.strided
+        and not parameter.is_nested
+        and parameter.is_contiguous()
+        and parameter.untyped_storage().nbytes() >= parameter.nbytes
+    )
 
 
 @functools.cache
