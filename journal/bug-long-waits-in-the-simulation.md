@@ -1,7 +1,7 @@
 # Long waits that the simulation found
 
-Six of 312,180 fresh seeds failed for five causes. Each is a test in `crates/sim/tests/seeds.rs`. A seed's story drifts as the code changes, so the second and third
-causes also have tests of their own, at the end of `crates/node/tests/sent_bursts.rs`.
+Six of 312,180 fresh seeds failed for five causes. Each is a test in `crates/sim/tests/seeds.rs`. A seed's story drifts as the code changes, so the product's four
+causes also have tests of their own: in `worker/receive/tests.rs`, `tests/sent_bursts.rs` (two) and `sender/multicast/announcer.rs`, all in `crates/node`.
 
 | seed | how it showed | the cause | the fix, and its cost |
 |---|---|---|---|

@@ -66,3 +66,25 @@ impl Announcer {
         self.held.values().map(|held| held.due_at).min()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hold(bits_per_second: Option<u64>, workers: usize) -> Duration {
+        let mut announcer = Announcer::default();
+        announcer.set_link(bits_per_second, workers);
+        let block =
+            Announcement { number: 0, block_bytes: 100, shard_limit: 10, header_digest: Default::default() };
+        announcer.add(Time::ZERO, LinkId(1), block);
+        announcer.due_at().unwrap()
+    }
+
+    #[test]
+    fn announcements_are_held_longer_only_where_their_packets_would_fill_the_link() {
+        assert_eq!([None, Some(100_000_000)].map(|rate| hold(rate, 64)), [ANNOUNCE_WITHIN; 2]);
+        assert_eq!(hold(Some(1_000_000), 2), ANNOUNCE_WITHIN);
+        assert!((ms(50)..LONGEST_HOLD).contains(&hold(Some(1_000_000), 64)));
+        assert_eq!(hold(Some(100_000), 64), LONGEST_HOLD);
+    }
+}

@@ -304,3 +304,23 @@ fn fingerprints_that_one_sender_does_not_give_are_asked_of_another() {
     });
     assert_eq!(asked, [1, 2, 1]);
 }
+
+#[test]
+fn workers_whose_first_fetches_go_in_step_spread_them_over_the_relays() {
+    let rig = &mut awaiting_sample_0(100);
+    let is_asked_first = |worker: &usize| {
+        let (mut relays, out) = (Upstream::new(), &mut Outbox::default());
+        relays.configure(&Default::default(), &format!("w{worker}"), out);
+        let listed =
+            (0..2).map(|incarnation| RelayAddress { address: format!("r{incarnation}"), incarnation });
+        relays.set_relays(Time::ZERO, listed.collect(), out);
+        relays.poll(Time::ZERO, || ToRelay::Ping, out);
+        for link in [1, 2] {
+            let body = &message::encode(&FromRelay::Probed { number: 0 })[LENGTH_BYTES..];
+            relays.receive(Time::ZERO, LinkId(link), body, &mut rig.cache, out);
+        }
+        relays.fetch(FetchList { samples: vec![0], span: None, is_urgent: false }, out);
+        matches!(out.actions.pop(), Some(Action::Send { link: RELAY, .. }))
+    };
+    assert!((20..=44).contains(&(0..64).filter(is_asked_first).count()));
+}
