@@ -285,3 +285,18 @@ fn a_sender_that_ends_a_fetch_with_nothing_is_passed_over_for_a_while() {
     };
     assert_eq!((0..100).filter(goes_to_the_failing_one).count(), 3);
 }
+
+#[test]
+fn workers_that_ask_in_turn_each_come_to_every_sender_that_has_failed() {
+    let mut senders = Senders::default();
+    for link in [1, 2] {
+        senders.add(Time::ZERO, LinkId(link), link as u32);
+    }
+    let ask = |worker| {
+        let (sender, ticket) = senders.open_fetch(LinkId(worker), 0).unwrap();
+        senders.close_fetch(ticket);
+        (worker, sender)
+    };
+    let pairs = std::collections::BTreeSet::from_iter([8, 9].into_iter().cycle().take(20).map(ask));
+    assert_eq!(pairs.len(), 4);
+}
