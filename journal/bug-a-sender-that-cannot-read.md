@@ -20,3 +20,17 @@ senders, that epoch may cost a pass. `status` says that the job waits for you wh
 
 **Tests.** `a_sender_whose_manifest_hangs_answers_with_no_fingerprints`, `a_sender_whose_reads_hang_says_so_and_ends_its_fetches_but_not_one_that_is_slow` and `a_sender_whose_reads_fail_ends_its_fetches_so_that_another_can_be_asked` in
 `crates/node/tests/sent_bursts.rs`; `test_two_senders_that_each_lack_other_files_do_the_work_together` in `tests/test_blocked.py`.
+
+## Bad sectors at every sender
+
+**How it showed.** Two copies that each gave an error such as EIO for ten files of their own stopped the job for good. Such an error counts as transient, so it was tried again and never skipped.
+With that mended, the last fetches could still hang: a relay gave them to its senders in turn, and two workers that asked in turn each met the wrong one every time.
+
+**The fixes.** Once every sender has had a problem during a stream, and not all the same one, they skip what they cannot read, for either kind of error, until the stream ends. They then keep their work through errors,
+unless they make no block for 10 s. Among senders that have all failed lately, a fetch's is drawn by lot.
+
+**What it cost.** Each such error still pauses its sender for a second: ten bad files in each copy added about 7 s to an epoch. In an outage of a store that several senders share, they lose the chunks in hand once,
+and skip a few blocks a second, which workers fetch plain. `SenderReport` has a new field.
+
+**Tests.** `test_two_senders_whose_reads_of_other_files_keep_failing_do_so_too` in `tests/test_blocked.py`, the last tests of `crates/node/tests/total_outage.rs` and `sent_bursts.rs`, and
+`workers_that_ask_in_turn_each_come_to_every_sender_that_has_failed` in `crates/node/src/relay/tests.rs`.

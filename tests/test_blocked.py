@@ -1,7 +1,9 @@
 """Faults that last until somebody acts: the job says so, loses nothing, and carries on afterwards."""
 
+import os
 import re
 import shutil
+import stat
 import subprocess
 import time
 from html import unescape
@@ -168,9 +170,7 @@ def test_a_sender_that_restarts_while_the_corpus_is_missing_waits_for_it(up, tmp
     assert_whole(cluster.epoch(50), corpus)
 
 
-@pytest.mark.parametrize("transport", ["relay", "peers"])
-def test_two_senders_that_each_lack_other_files_do_the_work_together(up, tmp_path, corpus, transport):
-    cluster = up(3, "--senders", 2, "--transport", transport, "--scheme", "uncoded", "--spare", 0)
+def give_both_senders_a_copy(cluster, tmp_path):
     for name in cluster.named("sender"):
         cluster.kill(name)
         copy = shutil.copytree(tmp_path / "corpus", tmp_path / name)
@@ -180,9 +180,27 @@ def test_two_senders_that_each_lack_other_files_do_the_work_together(up, tmp_pat
     wait_until(
         lambda: sum(node["role"] == "sender" for node in cluster.status()["nodes"]) == 2, "both are back"
     )
+
+
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_two_senders_that_each_lack_other_files_do_the_work_together(up, tmp_path, corpus, transport):
+    cluster = up(3, "--senders", 2, "--transport", transport, "--scheme", "uncoded", "--spare", 0)
+    give_both_senders_a_copy(cluster, tmp_path)
     for number, name in enumerate(cluster.named("sender")):
         shutil.rmtree(tmp_path / name / f"class{number}")
     for epoch in range(3):
+        assert_whole(cluster.epoch(epoch), corpus)
+
+
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_two_senders_whose_reads_of_other_files_keep_failing_do_so_too(up, tmp_path, corpus, transport):
+    cluster = up(3, "--senders", 2, "--transport", transport, "--scheme", "uncoded", "--spare", 0)
+    give_both_senders_a_copy(cluster, tmp_path)
+    for number, name in enumerate(cluster.named("sender")):
+        for path in sorted((tmp_path / name / f"class{number}").iterdir())[:5]:
+            path.unlink()
+            os.mknod(path, stat.S_IFSOCK | 0o644)  # like a bad sector, it gives an error that might pass
+    for epoch in range(2):
         assert_whole(cluster.epoch(epoch), corpus)
 
 

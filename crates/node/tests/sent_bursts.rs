@@ -546,3 +546,21 @@ fn a_fetchs_end_leaves_with_its_last_burst_though_that_fills_the_window() {
     let replies = rig.replies(RELAY, &FromRelay::Forwarded { bytes, window_bytes: 1 });
     assert!(matches!(replies[..], [ToRelay::Burst(_), ToRelay::Fetched { ticket: 1 }]), "{replies:?}");
 }
+
+#[test]
+fn a_sender_that_may_skip_reads_on_after_errors_but_gives_that_up_in_an_outage() {
+    let mut rig = Rig::on_a_lossy_link();
+    rig.corpus.is_down.store(true, Ordering::Relaxed);
+    let skipping = Order::SendSegments { segments: 0..SEGMENTS, is_urgent: false, skips_unreadable: true };
+    rig.obey_all([pursue(1, 5), Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS }, skipping]);
+    for (seconds, reads_on) in [(3, true), (8, false)] {
+        assert!(rig.wait(seconds).1.is_some());
+        rig.now += Duration::from_secs(1);
+        let reports = rig.reports_after(Order::Alive);
+        assert!(reports.iter().any(|it| matches!(it, ToMaster::Sender(it) if it.reads_on == reads_on)));
+    }
+    rig.corpus.is_down.store(false, Ordering::Relaxed);
+    assert_eq!(rig.wait(2).1, None);
+    let reads = rig.corpus.reads.load(Ordering::Relaxed);
+    assert!((1..=2 * (SAMPLES as usize - 10)).contains(&reads), "{reads}");
+}

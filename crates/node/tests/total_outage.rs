@@ -1,4 +1,5 @@
 //! What senders are told when all workers fall silent in the middle of a stream, and when they come back to one.
+//! Also when no sender can read all of the corpus.
 
 mod common;
 
@@ -96,4 +97,32 @@ fn a_new_sender_gets_long_needs_at_its_own_pace_and_no_work_before_it_has_them_a
         assert_eq!(told, (listed, has_work));
         stage.say(new, &ToMaster::NextPage);
     }
+}
+
+#[test]
+fn senders_that_fail_in_turn_at_different_files_skip_them_and_keep_their_work_while_they_read_on() {
+    let (mut stage, other) = (stream_under_way(), LinkId(10));
+    stage.greet(other, "s1", RoleInfo::Sender { corpus: [0; 32] });
+    // Whether the first sender has segments afterwards, and if so whether it may skip.
+    let mut after = |link, problem: Option<&str>, reads_on| {
+        let problem = problem.map(String::from);
+        let report = SenderReport { reaches_a_relay: true, problem, reads_on, ..SenderReport::default() };
+        stage.say(link, &ToMaster::Sender(report));
+        let progress = Some(GoalProgress { goal: 1, segment_limit: SEGMENTS, ..GoalProgress::default() });
+        for worker in WORKERS {
+            stage.say(worker, &ToMaster::Worker(WorkerReport { progress, ..asking() }));
+        }
+        stage.orders_to(SENDER).fold(None, |skips, order| match order {
+            Order::StartGoal { .. } => None,
+            Order::SendSegments { skips_unreadable, .. } => Some(skips_unreadable),
+            _ => skips,
+        })
+    };
+    after(other, None, false);
+    assert_eq!(after(SENDER, Some("cannot read a"), true), None);
+    assert_ne!(after(SENDER, None, false), Some(true));
+    assert_eq!(after(other, Some("cannot read b"), true), Some(true));
+    after(other, None, false);
+    assert_eq!(after(SENDER, Some("cannot read a"), true), Some(true));
+    assert_eq!(after(SENDER, Some("cannot read c"), false), None);
 }

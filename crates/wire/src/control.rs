@@ -237,6 +237,9 @@ pub struct SenderReport {
     pub problem: Option<String>,
     /// The problem will not pass until somebody acts.
     pub is_blocked: bool,
+    /// Only some of its reads fail for now, so it can do its work if it may skip those.
+    #[serde(default)]
+    pub reads_on: bool,
 }
 
 /// What the master tells a relay, or a sender that workers dial.

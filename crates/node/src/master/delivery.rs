@@ -1,6 +1,9 @@
 //! Keeping the link busy: how far the stream may go, and who sends it.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshuffle_plan::{Needs, SEGMENTS, Stream};
 use reshuffle_wire::control::{Goal, GoalId, JobState, Order, Release, SenderReport};
@@ -29,7 +32,9 @@ pub struct Delivery {
     /// How many times the stream has been sent before.
     pub repeats: u32,
     pub over_at: Option<Time>,
-    /// What senders were told with the segments that they have.
+    /// Each sender's last problem during this stream.
+    problems: BTreeMap<LinkId, Option<String>>,
+    /// What senders are told with their segments. Once set it stays, or they would lose their work at each change.
     skips_unreadable: bool,
     /// Runs while the stream is held up by only a few workers.
     pub lagging: Stopwatch,
@@ -54,6 +59,7 @@ impl Delivery {
             segments,
             repeats,
             over_at,
+            problems: BTreeMap::new(),
             skips_unreadable: false,
             lagging,
             undecided,
@@ -106,14 +112,12 @@ impl Master {
         let awaited: Vec<_> =
             self.members().filter_map(|(_, slot)| slot.progress(goal.id)?.awaited_segment).collect();
         self.follow_the_reads(now, &awaited);
-        let skips_unreadable = self.senders_lack_different_files();
-        if let Some(delivery) = &mut self.delivery
-            && mem::replace(&mut delivery.skips_unreadable, skips_unreadable) != skips_unreadable
-        {
-            self.take_work_back(|_| true);
-        }
-        let can_read =
-            |report: &SenderReport| report.problem.is_none() || (skips_unreadable && report.is_blocked);
+        let skips_unreadable = self.decide_on_skipping();
+        let all_lack_files = self.senders_lack_different_files();
+        let can_read = |report: &SenderReport| {
+            let can_skip = if report.is_blocked { all_lack_files } else { report.reads_on };
+            report.problem.is_none() || (skips_unreadable && can_skip)
+        };
         let mut able = Vec::new();
         for (&link, node) in self.nodes.iter().filter(|(_, node)| node.told.has_goal(goal.id)) {
             match &node.kind {
@@ -130,6 +134,26 @@ impl Master {
             let is_urgent = awaited.iter().any(|segment| segments.contains(segment));
             self.order(link, Order::SendSegments { segments, is_urgent, skips_unreadable }, out);
         }
+    }
+
+    /// Has senders skip what they cannot read, once all have failed at different files. They need not do so at the
+    /// same time: a chunk that each fails at would go to and fro for ever.
+    fn decide_on_skipping(&mut self) -> bool {
+        let Some(delivery) = &mut self.delivery else { return false };
+        let mut problems = BTreeMap::new();
+        for (&link, node) in &self.nodes {
+            let NodeKind::Sender(report) = &node.kind else { continue };
+            problems.insert(link, report.problem.clone().or_else(|| delivery.problems.remove(&link)?));
+        }
+        let differ =
+            problems.values().all(Option::is_some) && BTreeSet::from_iter(problems.values()).len() > 1;
+        delivery.problems = problems;
+        let was_skipping = delivery.skips_unreadable;
+        delivery.skips_unreadable |= differ;
+        if differ && !was_skipping {
+            self.take_work_back(|_| true);
+        }
+        differ || was_skipping
     }
 
     /// Whether no sender can read all of the corpus, though together they may.

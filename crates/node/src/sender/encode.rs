@@ -140,6 +140,12 @@ impl Batch {
         self.items.is_empty()
     }
 
+    /// Leaves out the item that has failed.
+    pub(super) fn skip_item(&mut self) {
+        self.partial = None;
+        self.items.pop_front();
+    }
+
     /// Estimates the memory that the batch will hold in its next turn with an encoder.
     pub(super) fn weigh(&mut self, sizes: &SizeProfile) {
         let mut samples = self.items.iter().flat_map(|item| &item.samples);

@@ -309,6 +309,7 @@ impl Sender {
                 .or_else(|| self.watchdog.problem())
                 .or_else(|| self.fingerprints.problem()),
             is_blocked: self.read_errors.is_blocked(),
+            reads_on: self.read_errors.reads_on() && !self.watchdog.hangs(),
         };
         // The count changes all the time, so it waits for a heartbeat.
         self.last_report.stream_bytes = report.stream_bytes;

@@ -6,8 +6,10 @@
 //! A sample that has changed or gone cannot be sent until somebody puts its file back. The sender then holds its
 //! stream, which the master gives to another sender if one has a good copy, and reads that sample once a second.
 //! It reports the problem until a read succeeds, even with no work left. Otherwise it would be given the same
-//! segments again, and send their first parts for ever. If no sender's copy is whole, the master may have it skip what
-//! it cannot read. Workers then fetch that, and ask every sender in turn.
+//! segments again, and send their first parts for ever.
+//!
+//! If every sender has failed, the master may have it skip what it cannot read, for either kind of error: a bad sector
+//! looks transient for ever. Workers then fetch that, and ask every sender in turn.
 
 use std::{mem, time::Duration};
 
@@ -23,6 +25,8 @@ use crate::{Time, machine::ms};
 const READ_AGAIN_AFTER: Duration = ms(1000);
 /// With no read under way, a transient error is still reported for so long after its pause. Workers fetch again sooner.
 const REPORT_FOR: Duration = ms(1500);
+/// A sender that may skip keeps its work through transient errors, unless it has read nothing between them for so long.
+const READS_ON_FOR: Duration = ms(10_000);
 
 /// The two kinds are independent, and may stand at once.
 #[derive(Default)]
@@ -36,6 +40,8 @@ pub struct ReadErrors {
 struct TransientError {
     message: String,
     paused_until: Time,
+    /// The first error since a block was made.
+    first_at: Option<Time>,
 }
 
 struct UnreadableSample {
@@ -53,6 +59,9 @@ enum Recheck {
 impl ReadErrors {
     /// Takes the error, if any, out of a batch of the stream or of a fetch. Returns it if waiting cannot help.
     pub fn record(&mut self, now: Time, batch: &mut Batch) -> Result<(), CorpusError> {
+        if let Some(transient) = self.transient.as_mut().filter(|_| !batch.encoded.is_empty()) {
+            transient.first_at = None;
+        }
         match batch.error.take() {
             None if self.is_paused(now) => {}
             None => self.transient = None,
@@ -63,13 +72,17 @@ impl ReadErrors {
                 }
                 // Skip the sample, so that other fetches do not wait behind it. The worker will ask again.
                 if self.skips_unreadable || matches!(batch.kind, BatchKind::Fetch { .. }) {
-                    batch.items.pop_front();
+                    batch.skip_item();
                 }
             }
             Some(error) if error.is_transient() => {
                 tracing::warn!(%error, "will read again");
                 let paused_until = now + READ_AGAIN_AFTER;
-                self.transient = Some(TransientError { message: error.to_string(), paused_until });
+                let first_at = self.transient.as_ref().and_then(|it| it.first_at).or(Some(now));
+                self.transient = Some(TransientError { message: error.to_string(), paused_until, first_at });
+                if self.skips_unreadable {
+                    batch.skip_item();
+                }
             }
             Some(error) => return Err(error),
         }
@@ -84,6 +97,12 @@ impl ReadErrors {
     /// Whether no read has succeeded since a transient error.
     pub fn is_failing(&self) -> bool {
         self.transient.is_some()
+    }
+
+    /// Whether it gets on with its work in spite of a transient error.
+    pub fn reads_on(&self) -> bool {
+        let is_brief = |it: &TransientError| it.first_at.is_none_or(|at| it.paused_until < at + READS_ON_FOR);
+        self.transient.as_ref().is_some_and(is_brief)
     }
 
     pub fn holds_stream(&self) -> bool {
