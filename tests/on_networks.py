@@ -93,6 +93,15 @@ def black_hole(transport):
     job.epoch(0)
 
 
+def black_hole_at_an_owner(transport):
+    job = Job(transport, 3, 90, 100_000, "--spare", 0.5, network="--mtu 9000 --port-mtu w0=1500")
+    job.add_sender()
+    job.epoch(0)
+    before = job.fabric.link_bytes()
+    job.epoch(1)
+    assert job.fabric.link_bytes() - before < 0.08 * 9_000_000  # others need two ninths from it
+
+
 def new_address(transport):
     """The machine runs the sender and a worker. Only a sender can refill the other worker."""
     job = Job(transport, 2, 20, 10_000, "--scheme", "uncoded", "--spare", 0)

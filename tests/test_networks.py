@@ -26,6 +26,10 @@ def test_a_worker_is_served_though_its_port_drops_large_packets(transport):
     run_case("black_hole", transport)
 
 
+def test_workers_copy_from_one_whose_port_drops_large_packets():
+    run_case("black_hole_at_an_owner", "peers")
+
+
 @pytest.mark.parametrize("case", ["standby_on_loopback", "standby_with_no_route"])
 def test_the_way_to_a_standby_has_no_say_in_where_a_sender_listens(case):
     run_case(case, "peers")

@@ -78,7 +78,7 @@ pub enum Action {
     Exit(Exit),
     /// The master on this link has welcomed the node. By default, workers are reached the way that it is.
     Follow(LinkId),
-    /// Links to a live peer keep stalling. Unless the master's did too, those that are dialled from now on keep to
+    /// Links to a live peer keep stalling. Unless the master's did too, those that are opened from now on keep to
     /// packets that any Ethernet carries, both ways.
     TrySmallPackets,
     /// Listens for workers, unless the node does already. The link brings one

@@ -13,6 +13,13 @@ const PING_AFTER: Duration = ms(500);
 const GREETING_TAKES: Duration = ms(500);
 /// A link is closed when a hello or a ping has had no answer for this long.
 const GIVE_UP_AFTER: Duration = ms(4000);
+/// Within a block that has begun to arrive. Many links on one narrow way starve each other for so long, and to hang up
+/// would waste the block and all behind it. The master takes a dead relay off its list sooner.
+const GIVE_UP_A_BLOCK_AFTER: Duration = ms(19_000);
+/// More than a jumbo packet, so large ones get through.
+const BLOCK_HAS_BEGUN_AT_BYTES: usize = 16 << 10;
+/// A relay that hangs up on a ping of this age has not heard it. It gives up sooner than its sender does.
+const PING_IS_STUCK_AFTER: Duration = ms(2000);
 /// How long an unlisted relay is still heard. It is time enough for the relay to give up on two silent masters,
 /// and find the one that leads.
 const OVERHEAR_FOR: Duration = ms(10_000);
@@ -37,8 +44,10 @@ pub(crate) struct RelayLinks<S> {
 struct Relay<S> {
     listed: RelayAddress,
     connection: Connection<S>,
-    /// When a link to it was last given up.
+    /// When a link to it was last given up, at either end.
     stalled_at: Option<Time>,
+    /// That was soon after another, and the shell has yet to be told.
+    keeps_stalling: bool,
     /// The first dial since it was last heard.
     unanswered_since: Option<Time>,
 }
@@ -52,6 +61,8 @@ pub(crate) struct RelayLink<S> {
     pub id: LinkId,
     pub state: S,
     phase: Phase,
+    /// How long an answer may take.
+    patience: Duration,
 }
 
 /// A link is *confirmed* once the relay has answered its hello, and so knows who we are.
@@ -85,6 +96,10 @@ impl<S> Relay<S> {
 
     fn is_confirmed(&self) -> bool {
         self.link().is_some_and(RelayLink::is_confirmed)
+    }
+
+    fn note_stall(&mut self, now: Time) {
+        self.keeps_stalling = self.stalled_at.replace(now).is_some_and(|at| now < at + STALLS_AGAIN_WITHIN);
     }
 
     /// Marks the relay as down, and returns the link that it had.
@@ -125,7 +140,13 @@ impl<S: Default> RelayLinks<S> {
         for listed in listed {
             if self.relays.iter().all(|relay| relay.listed != listed) {
                 let connection = Connection::Down { dial_at: Time::ZERO };
-                self.relays.push(Relay { listed, connection, stalled_at: None, unanswered_since: None });
+                self.relays.push(Relay {
+                    listed,
+                    connection,
+                    stalled_at: None,
+                    keeps_stalling: false,
+                    unanswered_since: None,
+                });
             }
         }
     }
@@ -157,23 +178,25 @@ impl<S: Default> RelayLinks<S> {
             self.lost.extend(relay.hang_up(out));
         }
         for relay in &mut self.relays {
+            if mem::take(&mut relay.keeps_stalling) {
+                out.actions.push(Action::TrySmallPackets);
+            }
             match &mut relay.connection {
                 Connection::Down { dial_at } if now >= *dial_at => {
                     let id = out.dial(self.peer, &relay.listed.address);
                     out.send(id, &hello());
                     relay.unanswered_since.get_or_insert(now);
                     let phase = Phase::Greeting { dialled_at: now };
-                    relay.connection = Connection::Up(RelayLink { id, state: S::default(), phase });
+                    relay.connection =
+                        Connection::Up(RelayLink { id, state: S::default(), phase, patience: GIVE_UP_AFTER });
                 }
                 Connection::Down { .. } => {}
                 Connection::Up(link) => match link.phase {
                     Phase::Greeting { dialled_at: at } | Phase::Pinged { at }
-                        if now >= at + GIVE_UP_AFTER =>
+                        if now >= at + link.patience =>
                     {
                         tracing::warn!(address = relay.listed.address, "no answer from a {}", self.peer);
-                        if relay.stalled_at.replace(now).is_some_and(|at| now < at + STALLS_AGAIN_WITHIN) {
-                            out.actions.push(Action::TrySmallPackets);
-                        }
+                        relay.note_stall(now);
                         self.lost.extend(relay.hang_up(out));
                     }
                     Phase::Heard { at } if now >= at + PING_AFTER && is_awaited(&link.state) => {
@@ -196,17 +219,25 @@ impl<S: Default> RelayLinks<S> {
 
     /// Records that a message has come, and returns the link's state if it is one of ours.
     pub fn heard(&mut self, now: Time, id: LinkId) -> Option<&mut S> {
+        self.hear(now, id, GIVE_UP_AFTER)
+    }
+
+    fn hear(&mut self, now: Time, id: LinkId, patience: Duration) -> Option<&mut S> {
         let relay = self.relay_on(id)?;
         relay.unanswered_since = None;
         let link = relay.link_mut()?;
-        link.phase = Phase::Heard { at: now };
+        (link.phase, link.patience) = (Phase::Heard { at: now }, patience);
         Some(&mut link.state)
     }
 
-    /// As [`Self::heard`], for a part of a message. That cannot answer a hello.
-    pub fn heard_part(&mut self, now: Time, id: LinkId) -> Option<&mut S> {
+    /// As [`Self::heard`], for so many bytes of a message. That cannot answer a hello.
+    pub fn heard_part(&mut self, now: Time, id: LinkId, bytes: usize) -> Option<&mut S> {
         self.relay_on(id).filter(|relay| relay.is_confirmed())?;
-        self.heard(now, id)
+        self.hear(
+            now,
+            id,
+            if bytes < BLOCK_HAS_BEGUN_AT_BYTES { GIVE_UP_AFTER } else { GIVE_UP_A_BLOCK_AFTER },
+        )
     }
 
     /// Whether the link is one of ours.
@@ -217,9 +248,11 @@ impl<S: Default> RelayLinks<S> {
 
     /// Records that a link has broken, and returns whether it was one of ours.
     pub fn closed(&mut self, now: Time, id: LinkId) -> bool {
-        let Some(link) = self.relay_on(id).and_then(|relay| relay.take_link(now + REDIAL_AFTER)) else {
-            return false;
-        };
+        let Some(relay) = self.relay_on(id) else { return false };
+        let link = relay.take_link(now + REDIAL_AFTER).expect("it was found by its link");
+        if matches!(link.phase, Phase::Pinged { at } if now >= at + PING_IS_STUCK_AFTER) {
+            relay.note_stall(now);
+        }
         self.lost.push(link.state);
         true
     }
@@ -278,5 +311,32 @@ impl<S: Default> RelayLinks<S> {
 
     pub fn all_confirmed(&self) -> bool {
         self.relays.iter().all(Relay::is_confirmed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If the relay twice hangs up so long after a ping.
+    fn tries_small_packets(unanswered_for: Duration) -> bool {
+        let (mut links, out, mut now) = (RelayLinks::<()>::new(), &mut Outbox::default(), Time::ZERO);
+        links.list(vec![RelayAddress { address: "r0".into(), incarnation: 1 }], out);
+        for link in [1, 2].map(LinkId) {
+            links.poll(now, out, || ToRelay::Ping, |_| true);
+            links.heard(now, link).unwrap();
+            now += PING_AFTER;
+            links.poll(now, out, || ToRelay::Ping, |_| true);
+            now += unanswered_for;
+            assert!(links.closed(now, link));
+            now += REDIAL_AFTER;
+        }
+        links.poll(now, out, || ToRelay::Ping, |_| true);
+        out.actions.contains(&Action::TrySmallPackets)
+    }
+
+    #[test]
+    fn a_link_has_stalled_also_if_the_relay_is_the_first_to_give_it_up() {
+        assert_eq!([ms(10), ms(2500)].map(tries_small_packets), [false, true]);
     }
 }

@@ -420,6 +420,9 @@ impl Network {
     fn listen_for_workers_at(&mut self, host: IpAddr) -> io::Result<SocketAddr> {
         let wanted = SocketAddr::from((host, self.interface_options.port_for_workers));
         let (mut listener, address) = Listener::tcp(&wanted.to_string(), &self.security)?;
+        if self.uses_small_packets {
+            listener.keep_to(CONNECTION_MTU)?;
+        }
         self.poll.registry().register(listener.source(), LISTENER_FOR_WORKERS, Interest::READABLE)?;
         self.listener_for_workers = Some((listener, address));
         Ok(address)
@@ -479,6 +482,11 @@ impl Network {
                 "links keep stalling; using packets of {CONNECTION_MTU} bytes, in case a switch drops larger"
             );
             self.uses_small_packets = true;
+            if let Some((listener, _)) = &self.listener_for_workers
+                && let Err(error) = listener.keep_to(CONNECTION_MTU)
+            {
+                tracing::warn!(%error, "workers that dial this node will still use large packets");
+            }
         }
     }
 

@@ -46,6 +46,14 @@ impl Listener {
         UnixListener::bind(folder.entry(name)).map(Self::Unix)
     }
 
+    /// Neither end of a link that is accepted from now on will send a larger packet.
+    pub fn keep_to(&self, mtu: u16) -> io::Result<()> {
+        match self {
+            Self::Tcp(listener) => SockRef::from(listener).set_tcp_mss((mtu - IP_TCP_HEADER_BYTES).into()),
+            Self::Unix(_) => Ok(()),
+        }
+    }
+
     pub fn source(&mut self) -> &mut dyn Source {
         match self {
             Self::Tcp(listener) => listener,

@@ -324,3 +324,18 @@ fn workers_whose_first_fetches_go_in_step_spread_them_over_the_relays() {
     };
     assert!((20..=44).contains(&(0..64).filter(is_asked_first).count()));
 }
+
+#[test]
+fn a_block_that_has_begun_to_arrive_is_waited_for_longer_but_not_for_ever() {
+    let seconds_to_hang_up = |arrived_bytes| {
+        let rig = &mut Rig::wanting(slice_of(1), 1, 100);
+        let (mut receiver, out) = (Receiver::connected(rig), &mut Outbox::default());
+        receiver.transport.receive_part(Time::ZERO, RELAY, arrived_bytes, out);
+        receiver.turn(Time::ZERO, rig, out);
+        (1..60).find(|&second| {
+            receiver.turn(Time::from_secs(second), rig, out);
+            out.actions.contains(&Action::Close(RELAY))
+        })
+    };
+    assert_eq!([100, 20_000].map(seconds_to_hang_up), [Some(5), Some(20)]);
+}

@@ -267,7 +267,7 @@ impl Upstream {
 
     /// A block is on its way in. The relay is told, or it would take this worker for one that has stopped reading.
     pub fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
-        let Some(connection) = self.links.heard_part(now, link) else { return };
+        let Some(connection) = self.links.heard_part(now, link, bytes) else { return };
         let bytes = connection.consumed_bytes + bytes as u64;
         if bytes > connection.acked_bytes {
             connection.acked_bytes = bytes;
