@@ -4,23 +4,37 @@
 //! found by forecasting again with one thing after another put right. See
 //! journal/warnings-from-the-forecast.md.
 
-use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
+use reshuffle_plan::{
+    Broadcast, Budget, Bundle, JobSpec, Membership, Restart, SchemeKind, SizeProfile, cycle_epochs,
+    heaviest_restart,
+};
 
 use crate::{
     figures::Figures,
     job::{Job, KeyBytes},
     network::{Rates, Transport},
-    run::plan_epochs,
+    run::{plan_epochs, settling_epochs},
+    traffic::TrafficMeter,
 };
 
-/// Why a job that has the default scheme and two slices of spare may still save less than half.
+/// Why a job that has two slices of spare may still save less than half.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub enum Caveat {
     #[error(
-        "a --disk of {slices:.2} slices cannot hold the layout, so an epoch may cost more than half of uncoded \
-         delivery; raise it, or lower --spare to what fits"
+        "disks of {slices:.2} slices cannot hold the layout, so an epoch may cost more than half of uncoded \
+         delivery; raise --disk or --own-spare, or begin the job with --spare {}",
+        fitting_spare(*slices)
     )]
-    SmallDisk { slices: f64 },
+    SmallDisk {
+        slices: f64,
+        /// A planned epoch was over half, and not just near it.
+        is_certain: bool,
+    },
+    #[error(
+        "structured costs more than half of uncoded delivery in every 1024th epoch, and in all if workers are many \
+         and slices short; if that matters, use --scheme ring"
+    )]
+    Structured,
     #[error(
         "so many of the bytes are in a few large samples, of up to {largest_bytes} bytes, that an epoch may cost \
          more than half of uncoded delivery, and a jump over a pass; split them, use fewer workers or raise --disk"
@@ -43,15 +57,23 @@ pub enum Caveat {
     UnevenCompression,
 }
 
+/// The most spare that disks of so many slices hold, to a twentieth.
+pub fn fitting_spare(disk_slices: f64) -> f64 {
+    // A disk that was meant to be a whole number of slices may have been rounded down.
+    ((disk_slices - 1.0) * 20.0 + 0.01).floor().max(0.0) / 20.0
+}
+
 /// Bounds the time that the check takes: the copies of samples that it follows, summed over its epochs.
 const MAX_COPIES_PLANNED: f64 = 400_000.0;
-/// Enough for a disk that is too small to show its full cost.
+/// Beyond those in which the job settles.
 const MIN_EPOCHS: u32 = 8;
 const MAX_EPOCHS: u32 = 96;
 
 /// A scaled-down copy keeps at least so many workers and samples.
 const MIN_MODEL_WORKERS: f64 = 8.0;
 const MIN_MODEL_SAMPLES: u32 = 1024;
+/// With fewer samples for each copy, `ring` would choose a leaner shape than the job's.
+const MIN_MODEL_SAMPLES_A_COPY: f64 = 128.0;
 /// No ring uses more, and more would only slow the check down.
 const MAX_MODEL_SPARE: f64 = 40.0;
 
@@ -66,7 +88,7 @@ const DEVIATIONS: f64 = 4.5;
 /// The most that the master's orders to one worker add to a short epoch. A forecast counts only the least.
 const MAX_ORDER_BYTES: f64 = 200.0;
 
-/// Checks the job in a fraction of a second, whatever its size. `None` also for the schemes and spares of
+/// Checks the job in a fraction of a second, whatever its size. `None` also for `uncoded` and the spares of
 /// which nothing is promised, and where workers pass samples on.
 pub fn caveat(
     spec: &JobSpec,
@@ -80,22 +102,31 @@ pub fn caveat(
     // A disk of less than one slice is an error, which gets a line of its own.
     let is_refused = disk_slices.is_some_and(|slices| slices < 1.0);
     let is_coded = !matches!(transport, Transport::Peers);
-    if spec.scheme != SchemeKind::Ring || spec.spare < 2.0 || workers == 1 || is_refused || !is_coded {
+    if spec.scheme == SchemeKind::Uncoded || spec.spare < 2.0 || workers == 1 || is_refused || !is_coded {
         return None;
+    }
+    // A scaled-down copy says nothing of a scheme whose gain depends on the workers' subsets.
+    if spec.scheme == SchemeKind::Structured && !Budget::holds_whole_corpus(disk, spec, workers) {
+        return Some(Caveat::Structured);
     }
     let tiny_slices = Caveat::TinySlices { samples: sizes.samples() / workers, bytes: slice_bytes as u64 };
     if sizes.samples() < workers.max(MIN_SAMPLES) {
         return Some(tiny_slices);
     }
     let mut model = Model::of(spec, key_bytes, workers, disk_slices, transport);
-    if model.stays_under_half() {
-        return None;
+    let outlook = model.outlook();
+    if outlook == Outlook::UnderHalf {
+        // Such a job's worst epochs are too rare for a short forecast to meet.
+        let lacks_the_corpus = Budget::holds_whole_corpus(None, spec, workers)
+            && !Budget::holds_whole_corpus(disk, spec, workers);
+        return (model.is_uneven && lacks_the_corpus)
+            .then_some(Caveat::UnevenSamples { largest_bytes: sizes.largest() });
     }
 
     if let Some(slices) = model.disk_slices.take_if(|slices| *slices < 1.0 + model.spare)
         && model.stays_under_half()
     {
-        return Some(Caveat::SmallDisk { slices });
+        return Some(Caveat::SmallDisk { slices, is_certain: outlook == Outlook::OverHalf });
     }
     if model.sizes.iter().any(|(uncompressed, stored)| uncompressed != stored) {
         model.sizes = model.sizes.iter().map(|&(_, stored)| (stored, stored)).collect();
@@ -126,10 +157,22 @@ fn min_model_workers(copies: f64) -> u32 {
     MIN_MODEL_WORKERS.max(2.0 * copies) as u32
 }
 
+#[derive(PartialEq)]
+enum Outlook {
+    UnderHalf,
+    Doubtful,
+    OverHalf,
+}
+
 /// A job that is small enough to forecast at once.
 struct Model {
     seed: u64,
+    scheme: SchemeKind,
     spare: f64,
+    /// The job's own, since a copy has other lanes. It comes far too late to be planned.
+    restart: Restart,
+    /// Whether the job has the larger budget for very uneven sizes. A copy must not get that by itself.
+    is_uneven: bool,
     workers: u32,
     /// Before compression, which is what the layout goes by, and as stored. In rising order of the first.
     sizes: Vec<(u64, u64)>,
@@ -150,13 +193,28 @@ impl Model {
     ) -> Self {
         let spare = spec.spare.min(MAX_MODEL_SPARE);
         let disk_slices = disk_slices.map(|slices| slices.min(1.0 + MAX_MODEL_SPARE));
-        let mut model =
-            Self { seed: spec.seed, spare, workers, sizes: Vec::new(), key_bytes, disk_slices, transport };
+        let mut model = Self {
+            seed: spec.seed,
+            scheme: spec.scheme,
+            restart: heaviest_restart(spec),
+            is_uneven: Budget::for_uneven_sizes(spec, workers).is_some(),
+            spare,
+            workers,
+            sizes: Vec::new(),
+            key_bytes,
+            disk_slices,
+            transport,
+        };
         let all = u64::from(spec.sizes.samples());
         let affordable = (MAX_COPIES_PLANNED / model.copies() / f64::from(MIN_EPOCHS)) as u32;
-        let kept = all.min(affordable.max(MIN_MODEL_SAMPLES).into());
+        let least = MIN_MODEL_SAMPLES.max((MIN_MODEL_SAMPLES_A_COPY * (1.0 + spare)) as u32);
+        let kept = all.min(affordable.max(least).into());
         let in_proportion = (u64::from(workers) * kept / all) as u32;
         model.workers = in_proportion.max(min_model_workers(model.copies())).min(workers);
+        if model.is_uneven {
+            // With fewer, the largest samples would be less of a slice, and the budget more of the corpus.
+            model.workers = model.workers.max(workers.min(kept as u32 / MIN_SAMPLES));
+        }
         let uncompressed = spec.sizes.uncompressed();
         for index in 0..kept {
             let samples = (index * all / kept) as u32..((index + 1) * all / kept) as u32;
@@ -173,11 +231,15 @@ impl Model {
     }
 
     fn stays_under_half(&self) -> bool {
+        self.outlook() == Outlook::UnderHalf
+    }
+
+    fn outlook(&self) -> Outlook {
         let size = |sample| self.sizes[sample as usize].1;
         let sizes = SizeProfile::of(self.sizes.len() as u32, |id| self.sizes[id as usize].0).compressed(size);
         let slice_bytes = sizes.bytes() as f64 / f64::from(self.workers);
-        let job = Job {
-            spec: JobSpec { seed: self.seed, ..JobSpec::of_sizes(SchemeKind::Ring, self.spare, sizes) },
+        let mut job = Job {
+            spec: JobSpec { seed: self.seed, ..JobSpec::of_sizes(self.scheme, self.spare, sizes) },
             members: Membership::numbered(self.workers as usize).expect("no more than the job has"),
             sizes: &size,
             key_bytes: self.key_bytes,
@@ -186,18 +248,49 @@ impl Model {
             loss: 0.0,
             transport: self.transport,
         };
+        if !self.is_uneven && Budget::for_uneven_sizes(&job.spec, self.workers).is_some() {
+            job.disk.get_or_insert(((1.0 + self.spare) * slice_bytes) as u64 + job.spec.sizes.largest());
+        }
         let affordable = MAX_COPIES_PLANNED / self.copies() / self.sizes.len() as f64;
-        let epochs = (affordable as u32).clamp(MIN_EPOCHS, MAX_EPOCHS);
+        let settling = settling_epochs(&job);
+        let epochs = settling + (affordable as u32).clamp(MIN_EPOCHS, MAX_EPOCHS);
         // The global pool would leave a thread for each core behind, in processes that run for months.
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
-        let Ok(epochs) = pool.install(|| plan_epochs(&job, epochs)) else { return false };
+        let Ok(epochs) = pool.install(|| plan_epochs(&job, epochs)) else { return Outlook::Doubtful };
         let order_bytes = MAX_ORDER_BYTES * f64::from(self.workers);
         let cost =
             |epoch: &Figures| (epoch.link_bytes as f64 + order_bytes) / epoch.uncoded_bytes.max(1) as f64;
         let costs: Vec<f64> = epochs.later.iter().map(cost).collect();
-        let (mean, deviation) = mean_and_deviation(&costs);
-        costs.iter().all(|&cost| cost <= MAX_PLANNED_COST) && mean + DEVIATIONS * deviation <= 0.5
+        let (mean, deviation) = mean_and_deviation(&costs[settling as usize..]);
+        let is_sent = !Budget::holds_whole_corpus(job.disk, &job.spec, self.workers);
+        let Restart { of_corpus, of_step } = if is_sent { self.restart } else { Restart::default() };
+        let moved_bytes = job.spec.sizes.bytes() as f64 - slice_bytes;
+        let plain = bytes_of_a_plain_step(&job) / moved_bytes.max(1.0);
+        let at_a_restart = mean * (1.0 - of_step).max(0.0) + plain * of_corpus;
+        let worst = costs.iter().copied().fold(0.0, f64::max);
+        if worst > 0.5 {
+            Outlook::OverHalf
+        } else if worst > MAX_PLANNED_COST || (mean + DEVIATIONS * deviation).max(at_a_restart) > 0.5 {
+            Outlook::Doubtful
+        } else {
+            Outlook::UnderHalf
+        }
     }
+}
+
+/// What it would take for a step to send every sample plain, to the owners of a whole cycle.
+fn bytes_of_a_plain_step(job: &Job) -> f64 {
+    let (sizes, workers) = (&job.spec.sizes, job.members.count());
+    let owners = cycle_epochs(&job.spec, &job.members).min(workers);
+    let plain = |sample: u32| Broadcast {
+        samples: [sample][..].into(),
+        packets: [1][..].into(),
+        receivers: (0..owners).map(|owner| (sample * owners + owner) % workers).collect(),
+    };
+    let (mut bundle, mut meter) = (Bundle::new(sizes), TrafficMeter::new(job));
+    let mut sent = Vec::from_iter((0..sizes.samples()).filter_map(|sample| bundle.add(plain(sample))));
+    sent.extend(bundle.take());
+    sent.iter().map(|broadcast| meter.broadcast(broadcast).link).sum()
 }
 
 fn mean_and_deviation(values: &[f64]) -> (f64, f64) {
@@ -222,7 +315,10 @@ mod tests {
 
     #[test]
     fn disks_far_below_the_layout_are_warned_of() {
-        assert_eq!(of(12, 1200, 10_000, Some(1_300_000)), Some(Caveat::SmallDisk { slices: 1.3 }));
+        assert_eq!(
+            of(12, 1200, 10_000, Some(1_300_000)),
+            Some(Caveat::SmallDisk { slices: 1.3, is_certain: true })
+        );
         assert_eq!(of(12, 1200, 10_000, Some(3_000_000)), None);
     }
 
@@ -238,18 +334,21 @@ mod tests {
     #[test]
     fn light_samples_need_a_disk_nearer_to_the_layout_than_heavy_ones() {
         assert_eq!(of(12, 1200, 10_000, Some(2_400_000)), None);
-        assert_eq!(of(12, 1200, 100, Some(24_000)), Some(Caveat::SmallDisk { slices: 2.4 }));
+        assert!(matches!(of(12, 1200, 100, Some(24_000)), Some(Caveat::SmallDisk { slices: 2.4, .. })));
     }
 
     #[test]
     fn a_large_job_is_judged_by_a_copy_that_keeps_its_largest_samples() {
-        let with_tail = |tail_bytes: u64| {
+        let with_tail = |tail_bytes: u64, disk| {
             let sizes =
                 SizeProfile::of(1_000_000, |sample| if sample < 999_980 { 10_000 } else { tail_bytes });
-            caveat(&ring(sizes), KeyBytes::default(), 240, None, Transport::Relay)
+            caveat(&ring(sizes), KeyBytes::default(), 240, disk, Transport::Relay)
         };
-        assert_eq!(with_tail(1_000_000), None);
-        assert_eq!(with_tail(1_000_000_000), Some(Caveat::UnevenSamples { largest_bytes: 1_000_000_000 }));
+        assert_eq!((with_tail(1_000_000, None), with_tail(1_000_000_000, None)), (None, None));
+        assert_eq!(
+            with_tail(1_000_000_000, Some(400_000_000)),
+            Some(Caveat::UnevenSamples { largest_bytes: 1_000_000_000 })
+        );
     }
 
     /// `reshuffle bench` has shown each of these jobs with an epoch over half.
@@ -272,15 +371,15 @@ mod tests {
         assert_eq!((of_three(1, Some(1 << 20)), of_three(100, None)), (None, None));
     }
 
-    /// With 20 of them, `reshuffle bench` has shown epochs at 0.6 of uncoded delivery.
+    /// With 20 of them, `reshuffle bench` has shown epochs at 0.6 of uncoded delivery on disks of three slices.
     #[test]
     fn a_few_heavy_samples_among_many_light_ones_are_warned_of() {
-        let with_heavy = |heavy: u32| {
+        let with_heavy = |heavy: u32, disk| {
             let sizes = SizeProfile::of(200, |sample| if sample < 200 - heavy { 100 } else { 45_000 });
-            caveat(&ring(sizes), KeyBytes::default(), 4, None, Transport::Relay)
+            caveat(&ring(sizes), KeyBytes::default(), 4, disk, Transport::Relay)
         };
-        assert!(matches!(with_heavy(20), Some(Caveat::UnevenSamples { .. })));
-        assert_eq!(with_heavy(80), None);
+        assert!(matches!(with_heavy(20, Some(700_000)), Some(Caveat::UnevenSamples { .. })));
+        assert_eq!((with_heavy(20, None), with_heavy(80, None)), (None, None));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-"""What the cases share: real jobs under `reshuffle bench` and `reshuffle run`, in a temporary folder."""
+"""What the cases share: real jobs under `reshuffle bench`, in a temporary folder."""
 
 import contextlib
 import json
@@ -11,7 +11,6 @@ import traceback
 from pathlib import Path
 
 CONTROL = "--control" in sys.argv
-HALF_WARNING = "half of uncoded"
 
 
 class Refused(Exception):
@@ -45,30 +44,16 @@ def command(line):
 
 
 def bench(flags):
-    """The figures of the epochs after the first, and whether the job was warned of epochs over half."""
-    outcome, errors = command(f"bench {flags}")
-    return outcome["epochs"][1:], HALF_WARNING in errors
+    """The figures of the epochs."""
+    return command(f"bench {flags}")[0]["epochs"]
 
 
-def worst(epochs):
-    """The greatest part of uncoded delivery that an epoch cost, and that epoch."""
-    return max((round(epoch["link_bytes"] / epoch["uncoded_bytes"], 3), epoch["epoch"]) for epoch in epochs)
-
-
-def half_or_warned(flags):
-    epochs, is_warned = bench(flags)
-    cost, epoch = worst(epochs)
-    return (
-        cost <= 0.5 or is_warned,
-        f"epoch {epoch} cost {cost} of uncoded, with {'a' if is_warned else 'no'} warning",
+def at_most_half(flags, skips=1):
+    """Judges the epochs of a job, but for the first so many."""
+    cost, epoch = max(
+        (it["link_bytes"] / max(it["uncoded_bytes"], 1), it["epoch"]) for it in bench(flags)[skips:]
     )
-
-
-def all_of(results):
-    """Joins {name: (is_correct, seen)}."""
-    return all(it[0] for it in results.values()), "; ".join(
-        f"{name}: {it[1]}" for name, it in results.items()
-    )
+    return cost <= 0.5, f"epoch {epoch} cost {cost:.3f} of uncoded"
 
 
 def main(case):
