@@ -80,13 +80,14 @@ pub struct RecordSaver {
     due_at: Option<Time>,
     saving: Option<Contents>,
     /// Of this process's last save that succeeded. What it read as it started may never have been synced.
-    saved: Contents,
+    saved_roster: u64,
+    /// The last release and the one held over, in the last save that has ended, well or not.
+    tried: (Option<Release>, Option<Release>),
     /// Why the last save failed, if it did.
     failure: Option<String>,
 }
 
 /// What others wait to have saved.
-#[derive(Default)]
 struct Contents {
     roster_digest: u64,
     release: Option<Release>,
@@ -95,20 +96,19 @@ struct Contents {
 
 impl RecordSaver {
     pub fn note_change(&mut self) {
-        self.due_at.get_or_insert(Time::ZERO);
+        self.due_at = Some(Time::ZERO);
     }
 
     /// Zero while another may be taking its place on the disk.
     pub fn saved_roster(&self) -> u64 {
-        let digest = self.saved.roster_digest;
+        let digest = self.saved_roster;
         if self.saving.as_ref().is_none_or(|next| next.roster_digest == digest) { digest } else { 0 }
     }
 
     /// Whether trainers may have this release. If they had it before the disk does, a crash could undo it under
     /// them. But a disk that is full may get room only once they have moved on, so they wait for no second try.
     pub fn has_dealt_with(&self, release: Option<&Release>, held_over: Option<&Release>) -> bool {
-        (self.saved.release.as_ref(), self.saved.held_over.as_ref()) == (release, held_over)
-            || self.failure.is_some()
+        (self.tried.0.as_ref(), self.tried.1.as_ref()) == (release, held_over)
     }
 
     pub fn problem(&self) -> Option<String> {
@@ -133,17 +133,18 @@ impl RecordSaver {
     }
 
     pub fn finish(&mut self, now: Time, outcome: io::Result<()>) {
-        let contents = self.saving.take().expect("a save was begun");
+        let Contents { roster_digest, release, held_over } = self.saving.take().expect("a save was begun");
+        self.tried = (release, held_over);
         match outcome {
-            Ok(()) => (self.saved, self.failure) = (contents, None),
+            Ok(()) => (self.saved_roster, self.failure) = (roster_digest, None),
             Err(error) => {
                 tracing::warn!(%error, "cannot save this worker's copy of the job record");
                 // It may have reached the disk all the same.
-                if contents.roster_digest != self.saved.roster_digest {
-                    self.saved.roster_digest = 0;
+                if roster_digest != self.saved_roster {
+                    self.saved_roster = 0;
                 }
                 self.failure = Some(format!("cannot save its copy of the job record: {error}"));
-                self.due_at = Some(now + TRY_AGAIN_AFTER);
+                self.due_at.get_or_insert(now + TRY_AGAIN_AFTER);
             }
         }
     }

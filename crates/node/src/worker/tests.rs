@@ -267,6 +267,28 @@ fn trainers_get_a_release_only_once_it_is_saved_or_cannot_be() {
 }
 
 #[test]
+fn an_earlier_save_that_failed_lets_no_release_pass_untried() {
+    let disk = disk_with_the_corpus();
+    let mut stage = Stage::start(&disk, |task| matches!(task, Task::SaveRecord(_))).unwrap();
+    stage.welcome();
+    let roster = Some(Roster::first(Membership::numbered(1).unwrap()));
+    let directive = Directive { roster, release: None, checkpoint: None, seal: None, goal: None };
+    stage.order(Order::Direct(Box::new(directive)));
+    disk.fail_writes(true);
+    stage.is_stuck = |_| false;
+    stage.wait(200);
+    stage.wait(200);
+    assert!(stage.last_report().problem.is_some());
+
+    disk.fail_writes(false);
+    stage.is_stuck = |task| matches!(task, Task::SaveRecord(_));
+    stage.release_epoch_7(None);
+    stage.ask_for(7);
+    stage.wait(200);
+    assert!(!stage.sent_on(TRAINER).any(|body| matches!(message::decode(body), Ok(Response::Slice(_)))));
+}
+
+#[test]
 fn a_hello_tells_of_a_release_that_waits_for_the_store_to_open() {
     let disk = MemoryDisk::new();
     let mut stage = Stage::start(&disk, |_| false).unwrap();
