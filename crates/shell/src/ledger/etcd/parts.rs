@@ -7,6 +7,7 @@ use reshuffle_node::master::Record;
 use reshuffle_plan::{Checkpoint, Epoch};
 use reshuffle_wire::{control::Release, status::JobEvent};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use twox_hash::XxHash3_64;
 
 use crate::ledger::format::{self, RecordError};
 
@@ -28,6 +29,12 @@ struct Numbers {
     serial: u64,
     epoch: Epoch,
     checkpoint: Option<Checkpoint>,
+    /// Of the whole release, which that of the job's part leaves out. 0.1.0 stored none.
+    checksum: Option<String>,
+}
+
+fn checksum_of(release: &Release) -> String {
+    format!("{:016x}", XxHash3_64::oneshot(&json(release)))
 }
 
 pub fn split(record: &Record) -> Parts {
@@ -38,8 +45,10 @@ pub fn split(record: &Record) -> Parts {
     for events in std::mem::take(&mut job.events).chunk_by(|one, next| one.serial == next.serial) {
         parts.insert(format!("{EVENTS}{:020}", events[0].serial), json(&events));
     }
-    let apart =
-        |Release { serial, epoch, checkpoint, members }| (Numbers { serial, epoch, checkpoint }, members);
+    let checksum = job.state.release.as_ref().map(checksum_of);
+    let apart = |Release { serial, epoch, checkpoint, members }| {
+        (Numbers { serial, epoch, checkpoint, checksum }, members)
+    };
     let (numbers, members) = job.state.release.take().map(apart).unzip();
     parts.insert(RELEASE.into(), json(&numbers));
     parts.insert(RELEASED_MEMBERS.into(), json(&members));
@@ -62,9 +71,15 @@ pub fn join(parts: &Parts) -> Result<Option<Record>, RecordError> {
 }
 
 fn with_other_parts(mut record: Record, parts: &Parts) -> Option<Record> {
-    if let Some(Numbers { serial, epoch, checkpoint }) = serde_json::from_slice(parts.get(RELEASE)?).ok()? {
+    if let Some(Numbers { serial, epoch, checkpoint, checksum }) =
+        serde_json::from_slice(parts.get(RELEASE)?).ok()?
+    {
         let members = serde_json::from_slice(parts.get(RELEASED_MEMBERS)?).ok()?;
-        record.state.release = Some(Release { serial, epoch, checkpoint, members });
+        let release = Release { serial, epoch, checkpoint, members };
+        if checksum.is_some_and(|it| it != checksum_of(&release)) {
+            return None;
+        }
+        record.state.release = Some(release);
     }
     record.events = series::<Vec<JobEvent>>(parts, EVENTS).flatten().collect();
     record.epochs = series(parts, EPOCHS).collect();
@@ -127,6 +142,18 @@ mod tests {
         jumping.state.set_coming(reshuffle_plan::Portion { epoch: 90, checkpoint });
         for record in [record_at(0), record_at(1), record_at(550), jumping] {
             assert_eq!(join(&split(&record)), Ok(Some(record)));
+        }
+    }
+
+    #[test]
+    fn a_release_that_etcd_has_damaged_counts_as_lost() {
+        for (name, sound, damaged) in
+            [(RELEASE, r#""epoch":10"#, r#""epoch":11"#), (RELEASED_MEMBERS, "w999", "x999")]
+        {
+            let mut parts = split(&record_at(3));
+            let text = String::from_utf8(parts[name].clone()).unwrap();
+            parts.insert(name.into(), text.replace(sound, damaged).into_bytes());
+            assert!(join(&parts) == Ok(None), "{name}");
         }
     }
 
