@@ -9,6 +9,7 @@ that has a release. The roster keeps a digest of the job's first members, and a 
 its workers bring that run.
 
 **Cost.** A replacement that is given unrelated `--workers` waits, and the workers' logs say why. A leftover with the same `--workers` is still resumed: it cannot be told from a job that has lost its other disks.
+To wait for the other given workers does not help. A job that has shrunk to one worker shows a blank standby just that, the others never come, and the standby must take over by itself.
 
 **Tests.** In `tests/test_two_masters.py`: `test_a_standby_with_the_record_of_a_longer_run_lures_no_worker`, `test_the_folder_of_a_launch_that_released_nothing_does_not_rewrite_the_job` and
 `test_a_new_job_does_not_take_its_members_from_a_leftover_folder`. In `tests/test_etcd.py`: `test_a_standby_with_the_record_of_another_run_is_refused_before_it_is_needed`.

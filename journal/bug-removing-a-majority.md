@@ -8,8 +8,11 @@
 promises split a job 2 s after a cut: an answer does not keep the majority from coming to that master next. It still does where exactly half are left. Signing such a roster off raises its *generation*, which is ordered
 before the serial, so the removed side is overruled as an earlier launch is.
 
+The generation also rises where a removal or `--force` lets workers go on that have all restarted. They may be on old disks, and the worker or master that was left behind came back with a higher serial and undid
+the removal, and every release since. Answers from before the quorum was lost no longer count.
+
 **Cost.** A flag, where workers list several masters. If the operator forces both sides, the longer history still wins.
 
-**Tests.** `test_removing_a_majority_while_a_standby_is_silent_takes_force` in `tests/test_two_masters.py`; `a_minority_that_an_operator_has_left_is_not_overruled_by_the_releases_of_the_rest` in `crates/node/tests/quorums.rs`.
+**Tests.** `test_removing_a_majority_while_a_standby_is_silent_takes_force` and `test_a_removed_worker_that_returns_with_a_later_record_undoes_nothing` in `tests/test_two_masters.py`; `a_minority_that_an_operator_has_left_is_not_overruled_by_the_releases_of_the_rest` in `crates/node/tests/quorums.rs`.
 
 **Cases.** `masters/removed_workers_go_on`, `masters/split_heals_silently`.

@@ -198,6 +198,37 @@ def test_restarted_workers_wait_for_a_silent_standby_since_etcd_may_have_gone_ba
     check_epoch(job, corpus, 2)
 
 
+def test_a_blank_leader_makes_way_for_a_standby_that_alone_remembers_the_job(up, etcd, corpus):
+    job, left = up(3, "--masters", 2, "--etcd", etcd.url), ["w0", "w1"]
+    job.epoch(0)
+    job.command("members", "remove", "w2")
+    job.epoch(1, left)
+    keeper = etcd.value("/leader")
+    (blank,) = {"m0", "m1"} - {keeper}
+
+    def epoch_of(master):
+        return json.loads(reshuffle("status", job.nodes[master]["address"], "--json").stdout or "{}").get(
+            "epoch", ""
+        )
+
+    copy = Path(job.nodes[keeper]["dir"]) / "job.json"
+    wait_until(lambda: b'"release":{"serial":2' in copy.read_bytes(), "the leader has its own copy")
+    for name in (blank, keeper, *job.workers, "r0", "s0"):
+        job.kill(name)
+    for name in (blank, *job.workers):
+        shutil.rmtree(job.nodes[name]["dir"])
+    etcd.wipe()
+    etcd.start()
+    job.restart(blank)
+    wait_until(lambda: epoch_of(blank) is None, "the blank master is elected")
+    before = job.log.read_text().count("standing by")
+    job.restart(keeper)
+    wait_until(lambda: job.log.read_text().count("standing by") > before, "the other stands by")
+    for name in (*job.workers, "r0", "s0"):
+        job.restart(name)
+    assert_whole(job.epoch(1, left), corpus)
+
+
 def test_a_standby_with_the_record_of_another_run_is_refused_before_it_is_needed(job, up, etcd):
     longer = up(3, "--etcd", etcd.url)
     for epoch in range(4):

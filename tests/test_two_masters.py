@@ -377,6 +377,32 @@ def test_a_change_that_no_quorum_has_saved_fails_and_can_be_repeated(up, corpus)
     assert_whole(cluster.epoch(1, ["w0", "w1"]), corpus)
 
 
+def test_a_removed_worker_that_returns_with_a_later_record_undoes_nothing(up, corpus, tmp_path):
+    cluster, left = up(3, *EVICTING), ["w0", "w1"]
+    cluster.epoch(0)
+    for name in left:
+        cluster.kill(name)
+        shutil.copytree(cluster.nodes[name]["dir"], tmp_path / name, ignore=shutil.ignore_patterns("*.sock"))
+        cluster.restart(name)
+    for epoch in (1, 2, 3):
+        cluster.epoch(epoch)
+    for name in ("m0", *cluster.workers):
+        cluster.kill(name)
+    for name in ("m0", *left):
+        shutil.rmtree(cluster.nodes[name]["dir"])
+        if name in left:
+            shutil.move(tmp_path / name, cluster.nodes[name]["dir"])
+        cluster.restart(name)
+    wait_until(lambda: await_advice(cluster)[-2:] == ["remove", "w2"], "the master misses only w2")
+    subprocess.run(await_advice(cluster), check=True)
+    assert_whole(cluster.epoch(4, left), corpus)
+
+    cluster.restart("w2")
+    with pytest.raises(reshuffle.Removed):
+        cluster.connect("w2").epoch(5, PATIENCE_S)
+    assert (cluster.status()["epoch"], cluster.status()["members"]) == (4, left)
+
+
 @pytest.mark.parametrize("remedy", ["the standby", "the operator"])
 def test_restarted_workers_wait_for_a_silent_standby_that_may_know_better(up, corpus, remedy):
     cluster = up(3, *EVICTING)

@@ -349,6 +349,96 @@ fn a_minority_that_an_operator_has_left_is_not_overruled_by_the_releases_of_the_
     assert_eq!(stage.status().members.names(), ["w0"]);
 }
 
+/// The workers that stay have come back on old disks, and so has the master.
+#[test]
+fn a_worker_or_master_that_an_operator_has_gone_on_without_undoes_nothing_when_it_returns() {
+    for (remove, force) in [(&["w2"][..], false), (&[], true)] {
+        let mut stage = with_record(false);
+        let left = &[(W0, "w0"), (W1, "w1"), (W2, "w2")][..3 - remove.len()];
+        let links = Vec::from_iter(left.iter().map(|it| it.0));
+        for &(link, name) in left {
+            stage.greet_as(link, name, WORKER, Voter { knows_other_masters: force, ..Voter::default() });
+        }
+        stage.say(OPERATOR, &change(&["w3"], remove, force));
+        stage.answer_polls(&links);
+        links.iter().for_each(|&link| stage.say(link, &stage.having_saved(link)));
+        assert!(stage.orders_to(OPERATOR).any(|order| matches!(order, Order::Status(_))));
+        let confirmed = stage.status().members;
+
+        let mut further = record().state;
+        further.release.as_mut().unwrap().serial = 5;
+        stage.greet(RESTARTED, "w2", remembering(Some(further), None));
+        assert_eq!(stage.status().members, confirmed);
+    }
+}
+
+/// The removal had withdrawn it. Then the power was cut, for all but the worker that was removed.
+#[test]
+fn a_proposal_from_before_a_confirmed_removal_is_not_completed() {
+    for signed_off_in in [1, 2] {
+        let mut record = Record { term: 2, ..record() };
+        let roster = &mut record.state.roster;
+        let members = Some(std::mem::replace(&mut roster.members, Membership::numbered(2).unwrap()));
+        (roster.term, roster.sign_offs) = (signed_off_in, 1);
+        let mut stage = Stage::start(config(3), Some(record), AnyLedger { is_shared: false });
+        let (ballot, (checkpoint, uncoded_bytes, is_early)) =
+            (Ballot { term: 1, master: 9 }, Default::default());
+        let release =
+            Some(ProposedRelease { epoch: 1, checkpoint, members, uncoded_bytes, run: RUN, is_early });
+        let accepted = Some(Proposal { ballot, serial: 2, release });
+        stage.greet_as(W2, "w2", WORKER, Voter { promised: ballot, accepted, ..caught_up_in(RUN, 1) });
+        stage.greet(W0, "w0", WORKER);
+        stage.greet(W1, "w1", WORKER);
+        stage.answer_polls(&[W0, W1]);
+        stage.answer_polls(&[W0, W1]);
+        assert_eq!((stage.status().leads, stage.status().epoch), (true, Some((signed_off_in == 1).into())));
+    }
+}
+
+#[test]
+fn a_leader_takes_the_roster_of_a_rival_that_has_won_the_same_term() {
+    let mut stage = elected(3);
+    let (members, version) = (Membership::numbered(4).unwrap(), 2);
+    let roster = Roster { term: 1, sign_offs: 1, version, members, ..stage.roster_of(W0) };
+    let voter = Voter { promised: Ballot { term: 1, master: 2 }, ..Voter::default() };
+    stage.greet_as(
+        RESTARTED,
+        "w0",
+        remembering(Some(JobState::new(config(3).spec, roster, None)), None),
+        voter,
+    );
+    assert_eq!(stage.status().members.count(), 4);
+}
+
+/// The master had saved its own, and told nobody before the power was cut.
+#[test]
+fn a_release_gives_way_to_one_that_a_later_master_has_made_in_its_place() {
+    for term in [1, 2] {
+        let (mut stage, mut remade) = (with_record(false), record().state);
+        remade.release.as_mut().unwrap().epoch = 8;
+        let voter = Voter { promised: Ballot { term, master: 0 }, ..Voter::default() };
+        stage.greet_as(W0, "w0", remembering(Some(remade), None), voter);
+        assert_eq!(stage.status().epoch, Some(if term == 2 { 8 } else { 0 }));
+    }
+}
+
+#[test]
+fn no_master_begins_the_job_before_the_roll_is_called_or_if_another_is_further() {
+    let other = || Some("m1".to_owned());
+    for is_shared in [false, true] {
+        for (answers, leads) in [(None, false), (Some((None, other())), false), (Some((other(), None)), true)]
+        {
+            let mut stage = Stage::start(config(1), None, AnyLedger { is_shared });
+            stage.greet_as(W0, "w0", WORKER, Voter { knows_other_masters: true, ..Voter::default() });
+            let roll_call =
+                answers.map(|(silent, ahead)| RollCall { masters: 2, is_first: true, silent, ahead }.into());
+            stage.say(W0, &ToMaster::Worker(WorkerReport { roll_call, ..Default::default() }));
+            stage.answer_polls(&[W0]);
+            assert_eq!(stage.status().leads, leads);
+        }
+    }
+}
+
 #[test]
 fn a_restarted_worker_is_not_charged_for_a_stall_at_whose_end_it_was_heard() {
     let config = MasterConfig { evict_after: Duration::from_millis(1500), ..config(3) };

@@ -89,7 +89,7 @@ pub struct RollCall {
     pub is_first: bool,
     /// The address of one that has not answered.
     pub silent: Option<String>,
-    /// The address of one that has a quorum, or knows of a later release.
+    /// The address of one that has a quorum, or knows of a later release or change of membership.
     pub ahead: Option<String>,
 }
 
@@ -120,13 +120,21 @@ pub struct Standing {
     pub has_settled_workers: bool,
     #[serde(flatten)]
     pub progress: Progress,
+    /// [Of its roster](crate::job_state::Roster::signed_off).
+    #[serde(default)]
+    pub signed_off: (Term, u64),
     pub ballot: Ballot,
 }
 
 impl Standing {
     /// All nodes prefer the master with the greater rank, so they gather at one even if none has a quorum yet.
-    pub fn rank(&self) -> (bool, Progress, Ballot) {
-        (self.has_quorum, self.progress, self.ballot)
+    pub fn rank(&self) -> impl Ord {
+        (self.has_quorum, self.knowledge(), self.ballot)
+    }
+
+    /// The greater has a release, or a change of membership, that the lesser lacks.
+    pub fn knowledge(&self) -> (Progress, (Term, u64)) {
+        (self.progress, self.signed_off)
     }
 
     /// Whether the two have no history in common, so that neither's progress says anything of the other's.

@@ -124,7 +124,8 @@ pub struct Roster {
     /// How often it has been signed off. So a master that does not lead cannot outbid one that does.
     #[serde(default)]
     pub sign_offs: u64,
-    /// Rises when a minority goes on at an operator's word. What the others have released since is overruled.
+    /// Rises when no majority can vouch for the job, and it goes on at an operator's word. What the others have
+    /// released is overruled.
     #[serde(default)]
     pub generation: u64,
     /// A digest of the job's first members. Absent if version 0.1.0 began it.
@@ -172,6 +173,11 @@ impl Roster {
 
     pub fn key(&self) -> RosterKey {
         (self.term, self.sign_offs, self.version)
+    }
+
+    /// Rises with every change that a leader has made, or confirmed to an operator.
+    pub fn signed_off(&self) -> (Term, u64) {
+        (self.term, self.sign_offs)
     }
 
     /// Names this very roster, whichever master made it.

@@ -43,7 +43,7 @@ impl Master {
             }
             ToMaster::ChangeMembers { add, remove, force } => {
                 match self.change_members(now, &add, &remove, force, out) {
-                    Ok(()) => _ = self.unconfirmed.insert(link, PendingChange::new(now, add, remove)),
+                    Ok(()) => _ = self.unconfirmed.insert(link, PendingChange::new(now, add, remove, force)),
                     Err(line) => self.answer_and_close(now, link, Order::Refused(line), out),
                 }
             }
@@ -125,11 +125,12 @@ impl Master {
                 if term_seen > self.election.highest_term() {
                     return self.hang_up(now, link, out);
                 }
+                self.observe_promise(now, voter.promised);
                 if let Some(copy) = copy {
                     self.restore_if_later(now, &name, &copy, term_seen, out);
                 }
                 let votes = Votes::of(&voter);
-                self.merge_votes(now, voter);
+                self.merge_votes(voter);
                 let applicant = Applicant { name, incarnation, disk, knows_the_job, votes, heard_at: now };
                 return self.admit_or_challenge(now, link, applicant, out);
             }

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use reshuffle_plan::{Checkpoint, DiskLimit, Needs, WorkerIx};
 use reshuffle_wire::{
     control::{
-        GoalId, GoalProgress, Progress, RelayAddress, RelayAssignment, RosterKey, RunId, SenderReport,
+        GoalId, GoalProgress, Progress, RelayAddress, RelayAssignment, RosterKey, RunId, SenderReport, Term,
         WorkerReport,
     },
     election::{Ballot, RoundId, Voter},
@@ -117,14 +117,16 @@ impl Votes {
     }
 }
 
+/// A standing's ballot, run and sign-off, and its progress if it lacks a quorum.
+type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Progress>);
+
 /// What a link has carried so far.
 #[derive(Default)]
 pub struct Told {
     /// When the node said hello.
     pub hello_at: Time,
     pub welcome: bool,
-    /// The ballot, run and generation of the last standing, and its progress if it lacked a quorum.
-    pub standing: Option<(Ballot, Option<RunId>, u64, Option<Progress>)>,
+    pub standing: Option<StandingKey>,
     pub relays: Vec<RelayAddress>,
     /// The number of the first change of a worker's address that it has not carried.
     pub addresses: u64,

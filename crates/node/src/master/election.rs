@@ -142,6 +142,7 @@ impl Master {
                 .members()
                 .any(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER),
             progress: self.record.state.progress(),
+            signed_off: self.record.state.roster.signed_off(),
             ballot: self.ballot(),
         }
     }
@@ -181,15 +182,21 @@ impl Master {
         self.election.resign();
     }
 
-    /// Takes in what a worker has promised and accepted elsewhere.
-    pub(super) fn merge_votes(&mut self, now: Time, voter: Voter) {
-        let Voter { promised, accepted, seal, restarts, .. } = voter;
+    /// Steps down if a worker has promised a higher ballot elsewhere.
+    pub(super) fn observe_promise(&mut self, now: Time, promised: Ballot) {
         self.observe_term(now, promised.term);
         if promised.term == self.record.term && promised > self.ballot() {
             self.election.resign();
         }
+    }
+
+    /// Takes in what a worker has accepted elsewhere.
+    pub(super) fn merge_votes(&mut self, voter: Voter) {
+        let Voter { promised, accepted, seal, restarts, .. } = voter;
         let is_news = |proposal: &Proposal| {
             proposal.serial == self.record.state.serial() + 1
+                // Whoever signed the roster off had first settled all that was proposed in earlier terms.
+                && proposal.ballot.term >= self.record.state.roster.term
                 && proposal.ballot <= promised
                 && promised.term < MAX_COUNT
                 && self.election.proposal.as_ref().is_none_or(|known| known.key() < proposal.key())

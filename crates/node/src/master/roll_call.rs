@@ -45,23 +45,28 @@ impl Master {
     }
 
     /// A new job must start while its standbys are not running. So one master may begin it without them: the one
-    /// that the workers list first, or that etcd or a launch has chosen.
+    /// that the workers list first, or that etcd or a launch has chosen. But those that do answer are heeded.
     fn may_found_the_job(&self, now: Time) -> bool {
         let state = &self.record.state;
         let is_chosen = self.ledger.is_shared() || state.roster.launch.id > 0;
         state.release_since_launch().is_none()
             && self.electorate.is_whole()
             && (is_chosen || self.roll_calls(now).any(|(call, _)| call.is_first))
+            && self.none_has_answered_that_it_is_further(now)
+    }
+
+    /// Not until every worker that lists other masters has asked them.
+    fn none_has_answered_that_it_is_further(&self, now: Time) -> bool {
+        let askers = self.workers.values().filter(|slot| slot.is_live(now) && slot.votes.knows_other_masters);
+        self.roll_calls(now).count() >= askers.count() && self.master_ahead(now).is_none()
     }
 
     /// Whether some worker that lists them all has just heard from each. Not every worker need reach them.
     pub(super) fn other_masters_are_no_further(&self, now: Time) -> bool {
         let mut calls = self.roll_calls(now).map(|(call, _)| call);
-        let asked = self.workers.values().filter(|slot| slot.is_live(now) && slot.votes.knows_other_masters);
         let most = calls.clone().map(|call| call.masters).max();
         !self.majority_may_be_elsewhere(now)
-            && calls.clone().count() >= asked.count()
-            && calls.clone().all(|call| call.ahead.is_none())
+            && self.none_has_answered_that_it_is_further(now)
             && calls.any(|call| Some(call.masters) == most && call.silent.is_none())
     }
 

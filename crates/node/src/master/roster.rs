@@ -29,13 +29,14 @@ pub struct PendingChange {
     made_at: Time,
     added: Vec<String>,
     removed: Vec<String>,
+    is_forced: bool,
     /// The last term in which it was signed off, and whether that began a generation.
     signed_off: Option<(Term, bool)>,
 }
 
 impl PendingChange {
-    pub fn new(made_at: Time, added: Vec<String>, removed: Vec<String>) -> Self {
-        Self { made_at, added, removed, signed_off: None }
+    pub fn new(made_at: Time, added: Vec<String>, removed: Vec<String>, is_forced: bool) -> Self {
+        Self { made_at, added, removed, is_forced, signed_off: None }
     }
 
     /// Not if the roster has since been restored from a worker, or changed back.
@@ -129,11 +130,15 @@ impl Master {
         if !self.election.is_won() || self.unconfirmed.is_empty() {
             return;
         }
-        // If those that are left can go on by themselves, the removed must not overrule them with more releases.
-        let left = self.workers.values().filter(|slot| slot.rights.is_required && slot.is_live(now));
-        let is_minority =
-            self.electorate.kept_against_half().is_lt() && self.electorate.is_quorum(left, self.witness());
-        let signature = Some((self.record.term, is_minority));
+        // A minority, or workers that may have forgotten releases, go on only by the operator's word. Whoever was
+        // left behind must not overrule them with more releases.
+        let (live, witness) = (self.workers.values().filter(|slot| slot.is_live(now)), self.witness());
+        let leaves_some_behind = self.unconfirmed.values().any(|it| it.is_forced || !it.removed.is_empty());
+        let rests_on_the_word = self.electorate.kept_against_half().is_lt()
+            || leaves_some_behind && !self.electorate.is_majority(live.clone(), witness);
+        let begins_generation = rests_on_the_word
+            && self.electorate.is_quorum(live.filter(|slot| slot.rights.is_required), witness);
+        let signature = Some((self.record.term, begins_generation));
         if self.unconfirmed.values().all(|change| change.signed_off >= signature) {
             return;
         }
@@ -142,7 +147,7 @@ impl Master {
         }
         let mut roster = self.record.state.roster.clone();
         self.sign_off(&mut roster);
-        roster.generation += u64::from(is_minority);
+        roster.generation += u64::from(begins_generation);
         self.record.state.roster = roster;
         self.save(out);
     }

@@ -24,6 +24,7 @@ impl MasterConfig {
             has_quorum: false,
             has_settled_workers: false,
             progress: copy.map(|copy| copy.state.progress()).unwrap_or_default(),
+            signed_off: copy.map(|copy| copy.state.roster.signed_off()).unwrap_or_default(),
             ballot: Ballot { term: 0, master: self.incarnation },
         }
     }

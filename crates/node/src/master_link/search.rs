@@ -51,6 +51,11 @@ impl Search {
     /// Notes what the present master says of itself.
     pub fn set_standing(&mut self, now: Time, standing: Standing) {
         let unchanged = self.present.filter(|(last, _)| last.has_quorum == standing.has_quorum);
+        // Whatever has just cost it its quorum may have cut the other masters off too.
+        if unchanged.is_none() && !standing.has_quorum {
+            self.answers.clear();
+            self.probed_at = None;
+        }
         self.present = Some((standing, unchanged.map_or(now, |(_, since)| since)));
     }
 
@@ -74,15 +79,17 @@ impl Search {
         }
         let may_have_moved = self.lacks_quorum() && now >= since + PROBE_OWN_ADDRESS_AFTER;
         for (index, address) in addresses.iter().enumerate() {
-            if (index != present || may_have_moved)
-                && self.probes.values().all(|(probed, _)| *probed != index)
-            {
+            if (index != present || may_have_moved) && !self.is_asking(index) {
                 let link = out.dial_master(address);
                 out.send(link, &ToMaster::AskStanding);
                 self.probes.insert(link, (index, now));
             }
         }
         now + every
+    }
+
+    fn is_asking(&self, address: usize) -> bool {
+        self.probes.values().any(|(probed, _)| *probed == address)
     }
 
     /// The probe was answered, or its link broke. Returns the index of its address.
@@ -94,15 +101,17 @@ impl Search {
         self.answers.insert(address, (standing, now));
     }
 
-    /// Absent unless there are other addresses than the present one, and its master lacks a quorum.
+    /// Absent unless there are other addresses than the present one, its master lacks a quorum, and the others
+    /// have had their chance to answer.
     pub fn roll_call(&self, now: Time, addresses: &[String], present: usize) -> Option<RollCall> {
-        let (ours, _) = self.present.filter(|_| self.lacks_quorum() && addresses.len() > 1)?;
+        let (ours, since) = self.present.filter(|_| self.lacks_quorum() && addresses.len() > 1)?;
         let (mut silent, mut ahead) = (None, None);
         for (index, address) in addresses.iter().enumerate().filter(|&(index, _)| index != present) {
             match self.answers.get(&index).filter(|(_, at)| now < *at + ANSWER_HOLDS_FOR) {
+                None if now < since + ANSWER_HOLDS_FOR && self.is_asking(index) => return None,
                 None => silent = Some(address.clone()),
                 Some((other, _)) if other.is_unrelated_to(&ours) => {}
-                Some((other, _)) if other.has_quorum || other.progress > ours.progress => {
+                Some((other, _)) if other.has_quorum || other.knowledge() > ours.knowledge() => {
                     ahead = Some(address.clone())
                 }
                 Some(_) => {}
@@ -139,5 +148,55 @@ impl Search {
         for link in std::mem::take(&mut self.probes).into_keys() {
             out.close(link);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::JobId;
+
+    use super::*;
+
+    fn standing(has_quorum: bool) -> Standing {
+        let (progress, signed_off, ballot) = Default::default();
+        let (job, run, is_standby, has_settled_workers) = (JobId([0; 16]), None, false, false);
+        Standing { job, run, is_standby, has_quorum, has_settled_workers, progress, signed_off, ballot }
+    }
+
+    fn addresses() -> [String; 2] {
+        ["m0".into(), "m1".into()]
+    }
+
+    /// It follows m0, and has asked m1.
+    fn probing(has_quorum: bool) -> Search {
+        let mut search = Search::default();
+        search.set_standing(ms(0), standing(has_quorum));
+        search.poll(ms(0), &addresses(), 0, &mut Outbox::default());
+        search
+    }
+
+    #[test]
+    fn a_master_counts_as_silent_only_once_it_has_hung_up_or_had_time_to_answer() {
+        let mut search = probing(false);
+        let silent =
+            |search: &Search, now| search.roll_call(now, &addresses(), 0).and_then(|call| call.silent);
+        assert_eq!([silent(&search, ms(1)), silent(&search, ANSWER_HOLDS_FOR)], [None, Some("m1".into())]);
+        search.end(*search.probes.keys().next().unwrap());
+        assert_eq!(silent(&search, ms(1)), Some("m1".into()));
+    }
+
+    #[test]
+    fn an_answer_from_before_the_quorum_was_lost_counts_for_nothing() {
+        let mut search = probing(true);
+        search.note_answer(ms(1), 1, standing(false));
+        search.set_standing(ms(1000), standing(false));
+        assert!(search.roll_call(ms(1001), &addresses(), 0).is_none_or(|call| call.silent.is_some()));
+    }
+
+    #[test]
+    fn a_standby_that_knows_of_a_later_change_of_membership_is_further() {
+        let mut search = probing(false);
+        search.note_answer(ms(1), 1, Standing { is_standby: true, signed_off: (1, 1), ..standing(false) });
+        assert_eq!(search.roll_call(ms(2), &addresses(), 0).unwrap().ahead, Some("m1".into()));
     }
 }
