@@ -6,9 +6,10 @@
 
 **Fix.** The round that catches a process up tells every voter of it, and the newcomer of all earlier ones. Hellos carry that list. A master does not count a process that caught up before another of its name did.
 The round's majority is without that name, so it meets every later one in another worker.
+Where all restart at once, nobody was told at first, so a frozen process and one of the new ones were a majority. Such a round is now passed on as one entry for all names.
 
 **Cost.** Some 30 bytes in each hello for each voter that has restarted.
 
-**Test.** `a_process_whose_name_another_has_taken_since_has_no_vote` in `crates/node/tests/quorums.rs`.
+**Tests.** `a_process_whose_name_another_has_taken_since_has_no_vote` and `a_process_that_was_frozen_while_all_were_restarted_has_no_vote` in `crates/node/tests/quorums.rs`.
 
 **Cases.** `masters/replaced_worker_votes_twice`.

@@ -277,6 +277,30 @@ fn a_process_whose_name_another_has_taken_since_has_no_vote() {
 }
 
 #[test]
+fn a_process_that_was_frozen_while_all_were_restarted_has_no_vote() {
+    let mut first = with_record(false);
+    for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
+        first.greet(link, name, WORKER);
+    }
+    first.answer_polls(&[W0, W1, W2]);
+    let polls =
+        first.orders_to(W2).filter_map(|it| if let Order::Poll(poll) = it { Some(poll) } else { None });
+    let poll = polls.last().unwrap();
+    let (promised, round) = (Ballot { term: 2, master: poll.master }, RoundId(2, poll.master, poll.round));
+    let (restarts, fresh_start) = (poll.restarts, poll.fresh_start);
+    let w2 = Voter { promised, caught_up_in: (RUN, round), restarts, fresh_start, ..caught_up_in(RUN, 0) };
+
+    for (w1, leads) in [(caught_up_in(RUN, 1), false), (w2.clone(), true)] {
+        let mut second = with_record(false);
+        second.greet_as(W1, "w1", WORKER, w1);
+        second.greet_as(W2, "w2", WORKER, w2.clone());
+        second.answer_polls(&[W1, W2]);
+        second.answer_polls(&[W1, W2]);
+        assert_eq!(second.status().leads, leads);
+    }
+}
+
+#[test]
 fn a_proposal_is_withdrawn_if_one_of_its_members_is_removed() {
     let mut stage = elected(2);
     let progress = Some(GoalProgress { goal: 1, ready: Some(0), ..Default::default() });

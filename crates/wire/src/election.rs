@@ -67,6 +67,9 @@ pub struct Voter {
     /// The last that it has been told of, for each name.
     #[serde(default)]
     pub restarts: Vec<Restart>,
+    /// The last that it has been told of.
+    #[serde(default)]
+    pub fresh_start: Option<FreshStart>,
     /// It was given several addresses, so it may have followed another master before it restarted.
     pub knows_other_masters: bool,
 }
@@ -79,6 +82,11 @@ pub struct RoundId(pub Term, pub Incarnation, pub u64);
 /// caught up earlier may still run, and must not vote under the name as well.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Restart(pub String, pub Incarnation, pub RoundId);
+
+/// A round, and its run, in which every voter that was there had restarted. It stands for a [`Restart`] of all of
+/// them, since to tell each of each would take too many bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FreshStart(pub RoundId, pub RunId);
 
 /// What a worker has lately heard from the other masters that it lists.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,6 +113,8 @@ pub struct Poll {
     pub seal: Option<Seal>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub restarts: Vec<Restart>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fresh_start: Option<FreshStart>,
 }
 
 /// How a master stands, so that nodes can choose between several.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use reshuffle_wire::{
     control::{Order, Term},
-    election::{Ballot, Poll, Proposal, ProposedRelease, Restart, RoundId, Standing, Voter},
+    election::{Ballot, FreshStart, Poll, Proposal, ProposedRelease, Restart, RoundId, Standing, Voter},
     frame::Incarnation,
     status::EventKind,
 };
@@ -37,6 +37,7 @@ pub struct Election {
     withdrawn: Option<(u64, Ballot, bool)>,
     /// The last that it knows of, for each voter.
     restarts: BTreeMap<String, Restart>,
+    fresh_start: Option<FreshStart>,
     round: Round,
     /// The number and the start of the last round that showed this master to lead.
     confirmed: Option<(u64, Time)>,
@@ -79,6 +80,7 @@ impl Election {
             proposal: None,
             withdrawn: None,
             restarts: BTreeMap::new(),
+            fresh_start: None,
             round,
             confirmed: None,
         }
@@ -192,7 +194,7 @@ impl Master {
 
     /// Takes in what a worker has accepted elsewhere.
     pub(super) fn merge_votes(&mut self, voter: Voter) {
-        let Voter { promised, accepted, seal, restarts, .. } = voter;
+        let Voter { promised, accepted, seal, restarts, fresh_start, .. } = voter;
         let is_news = |proposal: &Proposal| {
             proposal.serial == self.record.state.serial() + 1
                 // Whoever signed the roster off had first settled all that was proposed in earlier terms.
@@ -211,6 +213,11 @@ impl Master {
         if let Some(proposal) = accepted.filter(is_news) {
             self.election.proposal = Some(proposal);
         }
+        let is_ours = |FreshStart(round, run): &FreshStart| {
+            round.0 <= self.election.highest_term && *run == self.record.state.roster.run
+        };
+        self.election.fresh_start =
+            self.election.fresh_start.filter(is_ours).max(fresh_start.filter(is_ours));
         for restart in restarts {
             let Restart(name, _, round) = &restart;
             let is_later = self.election.restarts.get(name).is_none_or(|known| known.2 < *round);
@@ -226,7 +233,9 @@ impl Master {
         for (name, slot) in &mut self.workers {
             let successor = self.election.restarts.get(name).filter(|it| Some(it.1) != slot.incarnation);
             slot.votes.caught_up_in.take_if(|(theirs, round)| {
-                run.is_some_and(|run| run != *theirs) || successor.is_some_and(|it| it.2 > *round)
+                run.is_some_and(|run| run != *theirs)
+                    || successor.is_some_and(|it| it.2 > *round)
+                    || self.election.fresh_start.is_some_and(|it| it.1 == *theirs && it.0 > *round)
             });
         }
     }
@@ -370,7 +379,8 @@ impl Master {
         let (master, proposal) = (self.election.incarnation, self.proposal_to_send());
         let sent = self.next_proposal().filter(|_| proposal.is_some());
         let seal = sent.and_then(|proposal| self.sealer.seal_proposal(self.job, proposal));
-        let poll = Poll { round, master, proposal, seal, restarts: self.note_restarts(round) };
+        let poll =
+            Poll { round, master, proposal, seal, restarts: self.note_restarts(round), fresh_start: None };
         let mut orders = Vec::new();
         for slot in self.workers.values_mut().filter(|slot| slot.told.welcome) {
             slot.votes.polled = round;
@@ -378,19 +388,21 @@ impl Master {
             // It must come to know all that its predecessor did.
             if !slot.votes.is_caught_up() {
                 poll.restarts = self.election.restarts.values().cloned().collect();
+                poll.fresh_start = self.election.fresh_start;
             }
             orders.extend(slot.link.map(|link| (link, Order::Poll(poll))));
         }
         self.send_orders(orders, out);
     }
 
-    /// The voters that this round is to catch up. None if all have restarted, as at the start of a job: then
-    /// their predecessors would meet nobody who knows.
+    /// The voters that this round is to catch up. None if all have restarted, as at the start of a job: that
+    /// is a [`FreshStart`].
     fn note_restarts(&mut self, round: u64) -> Vec<Restart> {
         self.election.restarts.retain(|name, _| self.electorate.voters().contains(name));
         let round = RoundId(self.record.term, self.election.incarnation, round);
         let voters = self.workers.iter().filter(|(_, slot)| slot.told.welcome && slot.rights.is_voter);
         if !voters.clone().any(|(_, slot)| slot.votes.is_caught_up()) {
+            self.election.fresh_start = Some(FreshStart(round, self.record.state.roster.run));
             return Vec::new();
         }
         let restarted = voters.filter(|(_, slot)| !slot.votes.is_caught_up());

@@ -20,6 +20,7 @@ pub fn vote(voter: &mut Voter, term: Term, poll: &Poll, roster: &Membership) -> 
         }
         (voter.accepted, voter.seal) = (Some(Proposal { ballot, serial, release }), poll.seal);
     }
+    voter.fresh_start = poll.fresh_start.or(voter.fresh_start);
     if !poll.restarts.is_empty() {
         let restarts = &mut voter.restarts;
         restarts.retain(|Restart(name, ..)| roster.contains(name));
