@@ -9,7 +9,9 @@ An unsealed vote never counts, since votes do not outlive a process. An unsealed
 An unsealed term counts up to 65,536 above the highest known, so no liar can use the terms up: it must count for something, or a worker from before the seals would refuse every order.
 
 **What is left.** Disks of 0.1.0 and replaced credentials must resume, so a blank master believes an unsealed copy until its first election or the first sealed copy. A liar that takes the names of
-absent workers can win that election at an idle standby. Any worker can cause an election.
+absent workers can win that election at an idle standby, which then seals the lie for every other master. Refusing unsealed copies would not close that: with a true copy and those
+names, the liar has the standby evict the rest and release an epoch. It takes a certificate for each name.
+Any worker can cause an election.
 
 **Cost.** About 70 bytes for each worker and release, with credentials only.
 
