@@ -376,8 +376,8 @@ fn a_minority_that_an_operator_has_left_is_not_overruled_by_the_releases_of_the_
 /// The workers that stay have come back on old disks, and so has the master.
 #[test]
 fn a_worker_or_master_that_an_operator_has_gone_on_without_undoes_nothing_when_it_returns() {
-    for (remove, force) in [(&["w2"][..], false), (&[], true)] {
-        let mut stage = with_record(false);
+    for (remove, force, is_shared) in [(&["w2"][..], false, false), (&[], true, false), (&[], true, true)] {
+        let mut stage = with_record(is_shared);
         let left = &[(W0, "w0"), (W1, "w1"), (W2, "w2")][..3 - remove.len()];
         let links = Vec::from_iter(left.iter().map(|it| it.0));
         for &(link, name) in left {

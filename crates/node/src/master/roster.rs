@@ -135,7 +135,7 @@ impl Master {
         let (live, witness) = (self.workers.values().filter(|slot| slot.is_live(now)), self.witness());
         let leaves_some_behind = self.unconfirmed.values().any(|it| it.is_forced || !it.removed.is_empty());
         let rests_on_the_word = self.electorate.kept_against_half().is_lt()
-            || leaves_some_behind && !self.electorate.is_majority(live.clone(), witness);
+            || leaves_some_behind && !self.electorate.is_majority(live.clone(), Witness::Workers);
         let begins_generation = rests_on_the_word
             && self.electorate.is_quorum(live.filter(|slot| slot.rights.is_required), witness);
         let signature = Some((self.record.term, begins_generation));
