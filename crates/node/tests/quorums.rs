@@ -339,6 +339,18 @@ fn a_change_is_confirmed_only_once_a_quorum_has_saved_it() {
 }
 
 #[test]
+fn what_a_worker_had_saved_confirms_nothing_once_another_process_has_come_under_its_name() {
+    let mut stage = elected(3);
+    stage.say(OPERATOR, &change(&[], &["w2"], false));
+    stage.say(W1, &stage.having_saved(W1));
+    stage.greet(RESTARTED, "w1", WORKER);
+    stage.say(W0, &stage.having_saved(W0));
+    assert_eq!(stage.orders_to(OPERATOR).count(), 0);
+    stage.say(W1, &stage.having_saved(W1));
+    assert!(matches!(stage.orders_to(OPERATOR).next(), Some(Order::Status(_))));
+}
+
+#[test]
 fn no_changes_at_a_master_that_does_not_lead_outbid_a_confirmed_one() {
     let mut leader = with_record(false);
     for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
