@@ -57,6 +57,23 @@ def test_side_information_makes_way_for_the_slice_of_another_worker(up, disks, l
             assert_whole(cluster.epoch(epoch), large_corpus)
 
 
+@pytest.mark.parametrize(("transport", "room"), [("relay", 1.0), ("peers", 100)])
+def test_the_larger_budget_of_a_heavy_tail_does_not_fill_the_file_system(up, disks, tmp_path, transport, room):
+    corpus = write_corpus(tmp_path / "tailed", 160, 100_000) | {"heavy": bytes(4_000_000)}
+    (tmp_path / "tailed/heavy").write_bytes(corpus["heavy"])
+    corpus_bytes = sum(map(len, corpus.values()))
+    flags = ["--transport", transport, "--scheme", "ring"]
+    with up(12, *flags, corpus=tmp_path / "tailed", environment=disks.environment) as cluster:
+        cluster.kill("w0")
+        shutil.rmtree(folder := folder_of(cluster, "w0"))
+        folder.mkdir(mode=0o700)
+        disks.set_capacity(folder, int(room * corpus_bytes))
+        cluster.restart("w0")
+        for epoch in range(3):
+            assert_whole(cluster.epoch(epoch), corpus)
+            assert bytes_in(folder) < corpus_bytes / 2
+
+
 def add_unconfirmed(cluster, name):
     """While no quorum is there, the master makes the change, and the command waits."""
     with subprocess.Popen([cluster.program, "members", cluster.run, "add", name]) as command:

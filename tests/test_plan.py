@@ -172,17 +172,39 @@ def test_tiny_rows_cost_at_most_half(job):
         assert epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2
 
 
+@pytest.mark.parametrize("job", ["--workers 16 --samples 256", "--workers 8 --samples 128"])
+def test_very_uneven_samples_cost_at_most_half_on_default_disks(job):
+    job += " --sigma 2 --sample-size 20000"
+    assert "more room than the spare" in run(f"plan {job}").stderr
+    for epoch in ask(f"bench {job} --epochs 12")["epochs"][1:]:
+        assert epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2
+
+
 @pytest.mark.parametrize(
     "job",
     [
-        "--workers 3 --samples 144 --sigma 1.9 --seed 9 --first-epoch 240",
-        "--workers 4 --samples 152 --sigma 1.3 --seed 3 --first-epoch 152",
-        "--workers 16 --samples 256 --sigma 2",
+        "--workers 5 --samples 100 --sigma 1",
+        "--workers 17 --samples 203 --sigma 1",
+        "--workers 16 --samples 256 --sigma 2 --transport peers --scheme ring",
     ],
 )
-def test_very_uneven_samples_cost_at_most_half_on_default_disks(job):
-    for epoch in ask(f"bench {job} --sample-size 20000 --epochs 12")["epochs"][1:]:
-        assert epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2
+def test_other_uneven_samples_keep_the_usual_budget(job):
+    job = f"plan {job} --sample-size 20000"
+    assert "more room than the spare" not in run(job).stderr
+    if "peers" not in job:
+        forecast = ask(job)
+        assert forecast["payload_bytes"] > 0
+        assert forecast["peak_disk_slices"] < 4.5
+
+
+@pytest.mark.parametrize(
+    "job",
+    ["--workers 3 --samples 144 --sigma 1.9 --seed 9", "--workers 4 --samples 152 --sigma 1.3 --seed 3"],
+)
+def test_a_rare_epoch_over_half_among_few_workers_is_warned_of(job):
+    job = f"plan {job} --sample-size 200000"
+    assert "half of uncoded" in run(job).stderr or "more room than the spare" in run(job).stderr
+    assert "half of uncoded" not in run(f"{job} --disk 1GB").stderr
 
 
 def test_the_part_of_a_disk_that_validation_takes_is_no_spare(tmp_path):

@@ -114,13 +114,14 @@ def _hold_out(corpus, folder):
     return {key: sample for key, sample in corpus.items() if key not in split}, split
 
 
-def _budget_for_uneven_sizes(sizes, workers, scheme, spare):
-    """The least default budget that docs/promises.md gives very uneven samples, or else 0."""
+def _budget_for_uneven_sizes(sizes, workers, job):
+    """The one exception that docs/promises.md makes to the default budget, or else 0."""
     total = max(sum(sizes), 1)
-    variance = workers * (sum(size**2 for size in sizes) / total**2 - 1 / len(sizes))
-    if scheme != "ring" or spare < 2 or variance <= 0.2**2:
+    unevenness = len(sizes) * sum(size**2 for size in sizes) / total**2
+    is_heavy = unevenness > 6 and (unevenness - 1) * workers / len(sizes) > 0.5**2
+    if not is_heavy or job["scheme"] != "ring" or job["spare"] < 2 or job.get("transport") == "peers":
         return 0
-    return total if workers <= 8 else min(total, (1 + spare) * (total / workers + max(sizes)))
+    return min(total, (1 + job["spare"]) * (total / workers + max(sizes)))
 
 
 def _judge_rest(left, slices, members):
@@ -557,7 +558,7 @@ class Checker:
 
     def _least_budget(self, workers):
         sizes = [size for size, _ in self.corpus.values()]
-        return _budget_for_uneven_sizes(sizes, workers, self.job["scheme"], self.job["spare"])
+        return _budget_for_uneven_sizes(sizes, workers, self.job)
 
     def _most_members(self):
         return max([len(self.job["members"]), *(len(release.members) for release in self.releases.values())])

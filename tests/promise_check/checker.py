@@ -55,13 +55,14 @@ def release(event):
     return event["epoch"], event["checkpoint"], tuple(event["members"])
 
 
-def _budget_for_uneven_sizes(sizes, workers, scheme, spare):
-    """The least default budget that docs/promises.md gives very uneven samples, or else 0."""
+def _budget_for_uneven_sizes(sizes, workers, job):
+    """The one exception that docs/promises.md makes to the default budget, or else 0."""
     total = max(sum(sizes), 1)
-    variance = workers * (sum(size**2 for size in sizes) / total**2 - 1 / len(sizes))
-    if scheme != "ring" or spare < 2 or variance <= 0.2**2:
+    unevenness = len(sizes) * sum(size**2 for size in sizes) / total**2
+    is_heavy = unevenness > 6 and (unevenness - 1) * workers / len(sizes) > 0.5**2
+    if not is_heavy or job["scheme"] != "ring" or job["spare"] < 2 or job.get("transport") == "peers":
         return 0
-    return total if workers <= 8 else min(total, (1 + spare) * (total / workers + max(sizes)))
+    return min(total, (1 + job["spare"]) * (total / workers + max(sizes)))
 
 
 class Record:
@@ -419,7 +420,7 @@ class Checker(Record):
         )
         if not self.job["disk"]:
             sizes = [self.corpus[key][1] for key in self.left(0, None)[0]]
-            budget = max(budget, _budget_for_uneven_sizes(sizes, count, s["scheme"], s["spare"]) + split)
+            budget = max(budget, _budget_for_uneven_sizes(sizes, count, s) + split)
         for disks in self.of["disks"]:
             for worker, (samples, everything) in (
                 disks["bytes"].items() if self.job["disk"] or disks["t"] < calm_until - 2 else ()

@@ -80,6 +80,11 @@ const MAX_MODEL_SPARE: f64 = 40.0;
 /// With fewer samples a rare epoch moves hardly any, and then any order at all is over half.
 const MIN_SAMPLES: u32 = 16;
 
+/// Among so few, a ring with a heavy sample now and then has too few receivers to pay for its padding, if the weight
+/// of a slice deviates by so much of its mean. Only disks that hold the corpus prevent that.
+const FEW_WORKERS: u32 = 8;
+const FICKLE_DEVIATION: f64 = 0.2;
+
 /// No planned epoch may cost more of uncoded delivery: half, less a tenth for what a forecast may be off by.
 const MAX_PLANNED_COST: f64 = 0.45;
 /// The mean epoch must be under half by so many standard deviations, since a job runs for more than are
@@ -117,9 +122,12 @@ pub fn caveat(
     let outlook = model.outlook();
     if outlook == Outlook::UnderHalf {
         // Such a job's worst epochs are too rare for a short forecast to meet.
-        let lacks_the_corpus = Budget::holds_whole_corpus(None, spec, workers)
-            && !Budget::holds_whole_corpus(disk, spec, workers);
-        return (model.is_uneven && lacks_the_corpus)
+        let is_fickle = spec.scheme == SchemeKind::Ring
+            && workers <= FEW_WORKERS
+            && sizes.slice_deviation(workers) > FICKLE_DEVIATION;
+        let sure_bytes =
+            disk.or(Budget::for_uneven_sizes(spec, workers)).unwrap_or((spec.spare * slice_bytes) as u64);
+        return (is_fickle && sure_bytes < sizes.bytes())
             .then_some(Caveat::UnevenSamples { largest_bytes: sizes.largest() });
     }
 

@@ -4,10 +4,10 @@
 
 use std::collections::VecDeque;
 
-use reshuffle_plan::{Arrival, Budget, DiskPlan, Needs, SEGMENTS, SampleId, Share, Stream};
+use reshuffle_plan::{Arrival, Budget, DiskLimit, DiskPlan, Needs, SEGMENTS, SampleId, Share, Stream};
 use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
-use crate::{exchange::Exchanging, figures::DiskTooSmall, job::Job};
+use crate::{exchange::Exchanging, figures::DiskTooSmall, job::Job, network::Transport};
 
 #[derive(Default)]
 pub(crate) struct Disk {
@@ -87,7 +87,10 @@ impl Disk {
     /// The worker's policy on the way to `share`, while trainers still read what is `pinned`.
     pub fn plan(&self, job: &Job, share: Share, pinned: &[SampleId]) -> DiskPlan {
         let owed = if share.stream == Stream::Exchange { self.slice.clone() } else { Vec::new() };
-        let budget = Budget::new(job.disk, &job.spec, job.members.count());
+        let disk = DiskLimit::from(job.disk);
+        let disk =
+            if matches!(job.transport, Transport::Peers) { disk.between_peers(&job.spec) } else { disk };
+        let budget = Budget::new(disk, &job.spec, job.members.count());
         let (held, pinned) = (self.held.iter().map(|&it| (it, job.size(it))), pinned.iter().copied());
         DiskPlan::new(Share { owed, ..share }, &job.spec.sizes, budget, held, pinned, self.slice_bytes)
     }

@@ -35,6 +35,12 @@ pub enum Warning {
         (excess * 100.0).ceil()
     )]
     ShortSlices { excess: f64 },
+    #[error(
+        "sizes are so uneven that coding needs more room than the spare, so a worker takes up to {bytes} bytes \
+         ({:.1} slices) if its file system has as much again; a --disk, or a worker's --own-spare, sets a limit instead",
+        (slices * 10.0).ceil() / 10.0
+    )]
+    LargerBudget { bytes: u64, slices: f64 },
 }
 
 impl Warning {
@@ -54,6 +60,10 @@ pub fn warnings(
     transport: Transport,
 ) -> Vec<Warning> {
     let disk = typical_disk(spec, members.count(), disks);
+    let slice_bytes = spec.sizes.bytes() as f64 / f64::from(members.count());
+    let larger_budget = Budget::for_uneven_sizes(spec, members.count())
+        .filter(|_| disks.contains(&DiskLimit::JobSpare) && !matches!(transport, Transport::Peers))
+        .map(|bytes| Warning::LargerBudget { bytes, slices: bytes as f64 / slice_bytes });
     let spec = &JobSpec { sizes: spec.sizes.clone().without_validation(), ..spec.clone() };
     let passes = jump_passes(spec, key_bytes, members, disk, transport);
     let Excess { returns, meetings } = excess(spec, members);
@@ -63,6 +73,7 @@ pub fn warnings(
         // A corpus of empty files has no pass to measure by.
         (passes > MOST_JUMP_PASSES && passes.is_finite()).then_some(Warning::CostlyJumps { passes }),
         (excess > MOST_EXCESS).then_some(Warning::ShortSlices { excess }),
+        larger_budget,
     ];
     all.into_iter().flatten().collect()
 }

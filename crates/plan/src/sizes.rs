@@ -201,6 +201,11 @@ impl SizeProfile {
         (squares * f64::from(self.samples()) / (bytes * bytes)).max(1.0)
     }
 
+    /// The standard deviation of the weight of a slice that is drawn at random, as a share of its mean.
+    pub fn slice_deviation(&self, workers: u32) -> f64 {
+        ((self.unevenness() - 1.0) * f64::from(workers) / f64::from(self.samples())).sqrt()
+    }
+
     /// Whether a profile that came from a peer or a file is safe to use.
     pub fn is_valid(&self) -> bool {
         let (uncompressed, split) = (self.uncompressed(), Self::of_runs(self.validation.clone()));

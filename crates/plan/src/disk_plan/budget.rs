@@ -4,10 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{JobSpec, SchemeKind};
 
-/// Sizes are very uneven if the weight of a slice that is drawn at random deviates by more of its mean than this.
-const MOST_DEVIATION: f64 = 0.2;
-/// Among so few, a ring with a heavy sample often has too few receivers to pay for its padding, whatever the room.
-const FEW_WORKERS: u32 = 8;
+/// Sizes have a heavy tail if a byte lies, on average, in a sample of over so many times the mean size.
+const MOST_UNEVENNESS: f64 = 6.0;
+/// Even then an epoch seldom costs over half until a slice's weight deviates by this much of its mean.
+const MOST_DEVIATION: f64 = 0.5;
 
 /// What the operator allows one worker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,11 @@ pub enum DiskLimit {
 }
 
 impl DiskLimit {
+    /// The limit where workers pass samples on. Nothing is coded there, so no default is larger than the spare.
+    pub fn between_peers(self, spec: &JobSpec) -> Self {
+        if self == Self::JobSpare { Self::OwnSpare(spec.spare) } else { self }
+    }
+
     /// The limit, if it does not follow the slice.
     pub fn fixed_bytes(self) -> Option<u64> {
         if let Self::Bytes(bytes) = self { Some(bytes) } else { None }
@@ -61,16 +66,17 @@ impl Budget {
         }
     }
 
-    /// The least default budget, where sizes are so uneven that a spare of mean slices would not halve `ring`'s bytes:
-    /// a heavy sample would find no room as side information, and be sent again and again. A slice then counts as
-    /// the mean one and the largest sample together. A few workers each get room for the whole corpus.
+    /// The least default budget, where sizes have so heavy a tail that a spare of mean slices would not halve `ring`'s
+    /// bytes: a heavy sample would find no room as side information, and be sent again and again. A slice then counts
+    /// as the mean one and the largest sample together.
     pub fn for_uneven_sizes(spec: &JobSpec, workers: u32) -> Option<u64> {
         let sizes = &spec.sizes;
-        let variance = (sizes.unevenness() - 1.0) * f64::from(workers) / f64::from(sizes.samples());
+        let is_uneven =
+            sizes.unevenness() > MOST_UNEVENNESS && sizes.slice_deviation(workers) > MOST_DEVIATION;
         let slice_bytes = sizes.bytes() as f64 / f64::from(workers) + sizes.largest() as f64;
-        let bytes = if workers > FEW_WORKERS { ((1.0 + spec.spare) * slice_bytes) as u64 } else { u64::MAX };
-        (spec.scheme == SchemeKind::Ring && spec.spare >= 2.0 && variance > MOST_DEVIATION.powi(2))
-            .then(|| bytes.min(sizes.bytes()).saturating_add(sizes.ample_validation_part(workers)))
+        let bytes = (((1.0 + spec.spare) * slice_bytes) as u64).min(sizes.bytes());
+        (spec.scheme == SchemeKind::Ring && spec.spare >= 2.0 && is_uneven)
+            .then(|| bytes.saturating_add(sizes.ample_validation_part(workers)))
     }
 
     pub fn holds_whole_corpus(limit: impl Into<DiskLimit>, spec: &JobSpec, workers: u32) -> bool {
@@ -95,6 +101,14 @@ impl Budget {
             Self::SlicePlusAtLeast { spare_bytes, least_bytes: before } => {
                 Self::SlicePlusAtLeast { spare_bytes, least_bytes: least_bytes.max(before) }
             }
+        }
+    }
+
+    pub(super) fn without_least(self) -> Self {
+        if let Self::SlicePlusAtLeast { spare_bytes, .. } = self {
+            Self::SlicePlus(spare_bytes)
+        } else {
+            self
         }
     }
 

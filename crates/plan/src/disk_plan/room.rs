@@ -11,6 +11,12 @@ use super::{
 use crate::SampleId;
 
 impl DiskPlan {
+    /// As [`Self::budget_bytes`], but with no more than the spare beside the slices.
+    pub fn usual_budget_bytes(&self) -> u64 {
+        let slice_bytes = self.outgoing_bytes.max(self.incoming_bytes);
+        self.budget.without_least().bytes(slice_bytes.saturating_add(self.validation.bytes))
+    }
+
     /// The budget in bytes, as far as the sizes of the slices are known.
     pub fn budget_bytes(&self) -> u64 {
         self.budget_with(self.outgoing_bytes.max(self.incoming_bytes))

@@ -168,8 +168,8 @@ impl WorkerWatch {
         let Some(roster) = &known.roster else { return Ok(()) };
         let spare = self.setup.own_spare.unwrap_or(slices.spec.spare);
         let spare_bytes = spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count());
-        let for_uneven_sizes = reshuffle_plan::Budget::for_uneven_sizes(&slices.spec, roster.count());
-        let least = for_uneven_sizes.filter(|_| self.setup.own_spare.is_none()).unwrap_or(0);
+        let least =
+            if self.setup.own_spare.is_none() { slices.budget_for_heavy_tails(roster.count()) } else { 0 };
         let budget = |slice_bytes: u64| {
             self.setup
                 .disk_bytes
