@@ -52,6 +52,11 @@ def test_the_promises_hold_under_every_fault_from_an_early_start(tmp_path):
     assert run.random_faults(run.parse(["--seed", "6", "--early-start"]), tmp_path).breaches() == []
 
 
+def test_the_promises_hold_under_every_fault_when_tiny_samples_share_blocks(tmp_path):
+    flags = ["--seed", "5", "--samples", "2003", "--sample-size", "60"]
+    assert run.random_faults(run.parse(flags), tmp_path).breaches() == []
+
+
 def test_the_promises_hold_under_every_fault_while_trainers_discard(tmp_path):
     assert run.random_faults(run.parse(["--seed", "5", "--discard"]), tmp_path).breaches() == []
 

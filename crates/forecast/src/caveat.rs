@@ -379,15 +379,15 @@ mod tests {
         assert_eq!((of_three(1, Some(1 << 20)), of_three(100, None)), (None, None));
     }
 
-    /// With 20 of them, `reshuffle bench` has shown epochs at 0.6 of uncoded delivery on disks of three slices.
+    /// With 20 of them, `reshuffle bench` has shown epochs at 0.6 of uncoded delivery.
     #[test]
     fn a_few_heavy_samples_among_many_light_ones_are_warned_of() {
-        let with_heavy = |heavy: u32, disk| {
+        let with_heavy = |heavy: u32| {
             let sizes = SizeProfile::of(200, |sample| if sample < 200 - heavy { 100 } else { 45_000 });
-            caveat(&ring(sizes), KeyBytes::default(), 4, disk, Transport::Relay)
+            caveat(&ring(sizes), KeyBytes::default(), 4, None, Transport::Relay)
         };
-        assert!(matches!(with_heavy(20, Some(700_000)), Some(Caveat::UnevenSamples { .. })));
-        assert_eq!((with_heavy(20, None), with_heavy(80, None)), (None, None));
+        assert!(matches!(with_heavy(20), Some(Caveat::UnevenSamples { .. })));
+        assert_eq!(with_heavy(80), None);
     }
 
     #[test]
