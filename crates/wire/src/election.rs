@@ -67,6 +67,9 @@ pub struct Voter {
     /// The last that it has been told of, for each name.
     #[serde(default)]
     pub restarts: Vec<Restart>,
+    /// The last that it has been told of.
+    #[serde(default)]
+    pub fresh_start: Option<FreshStart>,
     /// It was given several addresses, so it may have followed another master before it restarted.
     pub knows_other_masters: bool,
 }
@@ -80,6 +83,11 @@ pub struct RoundId(pub Term, pub Incarnation, pub u64);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Restart(pub String, pub Incarnation, pub RoundId);
 
+/// A round, and its run, in which every voter that was there had restarted. It stands for a [`Restart`] of all of
+/// them, since to tell each of each would take too many bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FreshStart(pub RoundId, pub RunId);
+
 /// What a worker has lately heard from the other masters that it lists.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RollCall {
@@ -89,7 +97,7 @@ pub struct RollCall {
     pub is_first: bool,
     /// The address of one that has not answered.
     pub silent: Option<String>,
-    /// The address of one that has a quorum, or knows of a later release.
+    /// The address of one that has a quorum, or knows of a later release or change of membership.
     pub ahead: Option<String>,
 }
 
@@ -105,6 +113,8 @@ pub struct Poll {
     pub seal: Option<Seal>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub restarts: Vec<Restart>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fresh_start: Option<FreshStart>,
 }
 
 /// How a master stands, so that nodes can choose between several.
@@ -120,13 +130,21 @@ pub struct Standing {
     pub has_settled_workers: bool,
     #[serde(flatten)]
     pub progress: Progress,
+    /// [Of its roster](crate::job_state::Roster::signed_off).
+    #[serde(default)]
+    pub signed_off: (Term, u64),
     pub ballot: Ballot,
 }
 
 impl Standing {
     /// All nodes prefer the master with the greater rank, so they gather at one even if none has a quorum yet.
-    pub fn rank(&self) -> (bool, Progress, Ballot) {
-        (self.has_quorum, self.progress, self.ballot)
+    pub fn rank(&self) -> impl Ord {
+        (self.has_quorum, self.knowledge(), self.ballot)
+    }
+
+    /// The greater has a release, or a change of membership, that the lesser lacks.
+    pub fn knowledge(&self) -> (Progress, (Term, u64)) {
+        (self.progress, self.signed_off)
     }
 
     /// Whether the two have no history in common, so that neither's progress says anything of the other's.
