@@ -315,6 +315,20 @@ fn a_change_is_confirmed_only_once_a_quorum_has_saved_it() {
 }
 
 #[test]
+fn a_save_confirms_nothing_while_its_worker_may_have_come_back_with_another_disk() {
+    let mut stage = elected(3);
+    stage.say(OPERATOR, &change(&["w3"], &[], false));
+    stage.say(W1, &stage.having_saved(W1));
+    stage.greet(RESTARTED, "w1", WORKER);
+    stage.say(W0, &stage.having_saved(W0));
+    assert_eq!(stage.orders_to(OPERATOR).count(), 0);
+
+    // The first process lives, and so has its disk.
+    stage.say(W1, &ToMaster::Pong { number: RESTARTED.0 });
+    assert!(matches!(stage.orders_to(OPERATOR).last(), Some(Order::Status(_))));
+}
+
+#[test]
 fn no_changes_at_a_master_that_does_not_lead_outbid_a_confirmed_one() {
     let mut leader = with_record(false);
     for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {

@@ -1,7 +1,7 @@
 //! Giving a worker its slot. If another process holds the name, it decides whether the newcomer is a
 //! restart or a mistake.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_wire::{control::Order, status::EventKind};
 
@@ -34,6 +34,15 @@ impl Master {
         } else {
             self.admit(now, link, applicant, out);
         }
+    }
+
+    /// The names whose holders have yet to show that they live.
+    pub(super) fn challenged_names(&self) -> BTreeSet<&String> {
+        let names = self.callers.values().filter_map(|caller| match caller {
+            Caller::Challenger(applicant) => Some(&applicant.name),
+            _ => None,
+        });
+        names.collect()
     }
 
     /// A process that waits to take the place of a silent one shows that the machine is there.
