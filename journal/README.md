@@ -149,6 +149,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 ### Masters
 
 - [Changes of membership were confirmed, and then lost](bug-changes-confirmed-and-lost.md)
+- [A save counted though its disk was gone](bug-a-save-on-a-lost-disk.md)
 - [A release that trainers held was forgotten](bug-releases-forgotten-in-a-crash.md)
 - [A record of another run replaced this one's](bug-records-of-other-runs.md)
 - [etcd was trusted after it had lost data](bug-etcd-trusted-after-a-loss.md)
@@ -195,6 +196,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](bug-a-request-taken-back.md)
+- [One epoch was handed out under two memberships](bug-one-epoch-two-memberships.md)
 - [Rot before a release](bug-rot-before-a-release.md)
 - [Room that was not reserved](bug-room-that-was-not-reserved.md)
 - [One bad sector](bug-one-bad-sector.md)

@@ -455,6 +455,32 @@ fn a_look_that_waits_through_a_release_does_not_send_the_trainer_back() {
 }
 
 #[test]
+fn a_request_gets_an_epoch_as_it_was_last_released_though_the_worker_heard_of_that_late() {
+    const RESTARTED: LinkId = LinkId(1001);
+    let [one, two] = [1, 2].map(|count| Membership::numbered(count).unwrap());
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    // The epoch is redone with w1, which has been removed again by the time that this worker hears of it.
+    for (link, serial, members) in [(TRAINER, 1, &one), (RESTARTED, 2, &two)] {
+        stage.order(Order::Direct(Box::new(Directive {
+            roster: Some(Roster { version: 2 * serial - 1, ..Roster::first(one.clone()) }),
+            release: Some((serial, 7.into(), Some(members.clone()))),
+            goal: to_epoch_8(),
+            checkpoint: None,
+            seal: None,
+        })));
+        assert_eq!(stage.last_report().release_serial, serial);
+        stage.ask_on(link, 7);
+        stage.wait(200);
+        let got = stage.sent_on(link).find_map(|body| match message::decode(body) {
+            Ok(Response::Slice(header)) => Some(header.members),
+            _ => None,
+        });
+        assert_eq!(got.as_ref(), Some(members));
+    }
+}
+
+#[test]
 fn a_trainer_takes_a_request_back_though_its_old_connection_is_seen_to_close_late() {
     const RESTARTED: LinkId = LinkId(1001);
     let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();

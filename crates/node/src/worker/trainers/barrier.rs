@@ -34,12 +34,14 @@ impl Ask {
     }
 
     /// Whether it is for the slice that trainers have. One that has outlasted its release is handed out no more
-    /// if the members have changed, since the other workers could never join in.
+    /// if the other workers could never join in: because the members have changed, or because they meet the same ask
+    /// with the last release.
     pub fn is_met(&self, state: &EpochState) -> bool {
         let roster = &state.job.roster;
+        let is_redone = || state.job.release.as_ref().is_some_and(|last| self.is_met_by(last, roster.launch));
         state.leased().is_some_and(|(release, _)| {
             self.is_met_by(release, roster.launch)
-                && (!state.is_behind() || release.members == roster.members)
+                && (!state.is_behind() || release.members == roster.members && !is_redone())
         })
     }
 
