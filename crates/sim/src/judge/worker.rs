@@ -84,6 +84,8 @@ struct Knowledge {
     asks: BTreeMap<u16, Wish>,
     /// Those that have no answer yet, on connections that are still open.
     waiting: BTreeMap<End, (u16, Wish)>,
+    /// Of those, the ones for a released slice that all ranks have since given up, on later connections.
+    left_behind: BTreeSet<End>,
     /// The ranks that have asked for an early start.
     early_ranks: BTreeSet<u16>,
     /// The latest on each connection, and how many entries have been listed in answer.
@@ -349,6 +351,7 @@ impl WorkerWatch {
         }
         let known = &mut self.process;
         known.waiting.remove(&at);
+        known.left_behind.remove(&at);
         if let (Request::Epoch { rank, .. }, Some(wish)) = (&request, wish_of(&request)) {
             known.waiting.insert(at, (rank.index, wish));
         }
@@ -392,6 +395,13 @@ impl WorkerWatch {
                         && leased.as_ref().is_none_or(|leased| leased == it)
                 };
                 self.serves(is_it, slices)?;
+                let known = &self.process;
+                ensure!(
+                    !wish_of(&request).is_some_and(|wish| known.meets(&wish, &self.name))
+                        || known.release.as_ref().is_some_and(|last| last.members == header.members),
+                    "promise 1: {} answers {request:?} from an earlier release than the other members do",
+                    self.name
+                );
                 self.process.waiting.remove(&from);
                 self.process.handed_over = self.process.served.0.clone();
             }
@@ -437,6 +447,14 @@ impl WorkerWatch {
                     (leased != known.release.as_ref() || moved_on) && leased != known.handed_over.as_ref(),
                     "barrier: {name} took its slice away before all its ranks had asked for another"
                 );
+            }
+            (Response::Refused(Refusal::Expired), Request::Epoch { .. }) => {
+                ensure!(
+                    known.left_behind.contains(&from)
+                        && wish_of(&request).is_some_and(|wish| !known.meets(&wish, name)),
+                    "barrier: {name} refuses {request:?}, which is not for a slice that was given up and replaced"
+                );
+                self.process.waiting.remove(&from);
             }
             (Response::Refused(Refusal::Removed(_)), Request::Epoch { .. }) => {
                 let is_out = known.roster.as_ref().is_some_and(|roster| !roster.contains(name));
@@ -604,8 +622,14 @@ impl Knowledge {
         let is_left = |held: &Release| {
             self.asks.values().filter(|wish| !self.is_met_by(wish, held)).count() == usize::from(ranks)
         };
+        // A trainer may have left a request behind, on a connection whose end is yet to arrive.
+        let given_up = self.release.as_ref().filter(|last| is_left(last));
+        let is_for_that = |wish: &Wish| given_up.is_some_and(|last| self.is_met_by(wish, last));
+        let left_behind = self.waiting.iter().filter(|(_, (_, wish))| is_for_that(wish));
+        let left_behind = Vec::from_iter(left_behind.map(|(&end, _)| end));
         if self.held_over.as_ref().is_some_and(|(held, _)| is_left(held)) {
             (self.held_over, self.knows_its_readers) = (None, true);
         }
+        self.left_behind.extend(left_behind);
     }
 }
