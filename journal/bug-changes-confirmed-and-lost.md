@@ -8,7 +8,7 @@
 saved just that. Rosters are ordered by sign-off before version. A master that does not lead still makes a change, since removing the lost is how it gets a quorum, but it cannot outbid a leader.
 Even a change that is so already is signed off, as another master may have been asked for the opposite. `up` and `run` repeat a change until it is confirmed.
 A leader keeps its own roster, so it now looks at a worker's promise before the worker's copy: it may have been outvoted in its own term.
-And a worker's report no longer counts once another process has come under its name, perhaps on an older disk. The simulation found that.
+And a worker's report no longer counts once another process has come under its name, perhaps on an older disk. [The simulation found that.](bug-a-save-on-a-lost-disk.md)
 
 **Cost.** The command fails, with exit code 1 after 10 s, where it used to warn. It waits for a sync on the workers.
 

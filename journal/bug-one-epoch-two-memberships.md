@@ -18,4 +18,4 @@ The simulated trainer noticed and asked again. One that does not compare `part.m
 
 Seed 21021220 failed because a worker refused a request for an epoch as expired. Its trainer had hung up on a stalled connection and asked for another slice, which was then released. That is a look at a slice that all ranks
 have given up, and `SliceExpired` is what [the promises](../docs/promises.md) say it gets. The judge knew of no such answer. It now allows it only if the slice asked for had been released, all ranks' last words were for another while the request waited,
-and the last release does not meet it. `seeds.rs`: `a_request_that_its_trainer_has_left_behind_may_expire`.
+and the last release does not meet it. The seed passed with that, and has since drifted. The worker's side is in `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`.

@@ -346,7 +346,10 @@ fn what_a_worker_had_saved_confirms_nothing_once_another_process_has_come_under_
     stage.greet(RESTARTED, "w1", WORKER);
     stage.say(W0, &stage.having_saved(W0));
     assert_eq!(stage.orders_to(OPERATOR).count(), 0);
+    // A dead process's heartbeat can arrive late. Only an answer shows that it lives.
     stage.say(W1, &stage.having_saved(W1));
+    assert_eq!(stage.orders_to(OPERATOR).count(), 0);
+    stage.say(W1, &ToMaster::Pong { number: RESTARTED.0 });
     assert!(matches!(stage.orders_to(OPERATOR).next(), Some(Order::Status(_))));
 }
 

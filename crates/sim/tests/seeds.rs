@@ -120,12 +120,6 @@ fn a_lease_that_is_refused_after_a_wipe_holds_nothing_over() {
     assert_eq!(run(3381).err(), None);
 }
 
-/// The judge knew of no reason to refuse a request for an epoch.
-#[test]
-fn a_request_that_its_trainer_has_left_behind_may_expire() {
-    assert_eq!(run(21_021_220).err(), None);
-}
-
 /// Every worker's first fetch went to the same relay.
 #[test]
 fn workers_that_all_fetch_at_once_use_all_relays() {

@@ -25,14 +25,9 @@ impl Master {
         applicant: Applicant,
         out: &mut Outbox,
     ) {
-        let slot = self.workers.get_mut(&applicant.name);
+        let slot = self.workers.get(&applicant.name);
         let holder = slot.filter(|slot| slot.incarnation != Some(applicant.incarnation));
-        if let Some(WorkerSlot { link: Some(holder), report, .. }) = holder {
-            // Its disk may have been lost with it. If it lives, it says so again.
-            if let Some(report) = report {
-                report.saved_roster = 0;
-            }
-            let holder = *holder;
+        if let Some(holder) = holder.and_then(|holder| holder.link) {
             self.order(holder, Order::Ping { number: link.0 }, out);
             self.callers.insert(link, Caller::Challenger(Box::new(applicant)));
             self.on_challenger_message(now, link);
