@@ -197,7 +197,7 @@ def test_two_senders_whose_reads_of_other_files_keep_failing_do_so_too(up, tmp_p
     cluster = up(3, "--senders", 2, "--transport", transport, "--scheme", "uncoded", "--spare", 0)
     give_both_senders_a_copy(cluster, tmp_path)
     for number, name in enumerate(cluster.named("sender")):
-        for path in sorted((tmp_path / name / f"class{number}").iterdir())[:5]:
+        for path in list((tmp_path / name / f"class{number}").iterdir()):
             path.unlink()
             os.mknod(path, stat.S_IFSOCK | 0o644)  # like a bad sector, it gives an error that might pass
     for epoch in range(2):
