@@ -35,6 +35,8 @@ The worker's record may name a second release, so a request that is taken back w
 again before it hears of the release. An old disk from just after they went back looks exactly like a restart at that moment, so it serves that slice again. Between the calls of a trainer that
 polls, a look with the same rank cannot be told from a restart, and costs what that does. A look that names another epoch is a request like any other if it gives the same number of ranks as a process that got the slice,
 or if the worker has restarted since: nothing then tells it from a trainer.
+Nor can a restarted trainer be told from a look until the worker has seen its old connection close. If the release comes first, its request raises `SliceExpired`, and may be made again.
+The simulation found that with a stalled local link. Its judge allows that answer only to a request that has waited beside another wish of the same rank.
 
 **Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and the five after it, and the two named `…_from_other_ranks`. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`.
 The simulation's judge now fails any run in which a slice that was handed over expires before all ranks have asked for another.

@@ -84,6 +84,8 @@ struct Knowledge {
     asks: BTreeMap<u16, Wish>,
     /// Those that have no answer yet, on connections that are still open.
     waiting: BTreeMap<End, (u16, Wish)>,
+    /// Those that have waited beside another wish of the same rank. The worker cannot tell one of them from a look.
+    contested: BTreeSet<End>,
     /// The ranks that have asked for an early start.
     early_ranks: BTreeSet<u16>,
     /// The latest on each connection, and how many entries have been listed in answer.
@@ -349,7 +351,10 @@ impl WorkerWatch {
         }
         let known = &mut self.process;
         known.waiting.remove(&at);
+        known.contested.remove(&at);
         if let (Request::Epoch { rank, .. }, Some(wish)) = (&request, wish_of(&request)) {
+            let rivals = known.waiting.iter().filter(|(_, it)| it.0 == rank.index && it.1 != wish);
+            known.contested.extend(rivals.flat_map(|(&rival, _)| [rival, at]));
             known.waiting.insert(at, (rank.index, wish));
         }
         known.follow_the_ranks(self.setup.ranks);
@@ -437,6 +442,12 @@ impl WorkerWatch {
                     (leased != known.release.as_ref() || moved_on) && leased != known.handed_over.as_ref(),
                     "barrier: {name} took its slice away before all its ranks had asked for another"
                 );
+            }
+            (Response::Refused(Refusal::Expired), Request::Epoch { .. })
+                if known.contested.contains(&from)
+                    && wish_of(&request).is_some_and(|it| !known.meets(&it, name)) =>
+            {
+                self.process.waiting.remove(&from);
             }
             (Response::Refused(Refusal::Removed(_)), Request::Epoch { .. }) => {
                 let is_out = known.roster.as_ref().is_some_and(|roster| !roster.contains(name));
