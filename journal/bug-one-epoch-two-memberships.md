@@ -13,9 +13,3 @@ The simulated trainer noticed and asked again. One that does not compare `part.m
 **Cost.** In that state a new request for the epoch, also a look at it, is one for another slice. Once all ranks have made one, reads of the old slice raise `SliceExpired`, as they do if the members have not changed back.
 
 **Tests.** `worker/tests.rs`: `a_request_gets_an_epoch_as_it_was_last_released_though_the_worker_heard_of_that_late`. The simulation's judge now fails such a hand-over at once, whether or not the job sticks.
-
-## A mistake of the judge's, from the same sweep
-
-Seed 21021220 failed because a worker refused a request for an epoch as expired. Its trainer had hung up on a stalled connection and asked for another slice, which was then released. That is a look at a slice that all ranks
-have given up, and `SliceExpired` is what [the promises](../docs/promises.md) say it gets. The judge knew of no such answer. It now allows it only if the slice asked for had been released, all ranks' last words were for another while the request waited,
-and the last release does not meet it. The seed passed with that, and has since drifted. The worker's side is in `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`.

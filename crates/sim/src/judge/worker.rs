@@ -84,8 +84,8 @@ struct Knowledge {
     asks: BTreeMap<u16, Wish>,
     /// Those that have no answer yet, on connections that are still open.
     waiting: BTreeMap<End, (u16, Wish)>,
-    /// Of those, the ones for a released slice that all ranks have since given up, on later connections.
-    left_behind: BTreeSet<End>,
+    /// Those that have waited beside another wish of the same rank. The worker cannot tell one of them from a look.
+    contested: BTreeSet<End>,
     /// The ranks that have asked for an early start.
     early_ranks: BTreeSet<u16>,
     /// The latest on each connection, and how many entries have been listed in answer.
@@ -351,8 +351,10 @@ impl WorkerWatch {
         }
         let known = &mut self.process;
         known.waiting.remove(&at);
-        known.left_behind.remove(&at);
+        known.contested.remove(&at);
         if let (Request::Epoch { rank, .. }, Some(wish)) = (&request, wish_of(&request)) {
+            let rivals = known.waiting.iter().filter(|(_, it)| it.0 == rank.index && it.1 != wish);
+            known.contested.extend(rivals.flat_map(|(&rival, _)| [rival, at]));
             known.waiting.insert(at, (rank.index, wish));
         }
         known.follow_the_ranks(self.setup.ranks);
@@ -448,12 +450,10 @@ impl WorkerWatch {
                     "barrier: {name} took its slice away before all its ranks had asked for another"
                 );
             }
-            (Response::Refused(Refusal::Expired), Request::Epoch { .. }) => {
-                ensure!(
-                    known.left_behind.contains(&from)
-                        && wish_of(&request).is_some_and(|wish| !known.meets(&wish, name)),
-                    "barrier: {name} refuses {request:?}, which is not for a slice that was given up and replaced"
-                );
+            (Response::Refused(Refusal::Expired), Request::Epoch { .. })
+                if known.contested.contains(&from)
+                    && wish_of(&request).is_some_and(|it| !known.meets(&it, name)) =>
+            {
                 self.process.waiting.remove(&from);
             }
             (Response::Refused(Refusal::Removed(_)), Request::Epoch { .. }) => {
@@ -622,14 +622,8 @@ impl Knowledge {
         let is_left = |held: &Release| {
             self.asks.values().filter(|wish| !self.is_met_by(wish, held)).count() == usize::from(ranks)
         };
-        // A trainer may have left a request behind, on a connection whose end is yet to arrive.
-        let given_up = self.release.as_ref().filter(|last| is_left(last));
-        let is_for_that = |wish: &Wish| given_up.is_some_and(|last| self.is_met_by(wish, last));
-        let left_behind = self.waiting.iter().filter(|(_, (_, wish))| is_for_that(wish));
-        let left_behind = Vec::from_iter(left_behind.map(|(&end, _)| end));
         if self.held_over.as_ref().is_some_and(|(held, _)| is_left(held)) {
             (self.held_over, self.knows_its_readers) = (None, true);
         }
-        self.left_behind.extend(left_behind);
     }
 }
