@@ -1,7 +1,7 @@
 //! Giving a worker its slot. If another process holds the name, it decides whether the newcomer is a
 //! restart or a mistake.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_wire::{control::Order, status::EventKind};
 
@@ -25,20 +25,24 @@ impl Master {
         applicant: Applicant,
         out: &mut Outbox,
     ) {
-        let slot = self.workers.get_mut(&applicant.name);
+        let slot = self.workers.get(&applicant.name);
         let holder = slot.filter(|slot| slot.incarnation != Some(applicant.incarnation));
-        if let Some(WorkerSlot { link: Some(holder), report, .. }) = holder {
-            // Its disk may have been lost with it. If it lives, it says so again.
-            if let Some(report) = report {
-                report.saved_roster = 0;
-            }
-            let holder = *holder;
+        if let Some(holder) = holder.and_then(|holder| holder.link) {
             self.order(holder, Order::Ping { number: link.0 }, out);
             self.callers.insert(link, Caller::Challenger(Box::new(applicant)));
             self.on_challenger_message(now, link);
         } else {
             self.admit(now, link, applicant, out);
         }
+    }
+
+    /// The names whose holders have yet to show that they live.
+    pub(super) fn challenged_names(&self) -> BTreeSet<&String> {
+        let names = self.callers.values().filter_map(|caller| match caller {
+            Caller::Challenger(applicant) => Some(&applicant.name),
+            _ => None,
+        });
+        names.collect()
     }
 
     /// A process that waits to take the place of a silent one shows that the machine is there.
