@@ -9,6 +9,15 @@ trained for one epoch too few.
 of their own. Any other gets them at the head of its own epoch's pass. Dropping them would lose them for a loop whose gradients wait for the next epoch's step, and an
 error would end a loop that counts only steps.
 
-**Cost.** That one pass is longer than `len(loader)`, so its steps fall on other batches. Reading `next_epoch` is taken for starting there, even if it is only logged.
+At first each rank decided alone. If only rank 0 logged `next_epoch`, its pass had 1 batch and the others' 14, so they fell out of step. Now the ranks ask each other when those
+batches run out, and the read counts only if all have made it, as they do in a loop that starts there. They ask through the process group's store, since the pass may be read on a
+thread of its own, where a collective call would mix with training's.
 
-**Tests.** `test_a_loop_that_counts_epochs_itself_resumes_after_batches_that_took_no_step`.
+Two plainer ways were worse. One long pass for every loop would move the steps of the loop that the guides show, so that its resume is no longer exact. Undoing the fix would cost
+every loop that counts for itself an epoch again.
+
+**Cost.** That one pass is longer than `len(loader)`, so its steps fall on other batches. A loop that reads `next_epoch` on one rank and sends it to the others is taken to count for itself.
+
+**Still open.** A loop that only logs `next_epoch`, but on all ranks, makes the same calls as one that starts there, and so runs one epoch too few.
+
+**Tests.** `test_a_loop_that_counts_epochs_itself_resumes_after_batches_that_took_no_step`, `test_ranks_get_equal_passes_whichever_of_them_read_the_next_epoch`.

@@ -6,7 +6,7 @@ Another batch size stands in for another number of machines: both change how man
 import json
 import pickle
 from contextlib import suppress
-from itertools import islice, pairwise
+from itertools import islice, pairwise, product
 from pathlib import Path
 
 import pytest
@@ -15,6 +15,7 @@ from torch.utils.data import DataLoader, Subset
 
 import reshuffle
 from reshuffle.torch import Dataset, EpochLoader
+from test_dataset import run_group
 
 EPOCHS = 2
 
@@ -622,6 +623,40 @@ def test_a_loop_that_counts_epochs_itself_resumes_after_batches_that_took_no_ste
         assert rest_after(state, open_dataset) == order[96:]
 
 
+def after_batches_that_took_no_step(dataset):
+    """A new loader of batches of 4, with the state of a loop that has left epoch 0 after one such batch."""
+    saver, step = EpochLoader(DataLoader(dataset, 4)), stepper()
+    for number, _ in enumerate(saver, 1):
+        if number < len(saver):
+            step()
+    loader = EpochLoader(DataLoader(dataset, 4))
+    loader.load_state_dict(saver.state_dict())
+    return loader
+
+
+def log_the_next_epoch_on_some_ranks(rank, socket):
+    dataset = Dataset(socket, tail="pad", transform=lambda key, _: key)
+    for readers, asks_length in product(([0], [1], [0, 1]), (False, True)):
+        loader = after_batches_that_took_no_step(dataset)
+        state, length = loader.state_dict(), 1 if readers == [0, 1] else 1 + len(loader)
+        if rank in readers:
+            assert loader.next_epoch == 0
+        assert loader.state_dict() == state
+        assert not asks_length or loader.next_pass_length() == length
+        assert sum(1 for _ in loader) == length
+        torch.distributed.barrier()
+
+
+def test_ranks_get_equal_passes_whichever_of_them_read_the_next_epoch(up, tmp_path):
+    run_group(tmp_path, log_the_next_epoch_on_some_ranks, [up(1).socket("w0")] * 2)
+
+
+def test_a_loop_that_counts_epochs_itself_may_log_the_next_epoch_on_all_ranks(open_dataset, order):
+    loader = after_batches_that_took_no_step(open_dataset())
+    print(loader.next_epoch)
+    assert numbers_in(loader) == order[100:]
+
+
 def test_a_position_follows_updates_by_hand_beside_an_optimizer_that_never_steps(open_dataset, order):
     loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
     optimizer = torch.optim.SGD(model.parameters())
@@ -631,6 +666,19 @@ def test_a_position_follows_updates_by_hand_beside_an_optimizer_that_never_steps
         loader.state_dict()
         model.weight.data -= model.weight.grad
     assert rest_after(loader.state_dict(), open_dataset) == order[40:]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_parameters_whose_values_cannot_be_read_do_not_disturb_the_position(open_dataset, order):
+    freed = torch.ones(4)
+    freed.untyped_storage().resize_(0)
+    odd = [freed, torch.ones(0, 3), torch.ones(()), torch.ones(2, 3).T, torch.full((2,), torch.nan)]
+    odd += [torch.ones(2, device="meta"), torch.ones(2).to_sparse(), torch.eye(2).to_sparse_csr()]
+    loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
+    _optimizer = torch.optim.SGD([*model.parameters(), *torch.nn.LazyLinear(1).parameters(), *odd])
+    for batch in islice(loader, 2):
+        model(**batch)["loss"].backward()
+    assert rest_after(loader.state_dict(), open_dataset) == order
 
 
 def test_a_position_follows_updates_by_hand_beside_a_prepared_optimizer(open_dataset, order):

@@ -21,7 +21,7 @@ from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._shared import Shared
-from reshuffle.torch._shares import Suspicion
+from reshuffle.torch._shares import Suspicion, holds_on_all_ranks
 from reshuffle.torch._state import Division
 from reshuffle.torch._steps import count_steps
 
@@ -300,6 +300,12 @@ class Dataset(WorkerDataset[T]):
         part, start = self._current()
         division, length = self._division(part), len(self._positions(part))
         return lambda consumed: _state.saved(division, start, consumed, length)
+
+    def _holds_on_all_ranks(self, holds: bool) -> bool:
+        """Every rank must call it."""
+        return (
+            holds_on_all_ranks(holds, self._group) if self._ranks.by_worker and has_process_group() else holds
+        )
 
     def _follow_accelerate(self, count: int) -> None:
         """Accelerate counts whole passes from 0, so go on by those from the program's last word."""

@@ -50,13 +50,14 @@ class EpochLoader:
         self._start = self._settled = self._edge(0)
         self._pass: Pass | None = None
         self._loaded: Position | None = None
-        # The epoch in which a resumed loop believes itself, unless it has since asked for one or named one.
+        # The epoch in which a resumed loop believes itself, unless it has asked for one or named one.
         self._loop_epoch = 0
+        self._has_told_epoch = False
 
     @property
     def next_epoch(self) -> int:
         """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
-        self._loop_epoch = 0
+        self._has_told_epoch = True
         return self._next_epoch()
 
     @next_epoch.setter
@@ -88,14 +89,19 @@ class EpochLoader:
 
     def next_pass_length(self) -> int:
         """How many batches the next pass has. Waits for its epoch, so every rank must call it."""
-        return len(self._open().turns) + max(self._loop_epoch - self._start.epoch, 0) * len(self)
+        length, epoch = len(self._open().turns), self._start.epoch
+        if self._is_loop_beyond(epoch, self._has_told_epoch):
+            length += (self._loop_epoch - epoch) * len(self)
+        return length
 
     def __iter__(self) -> Iterator[Any]:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
-        epoch, loop_epoch = self._next_epoch(), self._loop_epoch
+        epoch, has_told_epoch = self._next_epoch(), self._has_told_epoch
         yield from self._rest_of_epoch()
         # A loop that counts epochs itself has no pass to spare for batches that had had no step.
-        while epoch < loop_epoch and self._next_epoch() == epoch + 1:
+        while epoch < self._loop_epoch and self._next_epoch() == epoch + 1:
+            if not self._is_loop_beyond(epoch, has_told_epoch):
+                return
             epoch += 1
             yield from self._rest_of_epoch()
 
@@ -144,6 +150,7 @@ class EpochLoader:
         self.dataset._take_asked_epoch()
         self._move_to(position)
         self._loaded, self._earlier_optimizer, self._loop_epoch = position, None, loop_epoch
+        self._has_told_epoch = False
         if position.is_at_step:
             self._readers.expect_steps()
         if position.is_over:
@@ -172,6 +179,15 @@ class EpochLoader:
     def _next_epoch(self) -> int:
         self._catch_up()
         return self._start.epoch + self._has_finished()
+
+    def _is_loop_beyond(self, epoch: int, has_told_epoch: bool) -> bool:
+        """Whether a resumed loop believes itself in a later epoch. If it may, every rank must ask.
+
+        A loop that starts at `next_epoch` reads it on all ranks. One that only logs it may not.
+        """
+        if epoch < self._loop_epoch and self.dataset._holds_on_all_ranks(has_told_epoch):
+            self._loop_epoch = 0
+        return epoch < self._loop_epoch
 
     def _position(self) -> Position:
         return self._readers.position(self._accumulating()) or self._settled

@@ -5,6 +5,7 @@ own seed, only the way that the pass ended can tell. They talk through the proce
 `set_epoch` is no collective call.
 """
 
+import itertools
 import json
 from collections.abc import Sequence
 from typing import Any, NamedTuple
@@ -13,6 +14,8 @@ import torch.distributed as dist
 
 # How many ranks compare their reads.
 WINDOW = 32
+
+_polls = itertools.count()
 
 
 class Suspicion(NamedTuple):
@@ -40,6 +43,14 @@ class Suspicion(NamedTuple):
 
     def _key(self, rank: int) -> str:
         return f"reshuffle/share/{self.generation}/{rank}"
+
+
+def holds_on_all_ranks(holds: bool, group: "dist.ProcessGroup | None") -> bool:
+    """Waits for every rank's answer. Unlike a collective call, it is safe on a thread that fetches ahead."""
+    prefix = f"reshuffle/poll/{next(_polls)}"
+    _store().set(f"{prefix}/{dist.get_rank()}", json.dumps(holds))
+    everyone = dist.get_process_group_ranks(group or dist.group.WORLD)
+    return holds and all(json.loads(_store().get(f"{prefix}/{rank}")) for rank in everyone)
 
 
 def _store() -> Any:
