@@ -15,6 +15,8 @@ differ, they raise, unless an iterable was stopped before it ran out, which a wr
 loader processes make no call, and a loop with no loader has no end to see. There a stop at just 1/N raises, as it did before, and the error names the remedy: that is better than
 training on a fraction with no sign.
 
+The fetch is wrapped once. A wrapper for each epoch would overflow the stack of an endless iterator after some thousand epochs.
+
 Two more things stay open. A job's only epoch has no next `set_epoch`, and the dataset gets no call when a sampler runs out. And if a loader's processes
 read a whole epoch ahead, they have made every call before the first batch is taken, so a peek and a pass are the same to the dataset:
 `test_a_peek_and_a_pass_make_the_same_calls_if_processes_read_the_whole_epoch_ahead` shows it. `EpochLoader` sees what is taken, and has neither gap.
@@ -22,6 +24,7 @@ read a whole epoch ahead, they have made every call before the first batch is ta
 **Cost.** A bit for each sample under an iterable. An iterable that itself ends after 1/N of an order of the rank's own counts as a division.
 
 **Tests.** `test_ranks_tell_a_division_from_an_early_stop_by_asking_each_other`, `test_a_shuffled_half_from_a_list_raises_in_the_first_pass`,
-`test_an_iterable_may_make_several_views_of_each_sample`, `test_a_division_raises_though_each_rank_shuffles_by_its_own_seed`.
+`test_an_iterable_may_make_several_views_of_each_sample`, `test_a_division_raises_though_each_rank_shuffles_by_its_own_seed`,
+`test_one_endless_iterator_does_not_deepen_the_stack_with_each_epoch`.
 
 **Cases.** `trainers/blind_own_division_among_ranks`, `trainers/blind_false_alarms_end_a_right_run`.

@@ -656,6 +656,17 @@ def test_a_division_raises_though_each_rank_shuffles_by_its_own_seed(up, large_c
     run_group(tmp_path, divide_with_a_seed_for_each_rank, [up(1, corpus=large_corpus).socket("w0")] * 2)
 
 
+def test_one_endless_iterator_does_not_deepen_the_stack_with_each_epoch(dataset):
+    class Endless(IterableDataset):
+        def __iter__(self):
+            for epoch in itertools.count(1):
+                dataset.set_epoch(epoch)
+                yield dataset[0], len(traceback.extract_stack())
+
+    depths = [depth for _, depth in itertools.islice(DataLoader(Endless(), None), 6)]
+    assert len(set(depths[1:])) == 1
+
+
 def stop_a_sampler_half_way(rank, socket):
     dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S)
     dataset.set_epoch(0)

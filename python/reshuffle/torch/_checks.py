@@ -136,7 +136,7 @@ class ReadChecks:
                 self._check_split(current.loader, epoch)
                 self._check_wrapper_length(fetch.fetcher.dataset, length)
                 if current.loader.is_iterable:
-                    call_at_end(fetch.fetcher, partial(self._has_run_out.set, Count(1, generation)))
+                    call_at_end(fetch.fetcher, self, partial(self._has_run_out.set, Count(1, generation)))
             # An EpochLoader sees what the trainer takes, and so judges repeats itself.
             if current.loader.framework == EPOCH_LOADER:
                 return

@@ -15,6 +15,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from dataclasses import dataclass
+from functools import partial
 from types import FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -91,19 +92,31 @@ class FetchFinder:
         return self._reads_ours[fetch.fetcher]
 
 
-def call_at_end(fetcher: Any, callback: Callable[[], None]) -> None:
-    """Calls back if the iterable dataset of this fetcher runs out, of which PyTorch tells nobody."""
-    # Weakly, or a cycle would keep the iterable open. Another dataset may have wrapped the call already.
-    own, kind, wrapped = weakref.ref(fetcher), type(fetcher), vars(fetcher).get("fetch")
+def call_at_end(fetcher: Any, owner: object, callback: Callable[[], None]) -> None:
+    """Calls back if the iterable dataset of this fetcher runs out, of which PyTorch tells nobody.
 
-    def fetch_or_call_back(request: object) -> Any:
+    Replaces the owner's earlier callback, since one iterator may go through any number of epochs.
+    """
+    if not isinstance(fetcher.fetch, _WatchedFetch):
+        fetcher.fetch = _WatchedFetch(fetcher)
+    fetcher.fetch.callbacks[id(owner)] = callback
+
+
+class _WatchedFetch:
+    def __init__(self, fetcher: Any) -> None:
+        self.callbacks: dict[int, Callable[[], None]] = {}
+        # Weakly, or a cycle would keep the iterable open.
+        self._fetcher = weakref.ref(fetcher)
+        self._wrapped = vars(fetcher).get("fetch")
+
+    def __call__(self, *args: Any, **options: Any) -> Any:
+        fetcher: Any = self._fetcher()
         try:
-            return wrapped(request) if wrapped else kind.fetch(own(), request)
+            return (self._wrapped or partial(type(fetcher).fetch, fetcher))(*args, **options)
         except StopIteration:
-            callback()
+            for callback in self.callbacks.values():
+                callback()
             raise
-
-    fetcher.fetch = fetch_or_call_back
 
 
 def parts_of(wrapper: object) -> Iterator[object]:
