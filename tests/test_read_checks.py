@@ -683,6 +683,22 @@ def test_a_sampler_with_no_length_and_a_seed_for_each_rank_may_stop_half_way(up,
     assert Path(socket).with_name("went_on").exists()
 
 
+def end_an_iterable_half_way(rank, socket):
+    dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S)
+    dataset.set_epoch(0)
+    order = random.Random(rank).sample(range(len(dataset)), len(dataset))
+    read(DataLoader(IterableWrapper(dataset, order[: len(order) // 2]), BATCH))
+    with suppress(reshuffle.DividedTwice):
+        dataset.set_epoch(1)
+        Path(socket).with_name("went_on").touch()
+
+
+def test_an_iterable_with_a_seed_for_each_rank_may_end_half_way(up, large_corpus, tmp_path):
+    socket = up(1, corpus=large_corpus).socket("w0")
+    run_group(tmp_path, end_an_iterable_half_way, [socket] * 2)
+    assert Path(socket).with_name("went_on").exists()
+
+
 @in_any_processes
 def test_short_passes_may_precede_training_unless_two_take_steps(large_dataset, processes):
     loader, optimizer = DataLoader(large_dataset, 1, **processes), torch.optim.SGD([torch.zeros(1)])
