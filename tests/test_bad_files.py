@@ -196,6 +196,7 @@ def test_what_a_record_lists_is_missed_until_it_is_excluded(folder, lost):
     assert 0 < indexed(folder, "--exclude", lost)[0] < whole
 
 
+@pytest.mark.parametrize("footer", ["names the encoding", "hides it"])
 @pytest.mark.parametrize("version", ["1.0", "2.0"])
 @pytest.mark.parametrize(
     ("encoding", "before_count", "run"),
@@ -206,12 +207,16 @@ def test_what_a_record_lists_is_missed_until_it_is_excluded(folder, lost):
         ("DELTA_BYTE_ARRAY", b"\x80\x01\x04", 1),
     ],
 )
-def test_a_page_that_overstates_its_count_is_named(folder, version, encoding, before_count, run):
+def test_a_page_that_overstates_its_count_is_named(folder, footer, version, encoding, before_count, run):
     texts = [[f"{number**3}", None] for number in range(300)] + [None]
     options = {"column_encoding": encoding, "use_dictionary": not encoding, "data_page_version": version}
     pq.write_table(pa.table({"texts": texts}), path := folder / "a.parquet", compression="none", **options)
     assert indexed(folder)[0] == len(texts)
     whole = bytearray(path.read_bytes())
+    if footer == "hides it":
+        # The column's type, and then its list of encodings: RLE and deltas become RLE and PLAIN.
+        whole = bytearray(re.sub(rb"(\x15\x0c\x19\x25\x06)[\x0c\x0e]", b"\\1\0", whole))
+        assert encoding not in pq.read_metadata(io.BytesIO(whole)).row_group(0).column(0).encodings
     at = [found.end() for found in re.finditer(re.escape(before_count), whole)][run]
     # The count takes two bytes. What follows it moves up, over some values.
     lie, end = b"\xfe\xff\xff\xff\x0f", at + 100

@@ -6,8 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parquet::{
-    basic::Encoding::{self, DELTA_BYTE_ARRAY, DELTA_LENGTH_BYTE_ARRAY},
-    column::page::{Page, PageReader},
+    basic::{
+        Compression,
+        Encoding::{self, DELTA_BYTE_ARRAY, DELTA_LENGTH_BYTE_ARRAY},
+    },
+    column::page::Page,
     file::{metadata::ColumnChunkMetaData, serialized_reader::SerializedPageReader},
     schema::types::ColumnDescriptor,
 };
@@ -16,12 +19,17 @@ use super::error::FormatError;
 
 /// `bytes` start with the chunk. Only its dictionary is unpacked, unless it has deltas of lengths.
 pub fn check(chunk: &ColumnChunkMetaData, bytes: Bytes) -> Result<(), FormatError> {
-    let has_lengths = chunk.encodings().any(|encoding| runs_of_lengths(encoding) > 0);
-    let from_start = chunk.clone().into_builder().set_dictionary_page_offset(None).set_data_page_offset(0);
-    let mut pages = SerializedPageReader::new(Arc::new(bytes), &from_start.build()?, 0, None)?;
-    while pages.peek_next_page()?.is_some_and(|next| next.is_dict || has_lengths)
-        && let Some(page) = pages.get_next_page()?
-    {
+    let pages = |compression| {
+        let chunk = chunk.clone().into_builder().set_compression(compression);
+        let from_start = chunk.set_dictionary_page_offset(None).set_data_page_offset(0).build()?;
+        SerializedPageReader::new(Arc::new(bytes.clone()), &from_start, 0, None)
+    };
+    // The library goes by the pages' headers, whatever encodings the footer lists. They can be read with no unpacking.
+    let packed = pages(Compression::UNCOMPRESSED)?.map_while(Result::ok);
+    let has_counts = packed.map(|page| page.is_dictionary_page() || runs_of_lengths(page.encoding()) > 0);
+    let last = has_counts.enumerate().filter(|&(_, has_counts)| has_counts).last();
+    for page in pages(chunk.compression())?.take(last.map_or(0, |(at, _)| at + 1)) {
+        let page = page?;
         let count = u64::from(page.num_values());
         let fits = match page {
             Page::DictionaryPage { buf, .. } => count <= 8 * buf.len() as u64 + 1,
