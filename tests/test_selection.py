@@ -220,3 +220,11 @@ def test_a_lone_file_that_was_meant_to_be_divided_is_not_taken_for_one_sample(fo
 
 def test_a_glob_for_a_corpus_is_pointed_to_exclude(folder):
     assert_refused(["index", folder / "train-*.parquet"], "glob", "--exclude")
+
+
+def test_an_exclusion_may_match_only_inside_another(folder):
+    write_files(folder, "cat/1.jpg old/a/2.jpg old/a/2.tmp")
+    (folder / "old/broken").symlink_to("nowhere")
+    (folder / "old/loop").symlink_to("..")
+    assert_refused(plan_of(folder, "--exclude", "old", "--exclude", "*.temp"), "--exclude '*.temp'")
+    assert indexed(folder, "--exclude", "old", "--exclude", "*.tmp")[0] == 1

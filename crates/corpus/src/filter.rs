@@ -12,7 +12,10 @@ use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
 use crate::{CorpusError, file_kind::Record, key::printable};
 
 /// The globs of one flag, ready to be applied to one listing.
-pub struct Filter(Vec<Pattern>);
+pub struct Filter {
+    patterns: Vec<Pattern>,
+    is_a_search: bool,
+}
 
 struct Pattern {
     pattern: String,
@@ -30,12 +33,23 @@ impl Filter {
             })?;
             Ok(Pattern { pattern: pattern.clone(), globs, has_matched: false.into() })
         });
-        compiled.collect::<Result<_, _>>().map(Self)
+        compiled.collect::<Result<_, _>>().map(|patterns| Self { patterns, is_a_search: false })
+    }
+
+    /// For a listing that only asks whether the globs match anything. It passes over what cannot be read, and hides
+    /// nothing until all have matched.
+    pub fn into_search(self) -> Self {
+        Self { is_a_search: true, ..self }
+    }
+
+    pub fn is_a_search(&self) -> bool {
+        self.is_a_search
     }
 
     pub fn matches(&self, path: &[u8]) -> bool {
         let mut is_match = false;
-        for pattern in self.0.iter().filter(|pattern| pattern.globs.is_match(OsStr::from_bytes(path))) {
+        for pattern in self.patterns.iter().filter(|pattern| pattern.globs.is_match(OsStr::from_bytes(path)))
+        {
             pattern.has_matched.store(true, Relaxed);
             is_match = true;
         }
@@ -45,8 +59,14 @@ impl Filter {
     /// Whether a listing leaves the path out. A record that says which files count is left out only by its own
     /// name: `'*.json'` is not meant to bring back the rows that a table has deleted.
     pub fn hides(&self, path: &[u8]) -> bool {
+        if self.is_a_search {
+            self.matches(path);
+            return self.unmatched().next().is_none();
+        }
         let is_named = |record: Record| {
-            self.0.iter().any(|it| it.name() == record.name() && it.globs.is_match(OsStr::from_bytes(path)))
+            self.patterns
+                .iter()
+                .any(|it| it.name() == record.name() && it.globs.is_match(OsStr::from_bytes(path)))
         };
         self.matches(path) && Record::at_or_under(path).is_none_or(is_named)
     }
@@ -54,13 +74,16 @@ impl Filter {
     /// Whether a glob matches this very file or folder, and spells out how its name starts. As in a shell, `*` does
     /// not reach what is hidden.
     pub fn names(&self, path: &[u8]) -> bool {
-        let mut spelled = self.0.iter().filter(|pattern| !pattern.name().starts_with(['*', '?']));
+        let mut spelled = self.patterns.iter().filter(|pattern| !pattern.name().starts_with(['*', '?']));
         spelled.any(|pattern| pattern.globs.matches(OsStr::from_bytes(path)).contains(&0))
     }
 
     /// The globs that have matched no path so far. A mistyped one would let the wrong samples in.
     pub fn unmatched(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().filter(|pattern| !pattern.has_matched.load(Relaxed)).map(|it| it.pattern.as_str())
+        self.patterns
+            .iter()
+            .filter(|pattern| !pattern.has_matched.load(Relaxed))
+            .map(|it| it.pattern.as_str())
     }
 }
 

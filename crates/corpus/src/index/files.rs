@@ -39,10 +39,17 @@ pub fn index(
         Listing::of(source, selection, meter)?;
     // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
     let has_begun = !options.refresh && old.as_ref().is_some_and(|old| old.follows(selection.rules));
-    if let Some(glob) = unmatched.filter(|_| selection.rules == Rules::Current && !has_begun) {
-        let name = format!("--exclude '{}'", printable(glob.as_bytes()));
-        let problem = format!("matches nothing in {}", source.location());
-        return Err(CorpusError::unusable(name, problem, "correct the glob, or drop it"));
+    if !unmatched.is_empty() && selection.rules == Rules::Current && !has_begun {
+        let search = Filter::new("--exclude", &unmatched)?.into_search();
+        if selection.exclude.len() > unmatched.len() {
+            // They may match inside a folder that another glob has left out.
+            source.list(&search, selection.rules, &|_| {})?;
+        }
+        if let Some(glob) = search.unmatched().next() {
+            let name = format!("--exclude '{}'", printable(glob.as_bytes()));
+            let problem = format!("matches nothing in {}", source.location());
+            return Err(CorpusError::unusable(name, problem, "correct the glob, or drop it"));
+        }
     }
     let validation = validation::filter(source.location(), selection, &files)?;
     if selection.rules == Rules::Current {

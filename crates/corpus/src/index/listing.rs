@@ -1,8 +1,11 @@
 //! Finds the files that hold a corpus's samples, and refuses a mixture that can hardly be meant.
 
-use std::sync::{
-    Mutex,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use rayon::prelude::*;
@@ -22,8 +25,8 @@ pub struct Listing {
     /// Sorted by path.
     pub files: Vec<File>,
     pub listed: Listed,
-    /// An `--exclude` that matched nothing.
-    pub unmatched: Option<String>,
+    /// Each `--exclude` that matched nothing. No folder that is excluded was looked into.
+    pub unmatched: BTreeSet<String>,
     /// These three are as in [`Files`].
     pub skips_metadata: bool,
     pub fingerprint: u128,
@@ -205,7 +208,8 @@ impl Listing {
             notices.extend(check_shards(source, &files, selection.format)?);
         }
         // Only now, since a glob may match what a record lists and the corpus lacks.
-        let unmatched = sieve.exclude.unmatched().find(|&glob| Some(glob) != log_above).map(String::from);
+        let unmatched =
+            sieve.exclude.unmatched().filter(|&glob| Some(glob) != log_above).map(String::from).collect();
         let findings = Findings { ending: sieve.ending, notices, ..Findings::default() };
         Ok(Self { files, listed, unmatched, skips_metadata: sieve.skips_metadata, fingerprint, findings })
     }

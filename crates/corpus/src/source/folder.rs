@@ -90,13 +90,18 @@ impl Folder {
             }
             _ => failed(cause),
         })?;
+        let skip = |reason: &str| {
+            if !filter.is_a_search() {
+                tracing::warn!("skipping {}: {reason}", shown(&full_path));
+            }
+        };
         let identity = (metadata.dev(), metadata.ino());
         if metadata.is_file() {
             found(File { path, stamp: stamp(&metadata) });
         } else if !metadata.is_dir() {
-            tracing::warn!("skipping {}: a pipe, socket or device is not a sample", shown(&full_path));
+            skip("a pipe, socket or device is not a sample");
         } else if above.contains(&identity) {
-            tracing::warn!("skipping {}: it links back to a folder that holds it", shown(&full_path));
+            skip("it links back to a folder that holds it");
         } else {
             let mut above = [above, &[identity]].concat();
             if rules == Rules::Current && (path.is_empty() || full_path.is_symlink()) {
@@ -115,7 +120,9 @@ impl Folder {
                     // What is excluded is looked into only for a record, and may be unreadable.
                     let is_excluded = Record::at_or_under(&path).is_some() && filter.matches(&path);
                     match self.walk(path, &above, filter, rules, found) {
-                        Err(error) if is_excluded && !error.is_transient() => Ok(()),
+                        Err(error) if (is_excluded || filter.is_a_search()) && !error.is_transient() => {
+                            Ok(())
+                        }
                         walked => walked,
                     }
                 })?;
