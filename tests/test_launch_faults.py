@@ -206,6 +206,22 @@ def test_a_launch_whose_only_sender_or_relay_stands_still_ends(site, corpus, rol
     assert_refused_by_all(machines, f"no {role} answers")
 
 
+@pytest.mark.parametrize(
+    ("paused", "cause"),
+    [("keeper", "the command on the machine of w1 has ended"), ("run", "on the machine of w1 is silent")],
+)
+def test_nobody_waits_for_ever_for_a_command_that_ends_while_its_parent_is_paused(
+    site, corpus, paused, cause
+):
+    head, other = site.launch("ab", "--launch-timeout", "15s")
+    train([head, other], 0, corpus)
+    os.kill(other.nodes()["keep-command"] if paused == "keeper" else other.process.pid, signal.SIGSTOP)
+    train([head, other], 1, corpus)
+    other.tell("exit 0")
+    head.tell(2)
+    assert_refused_by_all([head], cause)
+
+
 @pytest.mark.usefixtures("corpus")
 def test_a_command_that_once_ignored_a_signal_does_not_outlive_its_launch(site):
     command = ["sh", "-c", "trap 'echo ignored' HUP; echo ready; while :; do sleep 0.1; done"]

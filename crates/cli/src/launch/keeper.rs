@@ -22,7 +22,10 @@ use std::{
 use anyhow::{Context, Result};
 use rustix::{
     io::{FdFlags, fcntl_setfd, ioctl_fionbio},
-    process::{Pid, Signal, WaitOptions, getpid, getppid, kill_process, set_child_subreaper, wait, waitpid},
+    process::{
+        Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, getppid, kill_process, set_child_subreaper,
+        wait, waitid, waitpid,
+    },
 };
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
@@ -36,6 +39,8 @@ const STOPPING_SIGNALS: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long what the command leaves behind has between SIGTERM and SIGKILL.
 const ORPHANS_GRACE: Duration = Duration::from_secs(5);
+/// A suspension of the whole job reaches `run` too, well within this.
+const WAKE_KEEPER_AFTER: Duration = Duration::from_secs(5);
 
 /// The signals that are passed on. Any that this process was told to ignore, as under `nohup`, stays ignored.
 pub struct Signals(signal_hook::iterator::Signals);
@@ -88,6 +93,7 @@ pub struct Keeper {
     mark: String,
     /// The process groups of `run`, and of the children that its process had before it was `run`.
     scripts_groups: Vec<Option<Pid>>,
+    seen_awake_at: Instant,
 }
 
 impl Keeper {
@@ -104,7 +110,13 @@ impl Keeper {
         // In a group of its own, so that it outlives a SIGKILL to ours.
         keeper.args(logging::to_args()).arg("--").args(command).envs(variables).process_group(0);
         let process = keeper.env(RUN_VARIABLE, &id).spawn().context("cannot start the command")?;
-        Ok(Self { process, signals, mark: format!("{RUN_VARIABLE}={id}"), scripts_groups })
+        Ok(Self {
+            process,
+            signals,
+            mark: format!("{RUN_VARIABLE}={id}"),
+            scripts_groups,
+            seen_awake_at: Instant::now(),
+        })
     }
 
     /// The keeper passes it on, unless the command has had it already.
@@ -118,13 +130,27 @@ impl Keeper {
 
     /// The command's exit code, once all that it started has ended. `nodes` are our other children.
     pub fn exit_code(&mut self, nodes: impl Iterator<Item = u32>) -> Result<Option<u8>> {
-        let Some(status) = self.process.try_wait()? else { return Ok(None) };
+        let Some(status) = self.process.try_wait()? else {
+            self.wake_if_paused();
+            return Ok(None);
+        };
         // A keeper that ends by itself has left nothing.
         if status.signal().is_some() {
             let nodes: Vec<_> = nodes.filter_map(|pid| Pid::from_raw(pid as i32)).collect();
             end_children(Duration::ZERO, |child| !nodes.contains(&child) && self.is_the_commands(child));
         }
         Ok(Some(exit_code(status)))
+    }
+
+    /// A keeper that alone is paused would neither pass on a signal nor tell of the command's end.
+    fn wake_if_paused(&mut self) {
+        let pid = Pid::from_child(&self.process);
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        if !matches!(waitid(WaitId::Pid(pid), options), Ok(Some(_))) {
+            self.seen_awake_at = Instant::now();
+        } else if self.seen_awake_at.elapsed() >= WAKE_KEEPER_AFTER {
+            _ = kill_process(pid, Signal::CONT);
+        }
     }
 
     /// A script's own `> >(gzip > log)` or `upload &` is our child too, if the script ends in `run`.

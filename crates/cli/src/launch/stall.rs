@@ -78,10 +78,16 @@ impl Stalls {
         if situation.is_head_silent {
             ended.extend(reports.iter().flat_map(|report| &report.ended));
         }
-        status.as_ref().map(|status| self.why_trainers_wait(status, &ended)).unwrap_or_default()
+        let silent = if situation.is_head_silent { &[][..] } else { &situation.roll.silent };
+        status.as_ref().map(|status| self.why_trainers_wait(status, &ended, silent)).unwrap_or_default()
     }
 
-    fn why_trainers_wait(&self, status: &Status, ended: &[&String]) -> Vec<(String, Duration)> {
+    fn why_trainers_wait(
+        &self,
+        status: &Status,
+        ended: &[&String],
+        silent: &[String],
+    ) -> Vec<(String, Duration)> {
         let members = || status.workers.iter().filter(|worker| worker.member);
         let at_work = || members().filter(|it| it.presence == Presence::Live && !ended.contains(&&it.name));
         let epoch = at_work().find_map(|worker| worker.asking);
@@ -98,6 +104,9 @@ impl Stalls {
             } else if *presence != Presence::Live {
                 let line = format!("trainers wait, and the machine of {name} is lost; {REMEDY}");
                 reasons.push((line, self.member_timeout));
+            } else if silent.contains(name) && epoch.is_some() && *asking != epoch {
+                let line = format!("trainers wait, and `run` on the machine of {name} is silent; {REMEDY}");
+                reasons.push((line, self.launch_timeout));
             }
         }
         if !status.leads {

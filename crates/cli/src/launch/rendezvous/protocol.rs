@@ -224,6 +224,9 @@ pub struct Roll {
     pub joined: Vec<(u64, String)>,
     /// Their commands have ended, and the launcher puts no others in their place.
     pub ended: Vec<String>,
+    /// The head does not hear their `run`, and so would not hear that their commands have ended.
+    #[serde(default)]
+    pub silent: Vec<String>,
 }
 
 macro_rules! versioned_message {

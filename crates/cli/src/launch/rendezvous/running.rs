@@ -114,7 +114,7 @@ impl Running {
         for (link, caller) in callers {
             let machine = self.machines.get(&caller.arrival.incarnation);
             answers.extend(
-                machine.and_then(|machine| self.answer(machine, caller)).map(|answer| (*link, answer)),
+                machine.and_then(|machine| self.answer(now, machine, caller)).map(|answer| (*link, answer)),
             );
         }
         None
@@ -144,14 +144,14 @@ impl Running {
         others
     }
 
-    fn answer(&self, machine: &Participant, caller: &Caller) -> Option<FromHead> {
+    fn answer(&self, now: Time, machine: &Participant, caller: &Caller) -> Option<FromHead> {
         let serves_others = machine.incarnation == self.own || !machine.start.roles.is_empty();
         match machine.stage {
             _ if !caller.has_started() => Some(FromHead::Start(Box::new(machine.start.clone()))),
             Stage::Left | Stage::Broken(_) => Some(FromHead::Over),
             // Its launcher should learn of the failure at once. Senders can stand in for its worker.
             Stage::Failed if !serves_others => Some(FromHead::Over),
-            _ => machine.start.roles.has(NodeKind::Master).then(|| FromHead::Roll(self.roll())),
+            _ => machine.start.roles.has(NodeKind::Master).then(|| FromHead::Roll(self.roll(now))),
         }
     }
 
@@ -160,7 +160,8 @@ impl Running {
         machine.stage == Stage::Succeeded || machine.stage == Stage::Failed && self.count.is_fixed()
     }
 
-    fn roll(&self) -> Roll {
+    fn roll(&self, now: Time) -> Roll {
+        let silent = self.machines.values().filter(|it| it.stage == Stage::Running && it.is_absent(now));
         let joined = self.machines.values().filter(|machine| machine.has_joined_late);
         Roll {
             joined: joined.map(|machine| (machine.incarnation, machine.start.worker.clone())).collect(),
@@ -170,6 +171,7 @@ impl Running {
                 .filter(|machine| self.has_ended(machine))
                 .map(|machine| machine.start.worker.clone())
                 .collect(),
+            silent: silent.map(|machine| machine.start.worker.clone()).collect(),
         }
     }
 
