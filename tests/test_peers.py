@@ -1,6 +1,7 @@
 """Jobs whose workers pass samples on to each other. Bytes are judged, and no speed."""
 
 import contextlib
+import errno
 import random
 import shutil
 import signal
@@ -108,6 +109,18 @@ def test_an_exchange_does_not_take_a_slow_sync_for_every_few_samples(up, tmp_pat
         assert_whole(cluster.epoch(1), corpus)
     assert len(syncs) < 4 * 100
     assert spare == 0 or figures(cluster, 1)["payload_bytes"] == 0
+
+
+@pytest.mark.parametrize("spare", [0.1, 1])
+def test_what_a_failed_sync_lost_comes_again_though_its_last_owner_got_a_receipt(up, corpus, disks, spare):
+    cluster = up(3, *PEERS, "--spare", spare, environment=disks.environment)
+    cluster.epoch(0)
+    outcomes = [errno.EIO, errno.EIO]
+    folder = Path(cluster.nodes["w1"]["dir"]).resolve()
+    with disks.intercepting_syncs(folder, lambda: outcomes.pop() if outcomes else None):
+        for epoch in [1, 2, 3]:
+            assert_whole(cluster.epoch(epoch), corpus)
+    assert not outcomes
 
 
 def test_the_cap_on_each_worker_holds(tmp_path):
