@@ -135,6 +135,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 - [Held-out data was trained on](bug-held-out-data-was-trained-on.md)
 - [Files that the format had dropped were samples](bug-stale-files-were-samples.md)
+- [An `--exclude` inside another was refused](bug-an-exclusion-inside-another.md)
 - [Image labels were wrong](bug-image-labels-were-wrong.md)
 - [Junk was trained on, and data was passed over](bug-junk-was-samples.md)
 - [Damaged tar shards lost samples](bug-damaged-shards-lost-samples.md)
@@ -156,6 +157,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [A worker's key could make up a release, a vote or a term](bug-forged-records.md)
 - [Workers that had forgotten were a quorum](bug-quorums-that-had-forgotten.md)
 - [A replaced worker still had its vote](bug-one-name-voted-twice.md)
+- [A majority of replaced workers splits the job](bug-a-majority-of-replaced-workers.md), which is open
 - [Removing a majority split the job](bug-removing-a-majority.md)
 - [An epoch went to a worker that had just been removed](bug-a-removed-worker-was-released.md)
 - [A master did not outlive its disk's faults](bug-a-masters-disk.md)
@@ -186,6 +188,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Launches waited for ever](bug-launches-waited-for-ever.md)
 - [A trial ended a launch that had outlived its head](bug-a-trial-ended-a-headless-launch.md)
 - [Three waits of a launch had no end, and one ended too soon](bug-waits-of-a-launch.md)
+- [A command's end went unnoticed](bug-a-commands-end-went-unnoticed.md)
 - [Machines that came back were not members](bug-machines-that-came-back.md)
 - [The head was not found](bug-the-head-was-not-found.md)
 - [`run` killed the wrong processes, and missed signals](bug-run-and-other-processes.md)

@@ -510,6 +510,30 @@ fn a_forced_removal_does_not_split_a_job_whose_other_side_runs() {
     assert!(!(near.status().leads && far.status().leads));
 }
 
+/// To the standby, a job whose first master and `w0` are dead looks the same.
+#[test]
+#[ignore = "a known issue"]
+fn a_majority_of_replaced_processes_does_not_split_the_job() {
+    let voter = || Voter { knows_other_masters: true, ..caught_up_in(RUN, 1) };
+    let (mut near, mut far, mut running) = (with_record(false), with_record(false), [W0, W1, W2]);
+    for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
+        near.greet_as(link, name, WORKER, voter());
+    }
+    near.answer_polls(&running);
+    for (at, name, link) in [(1, "w1", RESTARTED), (2, "w2", LinkId(22))] {
+        running[at] = link;
+        send_heartbeats(&mut near, &[running[0], running[3 - at]], 20);
+        near.greet_as(link, name, WORKER, Voter { knows_other_masters: true, ..Voter::default() });
+        near.answer_polls(&running);
+    }
+    let goes_on = near.status().leads && running.iter().all(|&link| link == W0 || is_caught_up(&near, link));
+
+    far.greet_as(W1, "w1", WORKER, voter());
+    far.greet_as(W2, "w2", WORKER, voter());
+    far.answer_polls(&[W1, W2]);
+    assert_eq!((goes_on, far.status().leads), (true, false));
+}
+
 /// The job has grown, and goes on at the second master. But a new one whose standby is not running looks the same.
 #[test]
 #[ignore = "a known issue"]
