@@ -116,6 +116,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 - [A saved position counted batches that had not reached the weights](bug-position-counted-batches-handed-out.md)
 - [A position stood still, and a peek used up a short rest](bug-position-at-its-edges.md)
+- [A resume cost an epoch if the last batches had taken no step](bug-a-resume-cost-an-epoch.md)
 - [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
 - [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
@@ -150,6 +151,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 ### Masters
 
 - [Changes of membership were confirmed, and then lost](bug-changes-confirmed-and-lost.md)
+- [A save counted though its disk was gone](bug-a-save-on-a-lost-disk.md)
 - [A release that trainers held was forgotten](bug-releases-forgotten-in-a-crash.md)
 - [A record of another run replaced this one's](bug-records-of-other-runs.md)
 - [etcd was trusted after it had lost data](bug-etcd-trusted-after-a-loss.md)
@@ -198,6 +200,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](bug-a-request-taken-back.md)
+- [One epoch was handed out under two memberships](bug-one-epoch-two-memberships.md)
 - [Rot before a release](bug-rot-before-a-release.md)
 - [Room that was not reserved](bug-room-that-was-not-reserved.md)
 - [One bad sector](bug-one-bad-sector.md)

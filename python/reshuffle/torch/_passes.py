@@ -14,14 +14,15 @@ PEEK_BATCHES = 3
 STRIDE_SAMPLES = 48
 # How many of its lowest indices stand for a pass, when ranks compare theirs.
 LOWEST_INDICES = 32
+# How many of its first indices stand for its order.
+FIRST_INDICES = 4
+# How many short passes may precede training, as for a normalisation's statistics.
+SHORT_PASSES = 3
 
 
 def is_repeat(earlier_passes: int, earlier_read: int, length: int) -> bool:
-    """Whether one more pass repeats an epoch, if it is not known which were trained on. Peeks do not count.
-
-    One short pass may come first, as for a normalisation's statistics.
-    """
-    return earlier_passes > 1 or 2 * earlier_read > length
+    """Whether one more pass repeats an epoch, if it is not known which were trained on. Peeks don't count."""
+    return earlier_passes > SHORT_PASSES or 2 * earlier_read > length
 
 
 class Pass:
@@ -31,11 +32,13 @@ class Pass:
         self.length = length
         self.generation = generation
         self.processes = processes
-        self.earlier: tuple[int, int] | None = None
-        """The earlier passes over the epoch and their samples, without peeks. None while this may be one."""
+        self.earlier: tuple[int, int, int] | None = None
+        """The epoch's earlier passes, those with a step, and their samples. None while this may be a peek."""
+        self.steps_at_start = 0
         self.samples = 0
         self.batch_size = 1
         self.is_shuffled = False
+        self.first_indices: list[int] = []
         self.lowest_indices: list[int] = []
         self._stride = 0
         # Reads, counting several in a row of one sample once, since a wrapper may make views of it.
@@ -56,6 +59,8 @@ class Pass:
         if self._last_index is not None:
             self.is_shuffled |= index < self._last_index
             self._stride = math.gcd(self._stride, index - self._last_index)
+        if len(self.first_indices) < FIRST_INDICES and index != self._last_index:
+            self.first_indices.append(index)
         self._visits += index != self._last_index
         self._last_index = index
         lowest = self.lowest_indices

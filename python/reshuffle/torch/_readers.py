@@ -39,6 +39,18 @@ class Position:
     def at_step(self) -> "Position":
         return replace(self, dataset=json.dumps(self.dataset_state | {"at_step": True}))
 
+    def with_loop_epoch(self, epoch: int) -> "Position":
+        """Notes the epoch that the loop has come to, if batches of an earlier one have had no step."""
+        if epoch <= self.epoch + self.is_over:
+            return self
+        return replace(self, dataset=json.dumps(self.dataset_state | {"loop_epoch": epoch}))
+
+    def split_loop_epoch(self) -> tuple["Position", int]:
+        """The position without that note, and the note's epoch or 0."""
+        state = self.dataset_state
+        epoch = state.pop("loop_epoch", 0)
+        return replace(self, dataset=json.dumps(state)) if epoch else self, epoch
+
 
 @dataclass(eq=False)
 class Pass:
@@ -91,7 +103,7 @@ class Readers:
     def expect_steps(self) -> None:
         """Counts no batch before the first step either."""
         self._look()
-        self._sees_steps = self._steps is not None
+        self._sees_steps, self._first_step = self._steps is not None, None
 
     def clear(self) -> None:
         self._look()
@@ -133,6 +145,11 @@ class Readers:
     def is_being_read(self, over: Pass) -> bool:
         return any(it.is_open and it.taken < len(over.turns) for it in self._of(over))
 
+    def has_been_left(self, over: Pass) -> bool:
+        """Whether the loop has finished the pass, and is not still at its last batch."""
+        is_at_last_batch = any(it.is_open and it.taken == len(over.turns) for it in self._of(over))
+        return self.has_finished(over) and not is_at_last_batch
+
     def has_begun(self, over: Pass) -> bool:
         return any(it.is_long for it in self._of(over))
 
@@ -168,8 +185,10 @@ class Readers:
         return max(latest, key=lambda it: (it.is_long and it.taken, it.is_open), default=None)
 
     def _look_for_first_step(self) -> None:
-        if not self._sees_steps and self._first_step and self._first_step.is_under_way():
-            self.expect_steps()
+        if self._first_step and self._first_step.has_been_bypassed():
+            self._sees_steps, self._first_step = False, None
+        elif self._first_step and self._first_step.is_under_way():
+            self._sees_steps = self._steps is not None
 
     def _look(self) -> None:
         """Takes in the steps since the last look. Comes before every change, so that their order is known."""
@@ -182,6 +201,6 @@ class Readers:
         if candidates:
             latest = (it for it in candidates if it.over is candidates[0].over)
             self._trainer = max(latest, key=lambda it: (it.trained > 0, it.is_open))
-            self._trainer.trained = self._trainer.taken
+            self._trainer.trained, self._first_step = self._trainer.taken, None
         for reader in self._readers:
             reader.has_read_since_step = False
