@@ -12,6 +12,6 @@ A first rule took in every job whose slices deviate by a fifth, and gave up to 8
 
 What is left: a sample that changes owner must cross the link unless its next owner holds it already. One that outweighs the rest of what moves, and that the disks have no room to keep, takes some epoch over half under any scheme.
 
-**Cost.** Disk, for such jobs only: 11 slices for 16 workers of 16 samples and sigma 2, and 22 for 64 workers. That is about three times what the heaviest slice needed anyway, and a worker reserves it, as far as that leaves as much again free: a job that fitted before must not fill the disk on which trainers save. `--own-spare 2` gives the old budget.
+**Cost.** Disk, for such jobs only: 11 slices for 16 workers of 16 samples and sigma 2, and 22 for 64 workers. That is about three times what the heaviest slice needed anyway, and a worker reserves it, as far as that leaves as much again free: a job that fitted before must not fill the disk on which trainers save. `--own-spare 2` gives the old budget. This breaks the promise of the default budget as it first stood, so it is a known issue, which `test_a_heavy_tail_keeps_the_default_budget_of_a_slice_and_the_spare` shows.
 
 **Tests.** `test_very_uneven_samples_cost_at_most_half_on_default_disks`, `test_other_uneven_samples_keep_the_usual_budget`, `test_a_rare_epoch_over_half_among_few_workers_is_warned_of`, `test_the_larger_budget_of_a_heavy_tail_does_not_fill_the_file_system`.

@@ -76,6 +76,16 @@ def test_the_larger_budget_of_a_heavy_tail_does_not_fill_the_file_system(
             assert bytes_in(folder) < corpus_bytes / 2
 
 
+def test_a_heavy_tail_keeps_the_default_budget_of_a_slice_and_the_spare(up, tmp_path):
+    corpus = write_corpus(tmp_path / "tailed", 160, 100_000) | {"heavy": bytes(4_000_000)}
+    (tmp_path / "tailed/heavy").write_bytes(corpus["heavy"])
+    cluster = up(12, "--scheme", "ring", corpus=tmp_path / "tailed")
+    parts = [part for epoch in range(2) for part in cluster.epoch(epoch).values()]
+    heaviest_slice = max(sum(len(corpus[key]) for key in part.keys) for part in parts)
+    spare, bookkeeping = 2 * sum(map(len, corpus.values())) // 12, 128 * len(corpus) + 256 * 1024
+    assert bytes_in(folder_of(cluster, "w0")) <= heaviest_slice + spare + bookkeeping
+
+
 def add_unconfirmed(cluster, name):
     """While no quorum is there, the master makes the change, and the command waits."""
     with subprocess.Popen([cluster.program, "members", cluster.run, "add", name]) as command:
