@@ -681,6 +681,15 @@ def test_parameters_whose_values_cannot_be_read_do_not_disturb_the_position(open
     assert rest_after(loader.state_dict(), open_dataset) == order
 
 
+def test_a_step_after_a_peek_is_not_taken_for_an_update_by_hand(open_dataset, order):
+    loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
+    optimizer = torch.optim.SGD(model.parameters())
+    for batch in islice(loader, 3):
+        model(**batch)["loss"].backward()
+    optimizer.step()
+    assert rest_after(loader.state_dict(), open_dataset) == order
+
+
 def test_a_position_follows_updates_by_hand_beside_a_prepared_optimizer(open_dataset, order):
     loader, model = accelerated(DataLoader(open_dataset(), 8)), Model()
     loader._accelerator.prepare(torch.optim.SGD(model.parameters()))

@@ -202,5 +202,7 @@ class Readers:
             latest = (it for it in candidates if it.over is candidates[0].over)
             self._trainer = max(latest, key=lambda it: (it.trained > 0, it.is_open))
             self._trainer.trained, self._first_step = self._trainer.taken, None
+        elif self._first_step:
+            self._first_step.note_weights()
         for reader in self._readers:
             reader.has_read_since_step = False

@@ -56,6 +56,9 @@ class FirstStep:
         optimizers = [it for it in gc.get_referrers(*classes) if issubclass(type(it), Optimizer)]
         self._optimizers = [weakref.ref(it) for it in optimizers]
         self._before = self._gradients()
+        self.note_weights()
+
+    def note_weights(self) -> None:
         self._weights_before = self._weights()
 
     def is_under_way(self) -> bool:
