@@ -55,16 +55,6 @@ def release(event):
     return event["epoch"], event["checkpoint"], tuple(event["members"])
 
 
-def _budget_for_uneven_sizes(sizes, workers, job):
-    """The one exception that docs/promises.md makes to the default budget, or else 0."""
-    total = max(sum(sizes), 1)
-    unevenness = len(sizes) * sum(size**2 for size in sizes) / total**2
-    is_heavy = unevenness > 6 and (unevenness - 1) * workers / len(sizes) > 0.5**2
-    if not is_heavy or job["scheme"] != "ring" or job["spare"] < 2 or job.get("transport") == "peers":
-        return 0
-    return min(total, (1 + job["spare"]) * (total / workers + max(sizes)))
-
-
 class Record:
     """Each `check_` method yields (rule, time, text) for every breach."""
 
@@ -418,9 +408,6 @@ class Checker(Record):
             + s["spare"] * whole / count
             + split
         )
-        if not self.job["disk"]:
-            sizes = [self.corpus[key][1] for key in self.left(0, None)[0]]
-            budget = max(budget, _budget_for_uneven_sizes(sizes, count, s) + split)
         for disks in self.of["disks"]:
             for worker, (samples, everything) in (
                 disks["bytes"].items() if self.job["disk"] or disks["t"] < calm_until - 2 else ()
