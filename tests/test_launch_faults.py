@@ -225,7 +225,9 @@ def test_nobody_waits_for_ever_for_a_command_that_ends_while_its_parent_is_pause
 @pytest.mark.usefixtures("corpus")
 def test_a_command_that_once_ignored_a_signal_does_not_outlive_its_launch(site):
     command = ["sh", "-c", "trap 'echo ignored' HUP; echo ready; while :; do sleep 0.1; done"]
-    head, other = site.launch("ab", "--launch-timeout", "15s", command=command)
+    # Under nohup the tests start with SIGHUP ignored, and `run` rightly leaves that so.
+    prefix = ["env", "--default-signal"]
+    head, other = site.launch("ab", "--launch-timeout", "15s", command=command, prefix=prefix)
     other.await_line("ready")
     other.process.send_signal(signal.SIGHUP)
     other.await_line("ignored")
