@@ -112,6 +112,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 One entry for each bug: how it showed, what caused it, how it was fixed, and which test shows it.
 
+- [Open bugs](open-bugs.md): the cause of each known issue that has no entry of its own
+
 ### Trainers
 
 - [A saved position counted batches that had not reached the weights](bug-position-counted-batches-handed-out.md)
