@@ -163,6 +163,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Removing a majority split the job](bug-removing-a-majority.md)
 - [An epoch went to a worker that had just been removed](bug-a-removed-worker-was-released.md)
 - [A master did not outlive its disk's faults](bug-a-masters-disk.md)
+- [A master exited if its disk had no room for its folder](bug-no-room-for-a-masters-folder.md)
 - [Followers stayed with a master whose name had moved](bug-a-moved-address.md)
 - [A replacement master exited on a changed file](bug-a-replacement-and-a-changed-file.md)
 - [A restarted worker was evicted too soon](bug-evicted-too-soon.md)

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import random
+import re
 import resource
 import shutil
 import signal
@@ -114,6 +115,19 @@ def test_a_worker_waits_for_room_to_make_its_folder(up, corpus):
             wait_until(lambda: "make room" in cluster.log.read_text(), "w1 says why")
         wait_until(Path(cluster.socket("w1")).exists, "w1 listens")
         assert_whole(cluster.epoch(0), corpus)
+
+
+def test_a_master_waits_for_room_to_make_its_folder(up, corpus):
+    with Disks() as disks, up(2, environment=disks.environment) as cluster:
+        cluster.epoch(0)
+        cluster.kill("m0")
+        folder = Path(cluster.nodes["m0"]["dir"]).resolve()
+        shutil.rmtree(folder)
+        with disks.failing_writes(folder, errno.ENOSPC):
+            cluster.restart("m0")
+            wait_until(lambda: re.search("make room|No space", cluster.log.read_text()), "m0 says why")
+            assert "make room" in cluster.log.read_text()
+        assert_whole(cluster.epoch(1), corpus)
 
 
 def test_a_disk_with_room_for_little_more_than_the_slice_never_deadlocks(up, corpus):

@@ -27,6 +27,7 @@ use crate::{
     advice::{Advice, Adviser},
     flags,
     flags::{EtcdFlag, JobFlags, MetricsFlag},
+    host,
     host::retry_while_disk_is_full,
     indexing,
     security::SecurityFlags,
@@ -74,7 +75,7 @@ pub fn run(args: Args) -> Result<()> {
     let (identity, mut network) = node::begin(Role::Master, args.name.clone(), &args.security)?;
     let etcd_urls = args.etcd.urls()?;
     let address = node::listen(&mut network, &args.listen)?;
-    let ledger = FileLedger::lock(&args.dir).map_err(|line| anyhow!(line))?;
+    let ledger = host::retry_while_disk_is_full(|| Ok(FileLedger::lock(&args.dir)?))?;
     args.metrics.serve("master", &args.name, &network)?;
     let unreadable = || format!("cannot use the job record in {}", args.dir.display());
     let (corpus, manifest_path) = args.corpus.resolve()?;
@@ -178,7 +179,7 @@ fn take_over_folder(
         if error.kind() == io::ErrorKind::Unsupported { Exit::Fatal(line) } else { Exit::Deposed(line) }
     };
     if ledger.is_lost() {
-        let anew = FileLedger::lock(dir).map_err(Exit::Deposed)?;
+        let anew = FileLedger::lock(dir).map_err(|error| Exit::Deposed(error.to_string()))?;
         anew.post_address(address, config.incarnation).map_err(failed)?;
         *ledger = anew;
     }

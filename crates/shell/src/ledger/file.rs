@@ -32,19 +32,22 @@ pub struct FileLedger {
 
 impl FileLedger {
     /// Locks the folder. Refuses one that is in use or holds someone else's files, and changes nothing in it.
-    pub fn lock(dir: &Path) -> Result<Self, String> {
+    pub fn lock(dir: &Path) -> io::Result<Self> {
         let shown = dir.display();
         let is_ours = |entry: &DirEntry| OWN_FILES.iter().any(|own| entry.file_name() == *own);
         let locked_dir = Folder::claim(dir, is_ours).map_err(|error| match error {
-            ClaimError::InUse => {
-                format!("another master is running in {shown}; stop it first, or use --etcd for standbys")
-            }
-            ClaimError::Foreign(name) => {
-                format!("{shown} holds {name:?}, which is not a master's file; give --dir an empty folder")
-            }
-            ClaimError::Unusable(error) => {
-                format!("cannot use {shown} as the master's folder: {error}; give --dir one you can write to")
-            }
+            ClaimError::InUse => io::Error::other(format!(
+                "another master is running in {shown}; stop it first, or use --etcd for standbys"
+            )),
+            ClaimError::Foreign(name) => io::Error::other(format!(
+                "{shown} holds {name:?}, which is not a master's file; give --dir an empty folder"
+            )),
+            ClaimError::Unusable(error) => io::Error::new(
+                error.kind(),
+                format!(
+                    "cannot use {shown} as the master's folder: {error}; give --dir one you can write to"
+                ),
+            ),
         })?;
         Ok(Self { dir: dir.into(), files: Arc::new(DoubleBuffer::new(locked_dir, RECORD, NEXT_RECORD)) })
     }
