@@ -28,8 +28,8 @@ def folder(tmp_path):
     return tmp_path.resolve() / "disk"
 
 
-def run(disks, folder, code, prelude=PRELUDE):
-    argv, environment = [sys.executable, "-c", prelude + code], os.environ | disks.environment
+def run(disks, folder, code, prelude=PRELUDE, under=()):
+    argv, environment = [*under, sys.executable, "-c", prelude + code], os.environ | disks.environment
     return subprocess.run(argv, cwd=folder, env=environment, capture_output=True, timeout=PATIENCE_S)
 
 
@@ -105,6 +105,35 @@ def test_what_a_failed_sync_lost_is_not_saved_by_the_next(disks, folder):
         assert b"Input/output error" in run(disks, folder, code, prelude="").stderr
     assert run(disks, folder, code, prelude="").returncode == 0
     assert after_a_cut(disks, folder) == {"file": b"old!"}
+
+
+@pytest.mark.root  # for strace
+@pytest.mark.parametrize(
+    ("failure", "returncode", "left"),
+    [
+        ("EPIPE:when=1..3", 0, b"new!"),
+        ("EPIPE:when=1..4", -signal.SIGABRT, b"old!"),
+        ("EBADF:when=1", -signal.SIGABRT, b"old!"),
+    ],
+)
+def test_a_sync_that_met_a_closed_peer_is_sent_again_a_few_times(disks, folder, failure, returncode, left):
+    run(disks, folder, "")
+    (folder / "file").write_text("new!")
+    code = "import os; os.fsync(os.open('file', os.O_RDWR))"
+    strace = ["strace", "-o", os.devnull, "-e", f"inject=sendto:error={failure}"]
+    assert run(disks, folder, code, prelude="", under=strace).returncode == returncode
+    assert after_a_cut(disks, folder) == {"file": left}
+
+
+def test_a_sync_that_was_heard_and_not_answered_ends_the_process(disks, folder):
+    def hang_up():
+        heard.append(True)
+        raise ConnectionError
+
+    heard = []
+    with disks.intercepting_syncs(folder, hang_up):
+        assert run(disks, folder, "").returncode == -signal.SIGABRT
+    assert len(heard) == 1
 
 
 @pytest.mark.parametrize("call", ["write(file, b'x')", "pwrite(file, b'x', 0)", "pwritev(file, [b'x'], 0)"])

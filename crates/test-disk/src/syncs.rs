@@ -12,6 +12,7 @@ use std::{
 };
 
 const SOCKET_VARIABLE: &str = "TEST_DISK_SOCKET";
+const MOST_RESENDS: usize = 3;
 
 #[unsafe(no_mangle)]
 extern "C" fn fsync(descriptor: c_int) -> c_int {
@@ -32,10 +33,21 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
 }
 
 fn ask_the_test(descriptor: c_int) -> io::Result<u8> {
-    let name = env::var(SOCKET_VARIABLE).map_err(io::Error::other)?;
-    let mut test = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name)?)?;
-    test.write_all(format!("{} {descriptor}\n", process::id()).as_bytes())?;
     let mut errno = [0];
-    test.read_exact(&mut errno)?;
+    deliver(&format!("{} {descriptor}\n", process::id()))?.read_exact(&mut errno)?;
     Ok(errno[0])
+}
+
+/// The test cannot have acted on a request if it hung up before that was written, so only then is it sent again.
+fn deliver(request: &str) -> io::Result<UnixStream> {
+    let address = SocketAddr::from_abstract_name(env::var(SOCKET_VARIABLE).map_err(io::Error::other)?)?;
+    let mut resends = 0;
+    loop {
+        let mut test = UnixStream::connect_addr(&address)?;
+        match test.write_all(request.as_bytes()) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe && resends < MOST_RESENDS => resends += 1,
+            outcome => return outcome.map(|()| test),
+        }
+        eprintln!("the test's disk hung up before it was asked; asking again");
+    }
 }
