@@ -107,6 +107,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Fuzzing with recorded runs](fuzzing-with-recorded-runs.md): hostile bytes
 - [Checks that had been loosened](checks-that-had-been-loosened.md): tests that had been made to fit
 - [One build, and tests side by side](one-build-and-parallel-tests.md): keeping `make test` short
+- [The test's disk hung up, once](the-test-disk-hung-up.md): cause not found; a request that never arrived is sent again
 
 ## Bugs
 
