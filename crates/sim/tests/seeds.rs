@@ -171,3 +171,21 @@ fn a_seed_replays_exactly() {
         assert_ne!(first, run(seed + 1));
     }
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_change_is_confirmed_only_once_a_quorum_has_saved_it() {
+    assert_eq!(run(31_000_040).err(), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn no_eviction_leaves_a_slice_that_a_disk_cannot_hold() {
+    assert_eq!(run(2_281_021_019).err(), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_large_job_under_multicast_goes_on_once_its_faults_have_ended() {
+    assert_eq!(run(1_031_010_309).err(), None);
+}
