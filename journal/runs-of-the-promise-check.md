@@ -16,8 +16,20 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 5bdb37a | seeds 840801 to 840812, as above, with no round left out | 30 | 177 | 1,824 | D28 in 1. D23 and D26 in 1, below |
 | 5bdb37a | `--launches`, seeds 61 and 62; `stays_down`, 63; `slow_port` with large samples, 64 | 6 | 34 | 163 | D28 in 1 |
 | c2cdd93 | `remove_half` and `lose_half` with 17 members, seeds 71 to 73 | 3 | 4 | 86 | none |
+| c96f0d6 | seeds 850901 to 850912, as above, with no round left out | 58 | 314 | 3,456 | D28 in 1. D35 in 1, below |
+| c96f0d6 | `--launches`, seeds 850913 and 850914; `--upgrade-from` 9c50b6a, 850915 and 850916 | 11 | 87 | 797 | none |
+| c96f0d6 | the check as it was for the first runs, seeds 850917 to 850920 | 20 | 127 | 1,536 | D28 in 1 |
+| 54776ff | seeds 871120 to 871131, as above, with no round left out | 64 | 357 | 4,438 | none |
+| 54776ff | seeds 871101 to 871112, as above, and 871132 to 871136, on `take_back`, `change_then_die`, `rollback`, `remove_half`, `lose_half`, `lose_etcd` and `power_cut` | 92 | 387 | 5,949 | none |
+| 54776ff | `--launches`, seeds 871113 and 871114; `--upgrade-from` 9c50b6a, 871115 and 871116 | 11 | 86 | 716 | none |
+| 54776ff | the check as it was for the first runs, seeds 871117 to 871119 | 15 | 97 | 1,080 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. Most runs shared a machine that was overloaded several times.
 
 **The split at 5bdb37a** (seed 840808, 17 members, no etcd) took one cut, and a `members remove` without `--force` 2.1 s later. The master took the standby for reachable, it seems on an answer from just before
 the cut. A fresh answer would not have been safe either, since it does not keep the standby from leading later. [It is fixed](bug-removing-a-majority.md).
+
+**The exit at c96f0d6** (seed 850912) was that of a wiped master, which restarted while its disk was too full for a folder. [It is fixed](bug-no-room-for-a-masters-folder.md).
+
+**D28** is the [known issue](../README.md#known-issues) of a lost worker with no etcd. It is still open at 54776ff, though no run there met it.
+So is the larger default budget of a heavy tail (D40), which the check's sizes seldom have. The check excused that from 42c6b40 until 8f2cb43, and so in the runs at c96f0d6.
