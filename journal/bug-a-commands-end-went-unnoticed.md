@@ -9,3 +9,12 @@
 **Cost.** That ends a launch too if the silent machine's command still works, but is that far behind the others.
 
 **Test.** `test_nobody_waits_for_ever_for_a_command_that_ends_while_its_parent_is_paused` in tests/test_launch_faults.py.
+
+**Later.** Three more of the kind, with their tests in the same file:
+
+- With the head lost, nobody missed a paused `run`. Now each asks the masters every few seconds, and they name those that do not. If those are all the masters' own
+  machines, which alone see what trainers wait for, the others end (`test_with_no_head_nobody_waits_for_ever_for_a_paused_run`).
+- A machine whose worker stood still waited for ever if no other trainer waited for it, and kept the others' `run`. It now ends once no master has heard that worker for
+  `--launch-timeout` (`test_a_machine_whose_worker_stands_still_ends_though_no_other_waits_for_it`).
+- In a fixed launch that evicts, the end of the launch raced with the eviction of a machine whose command had failed, and lost if trainers asked late. That machine now tells the
+  masters before it leaves, and they do not evict it (`test_a_machine_whose_command_has_failed_is_not_evicted_from_a_fixed_launch`).

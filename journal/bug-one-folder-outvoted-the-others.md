@@ -7,11 +7,10 @@ exited with 0. One with an older launch kept that name, and checkpoints raised `
 A `reshuffle.checkpoint` did not name its job.
 
 **Fix.** The job and the names are those that most machines remember (`launch/job.rs`, `rendezvous/assignment.rs`). Among launches that tie, one with as many
-machines as now wins, and two such with different members are refused. A machine that rejoins drops what a later launch left. A checkpoint names its job, which
-it learns from the slice's own `members` list or from `job=`.
+machines as now wins, and two such with different members are refused. A machine that rejoins drops what a later launch left. A checkpoint names its job.
 
-**Cost.** Some launches need `--scheme`. A machine that rejoins after a test fetches its slice again. A checkpoint made from a list of the program's own, with
-no `job=`, is unchecked, as those of 0.1.0 are.
+**Cost.** Some launches need `--scheme`. A machine that rejoins after a test fetches its slice again. A checkpoint made with no `job=`, by a process
+that knows of no job, is unchecked, as those of 0.1.0 are.
 
 **Tests.** `test_a_replacement_that_*`, `test_a_tie_between_two_memberships_is_refused` and
 `test_a_machine_that_was_tested_alone_meanwhile_takes_its_place_back` in tests/test_launch.py; `test_a_checkpoint_is_refused_by_a_job_that_shuffles_differently`
@@ -19,5 +18,7 @@ in tests/test_elastic.py.
 
 **Cases.** `launch/replacement_changes_the_shuffle`, `launch/replacement_keeps_a_stale_name`, `launch/tested_machine_cannot_rejoin`.
 
-**Later.** Only the names of the last 16 slices were remembered, so `members` that a program kept from its first epoch gave checkpoints that named no job. Each job
-now hands out the same objects for good (`test_members_that_were_kept_from_long_ago_still_tie_a_checkpoint_to_its_job` in tests/test_elastic.py).
+**Later.** The job was known by the very string objects in `members`, so a copy through JSON or a broadcast gave a checkpoint that named none. It is now the job that
+the process trains in: the one that `run` names in `RESHUFFLE_JOB_ID`, or that it has had a slice of and that still runs. A process that reads several names them all,
+unless it passes a slice's own list or `job=`. Tests: `test_a_checkpoint_names_the_job_in_any_process_of_the_command` in tests/test_run.py, and
+`test_a_process_that_reads_several_jobs_has_none_of_its_checkpoints_refused` in tests/test_elastic.py.

@@ -13,3 +13,12 @@ same line.
 
 **Tests.** `test_a_job_whose_corpus_has_changed_is_kept_until_the_user_says_otherwise` and
 `test_a_damaged_note_of_the_last_launch_costs_no_samples_and_no_names` in tests/test_run.py.
+
+**Later.** Three more ways to lose something:
+
+- The folder remembered the corpus with its links followed, so a link that was pointed elsewhere made "the next experiment". It now remembers the path as typed too.
+- The nodes' folders and `logs` were removed whole, with any file of the user's. A node's folder that holds one is now refused, and of `logs` only the nodes' own go.
+- `--manifest DIR/run-0/manifest` was deleted to make room for its own copy.
+
+What `run` still deletes is samples, which the corpus has, and the record and logs of a job that the line gives up. Tests, in tests/test_run.py:
+`test_a_job_is_kept_when_a_link_on_its_line_leads_to_another_corpus`, `test_the_next_experiment_deletes_no_file_of_the_users` and `test_the_folders_own_manifest_can_be_given`.

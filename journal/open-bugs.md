@@ -29,7 +29,7 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 | `a_new_job_does_not_resume_a_leftover_that_began_with_the_same_workers` | It [cannot be told from a job that has lost its other disks](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
 | `a_blank_standby_that_only_a_liar_has_come_to_believes_no_forgery` | Disks of 0.1.0 must resume, so [a blank master believes an unsealed copy](bug-forged-records.md) until its first election. |
-| `test_with_no_etcd_an_elastic_launch_stops_once_there_is_a_later_one` | Behind a cut it [sees just what it would if the other machines had died](bug-an-earlier-launch-went-on.md). |
+| `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it` | The later one [sees just what it would if there were no other](bug-an-earlier-launch-went-on.md). |
 
 ## A worker, its disk and the corpus
 
@@ -65,7 +65,6 @@ A sweep of new seeds found these at 54776ff. No fix has been tried. A seed drift
 
 - A loop that reads `next_epoch` on one rank and broadcasts it [may run one epoch too many](bug-a-resume-cost-an-epoch.md) after a resume whose last batches took no step.
 - Two restarts of a worker around [a request that was taken back too late](bug-a-request-taken-back.md) end in `SliceExpired`, and a look between a trainer's polls counts as a restart.
-- A paused `run` goes unnoticed in a launch that has lost its head.
 - `status` says that the job waits for you while two senders with partial copies keep it going.
 - Multicast that reaches no worker, with a `--rate` of ten times the ports', cost 3.7 passes.
 - A Parquet file that lies alike in its footer, a page's header and a delta run can probably reserve gigabytes.

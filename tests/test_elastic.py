@@ -311,12 +311,33 @@ def test_members_that_were_kept_from_long_ago_still_tie_a_checkpoint_to_its_job(
     assert reshuffle.checkpoint(members, 20) == reshuffle.checkpoint(["w0"], 20, job=job)
 
 
+def test_a_process_that_reads_several_jobs_has_none_of_its_checkpoints_refused(up):
+    jobs = [up(1, "--seed", seed) for seed in range(3)]
+    parts = [job.epoch(0)["w0"] for job in jobs[:2]]
+    assert [reshuffle.checkpoint(part.members, 5) for part in parts] == [f"w0:5@{part.job}" for part in parts]
+    either = reshuffle.checkpoint(["w0"], 5)
+    for job in jobs[:2]:
+        job.epoch(0, checkpoint=either)
+        job.command("slice", "--epoch", "0", "--worker", "w0", "--checkpoint", either)
+        job.stop()
+    with pytest.raises(reshuffle.StateMismatch):
+        jobs[2].epoch(0, checkpoint=either)
+    # Jobs that have ended say nothing of the next.
+    jobs[2].epoch(0, checkpoint=reshuffle.checkpoint(["w0"], 5))
+
+
 def test_a_checkpoint_is_refused_by_a_job_that_shuffles_differently(up):
     ours, other = up(1), up(1, "--seed", 1)
     part = ours.epoch(0)["w0"]
     rest = list(part.keys)[20:]
-    assert reshuffle.checkpoint(["w0"], 20) == "w0:20"
-    for members, job in [(part.members, None), (sorted(part.members), None), (["w0"], part.job)]:
+    assert list(ours.epoch(0, checkpoint="w0:20")["w0"].keys) == rest, "as 0.1.0 wrote it"
+    copied = json.loads(json.dumps(part.members))
+    for members, job in [
+        (part.members, None),
+        (sorted(part.members), None),
+        (copied, None),
+        (["w0"], part.job),
+    ]:
         saved = reshuffle.checkpoint(members, 20, job=job)
         with pytest.raises(reshuffle.StateMismatch, match=part.job):
             other.epoch(0, checkpoint=saved)

@@ -269,16 +269,83 @@ def test_jobs_that_meet_at_one_port_do_not_mix_their_machines(network, corpus, o
     train([head, start("b", 1, ours)], 0, corpus)
 
 
-@pytest.mark.parametrize("hosts", ["cd", "de"], ids=["behind_a_cut", "on_new_machines"])
-def test_with_no_etcd_an_elastic_launch_stops_once_there_is_a_later_one(network, corpus, hosts):
-    *left, moved = first = [
-        network.start(host, "--machines", "2:3", "--head", "a", "--evict-after", "5s") for host in "abc"
-    ]
-    train(first, 0, corpus)
-    network.sh("c", "ip route add blackhole 10.9.0.1")
-    moved.cut_power()
+def cut_off(network, hosts, others, verb="add"):
+    for host in hosts:
+        network.sh(host, "; ".join(f"ip route {verb} blackhole {network.address(it)}" for it in others))
+
+
+def evicting_launch(network, corpus, hosts, kind):
+    flags = ["--evict-after", "5s"]
+    if kind == "elastic":
+        machines = [network.start(it, "--machines", f"2:{len(hosts)}", "--head", "a", *flags) for it in hosts]
+    else:
+        machines = network.launch(hosts, "--masters", 2, "--senders", 2, *flags)
+    train(machines, 0, corpus)
+    return dict(zip(hosts, machines, strict=True))
+
+
+@pytest.mark.parametrize(("kind", "moved"), [("elastic", "c"), ("fixed", "c"), ("fixed", "a")])
+def test_no_launch_begins_while_an_earlier_one_may_go_on_behind_a_cut(network, corpus, kind, moved):
+    left = evicting_launch(network, corpus, "abc", kind)
+    left.pop(moved).cut_power()
+    cut_off(network, moved + "d", left)
+    later = network.launch(moved + "d", "--launch-timeout", "15s", command=["true"])
+    assert_refused_by_all(later[:1], "may go on behind a cut")
+    assert later[1].exit_code() == 2
+    train(list(left.values()), 1, corpus)
+
+
+def test_a_launch_that_was_replaced_behind_a_cut_ends_once_that_heals(network, corpus):
+    left = evicting_launch(network, corpus, "abc", "elastic")
+    left.pop("c").cut_power()
+    cut_off(network, "c", left)
+    train(later := network.launch("cd", "--replace"), 1, corpus)
+    cut_off(network, "c", left, "del")
+    assert_refused_by_all(left.values(), "a later launch of this job has replaced this one")
+    train(later, 2, corpus)
+
+
+def test_machines_that_were_evicted_one_by_one_do_not_count_as_half(network, corpus):
+    left = evicting_launch(network, corpus, "abcd", "elastic")
+    for epoch, host in enumerate("dc", 1):
+        left.pop(host).cut_power()
+        wait_until(lambda: len(left["a"].status()["members"]) == len(left), "it is evicted")
+        train(list(left.values()), epoch, corpus)
+    cut_off(network, "cd", left)
+    later = network.launch("cd", "--launch-timeout", "15s", command=["true"])
+    assert_refused_by_all(later, "an earlier launch of this job to end")
+
+
+@pytest.mark.parametrize("proof", ["half are here", "it had ended", "its master is gone", "it was followed"])
+def test_an_earlier_launch_that_can_be_ruled_out_is_not_waited_for(network, corpus, proof):
+    first = evicting_launch(network, corpus, "abcd", "elastic")
+    if proof == "it had ended":
+        finish(first.values())
+    for machine in first.values():
+        machine.cut_power()
+    if proof != "its master is gone":
+        cut_off(network, "bcd", "a")
+    if proof == "it was followed":
+        train(second := network.launch("bc"), 1, corpus)
+        finish(second)
+    hosts = {"half are here": "cd", "it was followed": "cd"}.get(proof, "de")
     train(network.launch(hosts), 1, corpus)
-    for machine in left:
+
+
+@pytest.mark.parametrize("form", ["new machines", "emptied folders", "a cut that rejects", "--replace"])
+def test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it(network, corpus, form):
+    left = evicting_launch(network, corpus, "abc", "elastic")
+    (moved := left.pop("c")).cut_power()
+    if form == "emptied folders":
+        shutil.rmtree(moved.dir)
+    elif form == "a cut that rejects":
+        # Its calls come to a machine on which nothing listens.
+        network.sh("c", "ip addr add 10.9.0.1/32 dev lo")
+    elif form == "--replace":
+        cut_off(network, "c", left)
+    flags = ["--replace"] * (form == "--replace")
+    train(network.launch("de" if form == "new machines" else "cd", *flags), 1, corpus)
+    for machine in left.values():
         machine.tell(1)
-    wait_until(lambda: left[0].process.poll() or left[0].status()["epoch"], "it ends or goes on")
-    assert left[0].status()["epoch"] == 0
+    wait_until(lambda: left["a"].process.poll() or left["a"].status()["epoch"], "it ends or goes on")
+    assert left["a"].status()["epoch"] == 0

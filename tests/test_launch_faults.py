@@ -1,5 +1,6 @@
 """Whatever befalls a launch, each `reshuffle run` goes on, or ends with a reason."""
 
+import fcntl
 import os
 import signal
 import subprocess
@@ -140,6 +141,18 @@ def test_a_fixed_launch_that_evicts_ends_all_the_same_if_a_command_fails(site, c
     assert_refused_by_all(others, "the command on the machine of w3 has ended")
 
 
+def test_a_machine_whose_command_has_failed_is_not_evicted_from_a_fixed_launch(site, corpus):
+    *others, failing = machines = site.launch("abcd", "--masters", 2, "--evict-after", "5s")
+    train(machines, 0, corpus)
+    failing.tell("exit 1")
+    assert failing.exit_code() == 1
+    time.sleep(7)
+    assert members(others[0]) == ["w0", "w1", "w2", "w3"]
+    for machine in others:
+        machine.tell(1)
+    assert_refused_by_all(others, "the command on the machine of w3 has ended")
+
+
 def without_the_head(site, corpus, masters, **variables):
     flags = ["--masters", masters, "--senders", masters, "--evict-after", "5s", "--launch-timeout", "20s"]
     head, *others = machines = site.launch("abcd", *flags, **variables)
@@ -220,6 +233,31 @@ def test_nobody_waits_for_ever_for_a_command_that_ends_while_its_parent_is_pause
     other.tell("exit 0")
     head.tell(2)
     assert_refused_by_all([head], cause)
+
+
+@pytest.mark.parametrize(
+    ("paused", "cause"), [(1, "on the machine of w2 is silent"), (0, "silent on every master's machine")]
+)
+def test_with_no_head_nobody_waits_for_ever_for_a_paused_run(site, corpus, paused, cause):
+    others = without_the_head(site, corpus, 2)
+    silent = others.pop(paused)
+    silent.process.send_signal(signal.SIGSTOP)
+    silent.tell("exit 0")
+    for machine in others:
+        machine.tell(3)
+    assert_refused_by_all(others[:1], cause)
+
+
+@pytest.mark.parametrize("hosts", ["a", "ab"])
+def test_a_machine_whose_worker_stands_still_ends_though_no_other_waits_for_it(site, corpus, hosts):
+    *others, stuck = machines = site.launch(hosts, "--launch-timeout", "15s")
+    train(machines, 0, corpus)
+    os.kill(stuck.nodes()["worker"], signal.SIGSTOP)
+    stuck.tell(0)
+    for machine in others:
+        machine.tell("exit 0")
+    assert_refused_by_all([stuck], "no master has heard this machine's worker")
+    assert [machine.exit_code() for machine in others] == [0] * len(others)
 
 
 @pytest.mark.usefixtures("corpus")
@@ -312,7 +350,7 @@ def test_a_head_whose_name_has_moved_is_found(network, corpus):
 
 def losses():
     for kind in ["static", "elastic"]:
-        for stage in ["gathering", "starting", "rendezvous", "training", "ending"]:
+        for stage in ["gathering", "indexing", "starting", "rendezvous", "training", "ending"]:
             for lost in "ac":
                 is_quick = (stage, lost) == ("training", "c")
                 yield pytest.param(kind, stage, lost, marks=[] if is_quick else pytest.mark.slow)
@@ -338,12 +376,19 @@ def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(
         flags = ["--evict-after", "8s", "--launch-timeout", "25s"]
         return network.start(host, *flags, command=[*lingers, *torchrun])
 
+    # The head has to wait for this lock before it can index.
+    variables = os.environ | {"XDG_CACHE_HOME": str(tmp_path / "cache")}
+    subprocess.run(["reshuffle", "index", tmp_path / "corpus"], env=variables, check=True)
+    lock = next((tmp_path / "cache").rglob("*.manifest.lock")).open()
+    fcntl.flock(lock, fcntl.LOCK_EX if stage == "indexing" else fcntl.LOCK_UN)
     machines = {host: start(host) for host in ("ac" if stage == "gathering" else "abc")}
+    files_of_head = f"ls -l /proc/{machines['a'].process.pid}/fd"
     victim = machines.pop(lost)
     if stage == "ending":
         (tmp_path / "stop").touch()
     has_come = {
         "gathering": lambda: "2 of" in victim.log.read_text(),
+        "indexing": lambda: lock.name in subprocess.getoutput(files_of_head),
         "starting": lambda: "this machine is" in victim.log.read_text(),
         "rendezvous": lambda: "keep-command" in victim.nodes(),
         "training": lambda: any(epochs.glob("*-of-3")),
@@ -351,6 +396,7 @@ def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(
     }
     wait_until(has_come[stage], f"the launch is {stage}")
     network.lose(victim)
+    lock.close()
     if stage == "gathering":
         machines["b"] = start("b")
 
@@ -364,3 +410,5 @@ def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(
         assert codes == [0, 0]
     elif not any(epochs.glob("*-of-2")):
         assert all(codes)
+    for machine, code in zip(machines.values(), codes, strict=True):
+        assert code != 2 or machine.log.read_text().splitlines()[-1].startswith("error: "), "it says why"

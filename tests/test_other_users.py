@@ -237,7 +237,7 @@ def test_a_teams_folder_a_shared_one_and_a_mounted_volume_can_be_used(corpus, tm
 def test_a_trainer_talks_to_another_users_socket_only_as_one_of_its_group():
     # Both users must be able to reach it, which they cannot under tmp_path.
     with tempfile.TemporaryDirectory(dir="/tmp") as public, socket.socket(socket.AF_UNIX) as impostor:
-        os.chmod(public, 0o1777)
+        os.chmod(public, 0o777)
         with as_user(OTHER_USER):
             impostor.bind(path := f"{public}/worker.sock")
             impostor.listen()
@@ -260,6 +260,32 @@ def test_no_trainer_talks_to_a_planted_socket(trainer):
         os.chmod(path, 0o660)
         with contextlib.suppress(Unreachable), as_user(trainer):
             assert not connect(path)
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("trainer", [0, OTHER_USER - 1], ids=["root", "one of his group"])
+def test_another_users_worker_is_trusted_where_it_was_given_its_place_or_is_named(trainer, monkeypatch):
+    with tempfile.TemporaryDirectory(dir="/tmp") as above, socket.socket(socket.AF_UNIX) as listener:
+        os.chmod(above, 0o755)
+        (his := Path(above, "job")).mkdir(mode=0o750)
+        os.chown(his, OTHER_USER, 0)
+        with as_user(OTHER_USER):
+            listener.bind(str(his / "worker.sock"))
+            listener.listen()
+        (link := Path(above, "ours.sock")).symlink_to(his / "worker.sock")
+        link.chmod(0o660)
+        # As systemd makes it, and as Kubernetes does.
+        for permissions in (0o755, 0o777):
+            os.chmod(above, permissions)
+            with as_user(trainer):
+                connect(link)
+        os.chmod(above, 0o1777)
+        monkeypatch.setenv("RESHUFFLE_WORKER_USER", str(OTHER_USER - 2))
+        with pytest.raises(Unreachable, match=f"RESHUFFLE_WORKER_USER={OTHER_USER}"), as_user(trainer):
+            connect(link)
+        monkeypatch.setenv("RESHUFFLE_WORKER_USER", str(OTHER_USER))
+        with as_user(trainer):
+            connect(link)
 
 
 def test_a_worker_follows_no_link_named_as_its_lease(tmp_path, precious):

@@ -311,6 +311,43 @@ def test_a_job_whose_corpus_has_changed_is_kept_until_the_user_says_otherwise(si
     train(site.launch("ab", "--senders", 0, "--manifest", "manifest"), 0, corpus)
 
 
+@pytest.mark.parametrize("linked", ["the corpus", "the working directory"])
+def test_a_job_is_kept_when_a_link_on_its_line_leads_to_another_corpus(site, corpus, tmp_path, linked):
+    other = write_corpus(tmp_path / "next/corpus", samples=120)
+
+    def start(target, *flags, **options):
+        (link := tmp_path / "current").unlink(missing_ok=True)
+        link.symlink_to(target)
+        if linked == "the corpus":
+            return [site.start("a", "--corpus", "current/corpus", *flags, **options)]
+        prefix = ["sh", "-c", 'cd current && exec "$@"', "sh"]
+        return [site.start("a", "--corpus", "corpus", *flags, prefix=prefix, **options)]
+
+    (tmp_path / "first").mkdir()
+    (tmp_path / "corpus").rename(tmp_path / "first/corpus")
+    train(machines := start("first"), 0, corpus)
+    finish(machines)
+    assert_refused_by_all(start("next", command=["true"]), "--new-job")
+    assert machines[0].status()["epoch"] == 0
+    train(start("next", "--new-job"), 0, other)
+
+
+@pytest.mark.parametrize(("where", "code"), [("worker", 2), ("master", 2), ("logs", 0)])
+def test_the_next_experiment_deletes_no_file_of_the_users(site, corpus, where, code):
+    train(machines := site.launch("a"), 0, corpus)
+    finish(machines)
+    (own := machines[0].dir / "run-0" / where / "train.log").write_text("loss")
+    assert site.start("a", "--seed", 1, command=["true"]).exit_code() == code
+    assert own.read_text() == "loss"
+    assert machines[0].status()["spec"]["seed"] == (0 if code else 1)
+
+
+def test_the_folders_own_manifest_can_be_given(site, corpus):
+    train(machines := site.launch("a"), 0, corpus)
+    finish(machines)
+    train(site.launch("a", "--manifest", machines[0].dir / "run-0/manifest"), 1, corpus)
+
+
 @pytest.mark.parametrize("text", ["", "{", None])
 def test_a_damaged_note_of_the_last_launch_costs_no_samples_and_no_names(site, corpus, tmp_path, text):
     machines = site.launch("ab")
@@ -426,3 +463,12 @@ def test_a_missing_corpus_is_refused_though_there_is_a_manifest(site, corpus, tm
 def test_the_forecasts_warnings_are_shown_for_the_workers_own_disks(site, tmp_path):
     write_corpus(tmp_path / "corpus", samples=400, sample_bytes=10_000)
     site.launch("abcd", "--transport", "relay", "--own-spare", 0.3)[0].await_line("cannot hold the layout")
+
+
+@pytest.mark.usefixtures("corpus")
+def test_a_checkpoint_names_the_job_in_any_process_of_the_command(site):
+    script = "import reshuffle as r; print(r.checkpoint(['w0'], 5)); print(r.connect().epoch(0).job)"
+    machine = site.start("a", command=[sys.executable, "-c", script])
+    assert machine.exit_code() == 0
+    saved, job = machine.log.read_text().splitlines()[-2:]
+    assert saved == f"w0:5@{job}"

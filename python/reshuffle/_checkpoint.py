@@ -1,26 +1,44 @@
 """How far training has come in an epoch, in a form from which another membership can go on."""
 
+import os
+import weakref
 from collections.abc import Iterable, Mapping
+from typing import TYPE_CHECKING
 
 from reshuffle import _native
-from reshuffle.errors import StateMismatch
+from reshuffle.errors import StateMismatch, Unreachable
+
+if TYPE_CHECKING:
+    from reshuffle._slice import Slice
 
 MAX_COUNT = 2**32 - 1
+JOB_VARIABLE = "RESHUFFLE_JOB_ID"
 
-# Counts of samples mean nothing in another shuffle, so a checkpoint names its job. It learns that from the
-# names in a slice's `members`: from the very objects, which outlast `list` and `sorted`. They stay plain
-# strings in a plain list, since programs save them with their models.
-_handed_out: dict[tuple[str, str], str] = {}
-
-
-def remember_job(members: list[str], job: str) -> list[str]:
-    # Python has only one object for each string of one letter, so that could have come from anywhere.
-    return [_handed_out.setdefault((job, name), name) if len(name) > 1 else name for name in members]
+# Counts of samples mean nothing in another shuffle, so a checkpoint names its job. Names do not tell that, so
+# it is the job that this process trains in: these are its slices, and the job behind each worker's socket.
+_slices: weakref.WeakSet["Slice"] = weakref.WeakSet()
+_jobs: dict[str, str] = {}
 
 
-def _job_of(names: list[str]) -> str | None:
-    objects = set(map(id, names))
-    return next((job for (job, _), name in _handed_out.copy().items() if id(name) in objects), None)
+def remember_job(socket: str, part: "Slice") -> None:
+    _slices.add(part)
+    _jobs[socket] = part.job
+
+
+def _job_of(members: Iterable[str]) -> str:
+    """If the process trains in several jobs and `members` is no slice's own list, all of them, with commas."""
+    if owner := next((part for part in list(_slices) if vars(part).get("members") is members), None):
+        return owner.job
+    running = {job for socket, job in _jobs.copy().items() if _listens(socket)}
+    return ",".join(sorted((running | {os.environ.get(JOB_VARIABLE, "")}) - {""}))
+
+
+def _listens(socket: str) -> bool:
+    try:
+        _native.Worker(socket, 0, 1).reach(0)
+    except Unreachable:
+        return False
+    return True
 
 
 def checkpoint(
@@ -39,13 +57,14 @@ def checkpoint(
             stands for all. A count beyond the end of a slice means all of it.
         after: The slice's own `checkpoint`, which is None unless the epoch has been resumed before.
         pad: If fewer samples are left than there are members, gives each of the others one to repeat.
-        job: The slice's `job`. Any other job refuses the checkpoint. It is known without this if the
-            names in `members` come straight from the slice, and one has more than one letter.
+        job: The slice's `job`. Any other job refuses the checkpoint. By default it is the job that
+            this process runs in under `reshuffle run`, or has had a slice of.
     """
     earlier, earlier_job = split(after)
     names = sorted(members)
-    if job := job or _job_of(names) or earlier_job:
+    if job:
         check_job(after, job)
+    job = job or earlier_job or _job_of(members)
     counts = [trained[name] for name in names] if isinstance(trained, Mapping) else [trained]
     stages = _native.checkpoint(earlier, names, [min(count, MAX_COUNT) for count in counts], pad)
     return f"{stages}@{job}" if job else stages
@@ -60,7 +79,7 @@ def split(text: str | None) -> tuple[str | None, str | None]:
 
 
 def check_job(text: str | None, job: str) -> None:
-    if (saved_in := split(text)[1]) not in (None, job):
+    if (saved_in := split(text)[1]) and job not in saved_in.split(","):
         raise StateMismatch(
             f"the checkpoint is of job {saved_in}, and this is job {job}, which shuffles differently; start "
             "it with the same corpus, --seed, --scheme and --spare, or redo the epoch without the checkpoint"

@@ -95,7 +95,7 @@ class Samples(_LazySequence[bytes]):
     @cached_property
     def members(self) -> list[str]:
         """The membership that fixed these samples, sorted."""
-        return remember_job(self._native.members, self._native.job)
+        return self._native.members
 
     @property
     def worker(self) -> str:
@@ -115,6 +115,7 @@ class Slice(Samples):
     def __init__(self, socket: str, native: _native.Slice, tied_to: str | None = None) -> None:
         super().__init__(socket, native)
         self._tie = f"@{tied_to}" if tied_to else ""
+        remember_job(socket, self)
 
     @classmethod
     def reopen(cls, socket: str, lease: int) -> "Slice":

@@ -1,7 +1,7 @@
 //! One request and its answer, on a connection of their own, asked again if the worker goes away.
 
 use std::{
-    fs,
+    env, fs,
     io::{self, ErrorKind, Read},
     os::unix::fs::MetadataExt,
     path::Path,
@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use reshuffle_folder::Folder;
+use reshuffle_folder::{Folder, refuse_taken_name};
 use reshuffle_wire::{
     local::{Entry, Progress, Request, Response, SliceHeader},
     message::{self, DecodeError, LENGTH_BYTES},
@@ -22,6 +22,8 @@ use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::{error::ClientError, wait::OnWait};
 
+/// The number of a user whose worker is trusted wherever it listens.
+const WORKER_USER: &str = "RESHUFFLE_WORKER_USER";
 /// The longest that any system call blocks, which is what keeps Ctrl-C and timeouts prompt.
 const TICK: Duration = Duration::from_millis(50);
 
@@ -250,22 +252,28 @@ fn connect_to(path: &Path) -> io::Result<Socket> {
     Ok(stream)
 }
 
-/// Refuses a listener that no worker can be: another user's, which lets us in otherwise than through a group of ours.
-/// He may have taken the folder's name before our worker could. Root is let in everywhere, and so cannot tell.
+/// Refuses another user's listener if it lets us in otherwise than through a group of ours, which no worker does, or
+/// if he may have taken its name before our worker could. Only the trainer's user can tell that from a real one.
 fn check_listener(stream: &Socket, path: &Path) -> io::Result<()> {
     let (ours, theirs) = (geteuid(), socket_peercred(stream)?.uid);
-    if ours == theirs || ours.is_root() || theirs.is_root() {
+    let is_named = || env::var(WORKER_USER).is_ok_and(|named| named.parse() == Ok(theirs.as_raw()));
+    if ours == theirs || theirs.is_root() || is_named() {
         return Ok(());
     }
+    let refusal = |line: String| io::Error::new(ErrorKind::PermissionDenied, line);
     let socket = fs::metadata(path)?;
     let is_in_group = getgroups()?.into_iter().chain([getegid()]).any(|group| group.as_raw() == socket.gid());
-    if socket.uid() == theirs.as_raw() && is_in_group {
-        return Ok(());
+    if !(ours.is_root() || socket.uid() == theirs.as_raw() && is_in_group) {
+        return Err(refusal("another user listens there, and not for a group of yours".into()));
     }
-    Err(io::Error::new(
-        ErrorKind::PermissionDenied,
-        "another user listens there, and not for a group of yours",
-    ))
+    refuse_taken_name(path).map_err(|cause| match cause.kind() {
+        ErrorKind::PermissionDenied => refusal(format!(
+            "another user listens there, where anybody could ({cause}); if that is your worker's user, set \
+             {WORKER_USER}={}",
+            theirs.as_raw()
+        )),
+        _ => cause,
+    })
 }
 
 fn is_timeout(error: &io::Error) -> bool {

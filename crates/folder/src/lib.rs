@@ -10,7 +10,7 @@ pub use self::{
     handle::Folder,
     owner::{
         belongs_to_another_user, copy, create_anew, create_folder, create_parents, no_follow, open_output,
-        refuse_planted, withhold, write_output,
+        refuse_planted, refuse_taken_name, withhold, write_output,
     },
     swap::overwrite,
 };

@@ -18,6 +18,8 @@ use rustix::{
 };
 
 pub(crate) const WRITABLE_BY_ALL: u32 = 0o002;
+/// Sticky, and writable by all.
+const SHARED: u32 = 0o1002;
 const WRITABLE_BY_OTHERS: u32 = 0o022;
 /// Begins the name of a file that lives for a moment, unless its process dies just then.
 pub(crate) const PROBE: &str = ".reshuffle-probe-";
@@ -49,16 +51,32 @@ fn create_on_the_way_to(path: &Path, folder: &Path, mode: u32) -> io::Result<()>
 ///
 /// Any other folder on the way may be somebody else's, as a team's often is: an administrator has put it there.
 pub fn refuse_planted(path: &Path) -> io::Result<()> {
+    walk(path, |step, path| {
+        let (Ok(found), Some(parent)) = (step.symlink_metadata(), step.parent()) else { return Ok(()) };
+        let is_exposed = fs::metadata(parent)?.mode() & WRITABLE_BY_ALL != 0
+            || (found.is_symlink() && step == path && !is_trusted_link(step, &found));
+        let is_planted = is_exposed && !is_ours(step, &found) && !may_be_roots_on_the_way(step, path);
+        if is_planted { Err(not_ours(step)) } else { Ok(()) }
+    })
+}
+
+/// Refuses a path on which another user has taken a name in a folder that all users share, as its sticky bit shows.
+/// The path must exist, or he could hide that by taking the name away again.
+pub fn refuse_taken_name(path: &Path) -> io::Result<()> {
+    walk(path, |step, _| {
+        let is_shared = fs::metadata(step.parent().unwrap_or(step))?.mode() & SHARED == SHARED;
+        let is_anothers = ![0, geteuid().as_raw()].contains(&step.symlink_metadata()?.uid());
+        if is_shared && is_anothers && !is_mount_point(step) { Err(not_ours(step)) } else { Ok(()) }
+    })
+}
+
+/// Checks each name on the way, and on the way to what links lead to. `check` also gets the path that it is part of.
+fn walk(path: &Path, check: impl Fn(&Path, &Path) -> io::Result<()>) -> io::Result<()> {
     let (mut paths, mut links) = (vec![std::path::absolute(path)?.components().collect::<PathBuf>()], 0);
     while let Some(path) = paths.pop() {
         for step in path.ancestors().filter(|step| step.file_name().is_some()) {
-            let (Ok(found), Some(parent)) = (step.symlink_metadata(), step.parent()) else { continue };
-            let is_exposed = fs::metadata(parent)?.mode() & WRITABLE_BY_ALL != 0
-                || (found.is_symlink() && step == path && !is_trusted_link(step, &found));
-            if is_exposed && !is_ours(step, &found) && !may_be_roots_on_the_way(step, &path) {
-                return Err(not_ours(step));
-            }
-            if found.is_symlink() {
+            check(step, &path)?;
+            if let Some(parent) = step.parent().filter(|_| step.is_symlink()) {
                 paths.push(parent.canonicalize()?.join(fs::read_link(step)?).components().collect());
                 links += 1;
             }

@@ -69,6 +69,12 @@ pub struct LaunchReport {
     pub awaited: Option<String>,
     /// The worker is a member, and is not there.
     pub misses_worker: bool,
+    /// The worker is silent, though it may be connected.
+    #[serde(default)]
+    pub is_worker_silent: bool,
+    /// The members, present or first, whose machines' `run` has not asked for a while.
+    #[serde(default)]
+    pub silent: Vec<String>,
     /// The workers whose machines say that their commands have ended.
     pub ended: Vec<String>,
     /// How long ago any other worker was last heard, if one is connected.

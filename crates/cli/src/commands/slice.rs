@@ -74,11 +74,11 @@ pub fn run(args: Args) -> Result<()> {
     Ok(out.flush()?)
 }
 
-/// `reshuffle.checkpoint` ends its text with `@` and the job's id, if it knows that.
+/// `reshuffle.checkpoint` ends its text with `@` and the job's id, or those that it may be, if it knows any.
 fn checkpoint_of(job: JobId, text: &str) -> Result<Checkpoint> {
     let (stages, tied_to) = text.split_once('@').map_or((text, None), |(stages, job)| (stages, Some(job)));
     ensure!(
-        tied_to.is_none_or(|id| id == job.to_string()),
+        tied_to.is_none_or(|ids| ids.split(',').any(|id| id == job.to_string())),
         "the checkpoint is of another job than this one, {job}; give that job's folder"
     );
     stages.parse().context("invalid value for --checkpoint")

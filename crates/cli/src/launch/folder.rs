@@ -26,7 +26,7 @@ use reshuffle_store::{FolderDisk, Header};
 use reshuffle_wire::access::Role;
 
 use super::{
-    rendezvous::protocol::{Job, LastLaunch, Origin},
+    rendezvous::protocol::{Job, LastLaunch, Origin, Standing},
     wait::Wait,
 };
 use crate::{host, logging};
@@ -146,14 +146,13 @@ impl MachineFolder {
         if written.as_ref().is_some_and(|last| last.origin.is_some()) {
             return written;
         }
-        let worker_dir = Some(self.node_dir(Role::Worker)).filter(|dir| dir.exists());
-        let disk = worker_dir.and_then(|dir| FolderDisk::open(&dir).ok());
+        let disk = self.workers_disk();
         let name = disk.as_ref().and_then(|disk| Some(Header::read(disk).ok()??.worker));
         let workers = disk.and_then(|disk| Some((JobRecord::read(&disk).ok()??.state, None)));
         let masters = FileLedger::read(&self.node_dir(Role::Master)).ok().flatten();
         let masters = masters.map(|record| (record.state, Some(Origin::corpus_of(&record.corpus))));
         let Some((state, corpus)) = masters.or(workers) else { return written };
-        let origin = Some(Origin { seed: state.spec.seed, spare: state.spec.spare, corpus });
+        let origin = Some(Origin { seed: state.spec.seed, spare: state.spec.spare, corpus, typed: None });
         let last = written.unwrap_or_else(|| LastLaunch {
             id: state.roster.launch.id,
             job: Job { id: state.spec.id(), scheme: state.spec.scheme },
@@ -163,8 +162,28 @@ impl MachineFolder {
             origin: None,
             masters: Vec::new(),
             evicts: false,
+            may_go_on: false,
+            has_etcd: false,
+            follows: Vec::new(),
         });
         Some(LastLaunch { origin, ..last })
+    }
+
+    fn workers_disk(&self) -> Option<FolderDisk> {
+        FolderDisk::open(&Some(self.node_dir(Role::Worker)).filter(|dir| dir.exists())?).ok()
+    }
+
+    /// Absent unless the last launch may go on, and has left its record with the worker.
+    pub fn standing(&self) -> Option<Standing> {
+        let last = self.last_launch().filter(|last| last.may_go_on)?;
+        let state = JobRecord::read(&self.workers_disk()?).ok()??.state;
+        let roster = Some(&state.roster).filter(|roster| roster.launch.id == last.id)?;
+        let released = state.release_since_launch().map(|release| &release.members);
+        let voters = released.or(roster.first_members.as_ref()).unwrap_or(&roster.members);
+        Some(Standing {
+            progress: [roster.generation, state.serial(), roster.version],
+            electorates: [voters.clone(), roster.members.clone()],
+        })
     }
 
     /// Whether the folder's data would keep its nodes out of a launch: it is of another job, or of a later launch,
@@ -180,14 +199,17 @@ impl MachineFolder {
             self.remove_data()
                 .with_context(|| format!("cannot remove the earlier job's data from {shown}"))?;
         }
-        let (current, next) = (self.path.join(LAST_LAUNCH), self.path.join(NEXT_LAST_LAUNCH));
-        let json = serde_json::to_vec(launch)?;
         let mut wait = Wait::new(timeout);
         host::retry_while_disk_is_full(|| {
             wait.go_on(&format!("room on the disk of {shown}"))?;
-            let write = || overwrite(&next, &json)?.sync_data();
-            self.handle.swap_in(&current, &next, write).with_context(|| format!("cannot write in {shown}"))
+            self.record(launch).with_context(|| format!("cannot write in {shown}"))
         })
+    }
+
+    pub fn record(&self, launch: &LastLaunch) -> io::Result<()> {
+        let (current, next) = (self.path.join(LAST_LAUNCH), self.path.join(NEXT_LAST_LAUNCH));
+        let json = serde_json::to_vec(launch)?;
+        self.handle.swap_in(&current, &next, || overwrite(&next, &json)?.sync_data())
     }
 
     /// Writes again what marks the folder as ours, if that has been deleted under the launch. The nodes make their
@@ -202,26 +224,31 @@ impl MachineFolder {
         self.link_socket()
     }
 
+    /// Removes only what the nodes have written. Each one's own lock refuses a folder that holds anything else.
     fn remove_data(&self) -> Result<()> {
-        if self.node_dir(Role::Worker).exists() {
+        let (master, worker) = (self.node_dir(Role::Master), self.node_dir(Role::Worker));
+        if worker.exists() {
             logging::notice(&format!("replacing the data of an earlier job in {}", self.path.display()));
         }
-        for role in NODES_WITH_FOLDERS {
-            let _lock = self.lock_node_dir(role).map_err(|error| match error {
-                ClaimError::Unusable(error) => error.into(),
-                _ => anyhow!("a {role} is running there; stop it, or give another --dir"),
-            })?;
-            fs::remove_dir_all(self.node_dir(role))?;
+        let _locks = (FileLedger::lock(&master)?, FolderDisk::open(&worker)?);
+        fs::remove_dir_all(master)?;
+        fs::remove_dir_all(worker)?;
+        let logs = fs::read_dir(self.path.join(LOGS)).into_iter().flatten().flatten();
+        for log in logs.filter(|entry| entry.file_name().to_str().is_some_and(is_a_nodes_log)) {
+            fs::remove_file(log.path())?;
         }
-        unless_missing(fs::remove_dir_all(self.path.join(LOGS)))?;
         Ok(self.handle.sync()?)
     }
 
     /// Keeps a manifest for the nodes, which a later `reshuffle index` cannot change under them.
     pub fn keep_manifest(&self, from: &Path) -> Result<()> {
-        let own = self.manifest();
+        let (own, from) = (self.manifest(), from.canonicalize()?);
+        // It may be the only one that is left of a corpus as it was.
+        if own.canonicalize().is_ok_and(|own| own == from) {
+            return Ok(());
+        }
         unless_missing(fs::remove_file(&own))
-            .and_then(|()| fs::hard_link(from.canonicalize()?, &own).or_else(|_| copy(from, &own).map(drop)))
+            .and_then(|()| fs::hard_link(&from, &own).or_else(|_| copy(&from, &own).map(drop)))
             .with_context(|| format!("cannot copy the manifest to {}", own.display()))
     }
 
@@ -248,6 +275,12 @@ impl MachineFolder {
 
 fn read_last_launch(path: &Path) -> Option<LastLaunch> {
     serde_json::from_slice(&fs::read(path.join(LAST_LAUNCH)).ok()?).ok().filter(LastLaunch::is_sound)
+}
+
+/// Such as `m0.log` or `w12.log`.
+fn is_a_nodes_log(name: &str) -> bool {
+    let number = name.strip_prefix(['m', 's', 'r', 'w']).and_then(|rest| rest.strip_suffix(".log"));
+    number.is_some_and(|number| number.parse::<u32>().is_ok())
 }
 
 fn unless_missing(removal: io::Result<()>) -> io::Result<()> {

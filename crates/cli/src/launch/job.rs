@@ -23,9 +23,11 @@ impl Origin {
 impl Request {
     /// Whether this may be the line that began that job.
     pub fn is_for(&self, job: Job, origin: Option<&Origin>) -> bool {
-        let is_ours = |Origin { seed, spare, corpus }: &Origin| {
+        let is_ours = |Origin { seed, spare, corpus, typed }: &Origin| {
             (*seed, *spare) == (self.origin.seed, self.origin.spare)
-                && (corpus.is_none() || *corpus == self.origin.corpus)
+                && (corpus.is_none()
+                    || *corpus == self.origin.corpus
+                    || typed.is_some() && *typed == self.origin.typed)
         };
         origin.is_some_and(is_ours) && self.scheme.is_none_or(|scheme| scheme == job.scheme)
     }
@@ -85,7 +87,7 @@ mod tests {
     }
 
     fn origin(corpus: Option<&str>) -> Origin {
-        Origin { seed: 0, spare: 2.0, corpus: corpus.map(Into::into) }
+        Origin { seed: 0, spare: 2.0, corpus: corpus.map(Into::into), typed: None }
     }
 
     /// On version 1 of the corpus `c`, with four machines, and lookahead by default.

@@ -1,7 +1,11 @@
 //! Asking the masters of a launch about it. A worker's credentials are enough for that, and a master's answer,
 //! unlike the head's, is backed by credentials that only trusted machines have.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    io::ErrorKind,
+    net::{SocketAddr, TcpStream},
+    time::Duration,
+};
 
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_wire::{
@@ -34,6 +38,19 @@ impl LastLaunch {
             _ => None,
         });
         ours.collect()
+    }
+
+    /// Whether each master's machine answers that nothing listens there, or has a master of another launch.
+    pub fn are_masters_gone(&self, security: &Security) -> bool {
+        let request = ToMaster::AskLaunch { launch: self.id, worker: self.worker.clone(), has_ended: false };
+        let is_anothers =
+            |answer: &Order| matches!(answer, Order::Launch(report) if report.launch != self.id);
+        self.masters.iter().all(|master| match TcpStream::connect_timeout(master, ASK_WITHIN) {
+            Ok(_) => operator::ask_all(&[master.to_string()], &request, security, ASK_WITHIN)
+                .iter()
+                .any(is_anothers),
+            Err(error) => error.kind() == ErrorKind::ConnectionRefused,
+        })
     }
 
     /// Has the launch end itself, which takes the operator's credentials.

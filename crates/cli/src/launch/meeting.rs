@@ -136,6 +136,7 @@ impl Launch {
             may_run,
             last: self.folder.last_launch().cloned(),
             disk: self.args.disk.limit(),
+            standing: self.folder.standing(),
         })
     }
 

@@ -7,6 +7,7 @@
 //! | `folder` | where this machine keeps its worker's name and samples |
 //! | `meeting`, `rendezvous` | meeting the others, and agreeing on the names and who runs what |
 //! | `prepare`, `job` | which job this is, and whether the launch may begin on this machine |
+//! | `earlier` | whether this machine's last launch could go on beside this one |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | starting the nodes, and restarting them |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
@@ -16,6 +17,7 @@
 //!
 //! What a launch means to the job is in the master's own module of that name.
 
+mod earlier;
 mod flags;
 mod folder;
 mod job;
@@ -35,12 +37,13 @@ mod witness;
 use std::{
     env,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
+use reshuffle_corpus::Location;
 use reshuffle_shell::security::Security;
 use reshuffle_wire::access::Role;
 
@@ -88,8 +91,14 @@ impl Launch {
     pub fn run(&self) -> Result<u8> {
         let mut meeting = self.attend()?;
         let outcome = self.await_start(&mut meeting).and_then(|start| {
-            self.folder.begin(&self.record_of(&start), self.args.launch_timeout)?;
-            Session::start(self, &start, &mut meeting.attendee)?.run()
+            let record = self.record_of(&start);
+            self.folder.begin(&record, self.args.launch_timeout)?;
+            let outcome = Session::start(self, &start, &mut meeting.attendee)?.run();
+            if record.may_go_on && meeting.attendee.have_all_ended() {
+                // This only spares the next launch a doubt.
+                _ = self.folder.record(&LastLaunch { may_go_on: false, ..record });
+            }
+            outcome
         });
         let Meeting { mut attendee, head } = meeting;
         attendee.leave(
@@ -105,21 +114,34 @@ impl Launch {
 
     /// What the folder keeps for the next launch.
     fn record_of(&self, start: &Start) -> LastLaunch {
-        let Start { launch: id, job, worker, members, masters, .. } = start.clone();
+        let Start { launch: id, job, worker, members, masters, follows, .. } = start.clone();
         let (rank, origin, evicts) = (self.place.rank, Some(self.request().origin), self.evicts());
-        LastLaunch { id, job, worker, members, rank, origin, masters, evicts }
+        let has_the_only_master = masters.len() == 1 && start.roles.has_first_master();
+        let (may_go_on, has_etcd) = (evicts && !has_the_only_master, self.args.has_etcd());
+        LastLaunch { id, job, worker, members, rank, origin, masters, evicts, may_go_on, has_etcd, follows }
     }
 
-    /// Whether the launch goes on without a machine that is lost. That machine may be in a later launch by now, behind
-    /// a cut, so it does only if the user has asked for that, or if etcd keeps the two from both going on.
+    /// Whether the launch goes on without a machine that is lost. Later launches must then rule this one out, so it
+    /// does only if the user has asked for that, or if etcd keeps the two from both going on.
     fn evicts(&self) -> bool {
         !self.place.machines.is_fixed() || self.args.masters > 1 || self.args.has_etcd()
     }
 
     fn request(&self) -> Request {
         let (job, corpus) = (&self.args.job, Origin::corpus_of(&self.corpus().to_record(Path::new(""))));
-        let origin = Origin { seed: job.seed, spare: job.spare, corpus: Some(corpus) };
+        let origin =
+            Origin { seed: job.seed, spare: job.spare, corpus: Some(corpus), typed: self.corpus_as_typed() };
         Request { origin, scheme: job.scheme, accepts_changes: self.args.new_job }
+    }
+
+    /// As [`Origin::corpus_of`], but with no link followed, not even on the way to the shell's working directory.
+    fn corpus_as_typed(&self) -> Option<String> {
+        let Location::Folder(path) = &self.args.corpus else { return None };
+        let here = env::current_dir().unwrap_or_default();
+        let shells =
+            env::var_os("PWD").map(PathBuf::from).filter(|it| it.canonicalize().is_ok_and(|it| it == here));
+        let location = Location::Folder(shells.unwrap_or(here).join(path).components().collect());
+        Some(Origin::corpus_of(&CorpusSpec { location, ..self.corpus() }.to_record(Path::new(""))))
     }
 
     fn corpus(&self) -> CorpusSpec {

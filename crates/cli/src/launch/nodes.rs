@@ -19,7 +19,7 @@ use crate::{
 };
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// A node that has run for this long was well, so its next restart is prompt again.
 const HEALTHY_AFTER: Duration = Duration::from_secs(30);
 const NEVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);

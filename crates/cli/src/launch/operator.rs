@@ -30,12 +30,16 @@ use crate::cluster::announce_when_blocked;
 /// The first looks come sooner, since the command waits for them.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A machine that has no master and hears the head looks only at each so many turns.
+const TURNS_BETWEEN_IDLE_LOOKS: u32 = 5;
 
 /// How things stand on this machine.
 #[derive(Clone, Default)]
 pub struct Situation {
     pub roll: Roll,
     pub has_begun: bool,
+    pub is_command_running: bool,
+    /// The command has ended, and the launcher puts no other in its place.
     pub has_ended: bool,
     pub is_head_silent: bool,
 }
@@ -45,12 +49,13 @@ pub struct Look {
     pub reports: Vec<LaunchReport>,
     /// Only a master's machine may read it.
     pub status: Option<Status>,
+    /// They have been told that the command has ended.
+    pub has_told_of_end: bool,
 }
 
 pub struct Lookout {
     situation: Arc<Mutex<Situation>>,
-    /// `None` stands for a look that was not needed.
-    looks: Receiver<Option<Look>>,
+    looks: Receiver<Look>,
 }
 
 impl Lookout {
@@ -61,16 +66,24 @@ impl Lookout {
         let (shared, (send, looks)) = (Arc::<Mutex<Situation>>::default(), mpsc::channel());
         let situation = shared.clone();
         thread::spawn(move || {
-            let mut pause = FIRST_PAUSE;
-            loop {
+            let (mut pause, mut has_told_of_end) = (FIRST_PAUSE, false);
+            for turn in 0.. {
                 thread::sleep(record.pause(pause));
                 pause = (pause * 5 / 4).min(LOOK_EVERY);
                 let now = shared.lock().expect("nothing panics under it").clone();
-                let is_needed = operator.is_some() || !now.has_begun || now.is_head_silent;
-                let look = is_needed.then(|| Look {
+                let is_needed = operator.is_some()
+                    || !now.has_begun
+                    || now.is_head_silent
+                    || now.has_ended != has_told_of_end;
+                if !is_needed && turn % TURNS_BETWEEN_IDLE_LOOKS != 0 {
+                    continue;
+                }
+                has_told_of_end = now.has_ended;
+                let look = Look {
+                    has_told_of_end,
                     reports: record.ask_masters(&security, now.has_ended),
                     status: operator.as_mut().and_then(|operator| operator.look(&now.roll)),
-                });
+                };
                 if send.send(look).is_err() {
                     return;
                 }
@@ -80,7 +93,7 @@ impl Lookout {
     }
 
     /// Takes how things stand, and returns the next look if there has been one.
-    pub fn exchange(&self, situation: &Situation) -> Option<Option<Look>> {
+    pub fn exchange(&self, situation: &Situation) -> Option<Look> {
         self.situation.lock().expect("nothing panics under it").clone_from(situation);
         self.looks.try_recv().ok()
     }

@@ -14,6 +14,7 @@ use reshuffle_wire::{access::Role, control::LaunchId};
 
 use super::{
     Launch,
+    earlier::Earlier,
     meeting::{LOOK_UP_EVERY, Meeting},
     rendezvous::{
         Attendee,
@@ -32,8 +33,7 @@ const MAX_LEAD_MS: LaunchId = 365 * 24 * 3600 * 1000;
 /// What this machine has worked out for itself.
 #[derive(Default)]
 struct Findings {
-    /// Its last launch cannot go on beside this one.
-    is_clear: bool,
+    earlier: Earlier,
     manifest: Option<Manifest>,
     job: Option<Job>,
     master_port: Option<u16>,
@@ -50,8 +50,8 @@ impl Launch {
         self.folder.check_is_ours_alone()?;
         let record = self.record_of(&start);
         let is_rival = |last: &&LastLaunch| last.job == start.job && last.id != start.launch;
-        if let Some(last) = self.folder.last_launch().filter(is_rival).filter(|_| !found.is_clear) {
-            self.wait_while(&mut meeting.attendee, last, || self.objection_to(last))?;
+        if let Some(last) = self.folder.last_launch().filter(is_rival) {
+            self.wait_while(&mut meeting.attendee, last, || found.earlier.objection(self, last))?;
         }
         if self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master) {
             let awaited = format!("a master to answer, at {}", start.master_list());
@@ -67,17 +67,31 @@ impl Launch {
         // Absent while others index the corpus, which may rightly take hours.
         let mut awaited = Some(head.clone());
         let (mut wait, mut looked_up_at) = (Wait::new(self.args.launch_timeout), Instant::now());
+        let last =
+            self.folder.last_launch().filter(|last| self.request().is_for(last.job, last.origin.as_ref()));
+        let mut to_prepare = None;
         loop {
             match meeting.attendee.next() {
                 Some(FromHead::Start(start)) => return Ok(*start),
                 Some(FromHead::Abort(line)) => bail!("{line}"),
-                Some(FromHead::Wait(line)) => awaited = Some(line + self.note_on_loopback(meeting)),
-                Some(FromHead::Prepare(preparation)) => {
-                    awaited = None;
-                    let stage = self.prepare(&preparation, found, meeting.head.is_some())?;
-                    meeting.attendee.report(stage);
+                Some(FromHead::Wait(line)) => {
+                    (awaited, to_prepare) = (Some(line + self.note_on_loopback(meeting)), None)
                 }
-                _ => {}
+                Some(FromHead::Prepare(preparation)) => {
+                    found.earlier.set_doubt(preparation.is_last_launch_in_doubt);
+                    to_prepare = Some(preparation);
+                }
+                Some(_) => {}
+                None if to_prepare.is_none() => {}
+                // Now, and not after the start: with etcd, a new master takes the job over as soon as it runs.
+                None => {
+                    awaited = last.map(|last| found.earlier.objection(self, last)).transpose()?.flatten();
+                    if let Some(preparation) = to_prepare.take_if(|_| awaited.is_none()) {
+                        meeting.attendee.report(self.prepare(&preparation, found, meeting.head.is_some())?);
+                    } else if let Some(last) = last {
+                        thread::sleep(last.pause(ASK_AGAIN_AFTER));
+                    }
+                }
             }
             let silence = meeting.attendee.silence();
             if silence >= LOOK_UP_EVERY && looked_up_at.elapsed() >= LOOK_UP_EVERY {
@@ -99,20 +113,8 @@ impl Launch {
     }
 
     fn prepare(&self, preparation: &Preparation, found: &mut Findings, is_head: bool) -> Result<Stage> {
-        let Preparation { roles, earlier_jobs, machines, round, disks } = preparation;
+        let Preparation { roles, earlier_jobs, machines, round, disks, .. } = preparation;
         let (request, last) = (self.request(), self.folder.last_launch());
-        // Now, and not after the start: with etcd, a new master takes the job over as soon as it runs.
-        if let Some(last) =
-            last.filter(|last| !found.is_clear && request.is_for(last.job, last.origin.as_ref()))
-        {
-            let mut wait = Wait::new(self.args.launch_timeout);
-            // The head's words keep meanwhile, and none of them can be to start.
-            while let Some(awaited) = self.objection_to(last)? {
-                wait.go_on(&awaited)?;
-                thread::sleep(last.pause(ASK_AGAIN_AFTER));
-            }
-            found.is_clear = true;
-        }
         if !roles.reads_the_corpus() {
             return Ok(Stage::Ready);
         }
@@ -152,25 +154,6 @@ impl Launch {
             self.keep(manifest)?;
         }
         Ok(Stage::Prepared { job, master_port: found.master_port, round: *round })
-    }
-
-    /// What to wait for, if this machine's last launch could go on beside a new one. An epoch would then have a
-    /// membership in each. Trials share their job's id, so the earlier launch is stopped only on the user's word.
-    fn objection_to(&self, last: &LastLaunch) -> Result<Option<String>> {
-        let reports = last.ask_masters(&self.security, false);
-        if reports.is_empty() {
-            return Ok(None);
-        }
-        let earlier =
-            format!("an earlier launch of this job to end, at {}", last.master_addresses().join(","));
-        if self.args.replace && self.args.security.has(Role::Operator)? {
-            last.ask_to_end(&self.args.security.load(&[Role::Operator])?);
-            return Ok(Some(earlier));
-        }
-        let needs_this_machine = !last.evicts && reports.iter().all(|report| report.misses_worker);
-        let remedy = "stop it there, or give --replace, which needs the operator's credentials on this machine; \
-                      for a trial beside it, give another --dir";
-        Ok((!needs_this_machine).then(|| format!("{earlier}; {remedy}")))
     }
 
     fn wait_while(

@@ -12,7 +12,7 @@ use reshuffle_folder::write_output;
 use reshuffle_node::Time;
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
-use rustix::process::Signal;
+use rustix::process::{Signal, geteuid};
 
 use super::{
     Launch,
@@ -52,6 +52,7 @@ pub struct Session<'a> {
     /// When a master last knew of a command that runs, and whether the last to answer knew of none.
     others_ran_at: Time,
     have_all_ended: bool,
+    has_told_of_end: bool,
     /// The latest from a master that led. The others' machines may have left by the time of the report.
     status: Option<Status>,
 }
@@ -79,10 +80,11 @@ impl<'a> Session<'a> {
             nodes: Nodes::start(launch, start)?,
             lookout: Lookout::start(launch, start)?,
             situation: Situation::default(),
-            stalls: Stalls::new(launch),
+            stalls: Stalls::new(launch, start),
             awaited: Some(format!("a master to answer, at {}", start.master_list())),
             others_ran_at: Time::ZERO,
             have_all_ended: false,
+            has_told_of_end: false,
             status: None,
         })
     }
@@ -100,7 +102,7 @@ impl<'a> Session<'a> {
                 return Ok(signal.exit_code());
             }
         }
-        self.situation.has_begun = true;
+        (self.situation.has_begun, self.situation.is_command_running) = (true, true);
         self.attendee.report(Stage::Running);
         let mut keeper = Keeper::start(&self.launch.args.command, self.variables()?)?;
         let outcome = match self.await_command(&mut keeper) {
@@ -153,6 +155,10 @@ impl<'a> Session<'a> {
         variables.push(("RESHUFFLE_SOCKET", path_text(&self.launch.folder.socket)?));
         // Lets ranks tell that they are of separate launches.
         variables.push(("RESHUFFLE_LAUNCH_ID", self.start.head.to_string()));
+        // For a command that changes its user.
+        variables.push(("RESHUFFLE_WORKER_USER", geteuid().as_raw().to_string()));
+        // Ties a checkpoint to its job.
+        variables.push(("RESHUFFLE_JOB_ID", self.start.job.id.to_string()));
         variables.push(("RESHUFFLE_MASTER", self.start.master_list()));
         Ok(variables)
     }
@@ -174,14 +180,13 @@ impl<'a> Session<'a> {
         self.nodes.keep_running()?;
         self.situation.is_head_silent = self.attendee.silence() >= LEAVE_WITHIN;
         let Some(look) = self.lookout.exchange(&self.situation) else { return Ok(()) };
-        let verdict = self.stalls.verdict(self.attendee.now(), look.as_ref(), &self.situation);
-        if let Some(look) = look {
-            self.take_look(look);
-        }
+        let verdict = self.stalls.verdict(self.attendee.now(), &look, &self.situation);
+        self.take_look(look);
         verdict.map_or(Ok(()), |line| Err(anyhow!(line)))
     }
 
-    fn take_look(&mut self, Look { reports, status }: Look) {
+    fn take_look(&mut self, Look { reports, status, has_told_of_end }: Look) {
+        self.has_told_of_end = has_told_of_end;
         self.take_status(status);
         let Some(best) = reports.iter().min_by_key(|report| report.awaited.is_some()) else { return };
         self.awaited.clone_from(&best.awaited);
@@ -232,13 +237,16 @@ impl<'a> Session<'a> {
         if self.report_path().is_some() {
             self.ask_for_status();
         }
-        self.situation.has_ended = true;
+        let is_for_good = code == 0 || self.launch.place.machines.is_fixed();
+        (self.situation.is_command_running, self.situation.has_ended) = (false, is_for_good);
         self.attendee.report(if code == 0 { Stage::Succeeded } else { Stage::Failed });
-        if code != 0 {
+        if !is_for_good {
             // So that it can be evicted, if the launcher goes on without this machine.
             self.nodes.stop_worker();
         }
-        while self.may_be_needed(code) {
+        // The masters must not take this machine for lost, and go on without it.
+        let must_tell = code != 0 && is_for_good && self.launch.evicts();
+        while self.may_be_needed(code) || must_tell && !self.has_told_of_end {
             if let Err(error) = self.tend() {
                 logging::warning(&format!("{error:#}"));
                 return self.attendee.leave(Stage::Broken(format!("{error:#}")));

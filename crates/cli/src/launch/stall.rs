@@ -1,5 +1,5 @@
 //! Noticing that the launch can never go on, so that no `run` waits for ever. This needs no head: every master's
-//! machine judges by the job's status, and while the head is silent the others judge by whether a master answers.
+//! machine judges by the job's status, and every machine by whether a master answers and hears its worker.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -12,7 +12,7 @@ use reshuffle_wire::{
 use super::{
     Launch,
     operator::{Look, Situation},
-    rendezvous::protocol::Settings,
+    rendezvous::protocol::{Settings, Start},
 };
 
 /// A trainer that has only just asked may be about to give up by itself.
@@ -25,16 +25,18 @@ pub struct Stalls {
     launch_timeout: Duration,
     /// How long trainers may wait for a member that is away.
     member_timeout: Duration,
-    /// How long they may wait for one whose command has ended. An eviction must not come first, and hide that.
+    /// How long they may wait for one whose command has ended. A master that has restarted since may evict that.
     deadlock_timeout: Duration,
     /// The roles, besides masters and workers, that the launch's own machines fill.
     own_roles: Vec<Role>,
+    /// The workers of the masters' machines.
+    beside_masters: Vec<String>,
     /// Each reason to end the launch that has held at every look since that time.
     since: BTreeMap<String, Time>,
 }
 
 impl Stalls {
-    pub fn new(launch: &Launch) -> Self {
+    pub fn new(launch: &Launch, start: &Start) -> Self {
         let (launch_timeout, evict_after) = (launch.args.launch_timeout, launch.args.job.evict_after);
         let member_timeout = match launch.evicts() {
             true => launch_timeout.max(evict_after + EVICTION_SLACK),
@@ -47,20 +49,21 @@ impl Stalls {
             member_timeout,
             deadlock_timeout: DEADLOCK_AFTER.min(evict_after / 4),
             own_roles: counts.into_iter().filter_map(|(role, count)| (count > 0).then_some(role)).collect(),
+            beside_masters: start.beside_masters.clone(),
             since: BTreeMap::new(),
         }
     }
 
     /// Why the launch must end, if it must.
-    pub fn verdict(&mut self, now: Time, look: Option<&Look>, situation: &Situation) -> Option<String> {
-        let reasons = look.map(|look| self.reasons(look, situation)).unwrap_or_default();
+    pub fn verdict(&mut self, now: Time, look: &Look, situation: &Situation) -> Option<String> {
+        let reasons = self.reasons(look, situation);
         let since = |line: &String| self.since.get(line).copied().unwrap_or(now);
         self.since = reasons.iter().map(|(line, _)| (line.clone(), since(line))).collect();
         reasons.into_iter().find(|(line, limit)| now >= self.since[line] + *limit).map(|(line, _)| line)
     }
 
     /// Each with the time for which it must hold.
-    fn reasons(&self, Look { reports, status }: &Look, situation: &Situation) -> Vec<(String, Duration)> {
+    fn reasons(&self, Look { reports, status, .. }: &Look, situation: &Situation) -> Vec<(String, Duration)> {
         if reports.iter().any(|report| report.is_replaced) {
             return vec![("a later launch of this job has replaced this one".into(), Duration::ZERO)];
         }
@@ -78,8 +81,22 @@ impl Stalls {
         if situation.is_head_silent {
             ended.extend(reports.iter().flat_map(|report| &report.ended));
         }
-        let silent = if situation.is_head_silent { &[][..] } else { &situation.roll.silent };
-        status.as_ref().map(|status| self.why_trainers_wait(status, &ended, silent)).unwrap_or_default()
+        let silent = match situation.is_head_silent {
+            true => reports.iter().map(|report| &report.silent[..]).min_by_key(|it| it.len()).unwrap_or(&[]),
+            false => &situation.roll.silent,
+        };
+        let mut reasons =
+            status.as_ref().map(|status| self.why_trainers_wait(status, &ended, silent)).unwrap_or_default();
+        if situation.is_command_running && reports.iter().all(|report| report.is_worker_silent) {
+            let line = "no master has heard this machine's worker for --launch-timeout; see its log";
+            reasons.push((line.into(), self.launch_timeout));
+        }
+        // Only a master's machine sees what trainers wait for.
+        if situation.is_head_silent && self.beside_masters.iter().all(|name| silent.contains(name)) {
+            let line = format!("`run` is silent on every master's machine; {REMEDY}");
+            reasons.push((line, self.launch_timeout));
+        }
+        reasons
     }
 
     fn why_trainers_wait(

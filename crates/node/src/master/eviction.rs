@@ -44,8 +44,11 @@ impl Master {
     /// Evicts the members that have been silent for too long, or notes why it must not.
     pub(super) fn evict(&mut self, now: Time, out: &mut Outbox) {
         let is_overdue = |slot: &WorkerSlot| !slot.is_live(now) && slot.silence >= self.evict_after;
-        let overdue: Vec<_> =
-            self.members().filter(|(_, slot)| is_overdue(slot)).map(|(name, _)| name.clone()).collect();
+        let overdue: Vec<_> = self
+            .members()
+            .filter(|(name, slot)| is_overdue(slot) && !self.has_command_ended(name))
+            .map(|(name, _)| name.clone())
+            .collect();
         let hears_majority = self.hears_majority(now);
         let objection = if hears_majority {
             self.lack_of_disk(&overdue)

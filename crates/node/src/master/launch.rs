@@ -8,7 +8,10 @@
 //! The machines that were left out may still be running. Their nodes are turned away, and what their disks
 //! remember no longer counts, even if they went on to later releases. See `journal/a-launch-is-an-act.md`.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
@@ -19,18 +22,34 @@ use reshuffle_wire::{
 use super::Master;
 use crate::{Outbox, Time, names::some_of};
 
+/// Each `reshuffle run` asks well within these two together.
+const RUN_SILENT_AFTER: Duration = Duration::from_secs(10);
+const LATER_FOR_EACH_MACHINE: Duration = Duration::from_millis(50);
+
 /// The launch that a master was started for.
 pub struct OwnLaunch {
     pub id: LaunchId,
     pub members: Membership,
-    /// The master only passes these two on, from one `reshuffle run` to the others. Both are said again and again.
+    /// The master passes these two on, from one `reshuffle run` to the others.
     ended: BTreeSet<String>,
     is_replaced: bool,
+    /// When the `run` of each member's machine last asked, or was first missed.
+    asked_at: BTreeMap<String, Time>,
 }
 
 impl OwnLaunch {
     pub fn new(id: LaunchId, members: Membership) -> Self {
-        Self { id, members, ended: BTreeSet::new(), is_replaced: false }
+        Self { id, members, ended: BTreeSet::new(), is_replaced: false, asked_at: BTreeMap::new() }
+    }
+
+    /// Notes that one machine has asked, and returns the members, present or first, whose machines no longer do.
+    fn silent_runs(&mut self, now: Time, asker: &str, members: &Membership) -> Vec<String> {
+        let names: BTreeSet<_> = members.names().iter().chain(self.members.names()).collect();
+        self.asked_at.retain(|name, _| name != asker && names.contains(name));
+        let patience = RUN_SILENT_AFTER + LATER_FOR_EACH_MACHINE * members.count();
+        let is_silent =
+            |name: &&String| now >= *self.asked_at.entry(name.to_string()).or_insert(now) + patience;
+        names.into_iter().filter(is_silent).cloned().collect()
     }
 }
 
@@ -65,7 +84,9 @@ impl Master {
                 (!is_seated).then(|| "this machine's worker to be made a member".into())
             });
         let misses_worker = is_member && slot.is_none_or(|slot| slot.link.is_none());
+        let (is_worker_silent, mut silent) = (!self.hears(now, &worker), Vec::new());
         if let Some(own) = self.launch.as_mut().filter(|own| own.id == theirs) {
+            silent = own.silent_runs(now, &worker, &roster.members);
             own.ended.remove(&worker);
             own.ended.extend((has_ended && slot.is_some()).then_some(worker));
         }
@@ -78,10 +99,18 @@ impl Master {
             launch: own.map_or(0, |own| own.id),
             awaited,
             misses_worker,
+            is_worker_silent,
+            silent,
             last_at_work: at_work.map(|(_, slot)| now.saturating_sub(slot.heard_at)).min(),
             ended: ended.into_iter().collect(),
             is_replaced: own.is_some_and(|own| own.is_replaced),
         }
+    }
+
+    /// Whether the command on that worker's machine has ended for good. The launch must then end if trainers wait
+    /// for it, which an eviction would hide.
+    pub(super) fn has_command_ended(&self, worker: &str) -> bool {
+        self.launch.as_ref().is_some_and(|own| own.ended.contains(worker))
     }
 
     pub(super) fn end_launch(&mut self, theirs: LaunchId) {

@@ -12,6 +12,7 @@ use reshuffle_wire::control::LaunchId;
 use super::protocol::{Arrival, EarlierJob, LastLaunch, NodeKind, Roles, Settings};
 
 const CLOCKS_AGREE_WITHIN_MS: LaunchId = 24 * 3600 * 1000;
+const REMEMBERED_LAUNCHES: usize = 32;
 
 /// Gives each kind of node to the first machines that have its credentials, or says which are lacking.
 pub fn roles(machines: &[&Arrival], settings: &Settings) -> Result<Vec<Roles>, String> {
@@ -108,6 +109,37 @@ pub fn launch_id(machines: &[&Arrival], job: JobId, clock: LaunchId) -> LaunchId
     let vouched = [Some(clock), id_of(&machines[0]), known.get(1).copied()].into_iter().flatten().max();
     let believed = known.into_iter().find(|&id| id <= vouched.unwrap_or(clock) + CLOCKS_AGREE_WITHIN_MS);
     clock.max(believed.unwrap_or(0) + 1)
+}
+
+/// The launches that these machines remember, and that may go on without them.
+///
+/// Each release takes more than half of the members of the one before. So a launch is ruled out if half of those are
+/// here, and half of those whom the next release would be for, by the latest record that any of them has.
+pub fn launches_in_doubt(machines: &[&Arrival]) -> BTreeSet<LaunchId> {
+    let mut launches = BTreeMap::<_, Vec<_>>::new();
+    for (machine, last) in machines.iter().filter_map(|it| Some((it, it.last.as_ref()?))) {
+        launches.entry(last.id).or_default().push((last, machine.standing.as_ref()));
+    }
+    let followed: BTreeSet<_> = launches.values().flat_map(|here| here[0].0.follows.clone()).collect();
+    launches.retain(|id, here| {
+        let names: BTreeSet<_> = here.iter().map(|(last, _)| &last.worker).collect();
+        let is_half_here = |voters: &Membership| {
+            voters.names().iter().filter(|name| names.contains(name)).count() * 2 >= voters.names().len()
+        };
+        let lacks_a_majority = match here.iter().filter_map(|it| it.1).max_by_key(|it| it.progress) {
+            Some(latest) => latest.electorates.iter().all(is_half_here),
+            None => is_half_here(&here[0].0.members),
+        };
+        here.iter().all(|(last, _)| last.may_go_on) && !followed.contains(id) && !lacks_a_majority
+    });
+    launches.into_keys().collect()
+}
+
+/// The launches of the job that these machines have ruled out, now or before.
+pub fn launches_followed(machines: &[&Arrival], job: JobId) -> Vec<LaunchId> {
+    let remembered = machines.iter().filter_map(|machine| machine.last_launch_of(job));
+    let ids: BTreeSet<_> = remembered.flat_map(|last| last.follows.iter().chain([&last.id])).collect();
+    ids.into_iter().rev().take(REMEMBERED_LAUNCHES).copied().collect()
 }
 
 /// The jobs that the machines' folders hold.

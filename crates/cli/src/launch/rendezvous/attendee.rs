@@ -40,6 +40,7 @@ pub struct Attendee {
     heard_at: Time,
     looked_at: Time,
     is_dismissed: bool,
+    have_all_ended: bool,
 }
 
 impl Attendee {
@@ -73,6 +74,7 @@ impl Attendee {
             heard_at: Time::ZERO,
             looked_at: Time::ZERO,
             is_dismissed: false,
+            have_all_ended: false,
         })
     }
 
@@ -94,13 +96,18 @@ impl Attendee {
         self.looked_at = self.clock.read(self.began_at.elapsed());
         let news = self.news.try_recv().inspect_err(|_| thread::sleep(TICK)).ok()?;
         self.heard_at = self.looked_at;
-        self.is_dismissed |= matches!(news, FromHead::Over | FromHead::Abort(_));
+        self.is_dismissed |= matches!(news, FromHead::Over | FromHead::AllEnded | FromHead::Abort(_));
+        self.have_all_ended |= news == FromHead::AllEnded;
         Some(news)
     }
 
     /// Whether the head has said its last word.
     pub fn is_dismissed(&self) -> bool {
         self.is_dismissed
+    }
+
+    pub fn have_all_ended(&self) -> bool {
+        self.have_all_ended
     }
 
     /// Reports a last stage, and gives the head a moment to hear of it.
@@ -172,7 +179,7 @@ impl Machine for HeadLink {
             FromHead::Start(start) => {
                 (self.launch, self.needs_the_head) = (Some(start.launch), start.needs_the_head)
             }
-            FromHead::Over | FromHead::Abort(_) => {
+            FromHead::Over | FromHead::AllEnded | FromHead::Abort(_) => {
                 out.close(link);
                 (self.link, self.deadline) = (None, Time::MAX);
             }

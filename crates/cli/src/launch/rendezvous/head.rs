@@ -148,12 +148,22 @@ impl Head {
         let roles = assignment::roles(&arrivals, &self.settings)?;
         let earlier_jobs = assignment::earlier_jobs(&arrivals);
         let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
-        for ((link, _), roles) in machines.iter().zip(&roles) {
+        let in_doubt = assignment::launches_in_doubt(&arrivals);
+        for ((link, caller), roles) in machines.iter().zip(&roles) {
+            let is_last_launch_in_doubt =
+                caller.arrival.last.as_ref().is_some_and(|last| in_doubt.contains(&last.id));
             let (roles, earlier_jobs) = (roles.clone(), earlier_jobs.clone());
             let disks = arrivals.iter().filter(|_| roles.has_first_master()).map(|it| it.disk).collect();
             answers.push((
                 *link,
-                FromHead::Prepare(Preparation { roles, earlier_jobs, machines: count, round, disks }),
+                FromHead::Prepare(Preparation {
+                    roles,
+                    earlier_jobs,
+                    machines: count,
+                    round,
+                    disks,
+                    is_last_launch_in_doubt,
+                }),
             ));
         }
         let Some(job) = agreed_job(&machines, &roles, round)? else { return Ok(None) };
@@ -225,7 +235,7 @@ fn participants(
     let names = assignment::names(&arrivals, job.id)?;
     let members = Membership::new(&names).map_err(|error| error.to_string())?;
     let launch = assignment::launch_id(&arrivals, job.id, now.as_millis() as LaunchId);
-    let head = arrivals[0].incarnation;
+    let (head, follows) = (arrivals[0].incarnation, assignment::launches_followed(&arrivals, job.id));
 
     // Many machines know their own name as a loopback address.
     let seen_by_others = arrivals.iter().map(|machine| machine.head_address).find(|it| !it.is_loopback());
@@ -241,11 +251,24 @@ fn participants(
     });
     let (masters, needs_the_head): (Vec<_>, _) =
         (masters.collect(), !(1..machines.len()).any(|at| has_master(&at)));
+    let beside_masters: Vec<_> = (0..machines.len()).filter(has_master).map(|at| names[at].clone()).collect();
 
     let each = arrivals.into_iter().zip(names).zip(addresses).zip(roles);
     let participants = each.map(|(((arrival, worker), address), roles)| {
-        let (members, masters) = (members.clone(), masters.clone());
-        let start = Start { launch, job, members, masters, needs_the_head, head, worker, address, roles };
+        let (members, masters, follows) = (members.clone(), masters.clone(), follows.clone());
+        let start = Start {
+            launch,
+            job,
+            members,
+            masters,
+            beside_masters: beside_masters.clone(),
+            needs_the_head,
+            head,
+            follows,
+            worker,
+            address,
+            roles,
+        };
         Participant::new(now, arrival, start)
     });
     Ok(participants.collect())

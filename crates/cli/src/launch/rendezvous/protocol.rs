@@ -35,6 +35,8 @@ pub enum FromHead {
     Roll(Roll),
     /// Nobody needs this machine any more.
     Over,
+    /// The same, and every machine has said that its command has ended.
+    AllEnded,
     /// The launch cannot go on, for this reason.
     Abort(String),
     /// This head is not that of the machine's launch, and its own launch does not take that one's place.
@@ -53,6 +55,9 @@ pub struct Preparation {
     /// Of all those machines, for the one that has the first master.
     #[serde(default)]
     pub disks: Vec<DiskLimit>,
+    /// The machine's last launch may go on without all those that have come.
+    #[serde(default)]
+    pub is_last_launch_in_doubt: bool,
 }
 
 /// One `reshuffle run`.
@@ -72,6 +77,17 @@ pub struct Arrival {
     pub last: Option<LastLaunch>,
     #[serde(default)]
     pub disk: DiskLimit,
+    #[serde(default)]
+    pub standing: Option<Standing>,
+}
+
+/// How far a machine's last launch had come, by its worker's record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    /// The roster's generation, the last release's serial, and the roster's version.
+    pub progress: [u64; 3],
+    /// Who voted then, and who would after the next release.
+    pub electorates: [Membership; 2],
 }
 
 /// What all machines of a launch must agree on.
@@ -141,6 +157,9 @@ pub struct Origin {
     pub spare: f64,
     /// Its location and selection. Of the folders of 0.1.0, only a master's says.
     pub corpus: Option<String>,
+    /// The same for a path, with no link followed. A link may lead to another corpus by now.
+    #[serde(default)]
+    pub typed: Option<String>,
 }
 
 /// A job that the folders of so many machines hold.
@@ -166,6 +185,14 @@ pub struct LastLaunch {
     /// Whether it goes on without a machine that is lost.
     #[serde(default)]
     pub evicts: bool,
+    /// It evicts, has a master on another machine, and is not known to have ended.
+    #[serde(default)]
+    pub may_go_on: bool,
+    #[serde(default)]
+    pub has_etcd: bool,
+    /// The latest of the job's launches that had been ruled out when it began.
+    #[serde(default)]
+    pub follows: Vec<LaunchId>,
 }
 
 impl LastLaunch {
@@ -206,11 +233,17 @@ pub struct Start {
     pub job: Job,
     pub members: Membership,
     pub masters: Vec<SocketAddr>,
+    /// The workers of the masters' machines.
+    #[serde(default)]
+    pub beside_masters: Vec<String>,
     /// The job cannot outlive the head, which has every master.
     pub needs_the_head: bool,
     /// The head's incarnation. Launches that know nothing of each other may have one id, but not one head.
     #[serde(default)]
     pub head: u64,
+    /// See [`LastLaunch::follows`].
+    #[serde(default)]
+    pub follows: Vec<LaunchId>,
     /// These are the machine's own.
     pub worker: String,
     pub address: IpAddr,

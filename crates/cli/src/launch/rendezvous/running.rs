@@ -185,7 +185,8 @@ impl Running {
             machine.stage == Stage::Running && !machine.is_gone(now) && now < machine.heard_at + patience
         };
         if !machines().any(is_at_work) {
-            return Some(FromHead::Over);
+            let is_any_unheard = machines().any(|machine| machine.stage == Stage::Running);
+            return Some(if is_any_unheard { FromHead::Over } else { FromHead::AllEnded });
         }
         // A launch takes effect only with all the machines that it was started for.
         let needs_all = self.count.is_fixed() || !machines().any(|machine| machine.has_begun);
