@@ -26,7 +26,7 @@ def remember_job(socket: str, part: "Slice") -> None:
 
 
 def _job_of(members: Iterable[str]) -> str:
-    """If the process trains in several jobs and `members` is no slice's own list, all of them, with commas."""
+    """For a process that trains in several, all of them with commas, unless `members` is a slice's own."""
     if owner := next((part for part in list(_slices) if vars(part).get("members") is members), None):
         return owner.job
     running = {job for socket, job in _jobs.copy().items() if _listens(socket)}
