@@ -13,3 +13,12 @@ causes also have tests of their own: in `worker/receive/tests.rs`, `tests/sent_b
 
 Other changes then moved seed 699 onto a sixth cause. A fetch's end waited for room and for its turn like a block, and then behind the relay's whole queue a second time. A worker that had lost the
 sample could ask again only after 11 s. The end now leaves with the last block, at no cost: `a_fetchs_end_leaves_with_its_last_burst_though_that_fills_the_window`.
+
+## Parity that was lost for all
+
+In seed 1031010309, 62 workers under multicast had no slices after two minutes, and so in 23 of 24 runs of that job. They were slow, and not stuck. The fabric lost half of all datagrams, in runs, for all receivers at once.
+A block of one datagram got one shard of parity, and then one more. If both were lost, every receiver asked for the block over its own connection, so it crossed the link 62 times. That befell a quarter of the blocks.
+
+Now the sender counts who has asked. From the second round of parity on, it adds a spare shard for every eight of them, up to 16 (`wire/src/repair/sent.rs`). That costs at most an eighth of the copies that it is likely to save, in each round, and
+nothing where fewer than eight have asked, as under `ring`. More rounds of parity would have made a worker that multicast does not reach wait longer.
+The test is `a_short_run_of_losses_is_not_repaired_for_each_of_many_receivers`, in `wire/src/repair/tests.rs`.

@@ -11,6 +11,11 @@ use crate::{
     relay::frames_head,
 };
 
+/// A receiver whose parity is lost twice asks for the frames themselves, and a full queue loses a datagram for all
+/// receivers at once. So where many have asked, parity after the first comes with a spare shard for every so many.
+const REQUESTS_PER_SPARE_SHARD: u16 = 8;
+const MAX_SPARE_SHARDS: u16 = 16;
+
 /// Who should hear a repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RepairRecipients {
@@ -31,6 +36,8 @@ pub struct SentBlock {
     message: Bytes,
     /// How many parity shards have been sent.
     parity_sent: u16,
+    /// How many have asked for its first parity.
+    requests: u16,
 }
 
 impl SentBlock {
@@ -47,7 +54,7 @@ impl SentBlock {
         for (shard, content) in (0..).zip(block.chunks(sharding.shard_bytes)) {
             Frame::write(&mut message, id, sharding, shard, content);
         }
-        Self { id, sharding, message: pool.share(message), parity_sent: 0 }
+        Self { id, sharding, message: pool.share(message), parity_sent: 0, requests: 0 }
     }
 
     pub fn message(&self) -> &Bytes {
@@ -78,6 +85,7 @@ impl SentBlock {
 
     /// A message of frames, or nothing if what was asked for is already on its way.
     pub fn repair(&mut self, request: &RepairRequest, mode: RepairMode) -> Option<(RepairRecipients, Bytes)> {
+        self.requests = self.requests.saturating_add(u16::from(request.parity_from == 0));
         match self.repair_kind(request, mode).filter(|_| !self.message.is_empty())? {
             RepairKind::Resend => {
                 let shards = request.missing.iter().map(|&shard| (shard, self.original(shard)));
@@ -110,7 +118,10 @@ impl SentBlock {
         if mode == RepairMode::Resend || end > self.sharding.parities() {
             return Some(RepairKind::Resend);
         }
-        (end > self.parity_sent).then_some(RepairKind::ParityUpTo(end))
+        let is_last_try = *parity_from > 0 && self.sharding.is_for_datagrams();
+        let spare = if is_last_try { self.requests / REQUESTS_PER_SPARE_SHARD } else { 0 };
+        let with_spare = (end + spare.min(MAX_SPARE_SHARDS)).min(self.sharding.parities());
+        (end > self.parity_sent).then_some(RepairKind::ParityUpTo(with_spare))
     }
 
     fn original(&self, shard: u16) -> &[u8] {

@@ -6,7 +6,7 @@ use twox_hash::XxHash3_64;
 
 use super::*;
 use crate::{
-    frame::{MAX_FRAME_BYTES, frames},
+    frame::{MAX_FRAME_BYTES, Sharding, frames},
     message::{LENGTH_BYTES, decode_head},
     pool::Pool,
     relay::FromRelay,
@@ -57,6 +57,51 @@ fn parity_costs_less_than_resending() {
     let total = |mode| (0..20).map(|seed| deliver(2_000_000, 1, mode, seed)).sum::<usize>();
     let (parity, resend) = (total(RepairMode::Parity), total(RepairMode::Resend));
     assert!(parity * 2 < resend, "{parity} parity frames against {resend} resent");
+}
+
+/// How many frames it takes to repair a block of one datagram, if that and the next `lost` are lost for all receivers.
+fn frames_after_a_run_of_losses(receivers: usize, mut lost: usize) -> usize {
+    let (id, pool) = (BlockId { sender: 1, number: 2 }, Pool::default());
+    let sharding = Sharding::for_datagrams(400, 7).unwrap();
+    let mut sent = SentBlock::sharded(id, &[7; 400], sharding, &pool);
+    let mut assemblers = Vec::from_iter((0..receivers).map(|_| Assembler::default()));
+    for assembler in &mut assemblers {
+        assembler.expect(Duration::ZERO, id, sharding, &pool);
+    }
+    let (mut repair_frames, mut repaired) = (0, 0);
+    while assemblers.iter().any(|assembler| assembler.is_open(id)) {
+        let mut answers = Vec::new();
+        for (asker, assembler) in assemblers.iter_mut().enumerate() {
+            assembler.answered(..);
+            let answer = assembler.requests().pop().and_then(|ask| sent.repair(&ask, RepairMode::Parity));
+            answers.extend(answer.map(|answer| (asker, answer)));
+        }
+        for (asker, (recipients, message)) in answers {
+            for frame in frames(decode_head::<FromRelay>(&message[LENGTH_BYTES..]).unwrap().1) {
+                repair_frames += 1;
+                let hearers = match recipients {
+                    RepairRecipients::Asker => asker..asker + 1,
+                    RepairRecipients::AllReceivers if lost == 0 => 0..receivers,
+                    RepairRecipients::AllReceivers => {
+                        lost -= 1;
+                        continue;
+                    }
+                };
+                for assembler in &mut assemblers[hearers] {
+                    let block = assembler.accept(Duration::ZERO, *frame.as_ref().unwrap(), &pool);
+                    repaired += usize::from(block == Some(vec![7; 400]));
+                }
+            }
+        }
+    }
+    assert_eq!(repaired, receivers);
+    repair_frames
+}
+
+#[test]
+fn a_short_run_of_losses_is_not_repaired_for_each_of_many_receivers() {
+    assert_eq!([0, 1, 2, 8].map(|lost| frames_after_a_run_of_losses(64, lost)), [1, 10, 10, 10]);
+    assert_eq!([0, 1, 2].map(|lost| frames_after_a_run_of_losses(6, lost)), [1, 2, 8]);
 }
 
 #[test]
