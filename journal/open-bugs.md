@@ -51,16 +51,6 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 | `shuffle/kept_spare_above_the_disk` | [The spare fixes the slices](bug-a-spare-above-the-disk.md), so a job that has begun cannot take a smaller one. |
 | `shuffle/structured_over_half` | It is [the published scheme](the-structured-cover.md), and its layout is dealt afresh every 1,024 epochs. |
 
-## Seeds that have yet to be traced
-
-A sweep of new seeds found these at 54776ff. No fix has been tried. A seed drifts as the code changes, so one that begins to pass is not thereby fixed: replay it at that commit.
-
-| test | seed | what the judge saw |
-|---|---|---|
-| `a_change_is_confirmed_only_once_a_quorum_has_saved_it` | 31000040 | A change is confirmed that no quorum has saved. Perhaps what [that fix](bug-a-save-on-a-lost-disk.md) left: a disk that is lost before the master hears of it. |
-| `no_eviction_leaves_a_slice_that_a_disk_cannot_hold` | 2281021019 | Two workers are evicted, and a third's disk cannot hold the larger slice. |
-| `a_large_job_under_multicast_goes_on_once_its_faults_have_ended` | 1031010309 | Over 60 workers still wait for their slices at the deadline. It is not known whether they are stuck or slow. |
-
 ## Suspected, and still without a test
 
 - A loop that reads `next_epoch` on one rank and broadcasts it [may run one epoch too many](bug-a-resume-cost-an-epoch.md) after a resume whose last batches took no step.

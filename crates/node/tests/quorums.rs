@@ -354,6 +354,19 @@ fn what_a_worker_had_saved_confirms_nothing_once_another_process_has_come_under_
 }
 
 #[test]
+fn what_a_worker_had_saved_confirms_nothing_though_the_other_process_has_left_again() {
+    let mut stage = elected(3);
+    stage.say(OPERATOR, &change(&[], &["w2"], false));
+    stage.say(W1, &stage.having_saved(W1));
+    stage.greet(RESTARTED, "w1", WORKER);
+    stage.hang_up(RESTARTED);
+    stage.say(W0, &stage.having_saved(W0));
+    assert_eq!(stage.orders_to(OPERATOR).count(), 0);
+    stage.say(W1, &ToMaster::Pong { number: RESTARTED.0 });
+    assert!(matches!(stage.orders_to(OPERATOR).next(), Some(Order::Status(_))));
+}
+
+#[test]
 fn no_changes_at_a_master_that_does_not_lead_outbid_a_confirmed_one() {
     let mut leader = with_record(false);
     for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {

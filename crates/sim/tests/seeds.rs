@@ -146,6 +146,19 @@ fn a_copy_that_a_failed_opening_has_torn_may_be_listed_before_it_is_hashed() {
     assert_eq!(run(757_150_298).err(), None);
 }
 
+/// The judge took a dead process's late words for those of its successor.
+#[test]
+fn a_worker_is_judged_by_its_latest_process() {
+    for seed in [31_000_040, 2_281_021_019] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn parity_that_is_lost_for_many_workers_does_not_fill_a_slow_link_with_copies() {
+    assert_eq!(run(1_031_010_309).err(), None);
+}
+
 fn assert_all_pass(seeds: std::ops::Range<u64>) {
     assert_eq!(faults_of_passing(seeds), Fault::ALL);
 }
@@ -170,22 +183,4 @@ fn a_seed_replays_exactly() {
         assert_eq!(first, std::thread::spawn(move || run(seed)).join().unwrap());
         assert_ne!(first, run(seed + 1));
     }
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn a_change_is_confirmed_only_once_a_quorum_has_saved_it() {
-    assert_eq!(run(31_000_040).err(), None);
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn no_eviction_leaves_a_slice_that_a_disk_cannot_hold() {
-    assert_eq!(run(2_281_021_019).err(), None);
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn a_large_job_under_multicast_goes_on_once_its_faults_have_ended() {
-    assert_eq!(run(1_031_010_309).err(), None);
 }

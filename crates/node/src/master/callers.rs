@@ -126,6 +126,8 @@ pub struct Told {
     /// When the node said hello.
     pub hello_at: Time,
     pub welcome: bool,
+    /// The last other process to claim the worker's name, until the worker has shown that it outlived that claim.
+    pub unanswered_challenge: Option<LinkId>,
     pub standing: Option<StandingKey>,
     pub relays: Vec<RelayAddress>,
     /// The number of the first change of a worker's address that it has not carried.

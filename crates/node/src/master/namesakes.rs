@@ -1,7 +1,7 @@
 //! Giving a worker its slot. If another process holds the name, it decides whether the newcomer is a
 //! restart or a mistake.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use reshuffle_wire::{control::Order, status::EventKind};
 
@@ -26,9 +26,8 @@ impl Master {
         out: &mut Outbox,
     ) {
         let slot = self.workers.get(&applicant.name);
-        let holder = slot.filter(|slot| slot.incarnation != Some(applicant.incarnation));
-        if let Some(holder) = holder.and_then(|holder| holder.link) {
-            self.order(holder, Order::Ping { number: link.0 }, out);
+        if slot.is_some_and(|slot| slot.link.is_some() && slot.incarnation != Some(applicant.incarnation)) {
+            self.challenge(&applicant.name, link, out);
             self.callers.insert(link, Caller::Challenger(Box::new(applicant)));
             self.on_challenger_message(now, link);
         } else {
@@ -36,13 +35,12 @@ impl Master {
         }
     }
 
-    /// The names whose holders have yet to show that they live.
-    pub(super) fn challenged_names(&self) -> BTreeSet<&String> {
-        let names = self.callers.values().filter_map(|caller| match caller {
-            Caller::Challenger(applicant) => Some(&applicant.name),
-            _ => None,
-        });
-        names.collect()
+    /// Asks the process that has the name to show that it lives.
+    fn challenge(&mut self, name: &str, challenger: LinkId, out: &mut Outbox) {
+        let Some(slot) = self.workers.get_mut(name) else { return };
+        let Some(holder) = slot.link else { return };
+        slot.told.unanswered_challenge = Some(challenger);
+        self.order(holder, Order::Ping { number: challenger.0 }, out);
     }
 
     /// A process that waits to take the place of a silent one shows that the machine is there.
@@ -72,8 +70,8 @@ impl Master {
             .callers
             .iter()
             .filter(|(_, caller)| matches!(caller, Caller::Challenger(it) if it.name == name));
-        for number in rivals.map(|(rival, _)| rival.0).collect::<Vec<_>>() {
-            self.order(link, Order::Ping { number }, out);
+        for rival in rivals.map(|(&rival, _)| rival).collect::<Vec<_>>() {
+            self.challenge(&name, rival, out);
         }
         self.callers.insert(link, Caller::Worker(name));
         self.review_catch_ups();

@@ -50,7 +50,10 @@ impl Master {
             ToMaster::Checkpoint(checkpoint) => self.take_checkpoint(now, name, checkpoint, out),
             ToMaster::Vote { round } => slot.votes.answer(round),
             ToMaster::Leaving { term } => self.observe_term(now, term),
-            ToMaster::Pong { number } => self.refuse_challenger(now, LinkId(number), name, out),
+            ToMaster::Pong { number } => {
+                slot.told.unanswered_challenge.take_if(|challenger| challenger.0 == number);
+                self.refuse_challenger(now, LinkId(number), name, out)
+            }
             ToMaster::Needs { goal, needs } => self.take_needs(name, goal, needs, out),
             ToMaster::NeedsPage { goal, page } => {
                 let asker = slot.link.filter(|_| !page.is_last);

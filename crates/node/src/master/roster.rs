@@ -171,12 +171,12 @@ impl Master {
             return;
         }
         let (roster, witness) = (&self.record.state.roster, self.witness());
-        let (digest, challenged) = (roster.digest(), self.challenged_names());
+        let digest = roster.digest();
         // A worker that is challenged may have come back already, with another disk than the one that it saved on.
-        let savers = self.workers.iter().filter(|(name, slot)| {
-            slot.report.as_ref().is_some_and(|it| it.saved_roster == digest) && !challenged.contains(name)
+        let savers = self.workers.values().filter(|slot| {
+            slot.report.as_ref().is_some_and(|it| it.saved_roster == digest)
+                && slot.told.unanswered_challenge.is_none()
         });
-        let savers = savers.map(|(_, slot)| slot);
         let is_safe = self.election.is_won() && self.electorate.is_quorum(savers, witness);
         // A worker that was added back turns its trainers away until it knows.
         let lags =

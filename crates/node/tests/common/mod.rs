@@ -116,6 +116,11 @@ impl Stage {
         self.wait();
     }
 
+    pub fn hang_up(&mut self, link: LinkId) {
+        self.master.closed(self.now, link, &mut self.out);
+        self.wait();
+    }
+
     /// The master stands still, and then reads a heartbeat from each of these.
     pub fn stall(&mut self, lasts: Duration, workers: &[LinkId]) {
         self.now += lasts;

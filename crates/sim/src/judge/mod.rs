@@ -188,6 +188,7 @@ impl Judge {
     pub fn closed(&mut self, at: End) {
         self.fence.closed(at);
         self.launches.entry(at.host).and_modify(|watch| watch.closed(at));
+        self.quorums.entry(at.host).and_modify(|watch| watch.closed(at));
         self.peers.closed(at);
         self.waits.closed(at);
         match (at.host, at.peer) {

@@ -34,6 +34,8 @@ pub struct QuorumWatch {
     /// The members of the last release since, or else those.
     voters: Membership,
     workers: BTreeMap<String, Heard>,
+    /// The open connections on which a worker has said hello.
+    greeted: BTreeSet<End>,
     /// Removals that are not this master's own idea. Each holds until the master answers on its connection.
     asked_to_remove: Vec<(usize, String)>,
     /// The connections on which an operator awaits the answer to a change.
@@ -74,6 +76,7 @@ impl QuorumWatch {
             first_members: scenario.members_for(master),
             voters: scenario.members_for(master),
             workers: workers.collect(),
+            greeted: BTreeSet::new(),
             asked_to_remove: Vec::new(),
             changes: BTreeSet::new(),
             roster: None,
@@ -112,22 +115,31 @@ impl QuorumWatch {
             self.asked_to_remove.extend(remove.iter().map(|name| (at.connection, name.clone())));
         }
         let Some(heard) = self.workers.get_mut(&at.peer.to_string()) else { return };
+        // What a dead process has sent can arrive after its successor's words, and says nothing of the disk any more.
+        let is_latest = !self.greeted.range(at..).any(|end| end.peer == at.peer && *end != at);
         match message {
             ToMaster::Hello { role, .. } => {
+                self.greeted.insert(at);
                 heard.before_hello = (heard.ago, heard.silence);
                 if let RoleInfo::Worker { disk, remembered, .. } = &**role {
-                    heard.disk_bytes = disk.fixed_bytes();
+                    if is_latest {
+                        heard.disk_bytes = disk.fixed_bytes();
+                    }
                     heard.run = remembered.as_ref().map(|state| state.roster.run);
                     self.remembered.extend(remembered.iter().map(|state| state.roster.clone()));
                 }
             }
             ToMaster::Vote { round } => heard.last_vote = *round,
-            ToMaster::Worker(report) => heard.saved_roster = report.saved_roster,
+            ToMaster::Worker(report) if is_latest => heard.saved_roster = report.saved_roster,
             // A probe says nothing of whom the worker follows.
             ToMaster::AskStanding => return,
             _ => {}
         }
         (heard.ago, heard.silence) = (Some(Duration::ZERO), Duration::ZERO);
+    }
+
+    pub fn closed(&mut self, at: End) {
+        self.greeted.remove(&at);
     }
 
     pub fn ordered(&mut self, from: End, order: &Order) -> Verdict {
@@ -214,5 +226,56 @@ impl QuorumWatch {
             );
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::DiskLimit;
+    use reshuffle_wire::control::WorkerReport;
+
+    use super::*;
+    use crate::{network::Network, random::Random};
+
+    const MASTER: Host = Host::Master(0);
+
+    /// With the master's ends of two connections from `w0`, in the order in which they were dialled.
+    fn dialled_twice() -> (QuorumWatch, [End; 2]) {
+        let mut network = Network::new(Duration::ZERO, Random::new(0, "network"));
+        let ends = [(); 2].map(|()| network.connect(Host::Worker(0), MASTER).other());
+        (QuorumWatch::new(&Scenario::draw(0), MASTER), ends)
+    }
+
+    /// Says hello with a disk of this size, and reports a roster of this digest as saved.
+    fn speak(watch: &mut QuorumWatch, at: End, number: u64) {
+        let disk = DiskLimit::Bytes(number);
+        let role = RoleInfo::Worker { disk, remembered: None, seal: None, launch: None }.into();
+        let (name, voter) = ("w0".into(), Default::default());
+        watch.heard(at, &ToMaster::Hello { term_seen: 0, name, incarnation: 0, role, voter });
+        watch.heard(at, &ToMaster::Worker(WorkerReport { saved_roster: number, ..Default::default() }));
+    }
+
+    fn believed(watch: &QuorumWatch) -> (Option<u64>, u64) {
+        (watch.workers["w0"].disk_bytes, watch.workers["w0"].saved_roster)
+    }
+
+    #[test]
+    fn a_disk_is_as_the_later_process_says_whichever_is_heard_last() {
+        for order in [[0, 1], [1, 0]] {
+            let (mut watch, ends) = dialled_twice();
+            for process in order {
+                speak(&mut watch, ends[process], 10 + process as u64);
+            }
+            assert_eq!(believed(&watch), (Some(11), 11));
+        }
+    }
+
+    #[test]
+    fn the_only_process_that_a_master_has_is_believed() {
+        let (mut watch, [earlier, later]) = dialled_twice();
+        speak(&mut watch, later, 11);
+        watch.closed(later);
+        speak(&mut watch, earlier, 10);
+        assert_eq!(believed(&watch), (Some(10), 10));
     }
 }
