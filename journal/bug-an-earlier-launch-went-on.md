@@ -26,7 +26,7 @@ world in which it must go on too:
 
 | form | the same as |
 |---|---|
-| Its machines are new, or their folders were emptied, put back to an old copy, or used for another job. | The first launch of a job, or a launch after that copy's. |
+| Its machines are new, or their folders were emptied, put back to an old copy, or are another job's or in use. | The first launch of a job, or a launch after that copy's. |
 | Other machines have taken its machines' places, or you have removed them. They are as good as new. | A launch after the earlier one has lost its majority. |
 | A firewall answers in the master's place that nothing listens. | A master that has ended. |
 | You gave `--replace` behind a cut, until that heals. | A launch after the others have died. |

@@ -18,3 +18,6 @@ start ends, and does not go on without it. With no head, machines stay 15 s afte
 
 **Cases.** `launch/command_fails_at_once`, `launch/one_bad_machine_at_an_elastic_start`, `launch/head_lost_sender_leaves_early`,
 `launch/head_lost_nobody_ends_the_job`.
+
+**Later.** A machine that indexed heard nothing else meanwhile, so if that stood still it outlived its launch for ever. Indexing now has a thread of its own
+(`test_a_machine_whose_indexing_stands_still_ends_once_the_others_are_lost`). Under 0.1.0 the test with torchrun hangs in four elastic cases.

@@ -39,6 +39,20 @@ def members(machine):
     return machine.status()["members"]
 
 
+def hold_the_index(folder):
+    """Whoever would index the corpus waits until this file is closed."""
+    variables = os.environ | {"XDG_CACHE_HOME": str(folder / "cache")}
+    subprocess.run(["reshuffle", "index", folder / "corpus"], env=variables, check=True)
+    lock = next((folder / "cache").rglob("*.manifest.lock")).open()
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    Path(lock.name).with_suffix("").unlink()
+    return lock
+
+
+def has_open(machine, file):
+    return file.name in subprocess.getoutput(f"ls -l /proc/{machine.process.pid}/fd")
+
+
 def test_a_command_that_fails_at_once_leaves_nobody_waiting(site, corpus):
     def start(host, rank, **options):
         return site.start(host, NNODES=3, NODE_RANK=rank, **options)
@@ -294,6 +308,15 @@ def test_a_launch_that_is_typed_while_the_last_one_stops_gets_a_head(site, corpu
     train(second, 0, corpus)
 
 
+@pytest.mark.usefixtures("corpus")
+def test_a_machine_whose_indexing_stands_still_ends_once_the_others_are_lost(site, tmp_path):
+    with hold_the_index(tmp_path) as lock:
+        head, other = site.launch("ab", "--launch-timeout", "10s")
+        wait_until(lambda: has_open(head, lock), "the head indexes")
+        other.cut_power()
+        assert_refused_by_all([head], "1 of 2 have")
+
+
 def test_a_short_silence_of_the_head_does_not_cut_a_long_indexing_short(site, corpus, tmp_path):
     # The head waits for another process that is indexing, and that is stopped.
     with (tmp_path / "corpus/huge").open("wb") as file:
@@ -376,19 +399,17 @@ def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(
         flags = ["--evict-after", "8s", "--launch-timeout", "25s"]
         return network.start(host, *flags, command=[*lingers, *torchrun])
 
-    # The head has to wait for this lock before it can index.
-    variables = os.environ | {"XDG_CACHE_HOME": str(tmp_path / "cache")}
-    subprocess.run(["reshuffle", "index", tmp_path / "corpus"], env=variables, check=True)
-    lock = next((tmp_path / "cache").rglob("*.manifest.lock")).open()
-    fcntl.flock(lock, fcntl.LOCK_EX if stage == "indexing" else fcntl.LOCK_UN)
+    lock = hold_the_index(tmp_path)
+    if stage != "indexing":
+        lock.close()
     machines = {host: start(host) for host in ("ac" if stage == "gathering" else "abc")}
-    files_of_head = f"ls -l /proc/{machines['a'].process.pid}/fd"
+    head = machines["a"]
     victim = machines.pop(lost)
     if stage == "ending":
         (tmp_path / "stop").touch()
     has_come = {
         "gathering": lambda: "2 of" in victim.log.read_text(),
-        "indexing": lambda: lock.name in subprocess.getoutput(files_of_head),
+        "indexing": lambda: has_open(head, lock),
         "starting": lambda: "this machine is" in victim.log.read_text(),
         "rendezvous": lambda: "keep-command" in victim.nodes(),
         "training": lambda: any(epochs.glob("*-of-3")),

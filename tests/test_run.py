@@ -311,14 +311,14 @@ def test_a_job_whose_corpus_has_changed_is_kept_until_the_user_says_otherwise(si
     train(site.launch("ab", "--senders", 0, "--manifest", "manifest"), 0, corpus)
 
 
-@pytest.mark.parametrize("linked", ["the corpus", "the working directory"])
+@pytest.mark.parametrize("linked", ["the corpus", "the working directory", "the corpus, with no note"])
 def test_a_job_is_kept_when_a_link_on_its_line_leads_to_another_corpus(site, corpus, tmp_path, linked):
     other = write_corpus(tmp_path / "next/corpus", samples=120)
 
     def start(target, *flags, **options):
         (link := tmp_path / "current").unlink(missing_ok=True)
         link.symlink_to(target)
-        if linked == "the corpus":
+        if linked.startswith("the corpus"):
             return [site.start("a", "--corpus", "current/corpus", *flags, **options)]
         prefix = ["sh", "-c", 'cd current && exec "$@"', "sh"]
         return [site.start("a", "--corpus", "corpus", *flags, prefix=prefix, **options)]
@@ -327,6 +327,8 @@ def test_a_job_is_kept_when_a_link_on_its_line_leads_to_another_corpus(site, cor
     (tmp_path / "corpus").rename(tmp_path / "first/corpus")
     train(machines := start("first"), 0, corpus)
     finish(machines)
+    if linked.endswith("no note"):
+        (machines[0].dir / "run-0/launch.json").unlink()
     assert_refused_by_all(start("next", command=["true"]), "--new-job")
     assert machines[0].status()["epoch"] == 0
     train(start("next", "--new-job"), 0, other)

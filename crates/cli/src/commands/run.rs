@@ -1,8 +1,10 @@
+use std::sync::Arc;
+
 use anyhow::Result;
 
 use crate::launch::{Launch, LaunchFlags};
 
 /// Returns the command's exit code.
 pub fn run(args: LaunchFlags) -> Result<u8> {
-    Launch::new(args)?.run()
+    Arc::new(Launch::new(args)?).run()
 }

@@ -23,11 +23,13 @@ impl Origin {
 impl Request {
     /// Whether this may be the line that began that job.
     pub fn is_for(&self, job: Job, origin: Option<&Origin>) -> bool {
+        let ours = &self.origin;
         let is_ours = |Origin { seed, spare, corpus, typed }: &Origin| {
-            (*seed, *spare) == (self.origin.seed, self.origin.spare)
-                && (corpus.is_none()
-                    || *corpus == self.origin.corpus
-                    || typed.is_some() && *typed == self.origin.typed)
+            // Where nothing says what was typed, a link on our path may have led anywhere.
+            let may_be_typed_alike =
+                typed.as_ref().map_or(ours.typed != ours.corpus, |_| *typed == ours.typed);
+            (*seed, *spare) == (ours.seed, ours.spare)
+                && (corpus.is_none() || *corpus == ours.corpus || may_be_typed_alike)
         };
         origin.is_some_and(is_ours) && self.scheme.is_none_or(|scheme| scheme == job.scheme)
     }
@@ -87,7 +89,7 @@ mod tests {
     }
 
     fn origin(corpus: Option<&str>) -> Origin {
-        Origin { seed: 0, spare: 2.0, corpus: corpus.map(Into::into), typed: None }
+        Origin { seed: 0, spare: 2.0, corpus: corpus.map(Into::into), typed: corpus.map(Into::into) }
     }
 
     /// On version 1 of the corpus `c`, with four machines, and lookahead by default.

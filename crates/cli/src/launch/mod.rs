@@ -88,7 +88,7 @@ impl Launch {
     }
 
     /// Returns the command's exit code.
-    pub fn run(&self) -> Result<u8> {
+    pub fn run(self: &Arc<Self>) -> Result<u8> {
         let mut meeting = self.attend()?;
         let outcome = self.await_start(&mut meeting).and_then(|start| {
             let record = self.record_of(&start);
@@ -129,19 +129,26 @@ impl Launch {
 
     fn request(&self) -> Request {
         let (job, corpus) = (&self.args.job, Origin::corpus_of(&self.corpus().to_record(Path::new(""))));
-        let origin =
-            Origin { seed: job.seed, spare: job.spare, corpus: Some(corpus), typed: self.corpus_as_typed() };
+        let origin = Origin {
+            seed: job.seed,
+            spare: job.spare,
+            corpus: Some(corpus),
+            typed: Some(self.corpus_as_typed()),
+        };
         Request { origin, scheme: job.scheme, accepts_changes: self.args.new_job }
     }
 
     /// As [`Origin::corpus_of`], but with no link followed, not even on the way to the shell's working directory.
-    fn corpus_as_typed(&self) -> Option<String> {
-        let Location::Folder(path) = &self.args.corpus else { return None };
-        let here = env::current_dir().unwrap_or_default();
-        let shells =
-            env::var_os("PWD").map(PathBuf::from).filter(|it| it.canonicalize().is_ok_and(|it| it == here));
-        let location = Location::Folder(shells.unwrap_or(here).join(path).components().collect());
-        Some(Origin::corpus_of(&CorpusSpec { location, ..self.corpus() }.to_record(Path::new(""))))
+    fn corpus_as_typed(&self) -> String {
+        let mut corpus = self.corpus();
+        if let Location::Folder(path) = &self.args.corpus {
+            let here = env::current_dir().unwrap_or_default();
+            let shells = env::var_os("PWD")
+                .map(PathBuf::from)
+                .filter(|it| it.canonicalize().is_ok_and(|it| it == here));
+            corpus.location = Location::Folder(shells.unwrap_or(here).join(path).components().collect());
+        }
+        Origin::corpus_of(&corpus.to_record(Path::new("")))
     }
 
     fn corpus(&self) -> CorpusSpec {

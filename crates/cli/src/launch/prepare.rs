@@ -2,8 +2,10 @@
 //! what the head says. The head needs only a worker's credentials, so nothing is deleted or written on its word.
 
 use std::{
+    panic,
     path::PathBuf,
-    thread,
+    sync::Arc,
+    thread::{self, JoinHandle},
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
@@ -34,6 +36,7 @@ const MAX_LEAD_MS: LaunchId = 365 * 24 * 3600 * 1000;
 #[derive(Default)]
 struct Findings {
     earlier: Earlier,
+    indexing: Option<JoinHandle<Result<Manifest>>>,
     manifest: Option<Manifest>,
     job: Option<Job>,
     master_port: Option<u16>,
@@ -43,7 +46,7 @@ struct Findings {
 
 impl Launch {
     /// Waits until all machines have come and are prepared, and this one's folder may be used for the launch.
-    pub(super) fn await_start(&self, meeting: &mut Meeting) -> Result<Start> {
+    pub(super) fn await_start(self: &Arc<Self>, meeting: &mut Meeting) -> Result<Start> {
         let mut found = Findings::default();
         let start = self.await_the_others(meeting, &mut found)?;
         self.check(&start, &found, meeting.head.is_some())?;
@@ -62,7 +65,7 @@ impl Launch {
         Ok(start)
     }
 
-    fn await_the_others(&self, meeting: &mut Meeting, found: &mut Findings) -> Result<Start> {
+    fn await_the_others(self: &Arc<Self>, meeting: &mut Meeting, found: &mut Findings) -> Result<Start> {
         let head = format!("the head to answer, at {}:{}", self.place.head, self.place.rendezvous_port());
         // Absent while others index the corpus, which may rightly take hours.
         let mut awaited = Some(head.clone());
@@ -86,10 +89,13 @@ impl Launch {
                 // Now, and not after the start: with etcd, a new master takes the job over as soon as it runs.
                 None => {
                     awaited = last.map(|last| found.earlier.objection(self, last)).transpose()?.flatten();
-                    if let Some(preparation) = to_prepare.take_if(|_| awaited.is_none()) {
-                        meeting.attendee.report(self.prepare(&preparation, found, meeting.head.is_some())?);
-                    } else if let Some(last) = last {
+                    if let (Some(last), Some(_)) = (last, &awaited) {
                         thread::sleep(last.pause(ASK_AGAIN_AFTER));
+                    } else if let Some(preparation) = &to_prepare
+                        && let Some(stage) = self.prepare(preparation, found, meeting.head.is_some())?
+                    {
+                        meeting.attendee.report(stage);
+                        to_prepare = None;
                     }
                 }
             }
@@ -112,20 +118,30 @@ impl Launch {
         }
     }
 
-    fn prepare(&self, preparation: &Preparation, found: &mut Findings, is_head: bool) -> Result<Stage> {
+    /// Absent while the corpus is being indexed. That has a thread of its own, so that the launch can end meanwhile.
+    fn prepare(
+        self: &Arc<Self>,
+        preparation: &Preparation,
+        found: &mut Findings,
+        is_head: bool,
+    ) -> Result<Option<Stage>> {
         let Preparation { roles, earlier_jobs, machines, round, disks, .. } = preparation;
         let (request, last) = (self.request(), self.folder.last_launch());
         if !roles.reads_the_corpus() {
-            return Ok(Stage::Ready);
+            return Ok(Some(Stage::Ready));
         }
         if roles.has(NodeKind::Master) && found.master_port.is_none() {
             found.master_port = Some(claim_port(self.place.master_port)?);
         }
         let is_new = found.manifest.is_none();
-        let manifest = match &found.manifest {
-            Some(manifest) => manifest,
-            None => found.manifest.insert(self.index(roles)?),
-        };
+        if is_new && found.indexing.is_none() {
+            let (launch, roles) = (self.clone(), roles.clone());
+            found.indexing = Some(thread::spawn(move || launch.index(&roles)));
+        }
+        if let Some(indexing) = found.indexing.take_if(|thread| thread.is_finished()) {
+            found.manifest = Some(indexing.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?);
+        }
+        let Some(manifest) = &found.manifest else { return Ok(None) };
         let own = last.map(|last| EarlierJob { job: last.job, origin: last.origin.clone(), machines: 1 });
         let mut earlier_jobs = earlier_jobs.clone();
         earlier_jobs.extend(own.clone().filter(|own| earlier_jobs.iter().all(|it| it.job != own.job)));
@@ -153,7 +169,7 @@ impl Launch {
         if is_new {
             self.keep(manifest)?;
         }
-        Ok(Stage::Prepared { job, master_port: found.master_port, round: *round })
+        Ok(Some(Stage::Prepared { job, master_port: found.master_port, round: *round }))
     }
 
     fn wait_while(

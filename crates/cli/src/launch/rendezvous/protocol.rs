@@ -157,7 +157,7 @@ pub struct Origin {
     pub spare: f64,
     /// Its location and selection. Of the folders of 0.1.0, only a master's says.
     pub corpus: Option<String>,
-    /// The same for a path, with no link followed. A link may lead to another corpus by now.
+    /// The same with no link followed, since one may lead to another corpus by now. No folder of 0.1.0 says.
     #[serde(default)]
     pub typed: Option<String>,
 }
