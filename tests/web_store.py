@@ -15,11 +15,12 @@ BLOBS_A_PAGE = 2
 def serving(root, signature=None, has_ranges=True, versions=("ETag", "Last-Modified")):
     """Yields the server, which has `url` and `bytes_sent`. With a `signature` it stands in for Azure.
 
-    `versions` are the headers that it gives of a file's version.
+    `versions` are the headers that it gives of a file's version. A test may set `tamper`, which is given the
+    status, body and headers of each reply with a range, and returns those to send.
     """
     with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
         server.root, server.signature, server.has_ranges = root, signature, has_ranges
-        server.versions = versions
+        server.versions, server.tamper = versions, lambda *reply: reply
         server.url, server.bytes_sent, server.lock = (
             f"http://127.0.0.1:{server.server_port}",
             0,
@@ -65,7 +66,8 @@ class _Handler(BaseHTTPRequestHandler):
             with path.open("rb") as file:
                 file.seek(first)
                 body = file.read(last + 1 - first)
-            self._reply(206, body, headers | {"Content-Range": f"bytes {first}-{last}/{path.stat().st_size}"})
+            headers["Content-Range"] = f"bytes {first}-{last}/{path.stat().st_size}"
+            self._reply(*self.server.tamper(206, body, headers))
         else:
             self._reply(200, path.read_bytes(), headers)
 

@@ -4,11 +4,12 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CorpusError, Manifest,
+    Change, CorpusError, Manifest,
     file_kind::FileKind,
     formats::{self, Context, Extent, InPlace, Input},
     key::{self, SampleName},
     manifest::{Entry, FileNote, Files, Place, StagedCopy},
+    progress::ProgressMeter,
     source::File,
     staging::{LockedFolder, stage_file},
 };
@@ -28,7 +29,25 @@ pub type ByPath = FxHashMap<Vec<u8>, IndexedFile>;
 
 impl IndexedFile {
     /// Reads the file. If it is one to be staged, its copy goes into `staging` on the way.
+    ///
+    /// A file that is replaced meanwhile would give a mixture of its versions. But new times may also mean a mere
+    /// `chmod`, or a file system that makes them up, so a second pass decides.
     pub fn read(input: Input, context: Context, staging: Option<&LockedFolder>) -> Result<Self, CorpusError> {
+        let (Input { source, file, .. }, indexed) = (input, Self::read_once(input, context, staging)?);
+        if !source.is_as_listed(file) {
+            let uncounted = Input { source, file, meter: &ProgressMeter::new(&|_| ()) };
+            if Self::read_once(uncounted, context, None)?.samples != indexed.samples {
+                return Err(source.changed(&file.path, Change::Modified));
+            }
+        }
+        Ok(indexed)
+    }
+
+    fn read_once(
+        input: Input,
+        context: Context,
+        staging: Option<&LockedFolder>,
+    ) -> Result<Self, CorpusError> {
         let file = input.file.clone();
         let (samples, copy, found) = if FileKind::of(&file.path, context.selection.format).is_staged() {
             let staged = stage_file(input, context, staging, |_| true)?;

@@ -183,6 +183,10 @@ impl Source for Folder {
         }
     }
 
+    fn is_as_listed(&self, file: &File) -> bool {
+        fs::metadata(self.full_path(&file.path)).is_ok_and(|metadata| stamp(&metadata) == file.stamp)
+    }
+
     fn name(&self, path: &[u8]) -> String {
         shown(&self.full_path(path))
     }

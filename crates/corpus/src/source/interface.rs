@@ -51,6 +51,9 @@ pub trait Source: Send + Sync {
     /// Fills all of `into`, or says how the file has changed.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError>;
 
+    /// Whether all reads of the file so far are known to have been of the version that was listed.
+    fn is_as_listed(&self, file: &File) -> bool;
+
     /// The file's full path or URL, for a message.
     fn name(&self, path: &[u8]) -> String;
 

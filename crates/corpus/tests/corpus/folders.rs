@@ -6,9 +6,12 @@ use std::{
     os::unix::{ffi::OsStrExt, fs::symlink},
     path::Path,
     process::Command,
+    sync::Once,
+    thread,
+    time::Duration,
 };
 
-use reshuffle_corpus::{IndexOptions, Location, index};
+use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, index};
 
 use crate::support::*;
 
@@ -79,6 +82,43 @@ fn an_edit_that_keeps_size_and_time_is_noticed() {
         corpus.put("file", "new");
         fs::File::open(&path).unwrap().set_modified(modified).unwrap();
         assert_refused(corpus.index(), &[&corpus.name("file"), "changed"]);
+    });
+}
+
+/// Indexes a file that takes two reads, and between them puts one with these bytes in its place.
+fn index_and_replace(corpus: &Fixture, name: &str, bytes: &[u8]) -> Result<Manifest, CorpusError> {
+    let once = Once::new();
+    let replace = |progress: IndexProgress| match (progress.stage, progress.bytes) {
+        // The next report is then due at the first read.
+        (IndexStage::Hashing, 0) => thread::sleep(Duration::from_millis(110)),
+        (IndexStage::Hashing, _) => once.call_once(|| {
+            fs::write(corpus.scratch.join("next"), bytes).unwrap();
+            fs::rename(corpus.scratch.join("next"), corpus.root.join(name)).unwrap();
+        }),
+        _ => {}
+    };
+    index(&corpus.location, &corpus.manifest_path(), &IndexOptions::default(), &replace)
+}
+
+#[test]
+fn a_file_that_is_replaced_while_it_is_indexed_gives_no_mixture_of_the_two() {
+    for (name, start) in [("a.jsonl", "{\"text\": \""), ("a.txt", "")] {
+        let rows = |letter: &str| format!("{start}{}\"}}\n", letter.repeat(1000)).repeat(700);
+        in_folder(|corpus| {
+            corpus.put(name, rows("a"));
+            let indexed = index_and_replace(&corpus, name, rows("b").as_bytes());
+            assert_refused(indexed, &[&corpus.name(name), "changed"]);
+            assert!(corpus.samples().values().all(|sample| !sample.contains(&b'a')));
+        });
+    }
+}
+
+#[test]
+fn a_file_that_is_only_copied_while_it_is_indexed_is_taken() {
+    in_folder(|corpus| {
+        corpus.put("a", noise(0, 700_000));
+        let manifest = index_and_replace(&corpus, "a", &noise(0, 700_000)).unwrap();
+        assert!(read_all(&corpus.location, &manifest)[&b"a"[..]] == noise(0, 700_000));
     });
 }
 

@@ -356,6 +356,11 @@ impl Source for Objects {
         block_on(self.read(file, offset, into))
     }
 
+    /// Each read has checked the version, if there is one.
+    fn is_as_listed(&self, file: &File) -> bool {
+        !file.stamp.version.is_empty()
+    }
+
     fn name(&self, path: &[u8]) -> String {
         printable(&[self.url.as_bytes(), self.root.as_bytes(), path].concat())
     }
