@@ -45,6 +45,17 @@ class Etcd:
         self.kill()
         shutil.rmtree(self.folder)
 
+    def restore_alone(self, snapshot):
+        """Starts a member that was wiped as a cluster of one."""
+        name, peer = self.folder.name, self._argv[self._argv.index("--listen-peer-urls") + 1]
+        alone = ("--name", name, "--initial-cluster", f"{name}={peer}", "--initial-advertise-peer-urls", peer)
+        self.ctl("snapshot", "restore", snapshot, "--data-dir", self.folder, *alone)
+        self.start()
+
+    def fill(self):
+        """Uses up its quota, with history that a compaction frees."""
+        wait_until(lambda: "space exceeded" in self._ctl("put", "x", "x" * 100_000).stderr, "etcd is full")
+
     def ctl(self, *arguments):
         done = self._ctl(*arguments)
         assert done.returncode == 0, done.stderr

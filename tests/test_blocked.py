@@ -170,6 +170,22 @@ def test_a_sender_that_restarts_while_the_corpus_is_missing_waits_for_it(up, tmp
     assert_whole(cluster.epoch(50), corpus)
 
 
+def test_a_sender_that_has_to_stage_a_changed_file_waits_for_it(up, folder):
+    (folder / "a.jsonl").write_text('{"label": 1}')
+    cluster = up(1, "--scheme", "uncoded", corpus=folder)
+    for name, path in {"s0": cluster.run / "staged", "w0": cluster.nodes["w0"]["dir"]}.items():
+        cluster.kill(name)
+        shutil.rmtree(path)
+    (folder / "a.jsonl").write_text('{"label": 2}')
+    cluster.restart("s0")
+    cluster.restart("w0")
+    wait_until(lambda: "a.jsonl changed" in cluster.log.read_text(), "the sender tells of it")
+    assert "error: " not in cluster.log.read_text()
+    assert_blocked(cluster, "w0", 0, "a.jsonl changed")
+    (folder / "a.jsonl").write_text('{"label": 1}')
+    assert reshuffle.row(cluster.epoch(0)["w0"][0]) == {"label": 1}
+
+
 def give_both_senders_a_copy(cluster, tmp_path):
     for name in cluster.named("sender"):
         cluster.kill(name)

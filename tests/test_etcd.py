@@ -26,6 +26,17 @@ def etcd(tmp_path):
 
 
 @pytest.fixture
+def members(tmp_path):
+    """An etcd of three, with a quota of 2 MB."""
+    peers = {name: f"http://127.0.0.1:{free_port()}" for name in ("e0", "e1", "e2")}
+    quota = ("--quota-backend-bytes", "2000000")
+    members = in_parallel(lambda name: Etcd(tmp_path / name, *quota, peers=peers), peers)
+    yield members
+    for member in members:
+        member.kill()
+
+
+@pytest.fixture
 def job(up, etcd, corpus):
     """Three masters, of which m0 leads and has released epochs 0 and 1."""
     cluster = up(3, "--masters", 3, "--etcd", etcd.url)
@@ -269,6 +280,42 @@ def test_the_job_goes_on_without_one_of_three_etcd_members(up, corpus, tmp_path,
     finally:
         for member in members:
             member.kill()
+
+
+def test_a_full_etcd_pauses_the_job_and_fills_no_log(up, members, corpus):
+    cluster, etcd = up(2, "--etcd", ",".join(member.url for member in members)), members[0]
+    check_epoch(cluster, corpus, 0)
+    etcd.fill()
+    with pytest.raises(Timeout):
+        in_parallel(lambda name: cluster.connect(name).epoch(1, timeout=3), cluster.workers)
+    wait_until(lambda: "space exceeded" in log_of(cluster, "m0").partition("waiting for")[2], "it says why")
+    etcd.ctl("compact", etcd.revision(), "--physical")
+    etcd.ctl("defrag", "--cluster")
+    etcd.ctl("alarm", "disarm")
+    check_epoch(cluster, corpus, 1)
+    assert history(cluster) == [0, 1]
+    assert log_of(cluster, "m0").count("space exceeded") <= 8
+
+
+def test_a_member_that_is_restored_as_an_etcd_of_its_own_splits_no_job(up, members, corpus, tmp_path):
+    cluster = up(3, "--masters", 2, "--etcd", ",".join(member.url for member in members))
+    check_epoch(cluster, corpus, 0)
+    members[0].ctl("snapshot", "save", tmp_path / "snapshot")
+    members[0].wipe()
+    check_epoch(cluster, corpus, 1)
+    cluster.command("members", "remove", "w2")
+    check_epoch(cluster, corpus, 2, ["w0", "w1"])
+    # It comes back with no copy, and turns to the first member.
+    leader = members[1].value("/leader")
+    cluster.kill(leader)
+    shutil.rmtree(cluster.nodes[leader]["dir"])
+    members[0].restore_alone(tmp_path / "snapshot")
+    wait_until(lambda: members[1].value("/leader") not in (None, leader), "the standby is elected")
+    before = cluster.log.read_text().count("elected to lead")
+    cluster.restart(leader)
+    wait_until(lambda: cluster.log.read_text().count("elected to lead") > before, "both masters are elected")
+    for epoch in (2, 3):
+        check_epoch(cluster, corpus, epoch, ["w0", "w1"])
 
 
 def test_jobs_with_the_same_settings_share_an_etcd_and_each_resumes_its_own(up, etcd, corpus, tmp_path):

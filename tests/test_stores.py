@@ -1,8 +1,10 @@
 """Jobs on corpora under gs://, az://, http:// and https://. The Rust tests cover s3://, and its faults."""
 
 import contextlib
+import gzip
 import json
 import os
+import shutil
 import socket
 import subprocess
 import sys
@@ -150,6 +152,55 @@ def test_a_change_that_keeps_a_web_files_size_and_date_is_seen(up, folder, versi
         assert_refused(plan_of(url), url, "changed")
         indexed(url)
         assert received(up(1, corpus=url)) == {"a.jsonl#0": {"label": 1}}
+
+
+def test_a_web_file_with_no_version_that_changes_while_it_is_indexed_is_refused(folder):
+    def replace(*reply):
+        (folder / "0.bin").write_bytes(b"b" * 5_000_000)
+        return reply
+
+    (folder / "0.bin").write_bytes(b"a" * 5_000_000)
+    with serving(folder, versions=()) as server:
+        server.tamper = replace
+        assert_refused(["index", server.url + "/{0..0}.bin"], "0.bin changed")
+
+
+BAD_REPLIES = {
+    "no range": lambda _, body, headers: (200, body, headers),
+    "another range": lambda _, body, headers: (206, body[1:], headers | {"Content-Range": "bytes 1-9/10"}),
+    "packed": lambda _, body, headers: (206, gzip.compress(body), headers | {"Content-Encoding": "gzip"}),
+    "short": lambda _, body, headers: (206, body[:-1], headers),
+    "cut": lambda _, body, headers: (206, body[:-1], headers | {"Content-Length": len(body)}),
+    "redirected": lambda *_: (302, b"", {"Location": "/login"}),
+}
+
+
+@pytest.mark.parametrize("fault", BAD_REPLIES)
+def test_bad_replies_stop_indexing_and_only_delay_a_sender_that_stages(up, folder, fault):
+    rows = write_text_parquet(folder)
+    with serving(folder, versions=["Last-Modified"]) as server:
+        url, honest = server.url + "/{0..2}.parquet", server.tamper
+        cluster = up(2, "--scheme", "uncoded", "--spare", 0, corpus=url)
+        cluster.kill("s0")
+        shutil.rmtree(cluster.run / "staged")
+        server.tamper = BAD_REPLIES[fault]
+        assert_refused(["index", url], server.url, ".parquet")
+        cluster.restart("s0")
+        wait_until(lambda: ".parquet" in cluster.log.read_text(), "the sender has failed")
+        server.tamper = honest
+        assert "error: " not in cluster.log.read_text()
+        for epoch in (0, 7):
+            assert received(cluster, epoch) == rows
+
+
+@pytest.mark.parametrize("version", ["ETag", "Last-Modified"])
+def test_indexing_asks_again_for_a_reply_that_breaks_off(up, folder, version):
+    rows, faults = write_text_parquet(folder), [BAD_REPLIES["cut"]] * 2
+    with serving(folder, versions=[version]) as server:
+        honest = server.tamper
+        server.tamper = lambda *reply: (faults.pop() if faults else honest)(*reply)
+        expected = {key: row for key, row in rows.items() if key.startswith("0.")}
+        assert received(up(1, corpus=server.url + "/0.parquet")) == expected
 
 
 def test_a_listing_that_the_store_cannot_finish_is_refused(folder, monkeypatch):

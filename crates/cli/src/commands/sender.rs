@@ -40,8 +40,17 @@ pub fn run(args: Args) -> Result<()> {
         .or_else(|_| indexing::index(&corpus.location, &manifest, &corpus.index_options()))?;
     manifest.check_selection(&corpus.selection)?;
     match indexing::stage(&corpus, &manifest) {
-        // Its mount may come back, and a sender that refuses its input is not started again. Reads say what is missing.
-        Err(error @ CorpusError::NoCorpus { .. }) => tracing::warn!("{error}"),
+        // A mount, a store or a file may come back, and a sender that refuses its input is not started again.
+        // Reads stage what is missing, or say why they cannot.
+        Err(
+            error @ (CorpusError::NoCorpus { .. }
+            | CorpusError::Changed { .. }
+            | CorpusError::Unusable { .. }
+            | CorpusError::Unavailable { .. }),
+        ) => {
+            corpus.location.refuse_path_inside("the staging folder", &corpus.staging_path())?;
+            tracing::warn!("{error}");
+        }
         outcome => outcome?,
     }
     let sizes = manifest.sizes().clone();

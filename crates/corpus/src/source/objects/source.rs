@@ -30,6 +30,7 @@ const BEGUN_READS: usize = 128;
 /// For a listing that lacks ETags.
 const LISTING_HEADS: usize = 32;
 const CUT_SHORT_ATTEMPTS: u32 = 3;
+const CUT_SHORT_PAUSE: Duration = Duration::from_millis(100);
 /// Starts a version that is a time, where a web server gives no ETag that a request may depend on.
 const BY_TIME: &str = "modified ";
 
@@ -227,7 +228,7 @@ impl Objects {
         }
     }
 
-    async fn read(&self, file: &File, offset: u64, mut into: &mut [u8]) -> Result<(), CorpusError> {
+    async fn read(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
         // HTTP has no empty range.
         if into.is_empty() {
             return Ok(());
@@ -249,20 +250,26 @@ impl Objects {
             ..Default::default()
         };
         let _permit = self.requests.permit().await;
-        let reply = self.get(&self.object(&file.path)?, &options).await.map_err(failed)?;
-        // Not every store honours If-Match.
-        if !without_weak_etag(file.stamp.clone()).admits(&without_weak_etag(stamp(&reply.meta))) {
-            return Err(self.changed(&file.path, Change::Modified));
+        let mut attempt = 1;
+        loop {
+            let reply = self.get(&self.object(&file.path)?, &options).await.map_err(failed)?;
+            // Not every store honours If-Match.
+            if !without_weak_etag(file.stamp.clone()).admits(&without_weak_etag(stamp(&reply.meta))) {
+                return Err(self.changed(&file.path, Change::Modified));
+            }
+            // object_store goes on with a reply that breaks off, but only if it has an ETag.
+            let may_ask_again = reply.meta.e_tag.is_none() && attempt < CUT_SHORT_ATTEMPTS;
+            match fill(into, reply).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {
+                    let (name, cause) = (self.name(&file.path), "the reply had the wrong length".into());
+                    return Err(CorpusError::Unavailable { name, cause });
+                }
+                Err(_) if may_ask_again => tokio::time::sleep(CUT_SHORT_PAUSE * attempt).await,
+                Err(error) => return Err(failed(error.into())),
+            }
+            attempt += 1;
         }
-        let wrong_length = || CorpusError::Unavailable {
-            name: self.name(&file.path),
-            cause: "the reply had the wrong length".into(),
-        };
-        let mut body = reply.into_stream();
-        while let Some(piece) = body.try_next().await.map_err(Failure::from).map_err(failed)? {
-            into.split_off_mut(..piece.len()).ok_or_else(wrong_length)?.copy_from_slice(&piece);
-        }
-        if into.is_empty() { Ok(()) } else { Err(wrong_length()) }
     }
 
     async fn read_part(&self, part: Result<Part, CorpusError>) -> Result<Vec<u8>, CorpusError> {
@@ -270,6 +277,16 @@ impl Objects {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         self.read(&file, range.start, &mut bytes).await.map(|()| bytes)
     }
+}
+
+/// Returns whether the body had just that length.
+async fn fill(mut into: &mut [u8], reply: GetResult) -> object_store::Result<bool> {
+    let mut body = reply.into_stream();
+    while let Some(piece) = body.try_next().await? {
+        let Some(place) = into.split_off_mut(..piece.len()) else { return Ok(false) };
+        place.copy_from_slice(&piece);
+    }
+    Ok(into.is_empty())
 }
 
 /// Asks again if a reply breaks off. object_store does not if a listing breaks off, or the text of an error, whose status is then lost.
@@ -283,7 +300,7 @@ where
             Err(error) if attempt < CUT_SHORT_ATTEMPTS && error.to_string().contains("response body") => {}
             reply => return reply,
         }
-        tokio::time::sleep(Duration::from_millis(100) * attempt).await;
+        tokio::time::sleep(CUT_SHORT_PAUSE * attempt).await;
         attempt += 1;
     }
 }

@@ -1,6 +1,7 @@
 //! Stands by until no master leads, and then takes the lead.
 
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -21,6 +22,7 @@ use super::{
 
 const RETRY_EVERY: Duration = Duration::from_millis(100);
 const MIRROR_EVERY: Duration = Duration::from_secs(5);
+const STANDING_BY: &str = "standing by";
 
 pub struct Candidate {
     etcd: Etcd,
@@ -59,7 +61,8 @@ impl Candidate {
     /// version, or of a later launch.
     pub fn win(&mut self) -> Result<Leadership, Exit> {
         self.newest(None)?;
-        let mut logged = String::new();
+        // Members take turns to fail, so the last line alone would not keep an outage from filling the log.
+        let mut logged = BTreeSet::<String>::new();
         loop {
             let news = match self.try_to_win() {
                 Ok(Some(victory)) => {
@@ -67,15 +70,16 @@ impl Candidate {
                     self.led_last = true;
                     return Ok(victory);
                 }
-                Ok(None) => "standing by".to_owned(),
+                Ok(None) => STANDING_BY.to_owned(),
                 Err(Failure::EtcdUnavailable(line)) => {
                     format!("waiting for etcd, without which nobody leads; {line}")
                 }
                 Err(Failure::Fatal(exit)) => return Err(exit),
             };
-            if news != logged {
+            if !logged.contains(&news) {
                 tracing::info!("{news}");
-                logged = news;
+                logged.retain(|line| line != STANDING_BY && news != STANDING_BY);
+                logged.insert(news);
             }
             thread::sleep(RETRY_EVERY);
         }
