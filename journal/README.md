@@ -149,6 +149,8 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [Archives were cut into tokens](bug-archives-were-tokens.md)
 - [A listing was not the corpus](bug-listings-were-not-the-corpus.md)
 - [Staging stalled jobs](bug-staging-stalled-jobs.md)
+- [A file that was replaced while it was indexed gave a mixture](bug-a-mixture-of-two-versions.md)
+- [One failed read ended a sender, or indexing](bug-one-failed-read.md)
 - [Rows that compress unevenly cost over half](bug-uneven-rows-cost-over-half.md)
 
 ### Masters
@@ -158,6 +160,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [A release that trainers held was forgotten](bug-releases-forgotten-in-a-crash.md)
 - [A record of another run replaced this one's](bug-records-of-other-runs.md)
 - [etcd was trusted after it had lost data](bug-etcd-trusted-after-a-loss.md)
+- [A full etcd filled the masters' logs](bug-a-full-etcd-filled-the-logs.md)
 - [A flipped bit in the record was believed](bug-the-record-had-no-checksum.md)
 - [A worker's key could make up a release, a vote or a term](bug-forged-records.md)
 - [Workers that had forgotten were a quorum](bug-quorums-that-had-forgotten.md)
@@ -188,6 +191,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 - [One machine's folder outvoted the others](bug-one-folder-outvoted-the-others.md)
 - [`run` deleted a job unasked](bug-run-deleted-a-job-unasked.md)
+- [Going back to 0.1.0 deleted the job](bug-going-back-deleted-the-job.md)
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
 - [The head of a launch was believed](bug-the-head-was-believed.md)

@@ -86,6 +86,19 @@ def test_run_goes_on_from_its_stored_disks(site, saved, corpus):
     assert [figures["epoch"] for figures in machines[0].status()["epochs"]] == list(range(EPOCH + 2))
 
 
+def test_a_launch_that_has_begun_keeps_the_first_release_out_of_its_folder(site, saved):
+    """0.1.0 refuses a folder that lacks this file. It would delete a job whose corpus it reads otherwise."""
+
+    def marked():
+        return sorted(path.parts[-3] for path in site.folder.glob("*/run-0/launch.lock"))
+
+    assert_refused_by_all(site.launch(MACHINES[0], "--manifest", "missing"), "missing")
+    assert marked() == sorted(MACHINES)
+    machines = site.launch([*MACHINES, "new"], command=["true"])
+    assert [machine.exit_code() for machine in machines] == [0] * len(machines)
+    assert marked() == []
+
+
 FIRST_RULES = ("--corpus-rules", "0.1.0")
 READ_AN_EPOCH = "import reshuffle; reshuffle.connect().epoch(0)"
 # Corpora that are now refused or give other samples or labels: files, flags, and the job's id under 0.1.0.

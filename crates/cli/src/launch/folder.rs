@@ -1,7 +1,7 @@
 //! The folder that one `reshuffle run` keeps its nodes' data in, from launch to launch.
 //!
 //! ```text
-//! DIR/run-0/launch.json  launch.lock  ID.sock  manifest  logs/NAME.log  master/job.json  worker/
+//! DIR/run-0/launch.json  run.lock  ID.sock  manifest  logs/NAME.log  master/job.json  worker/
 //! ```
 //!
 //! `ID.sock` leads to the worker's socket, and is the command's way there. Each `run` makes its own and removes any
@@ -33,7 +33,9 @@ use crate::{host, logging};
 
 const LAST_LAUNCH: &str = "launch.json";
 const NEXT_LAST_LAUNCH: &str = "launch.json.next";
-const LOCK: &str = "launch.lock";
+const LOCK: &str = "run.lock";
+/// 0.1.0 takes only a folder that has this, and deletes its job if it reads the corpus otherwise.
+const OLD_LOCK: &str = "launch.lock";
 const LOGS: &str = "logs";
 const NODES_WITH_FOLDERS: [Role; 2] = [Role::Master, Role::Worker];
 
@@ -86,8 +88,8 @@ impl MachineFolder {
     }
 
     fn claim_exactly(path: &Path) -> Result<Self, ClaimError> {
-        let handle = Folder::claim(path, |_| path.join(LOCK).exists())?;
-        let lock = overwrite(&path.join(LOCK), &[])?;
+        let handle = Folder::claim(path, |_| lock_in(path).exists())?;
+        let lock = overwrite(&lock_in(path), &[])?;
         // Not every shared file system has locks, and the folder's own is enough for a local one.
         if let Err(TryLockError::WouldBlock) = lock.try_lock() {
             return Err(ClaimError::InUse);
@@ -176,6 +178,8 @@ impl MachineFolder {
     /// Records a new launch. Data that is in its way goes first.
     pub fn begin(&self, launch: &LastLaunch, timeout: Duration) -> Result<()> {
         let shown = self.path.display();
+        unless_missing(fs::rename(self.path.join(OLD_LOCK), self.path.join(LOCK)))
+            .with_context(|| format!("cannot write in {shown}"))?;
         if self.is_in_the_way_of(launch) {
             self.remove_data()
                 .with_context(|| format!("cannot remove the earlier job's data from {shown}"))?;
@@ -241,9 +245,14 @@ impl MachineFolder {
     pub fn master_dirs(root: &Path) -> impl Iterator<Item = PathBuf> {
         let runs = fs::read_dir(root).into_iter().flatten().flatten().map(|entry| entry.path());
         runs.chain([root.to_owned()])
-            .filter(|run| run.join(LOCK).exists())
+            .filter(|run| lock_in(run).exists())
             .map(|run| run.join(Role::Master.name()))
     }
+}
+
+/// It keeps its old name until a launch begins, so that one which is refused leaves the way back open.
+fn lock_in(path: &Path) -> PathBuf {
+    Some(path.join(OLD_LOCK)).filter(|old| old.exists()).unwrap_or_else(|| path.join(LOCK))
 }
 
 fn read_last_launch(path: &Path) -> Option<LastLaunch> {

@@ -1,0 +1,13 @@
+# A file that was replaced while it was indexed gave a mixture
+
+**How it showed.** A JSONL file of 40 MB was replaced, by a rename, with one of the same size while `reshuffle run` indexed it. The trainer got 732 rows of the old file,
+7,267 of the new, and one that was half of each, all verified. A web server that gives neither an ETag nor a date did the same.
+
+**Cause.** A file is read in pieces, each of which opens it anew and compares only its size. The hashes, and the staged copy, were made of whatever came. Reads of objects were already pinned to their ETag.
+
+**Fix.** After a file has been read, its source says whether it is still the version that was listed. If it is not, or the source cannot tell, the file is read again, and refused unless both passes
+give the same samples. To refuse on the times alone would refuse a `chmod`, a new hard link, and file systems that make their times up.
+
+**Cost.** A `stat` for each local file, and a second pass over those that were touched, or lie on a server that gives no version.
+
+**Tests.** `a_file_that_is_replaced_while_it_is_indexed_…` and `a_file_that_is_only_copied_…` in folders.rs; `test_a_web_file_with_no_version_that_changes_…` in test_stores.py.
