@@ -140,10 +140,10 @@ impl DiskWatch {
         self.recent_damage.note(&before, &after);
     }
 
-    /// Whether the worker's own record holds this value, or a fault of the disk may have kept it from that.
+    /// Whether the worker's own record holds this value, durably.
     pub fn has_saved(&self, value: &impl Serialize) -> bool {
         let value = postcard::to_stdvec(value).expect("writing to a Vec cannot fail");
-        self.has_failed || self.disk.snapshot().header.windows(value.len()).any(|bytes| bytes == value)
+        self.disk.snapshot().header.windows(value.len()).any(|bytes| bytes == value)
     }
 
     /// What would come through a power cut that loses every unsynced write.

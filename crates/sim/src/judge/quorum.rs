@@ -147,7 +147,9 @@ impl QuorumWatch {
             (self.changes.remove(&from.connection), order, &self.roster)
         {
             let has_saved = |name: &String| self.workers[name].saved_roster == roster.digest();
-            let mut kept = roster.members.names().iter().filter(|name| self.voters.contains(name));
+            let members = roster.members.names();
+            let keeps_a_voter = members.iter().any(|name| self.voters.contains(name));
+            let mut kept = members.iter().filter(|name| self.voters.contains(name) || !keeps_a_voter);
             ensure!(
                 self.is_majority(has_saved) || kept.all(has_saved),
                 "members: {} confirms a change that no quorum has saved",

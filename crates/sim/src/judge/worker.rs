@@ -38,6 +38,8 @@ pub struct WorkerWatch {
     pub disk: DiskWatch,
     /// The release that each lease has stood for.
     leases: BTreeMap<Lease, Release>,
+    /// The last slice that trainers were given, by whichever process. No earlier one may outlast a restart.
+    last_given: Option<Release>,
     /// The positions that trainers have discarded under each, whichever process heard it.
     discarded: BTreeSet<(Lease, u32)>,
     /// The newest term that any later process on this disk must know of.
@@ -62,7 +64,7 @@ struct Knowledge {
     coming_portion: Option<Portion>,
     /// An earlier release whose slice trainers may still read, since not all have asked for another; and its size.
     held_over: Option<(Release, u64)>,
-    /// Whether trainers have shown this process which slice they have. Until then any may be held over.
+    /// Whether trainers have shown this process which slice they have. Until then the last that they were given may be held over.
     knows_its_readers: bool,
     /// The release that it has handed over, for as long as trainers must be able to read it.
     handed_over: Option<Release>,
@@ -86,6 +88,8 @@ struct Knowledge {
     waiting: BTreeMap<End, (u16, Wish)>,
     /// Those that have waited beside another wish of the same rank. The worker cannot tell one of them from a look.
     contested: BTreeSet<End>,
+    /// Those that have waited for a released slice which all ranks had given up.
+    too_late: BTreeSet<End>,
     /// The ranks that have asked for an early start.
     early_ranks: BTreeSet<u16>,
     /// The latest on each connection, and how many entries have been listed in answer.
@@ -104,6 +108,7 @@ impl WorkerWatch {
             fault_mix: scenario.fault_mix,
             disk,
             leases,
+            last_given: None,
             discarded,
             durable_term: 0,
             process,
@@ -352,6 +357,7 @@ impl WorkerWatch {
         let known = &mut self.process;
         known.waiting.remove(&at);
         known.contested.remove(&at);
+        known.too_late.remove(&at);
         if let (Request::Epoch { rank, .. }, Some(wish)) = (&request, wish_of(&request)) {
             let rivals = known.waiting.iter().filter(|(_, it)| it.0 == rank.index && it.1 != wish);
             known.contested.extend(rivals.flat_map(|(&rival, _)| [rival, at]));
@@ -359,6 +365,7 @@ impl WorkerWatch {
         }
         known.follow_the_ranks(self.setup.ranks);
         let read = lease_of(&request).and_then(|lease| self.leases.get(&lease));
+        let read = read.filter(|&read| Some(read) == self.last_given.as_ref());
         known.requests.insert(at, (request, 0));
         if let Some(read) =
             read.filter(|&read| !known.knows_its_readers && Some(read) != known.release.as_ref())
@@ -406,6 +413,7 @@ impl WorkerWatch {
                 );
                 self.process.waiting.remove(&from);
                 self.process.handed_over = self.process.served.0.clone();
+                self.last_given = self.process.served.0.clone();
             }
             (Response::Entries(_) | Response::Located(_), Some(lease)) => {
                 let leased = self.leases.get(&lease).cloned();
@@ -452,6 +460,7 @@ impl WorkerWatch {
             }
             (Response::Refused(Refusal::Expired), Request::Epoch { .. })
                 if known.contested.contains(&from)
+                    && known.too_late.contains(&from)
                     && wish_of(&request).is_some_and(|it| !known.meets(&it, name)) =>
             {
                 self.process.waiting.remove(&from);
@@ -474,7 +483,10 @@ impl WorkerWatch {
         };
         ensure!(was_asked_for, "promise 1: {name} answered {request:?} with {release:?}");
         ensure!(
-            wish_of(request).is_none() || self.disk.has_saved(release) || self.disk.has_saved(&known.release),
+            wish_of(request).is_none()
+                || self.disk.has_failed
+                || self.disk.has_saved(release)
+                || self.disk.has_saved(&known.release),
             "promise 4: {name} hands over {release:?}, which a crash would make it forget"
         );
         ensure!(
@@ -616,9 +628,15 @@ impl Knowledge {
     /// Trainers have left a slice once all have asked for another.
     fn follow_the_ranks(&mut self, ranks: u16) {
         let is_left = |release: &Release| self.all_ranks(ranks, |wish| !self.is_met_by(wish, release));
+        let given_up =
+            self.release.iter().chain(self.held_over.iter().map(|it| &it.0)).filter(|it| is_left(it));
+        let too_late =
+            self.waiting.iter().filter(|(_, (_, wish))| given_up.clone().any(|it| self.is_met_by(wish, it)));
+        let too_late = Vec::from_iter(too_late.map(|(&end, _)| end));
         if self.handed_over.as_ref().is_some_and(is_left) {
             self.handed_over = None;
         }
+        self.too_late.extend(too_late);
         let is_left = |held: &Release| {
             self.asks.values().filter(|wish| !self.is_met_by(wish, held)).count() == usize::from(ranks)
         };
