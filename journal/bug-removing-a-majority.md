@@ -16,3 +16,17 @@ the removal, and every release since. Answers from before the quorum was lost no
 **Tests.** `test_removing_a_majority_while_a_standby_is_silent_takes_force` and `test_a_removed_worker_that_returns_with_a_later_record_undoes_nothing` in `tests/test_two_masters.py`; `a_minority_that_an_operator_has_left_is_not_overruled_by_the_releases_of_the_rest` in `crates/node/tests/quorums.rs`.
 
 **Cases.** `masters/removed_workers_go_on`, `masters/split_heals_silently`.
+
+## A master that had been replaced began a generation
+
+Found by a sweep of the simulation (seed 1290010344 at the time).
+
+**How it showed.** Ten releases were undone. An operator's removal waited at a master that was cut off, and did not know that its one worker had gone on with another. When the cut healed, it read an old message of that worker's,
+took it for present, and raised the generation. Its record had no release, and now outranked all others. A master that wakes from a pause, and reads a removal and old heartbeats, did the same.
+
+**Fix.** Signing off only marks the roster (`awaits_generation`). The generation rises once the workers that are left have voted in a round that began after that. A vote may be old too. But the voter has taken the marked roster along,
+so its next master raises the generation as well, with its first release at the latest, and the longer history wins.
+
+**Cost.** One more round and one more save before such a removal is confirmed.
+
+**Tests.** `quorums.rs`: `old_heartbeats_let_no_removal_overrule_the_releases_of_a_later_master`, and the one after it.

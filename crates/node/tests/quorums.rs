@@ -385,6 +385,41 @@ fn no_changes_at_a_master_that_does_not_lead_outbid_a_confirmed_one() {
     assert_eq!(stale.status().members.names(), ["w0", "w1", "w2", "w3"]);
 }
 
+/// A leader that hears all three, and whose operator has just removed all but `w0`.
+fn left_with_one() -> Stage {
+    let mut stage = with_record(false);
+    for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
+        stage.greet(link, name, WORKER);
+    }
+    stage.answer_polls(&[W0, W1, W2]);
+    stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
+    stage
+}
+
+#[test]
+fn old_heartbeats_let_no_removal_overrule_the_releases_of_a_later_master() {
+    let mut stage = left_with_one();
+    send_heartbeats(&mut stage, &[W0, W1, W2], 1);
+    let mut further = record().state;
+    further.release = Some(Release { serial: 5, epoch: 4, ..further.release.unwrap() });
+    stage.greet(RESTARTED, "w0", remembering(Some(further), None));
+    assert_eq!(stage.status().epoch, Some(4));
+}
+
+#[test]
+fn a_generation_that_an_old_vote_begins_is_also_begun_by_the_master_that_the_voter_went_to() {
+    let mut stage = left_with_one();
+    let taken_along = JobState { roster: stage.roster_of(W0), ..record().state };
+    stage.answer_polls(&[W0]);
+    assert_eq!((taken_along.roster.generation, stage.roster_of(W0).generation), (0, 1));
+
+    let mut next = with_record(false);
+    next.greet(W0, "w0", remembering(Some(taken_along), None));
+    next.answer_polls(&[W0]);
+    next.answer_polls(&[W0]);
+    assert_eq!(next.roster_of(W0).generation, 1);
+}
+
 #[test]
 fn a_minority_that_an_operator_has_left_is_not_overruled_by_the_releases_of_the_rest() {
     let mut stage = with_record(false);

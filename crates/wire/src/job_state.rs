@@ -128,6 +128,9 @@ pub struct Roster {
     /// released is overruled.
     #[serde(default)]
     pub generation: u64,
+    /// The generation is to rise, at whichever master the workers that are left vote for next.
+    #[serde(default)]
+    pub awaits_generation: bool,
     /// A digest of the job's first members. Absent if version 0.1.0 began it.
     #[serde(default)]
     pub founders: Option<u64>,
@@ -168,6 +171,7 @@ impl Roster {
             launch: Launch::default(),
             sign_offs: 0,
             generation: 0,
+            awaits_generation: false,
         }
     }
 

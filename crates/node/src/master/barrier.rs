@@ -63,6 +63,7 @@ impl Master {
     /// Records a release that a quorum has accepted. Workers hear of it with their next directive.
     pub(super) fn release(&mut self, now: Time, accepted: ProposedRelease, out: &mut Outbox) {
         let ProposedRelease { epoch, checkpoint, members, uncoded_bytes, run, is_early } = accepted;
+        self.begin_generation_if_due();
         let roster = &mut self.record.state.roster;
         if roster.run != run {
             (roster.run, roster.version) = (run, roster.version + 1);

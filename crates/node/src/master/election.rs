@@ -98,6 +98,11 @@ impl Election {
         self.proposal = None;
     }
 
+    /// No answer that was given until now counts.
+    pub fn call_for_a_round(&mut self) {
+        self.round.state = RoundState::Due;
+    }
+
     /// Forgets any claim to lead.
     pub fn resign(&mut self) {
         self.enter(Phase::Waiting, RoundState::Closed);
@@ -281,6 +286,25 @@ impl Master {
             self.election.round.state = RoundState::Due;
         }
         is_fresh
+    }
+
+    /// Whether this master leads, and its last round has a quorum among the voters that no operator has removed.
+    /// If that takes another round, it is asked for.
+    pub(super) fn is_upheld_by_the_required(&mut self, now: Time) -> bool {
+        let Round { number, state } = self.election.round;
+        if !self.election.is_won() || state == RoundState::Due {
+            return false;
+        }
+        let required = |counts: &dyn Fn(&WorkerSlot) -> bool| {
+            self.is_quorum(|slot| slot.rights.is_required && counts(slot))
+        };
+        let is_upheld = required(&|slot| slot.votes.answered == number);
+        if !required(&|slot| slot.votes.polled == number)
+            && required(&|slot| slot.told.welcome && slot.is_live(now))
+        {
+            self.election.call_for_a_round();
+        }
+        is_upheld
     }
 
     /// Claims a term above all that are known, once a quorum is connected.

@@ -30,7 +30,7 @@ pub struct PendingChange {
     added: Vec<String>,
     removed: Vec<String>,
     is_forced: bool,
-    /// The last term in which it was signed off, and whether that began a generation.
+    /// The last term in which it was signed off, and whether that called for a new generation.
     signed_off: Option<(Term, bool)>,
 }
 
@@ -147,9 +147,32 @@ impl Master {
         }
         let mut roster = self.record.state.roster.clone();
         self.sign_off(&mut roster);
-        roster.generation += u64::from(begins_generation);
+        roster.awaits_generation |= begins_generation;
         self.record.state.roster = roster;
         self.save(out);
+        if begins_generation {
+            self.election.call_for_a_round();
+        }
+    }
+
+    /// A generation overrules every release that this master does not know of, and heartbeats may be old. So it
+    /// begins only once those who are left have voted, knowing that it is due. If they have gone on to another master
+    /// since, that one has begun it too, and its releases stay the later ones.
+    pub(super) fn begin_generation_if_voted(&mut self, now: Time, out: &mut Outbox) {
+        if self.record.state.roster.awaits_generation && self.is_upheld_by_the_required(now) {
+            self.begin_generation_if_due();
+            self.save(out);
+        }
+    }
+
+    /// The caller has the votes for it, and saves the record.
+    pub(super) fn begin_generation_if_due(&mut self) {
+        if self.record.state.roster.awaits_generation && self.election.is_won() {
+            let mut roster = self.record.state.roster.clone();
+            self.sign_off(&mut roster);
+            (roster.generation, roster.awaits_generation) = (roster.generation + 1, false);
+            self.record.state.roster = roster;
+        }
     }
 
     pub(super) fn adopt_roster(&mut self, now: Time, roster: Roster, by: &str, out: &mut Outbox) {
@@ -177,7 +200,8 @@ impl Master {
             slot.report.as_ref().is_some_and(|it| it.saved_roster == digest)
                 && slot.told.unanswered_challenge.is_none()
         });
-        let is_safe = self.election.is_won() && self.electorate.is_quorum(savers, witness);
+        let is_safe =
+            self.election.is_won() && !roster.awaits_generation && self.electorate.is_quorum(savers, witness);
         // A worker that was added back turns its trainers away until it knows.
         let lags =
             |slot: &WorkerSlot| slot.report.as_ref().is_some_and(|it| it.roster_version != roster.version);

@@ -15,7 +15,7 @@ use super::{
 use crate::{Time, machine::ms};
 
 /// Comes first in every version's record. Raise it whenever [`JobRecord`] or a type in it changes shape.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 const TRY_AGAIN_AFTER: Duration = ms(1000);
 
 #[derive(Serialize, Deserialize)]

@@ -38,8 +38,6 @@ pub struct WorkerWatch {
     pub disk: DiskWatch,
     /// The release that each lease has stood for.
     leases: BTreeMap<Lease, Release>,
-    /// The last slice that trainers were given, by whichever process. No earlier one may outlast a restart.
-    last_given: Option<Release>,
     /// The positions that trainers have discarded under each, whichever process heard it.
     discarded: BTreeSet<(Lease, u32)>,
     /// The newest term that any later process on this disk must know of.
@@ -64,7 +62,7 @@ struct Knowledge {
     coming_portion: Option<Portion>,
     /// An earlier release whose slice trainers may still read, since not all have asked for another; and its size.
     held_over: Option<(Release, u64)>,
-    /// Whether trainers have shown this process which slice they have. Until then the last that they were given may be held over.
+    /// Whether trainers have shown this process which slice they have. Until then any may be held over.
     knows_its_readers: bool,
     /// The release that it has handed over, for as long as trainers must be able to read it.
     handed_over: Option<Release>,
@@ -108,7 +106,6 @@ impl WorkerWatch {
             fault_mix: scenario.fault_mix,
             disk,
             leases,
-            last_given: None,
             discarded,
             durable_term: 0,
             process,
@@ -365,7 +362,6 @@ impl WorkerWatch {
         }
         known.follow_the_ranks(self.setup.ranks);
         let read = lease_of(&request).and_then(|lease| self.leases.get(&lease));
-        let read = read.filter(|&read| Some(read) == self.last_given.as_ref());
         known.requests.insert(at, (request, 0));
         if let Some(read) =
             read.filter(|&read| !known.knows_its_readers && Some(read) != known.release.as_ref())
@@ -413,7 +409,6 @@ impl WorkerWatch {
                 );
                 self.process.waiting.remove(&from);
                 self.process.handed_over = self.process.served.0.clone();
-                self.last_given = self.process.served.0.clone();
             }
             (Response::Entries(_) | Response::Located(_), Some(lease)) => {
                 let leased = self.leases.get(&lease).cloned();
