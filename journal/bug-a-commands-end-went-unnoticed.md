@@ -10,7 +10,7 @@
 
 **Test.** `test_nobody_waits_for_ever_for_a_command_that_ends_while_its_parent_is_paused` in tests/test_launch_faults.py.
 
-**Later.** Three more of the kind, with their tests in the same file:
+**Later.** Four more of the kind, with their tests in the same file:
 
 - With the head lost, nobody missed a paused `run`. Now each asks the masters every few seconds, and they name those that do not. If those are all the masters' own
   machines, which alone see what trainers wait for, the others end (`test_with_no_head_nobody_waits_for_ever_for_a_paused_run`).
@@ -18,3 +18,5 @@
   `--launch-timeout` (`test_a_machine_whose_worker_stands_still_ends_though_no_other_waits_for_it`).
 - In a fixed launch that evicts, the end of the launch raced with the eviction of a machine whose command had failed, and lost if trainers asked late. That machine now tells the
   masters before it leaves, and they do not evict it (`test_a_machine_whose_command_has_failed_is_not_evicted_from_a_fixed_launch`).
+- With several masters and a paused `run` on the head, the others stayed for ever after their commands, since its worker still seemed at work. A machine now counts as
+  silent since its `run` last asked (`test_machines_whose_commands_have_ended_do_not_stay_for_ever_for_a_paused_head`).

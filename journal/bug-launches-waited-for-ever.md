@@ -10,8 +10,8 @@ membership was waited for without end.
 (`launch/stall.rs`). While the head is silent, machines learn from the masters whose commands still run, and end if none answers. `set_epoch` raises when a
 member that it waits for goes.
 
-**Cost.** An outage of etcd or of most machines that outlasts `--launch-timeout` ends the launch. An elastic launch that loses a machine before its commands
-start ends, and does not go on without it. With no head, machines stay 15 s after the last command.
+**Cost.** An outage of etcd or of most machines that outlasts `--launch-timeout` ends the launch.
+With no head, machines stay 15 s after the last command.
 
 **Tests.** tests/test_launch_faults.py, which also loses a machine at each stage under real torchrun;
 `test_a_named_member_that_goes_during_the_wait_is_an_error_not_a_hang` in tests/test_dataset.py.
@@ -20,4 +20,8 @@ start ends, and does not go on without it. With no head, machines stay 15 s afte
 `launch/head_lost_nobody_ends_the_job`.
 
 **Later.** A machine that indexed heard nothing else meanwhile, so if that stood still it outlived its launch for ever. Indexing now has a thread of its own
-(`test_a_machine_whose_indexing_stands_still_ends_once_the_others_are_lost`). Under 0.1.0 the test with torchrun hangs in four elastic cases.
+(`test_a_machine_whose_indexing_stands_still_ends_once_the_others_are_lost`). An elastic launch that lost a machine before its commands had started ended, since a launch takes effect only with all its
+machines. If enough are left, each `run` now starts over (`test_an_elastic_launch_goes_on_without_a_machine_that_is_lost_as_it_begins`). Under 0.1.0 the test with torchrun hangs in four elastic cases.
+
+A worker that was cut off from the sender or the relay, and not from the master, held all up with every node alive. A launch now ends once all its trainers have asked, and
+nothing has arrived for `--launch-timeout`, unless a node names a problem with its disk or the corpus (`test_a_launch_ends_if_a_worker_hears_the_master_and_gets_no_samples`).

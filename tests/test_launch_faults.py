@@ -78,6 +78,25 @@ def test_a_machine_that_cannot_begin_ends_an_elastic_launch_with_the_cause(site,
     assert_refused_by_all(machines, "core.1234")
 
 
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_an_elastic_launch_goes_on_without_a_machine_that_is_lost_as_it_begins(site, corpus, tmp_path, fault):
+    soon = {"PET_RDZV_CONF": "last_call_timeout=5"}
+
+    def start(host):
+        return site.start(host, "--machines", "2:3", "--machine-rank", "abc".index(host), **soon)
+
+    # It is lost once it has said that it is ready, and the head has indexed before it misses that.
+    with hold_the_index(tmp_path) as lock:
+        *others, lost = [start(host) for host in "abc"]
+        wait_until(lambda: has_open(others[0], lock), "the head indexes")
+        time.sleep(1)
+        lost.signal_all(signal.SIGSTOP)
+    others[0].await_line("this machine is")
+    lost.signal_all(fault)
+    assert train(others, 0, corpus) == ["w0", "w1"]
+    finish(others)
+
+
 @pytest.mark.parametrize("ending", ["fails", "is killed"])
 def test_a_machine_that_is_started_again_at_once_has_its_old_name(site, corpus, ending):
     def start(host):
@@ -262,6 +281,28 @@ def test_with_no_head_nobody_waits_for_ever_for_a_paused_run(site, corpus, pause
     assert_refused_by_all(others[:1], cause)
 
 
+def test_machines_whose_commands_have_ended_do_not_stay_for_ever_for_a_paused_head(site, corpus):
+    head, *others = machines = site.launch("abc", "--masters", 2, "--evict-after", "5s")
+    train(machines, 0, corpus)
+    head.process.send_signal(signal.SIGSTOP)
+    head.tell("exit 0")
+    finish(others)
+
+
+@pytest.mark.parametrize("transport", ["peers", "relay"])
+def test_a_launch_ends_if_a_worker_hears_the_master_and_gets_no_samples(network, corpus, transport):
+    flags = ["--masters", 2, "--transport", transport, "--spare", 0, "--launch-timeout", "15s"]
+    machines = network.launch("abc", *flags)
+    train(machines, 0, corpus)
+    # The second master takes over, and the sender and the relay stay on the first machine.
+    os.kill(machines[0].nodes()["master"], signal.SIGSTOP)
+    network.sh("c", "ip route add blackhole 10.9.0.1")
+    for machine in machines:
+        machine.tell(7)
+    assert_refused_by_all(machines[:2], "nothing has arrived")
+    assert machines[2].exit_code() == 2
+
+
 @pytest.mark.parametrize("hosts", ["a", "ab"])
 def test_a_machine_whose_worker_stands_still_ends_though_no_other_waits_for_it(site, corpus, hosts):
     *others, stuck = machines = site.launch(hosts, "--launch-timeout", "15s")
@@ -427,7 +468,7 @@ def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(
     wait_until(lambda: have_ended() or any(epochs.glob("*-of-2")), "the others have ended, or train on")
     (tmp_path / "stop").touch()
     codes = [machine.exit_code() for machine in machines.values()]
-    if stage == "ending" or ((kind, lost) == ("elastic", "c") and stage in ("gathering", "training")):
+    if stage == "ending" or (kind, lost) == ("elastic", "c"):
         assert codes == [0, 0]
     elif not any(epochs.glob("*-of-2")):
         assert all(codes)

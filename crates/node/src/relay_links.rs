@@ -3,7 +3,7 @@
 
 use std::{mem, time::Duration};
 
-use reshuffle_wire::{access::Role, control::RelayAddress, relay::ToRelay};
+use reshuffle_wire::{access::Role, control::RelayAddress, relay::ToRelay, status::OUT_OF_REACH};
 
 use crate::{Action, LinkId, Outbox, Time, machine::ms};
 
@@ -306,7 +306,7 @@ impl<S: Default> RelayLinks<S> {
     pub fn problem(&self, now: Time) -> Option<String> {
         let is_lost = |it: &&Relay<S>| it.unanswered_since.is_some_and(|at| now >= at + OUT_OF_REACH_AFTER);
         let (address, role) = (&self.relays.iter().find(is_lost)?.listed.address, self.peer);
-        Some(format!("cannot reach the {role} at {address}; check the firewall, and that address"))
+        Some(format!("{OUT_OF_REACH} the {role} at {address}; check the firewall, and that address"))
     }
 
     pub fn all_confirmed(&self) -> bool {

@@ -11,6 +11,9 @@ use crate::{
     shared_link::{LinkSettings, Tally},
 };
 
+/// Begins a node's problem if that is the network's.
+pub const OUT_OF_REACH: &str = "cannot reach";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// The last epoch released.

@@ -37,12 +37,14 @@ mod witness;
 use std::{
     env,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
+    process::Command,
     sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use reshuffle_corpus::Location;
 use reshuffle_shell::security::Security;
 use reshuffle_wire::access::Role;
@@ -56,7 +58,7 @@ use self::{
     rendezvous::protocol::{LastLaunch, Origin, Stage, Start},
     session::Session,
 };
-use crate::{corpus::CorpusSpec, host};
+use crate::{corpus::CorpusSpec, host, logging};
 
 const HEAD_ENDS_WITHIN: Duration = Duration::from_secs(3);
 
@@ -90,10 +92,15 @@ impl Launch {
     /// Returns the command's exit code.
     pub fn run(self: &Arc<Self>) -> Result<u8> {
         let mut meeting = self.attend()?;
+        let (mut signals, mut has_begun) = (None, false);
         let outcome = self.await_start(&mut meeting).and_then(|start| {
             let record = self.record_of(&start);
             self.folder.begin(&record, self.args.launch_timeout)?;
-            let outcome = Session::start(self, &start, &mut meeting.attendee)?.run();
+            let signals = signals.insert(Signals::catch()?);
+            let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
+            let outcome = session.run();
+            has_begun = session.has_begun();
+            drop(session);
             if record.may_go_on && meeting.attendee.have_all_ended() {
                 // This only spares the next launch a doubt.
                 _ = self.folder.record(&LastLaunch { may_go_on: false, ..record });
@@ -108,6 +115,10 @@ impl Launch {
         let deadline = Instant::now() + HEAD_ENDS_WITHIN;
         while head.as_ref().is_some_and(|head| !head.is_finished()) && Instant::now() < deadline {
             attendee.next();
+        }
+        if outcome.is_err() && attendee.is_to_start_over() && !has_begun {
+            let stop = signals.iter_mut().flat_map(Signals::pending).find(|signal| signal.is_to_stop());
+            return stop.map_or_else(start_over, |signal| Ok(signal.exit_code()));
         }
         outcome
     }
@@ -154,6 +165,12 @@ impl Launch {
     fn corpus(&self) -> CorpusSpec {
         self.args.selection.of(&self.args.corpus)
     }
+}
+
+/// Becomes a new `run` with the same line, which frees the folder, the ports and the signals.
+fn start_over() -> Result<u8> {
+    logging::warning("a machine was lost as the launch began; launching again with those that are left");
+    Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec()).context("cannot launch again")
 }
 
 /// The address that stands for all of this machine's, in the same family.

@@ -42,7 +42,7 @@ pub struct Session<'a> {
     start: &'a Start,
     record: LastLaunch,
     attendee: &'a mut Attendee,
-    signals: Signals,
+    signals: &'a mut Signals,
     nodes: Nodes,
     lookout: Lookout,
     situation: Situation,
@@ -58,7 +58,12 @@ pub struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub fn start(launch: &'a Launch, start: &'a Start, attendee: &'a mut Attendee) -> Result<Self> {
+    pub fn start(
+        launch: &'a Launch,
+        start: &'a Start,
+        attendee: &'a mut Attendee,
+        signals: &'a mut Signals,
+    ) -> Result<Self> {
         let place = match start.members.count() {
             1 => format!("{}, the only worker", start.worker),
             workers => format!("{} of {workers} workers", start.worker),
@@ -69,7 +74,6 @@ impl<'a> Session<'a> {
             launch.args.security.as_typed(),
             launch.folder.path.display()
         ));
-        let signals = Signals::catch()?;
         launch.is_gathering.store(false, Ordering::SeqCst);
         Ok(Self {
             launch,
@@ -89,8 +93,12 @@ impl<'a> Session<'a> {
         })
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.situation.has_begun
+    }
+
     /// Returns the command's exit code.
-    pub fn run(mut self) -> Result<u8> {
+    pub fn run(&mut self) -> Result<u8> {
         // A command that started sooner could fail and take its worker away before the launch has taken effect, or
         // be told that it is no member.
         let mut wait = Wait::new(self.launch.args.launch_timeout);

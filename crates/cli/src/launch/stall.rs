@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use reshuffle_node::Time;
 use reshuffle_wire::{
     access::Role,
-    status::{Presence, Status, WorkerStatus},
+    status::{OUT_OF_REACH, Presence, Status, WorkerStatus},
 };
 
 use super::{
@@ -21,6 +21,9 @@ const DEADLOCK_AFTER: Duration = Duration::from_secs(5);
 const EVICTION_SLACK: Duration = Duration::from_secs(15);
 const REMEDY: &str = "launch again on the machines that you have";
 
+/// The share that has been sent, and what each worker holds, in samples and in bytes.
+type Delivered = (f64, Vec<(u32, u64)>);
+
 pub struct Stalls {
     launch_timeout: Duration,
     /// How long trainers may wait for a member that is away.
@@ -33,6 +36,8 @@ pub struct Stalls {
     beside_masters: Vec<String>,
     /// Each reason to end the launch that has held at every look since that time.
     since: BTreeMap<String, Time>,
+    /// All that delivery changes, and since when it has stood so while every trainer waited for it.
+    standstill: Option<(Delivered, Time)>,
 }
 
 impl Stalls {
@@ -51,6 +56,7 @@ impl Stalls {
             own_roles: counts.into_iter().filter_map(|(role, count)| (count > 0).then_some(role)).collect(),
             beside_masters: start.beside_masters.clone(),
             since: BTreeMap::new(),
+            standstill: None,
         }
     }
 
@@ -59,7 +65,41 @@ impl Stalls {
         let reasons = self.reasons(look, situation);
         let since = |line: &String| self.since.get(line).copied().unwrap_or(now);
         self.since = reasons.iter().map(|(line, _)| (line.clone(), since(line))).collect();
-        reasons.into_iter().find(|(line, limit)| now >= self.since[line] + *limit).map(|(line, _)| line)
+        let due = reasons.into_iter().find(|(line, limit)| now >= self.since[line] + *limit);
+        due.map(|(line, _)| line).or_else(|| self.verdict_on_delivery(now, look.status.as_ref()))
+    }
+
+    /// All may be well by the master, and yet a worker be cut off from whoever should serve it.
+    fn verdict_on_delivery(&mut self, now: Time, status: Option<&Status>) -> Option<String> {
+        let before = self.standstill.take();
+        let (status, next) = status.and_then(|status| Some((status, status.next.as_ref()?)))?;
+        let members = || status.workers.iter().filter(|worker| worker.member);
+        let is_sound =
+            |problem: &Option<String>| problem.as_ref().is_none_or(|it| it.starts_with(OUT_OF_REACH));
+        let waits =
+            |it: &WorkerStatus| it.presence == Presence::Live && it.asking.is_some() && is_sound(&it.problem);
+        let serves = |role: Role| {
+            status.nodes.iter().any(|it| it.role == role.name() && it.presence == Presence::Live)
+        };
+        // Any other wait has a reason of its own, or is one for the user.
+        let could_go_on = status.leads
+            && next.blocked.is_none()
+            && members().all(waits)
+            && serves(Role::Sender)
+            && (serves(Role::Relay) || !status.link.uses_relays())
+            && status.nodes.iter().all(|node| is_sound(&node.problem));
+        if !could_go_on {
+            return None;
+        }
+        let delivered = (next.sent, members().map(|it| (it.held_samples, it.disk_used_bytes)).collect());
+        let since = before.filter(|(earlier, _)| *earlier == delivered).map_or(now, |(_, since)| since);
+        self.standstill = Some((delivered, since));
+        (now >= since + self.launch_timeout).then(|| {
+            format!(
+                "all trainers wait, and nothing has arrived for --launch-timeout; the job waits for {}",
+                next.waiting_for
+            )
+        })
     }
 
     /// Each with the time for which it must hold.

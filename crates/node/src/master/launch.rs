@@ -94,6 +94,11 @@ impl Master {
         let ended = own.map(|own| own.ended.clone()).unwrap_or_default();
         let at_work =
             self.workers.iter().filter(|(name, slot)| slot.link.is_some() && !ended.contains(*name));
+        // A `run` that is silent cannot say that its command has ended, however well its worker is.
+        let asked_at = |name| own?.asked_at.get(name).filter(|_| silent.binary_search(name).is_ok()).copied();
+        let last_at_work = at_work
+            .map(|(name, slot)| now.saturating_sub(asked_at(name).unwrap_or(now).min(slot.heard_at)))
+            .min();
         LaunchReport {
             job: self.job,
             launch: own.map_or(0, |own| own.id),
@@ -101,7 +106,7 @@ impl Master {
             misses_worker,
             is_worker_silent,
             silent,
-            last_at_work: at_work.map(|(_, slot)| now.saturating_sub(slot.heard_at)).min(),
+            last_at_work,
             ended: ended.into_iter().collect(),
             is_replaced: own.is_some_and(|own| own.is_replaced),
         }

@@ -41,6 +41,7 @@ pub struct Attendee {
     looked_at: Time,
     is_dismissed: bool,
     have_all_ended: bool,
+    is_to_start_over: bool,
 }
 
 impl Attendee {
@@ -75,6 +76,7 @@ impl Attendee {
             looked_at: Time::ZERO,
             is_dismissed: false,
             have_all_ended: false,
+            is_to_start_over: false,
         })
     }
 
@@ -94,8 +96,12 @@ impl Attendee {
     /// Waits a moment for the head's next word.
     pub fn next(&mut self) -> Option<FromHead> {
         self.looked_at = self.clock.read(self.began_at.elapsed());
-        let news = self.news.try_recv().inspect_err(|_| thread::sleep(TICK)).ok()?;
+        let mut news = self.news.try_recv().inspect_err(|_| thread::sleep(TICK)).ok()?;
         self.heard_at = self.looked_at;
+        if news == FromHead::StartOver {
+            self.is_to_start_over = true;
+            news = FromHead::Abort("a machine was lost as the launch began".into());
+        }
         self.is_dismissed |= matches!(news, FromHead::Over | FromHead::AllEnded | FromHead::Abort(_));
         self.have_all_ended |= news == FromHead::AllEnded;
         Some(news)
@@ -108,6 +114,11 @@ impl Attendee {
 
     pub fn have_all_ended(&self) -> bool {
         self.have_all_ended
+    }
+
+    /// Whether that word was [`FromHead::StartOver`], which `next` gives as an abort.
+    pub fn is_to_start_over(&self) -> bool {
+        self.is_to_start_over
     }
 
     /// Reports a last stage, and gives the head a moment to hear of it.
@@ -179,7 +190,7 @@ impl Machine for HeadLink {
             FromHead::Start(start) => {
                 (self.launch, self.needs_the_head) = (Some(start.launch), start.needs_the_head)
             }
-            FromHead::Over | FromHead::AllEnded | FromHead::Abort(_) => {
+            FromHead::Over | FromHead::AllEnded | FromHead::StartOver | FromHead::Abort(_) => {
                 out.close(link);
                 (self.link, self.deadline) = (None, Time::MAX);
             }

@@ -39,6 +39,8 @@ pub enum FromHead {
     AllEnded,
     /// The launch cannot go on, for this reason.
     Abort(String),
+    /// A machine was lost before any command had started, and the others are enough. They are to meet anew.
+    StartOver,
     /// This head is not that of the machine's launch, and its own launch does not take that one's place.
     Stranger,
 }

@@ -196,6 +196,13 @@ impl Running {
                 return Some(FromHead::Abort(format!("on {}: {line}", machine.host)));
             }
         }
+        if needs_all && !self.count.is_fixed() && !self.head().is_absent(now) {
+            let is_missed = |machine: &Participant| machine.is_absent(now) && !machine.has_joined_late;
+            let present = machines().filter(|machine| !machine.is_absent(now)).count();
+            if machines().any(is_missed) && present >= self.count.min {
+                return Some(FromHead::StartOver);
+            }
+        }
         let is_there = |machine: &Participant| {
             !machine.is_gone(now) && now < machine.heard_at + self.patience.for_a_node.max(SILENT_AFTER)
         };
