@@ -39,6 +39,9 @@ pub const FIRST_CAPPED_PEERS_SEED: u64 = 6_000_000_000;
 /// From here on, somebody with a worker's key lies to rival masters.
 pub const FIRST_FORGERY_SEED: u64 = 7_000_000_000;
 
+/// From here on, an operator keeps changing the members at rival masters.
+pub const FIRST_OPERATOR_SEED: u64 = 8_000_000_000;
+
 /// In each transport's range of seeds, jobs from this one on are launched again and again.
 pub const FIRST_LAUNCH_SEED: u64 = 500_000_000;
 
@@ -109,6 +112,7 @@ impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_OPERATOR_SEED.. => return Self::busy_operator(random),
             FIRST_FORGERY_SEED.. => return Self::forgeries(random),
             FIRST_CAPPED_PEERS_SEED.. => return Self::capped_peers(random),
             FIRST_UNHEARD_RELEASE_SEED.. => return Self::unheard_releases(random),
@@ -351,6 +355,13 @@ impl Scenario {
         scenario.faults.retain(|fault| !matches!(fault, Fault::LoseRecord | Fault::OlderRecord));
         scenario.faults.extend([Fault::Forgery; 2]);
         scenario
+    }
+
+    /// Elsewhere an operator seldom removes so many that a minority is left.
+    fn busy_operator(random: &mut Random) -> Self {
+        let mut scenario = Self::rival_masters(random);
+        scenario.faults.extend([Fault::Leave, Fault::Leave, Fault::Join]);
+        Self { fault_gap: random.millis(200..1000), ..scenario }
     }
 
     /// Both an old launch and a new one are likely to have all that it takes to evict workers and release epochs.
