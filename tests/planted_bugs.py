@@ -34,6 +34,7 @@ FIRST_SEEDS = {
     "unheard releases": 5_000_000_000,
     "capped peers": 6_000_000_000,
     "forgeries": 7_000_000_000,
+    "operators": 8_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
 THINNED = {"slow owners": 50, "capped peers": 5}
@@ -138,8 +139,8 @@ BUGS = {
     "release before a quorum has voted": [
         (
             ELECTION,
-            "slot.votes.answered == number)",
-            "slot.votes.answered == number || self.election.is_won())",
+            "is_quorum(|slot| slot.votes.answered == number)",
+            "is_quorum(|slot| slot.votes.answered == number || self.election.is_won())",
         ),
     ],
     "forget what an earlier master proposed": [
