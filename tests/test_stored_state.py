@@ -27,7 +27,9 @@ VERSIONS = ["0.1.0"]
 @pytest.fixture(params=VERSIONS)
 def saved(request, tmp_path):
     with tarfile.open(STORED / f"{request.param}.tar.gz") as archive:
-        archive.extractall(tmp_path, filter="tar")
+        # Python takes no `filter=` before 3.10.12 and 3.11.4, and Debian 12 has 3.11.2.
+        archive.extraction_filter = getattr(tarfile, "tar_filter", None)
+        archive.extractall(tmp_path)
     return json.loads((tmp_path / "saved.json").read_text())
 
 
