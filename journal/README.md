@@ -104,6 +104,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Simulating whole jobs](simulating-whole-jobs.md): the real state machines on a simulated clock
 - [Checking the promises from outside](checking-the-promises-from-outside.md): the fault run and its checker
 - [Runs of the check of promises](runs-of-the-promise-check.md): what it found, by commit
+- [Searching new ground](searching-new-ground.md): mixed versions, an etcd of three, files that change, bad web servers, newer Pythons
 - [Fuzzing with recorded runs](fuzzing-with-recorded-runs.md): hostile bytes
 - [Checks that had been loosened](checks-that-had-been-loosened.md): tests that had been made to fit
 - [One build, and tests side by side](one-build-and-parallel-tests.md): keeping `make test` short

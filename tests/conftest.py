@@ -1,5 +1,6 @@
 """Fixtures for tests on real processes. `make test-python` builds what they run and puts it on PATH."""
 
+import multiprocessing
 import os
 import subprocess
 import sys
@@ -11,6 +12,9 @@ import open_bugs
 from cluster import Cluster, write_corpus
 from faults.power import Disks
 from launches import Network, Site
+
+# Tests that name no start method pass lambdas to their loaders, and Python 3.14 no longer forks by default.
+multiprocessing.set_start_method("fork", force=True)
 
 
 @pytest.hookimpl(optionalhook=True)

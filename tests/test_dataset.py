@@ -37,8 +37,9 @@ def key_and_size(key, sample):
         {"num_workers": 2, "multiprocessing_context": "fork"},
         {"num_workers": 2, "multiprocessing_context": "fork", "persistent_workers": True},
         {"num_workers": 1, "multiprocessing_context": "spawn", "persistent_workers": True},
+        {"num_workers": 1, "multiprocessing_context": "forkserver", "persistent_workers": True},
     ],
-    ids=["inline", "fork", "fork-persistent", "spawn-persistent"],
+    ids=["inline", "fork", "fork-persistent", "spawn-persistent", "forkserver-persistent"],
 )
 def test_a_loader_follows_set_epoch(up, corpus, options):
     dataset = dataset_on(up(1), transform=key_and_size)
