@@ -8,7 +8,7 @@ The review of 0.1.0 left some ground out. This is what was tried there, on real 
 - [Going back to 0.1.0 deleted the job](bug-going-back-deleted-the-job.md).
 - [One failed read ended a sender, or indexing](bug-one-failed-read.md).
 - [A full etcd filled the masters' logs](bug-a-full-etcd-filled-the-logs.md).
-- `make test` failed under Debian 12's Python 3.11.2, whose `tarfile` takes no `filter=`. Eight tests would have failed under 3.14, which does not fork by default.
+- `make test` failed under Debian 12's Python 3.11.2, whose `tarfile` takes no `filter=`. Five tests would have failed under 3.14, which does not fork by default.
 - docs/upgrades.md said that a job waits while its versions are mixed. A master that keeps a majority evicts the rest after `--evict-after`, as it does any silent worker.
 
 ## Held
