@@ -63,7 +63,7 @@ BUGS = {
         ("node/src/worker/tasks/plan.rs", ".filter(|&it| it != members);", ".filter(|_| false);"),
     ],
     "take a slice away from trainers that have gone back to it": [
-        ("node/src/worker/epoch.rs", "held == last || (held.serial < last.serial", "held == last || (false"),
+        ("node/src/worker/epoch.rs", "held == last || follows(last)", "held == last"),
     ],
     "acknowledge before sync": [
         ("node/src/worker/cache/syncs.rs", "if contents.plan.is_complete() {", "if false {"),

@@ -1,8 +1,11 @@
 """When an epoch is released, and under which membership. test_client.py has the rules for local ranks."""
 
 import contextlib
+import pickle
 import shutil
 import signal
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -112,6 +115,50 @@ def test_a_slice_that_trainers_have_gone_back_to_outlasts_a_restart_before_the_r
     assert_whole(cluster.epoch(1), corpus)
 
 
+def read_elsewhere(pickled):
+    """What another process makes of a slice, as a loader's would: its samples, or None if it has expired."""
+    script = """
+import pickle, sys, reshuffle
+try:
+    read = list(pickle.load(sys.stdin.buffer))
+except reshuffle.SliceExpired:
+    read = None
+pickle.dump(read, sys.stdout.buffer)
+"""
+    output = subprocess.check_output([sys.executable, "-c", script], input=pickled, timeout=PATIENCE_S)
+    return pickle.loads(output)
+
+
+def wipe(cluster, worker):
+    cluster.kill(worker)
+    shutil.rmtree(cluster.nodes[worker]["dir"])
+    cluster.restart(worker)
+
+
+def test_a_wiped_worker_serves_other_processes_just_the_slice_that_their_trainer_has(up, corpus, disks):
+    cluster = up(3, environment=disks.environment)
+    part = go_back_during_a_release(cluster, disks, ["w0"])["w0"]
+    wipe(cluster, "w0")
+    assert read_elsewhere(pickle.dumps(part)) == [corpus[key] for key in part.keys]
+    assert_whole(cluster.epoch(1), corpus)
+    wipe(cluster, "w0")
+    assert read_elsewhere(pickle.dumps(part)) is None
+
+
+def test_a_wipe_takes_no_slice_from_a_rank_that_has_yet_to_finish_it(up, corpus, disks):
+    cluster = up(3, environment=disks.environment)
+    go_back_during_a_release(cluster, disks, ["w0"])
+    fast, slow = (cluster.connect("w0", local_rank=rank, local_ranks=2) for rank in range(2))
+    _, part = in_parallel(lambda rank: rank.epoch(0, PATIENCE_S), [fast, slow])
+    with ThreadPoolExecutor() as threads:
+        waited, read = threads.submit(fast.epoch, 1, PATIENCE_S), None
+        wipe(cluster, "w0")
+        with contextlib.suppress(reshuffle.SliceExpired):
+            read = list(part)
+        assert read == [corpus[key] for key in part.keys] and not waited.done()
+        assert slow.epoch(1, PATIENCE_S).keys == waited.result().keys
+
+
 def assert_an_old_disk_brings_nothing_back(cluster, old):
     folder = Path(cluster.nodes["w0"]["dir"])
     header = (folder / "reshuffle.header").read_bytes()
@@ -163,6 +210,30 @@ def test_a_look_at_the_slice_leaves_a_waiting_trainers_request_alone(up, corpus,
             assert list(look) == [corpus[key] for key in look.keys]
         parts = in_parallel(lambda trainer: trainer.epoch(1, PATIENCE_S), others)
         assert_whole({"w0": waited.result(), "w1": parts[-1]}, corpus)
+
+
+def test_a_look_between_a_trainers_polls_keeps_no_epoch_from_it(up, corpus):
+    cluster = up(2, "--spare", 0.2)
+    cluster.epoch(0)
+    assert_waits(cluster, "w0", 1)
+    look = cluster.connect("w0").epoch(0, PATIENCE_S)
+    assert list(look) == [corpus[key] for key in look.keys]
+    assert_whole(cluster.epoch(1), corpus)
+    with pytest.raises(reshuffle.SliceExpired):
+        look[0]
+
+
+def test_a_restarted_worker_still_tells_its_trainers_from_a_process_that_asks_for_another_epoch(up, corpus):
+    cluster, read = up(2, "--spare", 0.2), None
+    trainers = [cluster.connect("w0", local_rank=rank, local_ranks=2) for rank in range(2)]
+    part, *_ = in_parallel(lambda trainer: trainer.epoch(3, PATIENCE_S), [*trainers, cluster.connect("w1")])
+    cluster.kill("w0")
+    cluster.restart("w0")
+    assert_waits(cluster, "w0", 4)
+    wait_until(lambda: cluster.worker_status("w0")["asking"] == 4, "the master knows")
+    with contextlib.suppress(reshuffle.SliceExpired):
+        read = list(part)
+    assert read == [corpus[key] for key in part.keys]
 
 
 @pytest.mark.parametrize("epoch", [0, 4])

@@ -20,7 +20,7 @@ use rustix::{
 };
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use crate::{error::ClientError, wait::OnWait};
+use crate::{error::ClientError, holdings, wait::OnWait};
 
 /// The longest that any system call blocks, which is what keeps Ctrl-C and timeouts prompt.
 const TICK: Duration = Duration::from_millis(50);
@@ -103,6 +103,11 @@ impl<'a> Exchange<'a> {
         self.send(request).is_ok()
     }
 
+    /// Does only what comes before any request, once. Returns whether it could.
+    pub fn greet(&mut self) -> bool {
+        self.open().is_ok()
+    }
+
     pub fn protocol_error(&self) -> ClientError {
         ClientError::Protocol { socket: self.socket.into() }
     }
@@ -127,8 +132,17 @@ impl<'a> Exchange<'a> {
     }
 
     fn send(&mut self, request: &Request) -> Result<Socket, Failure> {
-        let stream = connect_to(self.socket).map_err(Failure::Lost)?;
+        let stream = self.open()?;
         self.send_on(&stream, request).map(|()| stream)
+    }
+
+    /// Connects, and tells a worker that has restarted what this process was handed.
+    fn open(&mut self) -> Result<Socket, Failure> {
+        let stream = connect_to(self.socket).map_err(Failure::Lost)?;
+        for holding in holdings::news_for(self.socket) {
+            self.send_on(&stream, &holding)?;
+        }
+        Ok(stream)
     }
 
     fn send_on(&mut self, stream: &Socket, request: &Request) -> Result<(), Failure> {

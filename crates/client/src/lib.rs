@@ -8,6 +8,7 @@ mod error;
 mod exchange;
 mod files;
 mod fork;
+mod holdings;
 mod slice;
 mod wait;
 mod worker;

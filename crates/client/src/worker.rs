@@ -11,6 +11,7 @@ use reshuffle_wire::local::{JobSummary, LocalRank, Request, Response, Validation
 use crate::{
     error::ClientError,
     exchange::{Answer, Exchange},
+    holdings,
     slice::Slice,
     wait::OnWait,
 };
@@ -100,7 +101,8 @@ impl Worker {
     ) -> Result<Slice, ClientError> {
         let portion = portion.into();
         let exchange = Exchange::new(&self.socket, portion.to_string(), timeout, on_wait);
-        let Portion { epoch, checkpoint } = portion;
+        holdings::note_request(&self.socket, self.rank, &portion, members.as_ref());
+        let (Portion { epoch, checkpoint }, asked) = (portion, holdings::incarnation(&self.socket));
         let made_at = UNIX_EPOCH.elapsed().unwrap_or_default();
         let (rank, early_start) = (self.rank, self.early_start);
         Slice::request(
@@ -108,5 +110,6 @@ impl Worker {
             exchange,
             &Request::Epoch { epoch, checkpoint, members, rank, made_at, early_start },
         )
+        .map(|slice| slice.handed_to(rank, asked))
     }
 }

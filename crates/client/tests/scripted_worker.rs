@@ -44,6 +44,7 @@ impl Machine {
         let header = SliceHeader {
             lease: LEASE,
             job: JobId([1; 16]),
+            serial: 1,
             epoch: 3,
             members: Membership::numbered(2).unwrap(),
             worker: "w0".into(),

@@ -16,7 +16,7 @@ use reshuffle_plan::Portion;
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
     control::{Release, ToMaster},
-    local::{Entry, LocalRank, Request, Response, SliceHeader},
+    local::{Entry, Holding, LocalRank, Request, Response, SliceHeader},
     message,
 };
 
@@ -53,6 +53,9 @@ pub struct Trainer {
     link: Option<LinkId>,
     pending: Option<Request>,
     reading: Option<Reading>,
+    holding: Option<Holding>,
+    /// The worker may have restarted since it last heard of that.
+    has_lost_touch: bool,
     rest_until: Time,
     random: Random,
 }
@@ -70,7 +73,17 @@ struct Reading {
 impl Trainer {
     pub fn new(config: TrainerConfig, random: Random) -> Self {
         let worker_name = Host::Worker(config.worker).to_string();
-        Self { config, worker_name, link: None, pending: None, reading: None, rest_until: Time::ZERO, random }
+        Self {
+            config,
+            worker_name,
+            link: None,
+            pending: None,
+            reading: None,
+            holding: None,
+            has_lost_touch: false,
+            rest_until: Time::ZERO,
+            random,
+        }
     }
 
     fn host(&self) -> Host {
@@ -78,8 +91,18 @@ impl Trainer {
     }
 
     fn tell(&mut self, request: &Request, out: &mut Outbox) {
-        let link = *self.link.get_or_insert_with(|| dial(&self.worker_name, out));
+        let link = self.link(out);
         send(link, request, out);
+    }
+
+    fn link(&mut self, out: &mut Outbox) -> LinkId {
+        *self.link.get_or_insert_with(|| {
+            let link = dial(&self.worker_name, out);
+            if let Some(holding) = self.holding.clone().filter(|_| self.has_lost_touch) {
+                send(link, &Request::Holding(holding), out);
+            }
+            link
+        })
     }
 
     /// Gives up any other request that is still unanswered.
@@ -147,6 +170,10 @@ impl Trainer {
     }
 
     fn begin(&mut self, header: SliceHeader) {
+        let (rank, lease) = (self.config.rank, header.lease);
+        if matches!(self.pending, Some(Request::Epoch { .. })) {
+            self.holding = Some(Holding { rank, lease, release: header.release(), has_left: false });
+        }
         let launcher = self.config.launcher.borrow();
         let unread = launcher.unread(self.host(), &self.worker_name);
         let first = header.count * launcher.skipped_percent[0] / 100 + u32::from(self.config.rank.index);
@@ -162,6 +189,7 @@ impl Trainer {
 
 impl Machine for Trainer {
     fn receive(&mut self, now: Time, _: LinkId, body: Bytes, out: &mut Outbox) {
+        self.has_lost_touch = false;
         match (message::decode(&body).expect("a worker's answers are well formed"), &mut self.reading) {
             (Response::Waiting(_), _) => return,
             (Response::Slice(header), _) => self.begin(header),
@@ -190,6 +218,7 @@ impl Machine for Trainer {
 
     fn closed(&mut self, now: Time, _: LinkId, _: &mut Outbox) {
         self.reading.take_if(|reading| reading.entries.len() < reading.header.count as usize);
+        self.has_lost_touch = true;
         (self.link, self.pending, self.rest_until) = (None, None, now + REDIAL_AFTER);
     }
 
@@ -205,6 +234,10 @@ impl Machine for Trainer {
         if self.reading.is_none() && (unread.is_some() || !launcher.borrow().resting) {
             let (Portion { epoch, checkpoint }, members) = unread
                 .map_or_else(|| launcher.borrow().next(now, self.config.worker), |it| (it.portion(), None));
+            if let Some(Holding { release, has_left, .. }) = &mut self.holding {
+                *has_left |= (release.epoch, &release.checkpoint) != (epoch, &checkpoint)
+                    || members.as_ref().is_some_and(|it| *it != release.members);
+            }
             let first_position = self.config.slice_samples * launcher.borrow().skipped_percent[1] / 100;
             let (rank, early_start) = (self.config.rank, self.config.starts_early.then_some(first_position));
             self.ask(
@@ -213,6 +246,9 @@ impl Machine for Trainer {
             );
         } else if let Some(reading) = self.reading.take_if(|_| self.pending.is_none()) {
             self.read_some(now, reading, out);
+        }
+        if self.has_lost_touch && self.holding.is_some() {
+            self.link(out);
         }
         if now < self.rest_until { self.rest_until } else { now + LOOK_UP_EVERY }
     }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
+    control::Release,
     message::{DecodeError, Message, read_compact, write_compact},
     version,
 };
@@ -56,6 +57,18 @@ pub enum Request {
     /// Asks for the next `Entries` of the `Slice` that this connection has brought. If that is out of date, the
     /// worker hangs up.
     NextPage,
+    /// Said to a worker that has restarted, unasked and before any other request. Not answered.
+    Holding(Holding),
+}
+
+/// The last slice that a trainer's process was handed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holding {
+    pub rank: LocalRank,
+    pub lease: Lease,
+    pub release: Release,
+    /// It has asked for another since.
+    pub has_left: bool,
 }
 
 /// For the worker's part of the validation split. Answered by `Refused`, or as follows; by `Waiting` meanwhile.
@@ -117,6 +130,8 @@ pub struct Progress {
 pub struct SliceHeader {
     pub lease: Lease,
     pub job: JobId,
+    /// Of its release.
+    pub serial: u64,
     pub epoch: Epoch,
     pub members: Membership,
     pub worker: String,
@@ -152,6 +167,11 @@ mod path_bytes {
 impl SliceHeader {
     pub fn is_validation(&self) -> bool {
         self.lease == NO_LEASE
+    }
+
+    pub fn release(&self) -> Release {
+        let Portion { epoch, checkpoint } = self.portion();
+        Release { serial: self.serial, epoch, checkpoint, members: self.members.clone() }
     }
 
     pub fn portion(&self) -> Portion {

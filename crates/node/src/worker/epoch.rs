@@ -4,7 +4,7 @@
 //! trainers that read an older slice. What follows from it for the disk takes a plan, which goes through [`Phase`].
 //!
 //! Trainers can take a request back without the master hearing of it in time. So a release takes no slice away from
-//! them: they keep the one [`InHand`] until all have asked for another.
+//! them: they keep the one [`InHand`] until all have asked for another. After a restart they say which that is.
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
@@ -39,8 +39,6 @@ pub struct EpochState {
     /// The release before the last, if this process has seen it.
     earlier_release: Option<Release>,
     in_hand: InHand,
-    /// All local ranks have asked for another since the last release, so the next may come whatever they say now.
-    has_asked: bool,
     /// Absent while a new master has yet to set one.
     pub goal: Option<Goal>,
     /// What the cache is, or is about to be, planned for. Absent until a master has spoken, since what the disk
@@ -77,15 +75,11 @@ enum Phase {
 enum InHand {
     /// They have none, or all have asked for another.
     Nothing,
-    /// The record says that they had gone back to it, and none has been heard from since this process began.
-    Perhaps(Release),
+    /// None has been heard from since this process began. They have left the slices of all releases before this.
+    Unknown {
+        oldest_serial: u64,
+    },
     Reading(Release),
-}
-
-impl InHand {
-    fn release(&self) -> Option<&Release> {
-        if let Self::Perhaps(release) | Self::Reading(release) = self { Some(release) } else { None }
-    }
 }
 
 /// This worker's slice of the release that trainers may read.
@@ -107,8 +101,7 @@ impl EpochState {
             disk,
             has_peers: false,
             memory,
-            in_hand: InHand::Nothing,
-            has_asked: false,
+            in_hand: InHand::Unknown { oldest_serial: 0 },
             job,
             seal: None,
             awaits_save: true,
@@ -127,16 +120,47 @@ impl EpochState {
         }
     }
 
-    /// For the worker's record: the release that trainers have gone back to. Only that outlasts a later release
-    /// after a restart. Any other may be from an old disk, and trainers may have left it long ago.
-    pub fn held_over(&self) -> Option<&Release> {
-        self.in_hand.release().filter(|release| self.has_asked || release.serial != self.job.serial())
+    /// Trainers have left the slices of all earlier releases, for good.
+    pub fn oldest_serial(&self) -> u64 {
+        match &self.in_hand {
+            InHand::Unknown { oldest_serial } => *oldest_serial,
+            InHand::Nothing => self.job.serial(),
+            InHand::Reading(release) => release.serial,
+        }
     }
 
-    pub fn restore_held_over(&mut self, release: Option<Release>) {
-        if let Some(release) = release {
-            (self.in_hand, self.has_asked) = (InHand::Perhaps(release), true);
+    pub fn knows_its_readers(&self) -> bool {
+        !matches!(self.in_hand, InHand::Unknown { .. })
+    }
+
+    /// Whether trainers may have an earlier slice than the last release's, and have yet to say so.
+    pub fn is_unsure(&self) -> bool {
+        !self.knows_its_readers() && self.oldest_serial() < self.job.serial() && self.leased().is_some()
+    }
+
+    pub fn rule_out_slices_before(&mut self, serial: u64) {
+        let oldest_serial = serial.min(self.job.serial());
+        if oldest_serial > self.oldest_serial() {
+            self.set_in_hand(InHand::Unknown { oldest_serial });
         }
+    }
+
+    /// A trainer was handed this by an earlier process, and has asked for no other.
+    pub fn restore_in_hand(&mut self, release: &Release) {
+        let is_overruled = self.job.roster.launch.overrules(release) && release.serial < self.job.serial();
+        if !self.knows_its_readers()
+            && release.serial == self.oldest_serial()
+            && self.may_keep(release)
+            && !is_overruled
+        {
+            self.set_in_hand(InHand::Reading(release.clone()));
+        }
+    }
+
+    /// A release without this worker ends its slice, as does one of another history.
+    fn may_keep(&self, held: &Release) -> bool {
+        let follows = |last: &Release| held.serial < last.serial && last.members.contains(&self.name);
+        self.job.release.as_ref().is_some_and(|last| held == last || follows(last))
     }
 
     /// A trainer wants the slice with this lease. If it may have that, it keeps it whatever is released.
@@ -144,15 +168,17 @@ impl EpochState {
         if matches!(self.in_hand, InHand::Reading(_)) && self.leased().is_some_and(|it| it.1 == lease) {
             return;
         }
-        let mut known = self.in_hand.release().into_iter().chain(&self.job.release);
-        if let Some(release) = known.find(|it| self.lease_on(it) == Some(lease)).cloned() {
-            self.set_in_hand(InHand::Reading(release));
+        if let Some(last) = self.job.release.clone().filter(|last| self.is_lease_on(last, lease)) {
+            self.set_in_hand(InHand::Reading(last));
         }
+    }
+
+    pub fn is_lease_on(&self, release: &Release, lease: Lease) -> bool {
+        self.lease_on(release) == Some(lease)
     }
 
     /// All local ranks have asked for another.
     pub fn let_go_of_the_slice(&mut self) {
-        self.has_asked = true;
         self.set_in_hand(InHand::Nothing);
     }
 
@@ -170,7 +196,7 @@ impl EpochState {
 
     /// Whether trainers read another slice than that of the last release.
     pub fn is_behind(&self) -> bool {
-        let releases = self.held_over().and(self.readable()).zip(self.job.release.as_ref());
+        let releases = self.readable().zip(self.job.release.as_ref());
         releases
             .is_some_and(|(read, last)| (read.portion(), &read.members) != (last.portion(), &last.members))
     }
@@ -280,27 +306,23 @@ impl EpochState {
             let is_void = roster.generation != self.job.roster.generation && release.is_none();
             if is_void || roster.launch != self.job.roster.launch {
                 self.job = JobState::new(self.job.spec.clone(), roster.clone(), None);
-                self.in_hand = InHand::Nothing;
+                if self.knows_its_readers() {
+                    self.in_hand = InHand::Nothing;
+                }
             }
             self.job.roster = roster;
         }
         let known = self.job.release.clone();
         self.job.apply_release(release);
         if self.job.release != known {
-            self.has_asked = false;
             self.earlier_release = known.filter(|known| known.serial + 1 == self.job.serial());
         }
-        // A release without this worker ends its slice, as does one of another history.
-        let follows = |held: &Release, last: &Release| {
-            held == last || (held.serial < last.serial && last.members.contains(&self.name))
-        };
-        if !self
-            .in_hand
-            .release()
-            .zip(self.job.release.as_ref())
-            .is_some_and(|(held, last)| follows(held, last))
-        {
-            self.in_hand = InHand::Nothing;
+        match &self.in_hand {
+            InHand::Reading(held) if !self.may_keep(held) => self.in_hand = InHand::Nothing,
+            &InHand::Unknown { oldest_serial } => {
+                self.in_hand = InHand::Unknown { oldest_serial: oldest_serial.min(self.job.serial()) }
+            }
+            _ => {}
         }
         self.goal = goal.filter(Goal::is_reachable);
         if let Some((coming, goal)) = coming.zip(self.goal) {

@@ -82,7 +82,7 @@ impl Worker {
             state: record.map(|record| {
                 let mut state = EpochState::new(name.clone(), limit, memory, record.state);
                 state.seal = record.seal;
-                state.restore_held_over(record.held_over);
+                state.rule_out_slices_before(record.oldest_serial);
                 state
             }),
             has_peers: false,
@@ -198,6 +198,7 @@ impl Worker {
                     self.trainers.discard(lease, &positions, state, cache);
                 }
             }
+            Ok(Request::Holding(holding)) => self.trainers.note_holding(holding),
             Ok(Request::NextPage) => {
                 let is_sent = self.storage.cache().is_some_and(|cache| {
                     self.trainers.send_next_page(link, cache, out)
@@ -263,12 +264,12 @@ impl Worker {
         );
 
         let (state, cache) = (self.state.as_mut()?, self.storage.cache_mut()?);
-        let held_over = state.held_over().cloned();
+        let oldest_serial = state.oldest_serial();
         if state.is_directed() && self.trainers.update_barrier(now, state) {
             self.receiver.expect_another_plan();
             self.needs.restart(now, state.goal_to_report_on());
         }
-        if self.trainers.discards.update_saved(now) || state.held_over() != held_over.as_ref() {
+        if self.trainers.discards.update_saved(now) || state.oldest_serial() != oldest_serial {
             self.record.note_change();
         }
         let discards = self.trainers.discards.saved();
@@ -277,10 +278,10 @@ impl Worker {
             state: state.job.clone(),
             discards: discards.clone(),
             seal: state.seal,
-            held_over: state.held_over().cloned(),
+            oldest_serial: state.oldest_serial(),
         };
         self.record.save_if_due(now, record, cache.store(), pool);
-        state.awaits_save = !self.record.has_dealt_with(state.job.release.as_ref(), state.held_over());
+        state.awaits_save = !self.record.has_dealt_with(state.job.release.as_ref());
         if !state.is_directed() {
             return None;
         }

@@ -15,7 +15,7 @@ use super::{
 use crate::{Time, machine::ms};
 
 /// Comes first in every version's record. Raise it whenever [`JobRecord`] or a type in it changes shape.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 const TRY_AGAIN_AFTER: Duration = ms(1000);
 
 #[derive(Serialize, Deserialize)]
@@ -24,8 +24,8 @@ pub struct JobRecord {
     pub state: JobState,
     pub discards: SavedDiscards,
     pub seal: Option<(Term, Seal)>,
-    /// The release that trainers have gone back to, after they had asked for another.
-    pub held_over: Option<Release>,
+    /// Trainers have left the slices of all earlier releases. That stays true, however old this copy gets.
+    pub oldest_serial: u64,
 }
 
 impl JobRecord {
@@ -61,10 +61,10 @@ impl JobRecord {
         };
         Some(Self {
             term,
+            oldest_serial: release.as_ref().map_or(0, |release| release.serial),
             state: JobState { spec, roster, release, jump, is_filling },
             discards,
             seal: None,
-            held_over: None,
         })
     }
 
@@ -81,8 +81,8 @@ pub struct RecordSaver {
     saving: Option<Contents>,
     /// Of this process's last save that succeeded. What it read as it started may never have been synced.
     saved_roster: u64,
-    /// The last release and the one held over, in the last save that has ended, well or not.
-    tried: (Option<Release>, Option<Release>),
+    /// The release in the last save that has ended, well or not.
+    tried: Option<Release>,
     /// Why the last save failed, if it did.
     failure: Option<String>,
 }
@@ -91,7 +91,6 @@ pub struct RecordSaver {
 struct Contents {
     roster_digest: u64,
     release: Option<Release>,
-    held_over: Option<Release>,
 }
 
 impl RecordSaver {
@@ -107,8 +106,8 @@ impl RecordSaver {
 
     /// Whether trainers may have this release. If they had it before the disk does, a crash could undo it under
     /// them. But a disk that is full may get room only once they have moved on, so they wait for no second try.
-    pub fn has_dealt_with(&self, release: Option<&Release>, held_over: Option<&Release>) -> bool {
-        (self.tried.0.as_ref(), self.tried.1.as_ref()) == (release, held_over)
+    pub fn has_dealt_with(&self, release: Option<&Release>) -> bool {
+        self.tried.as_ref() == release
     }
 
     pub fn problem(&self) -> Option<String> {
@@ -126,15 +125,14 @@ impl RecordSaver {
             let record = record();
             let header = Header { worker_record: record.encode(), ..store.header().clone() };
             let JobState { roster, release, .. } = record.state;
-            self.saving =
-                Some(Contents { roster_digest: roster.digest(), release, held_over: record.held_over });
+            self.saving = Some(Contents { roster_digest: roster.digest(), release });
             pool.submit(Task::SaveRecord(header));
         }
     }
 
     pub fn finish(&mut self, now: Time, outcome: io::Result<()>) {
-        let Contents { roster_digest, release, held_over } = self.saving.take().expect("a save was begun");
-        self.tried = (release, held_over);
+        let Contents { roster_digest, release } = self.saving.take().expect("a save was begun");
+        self.tried = release;
         match outcome {
             Ok(()) => (self.saved_roster, self.failure) = (roster_digest, None),
             Err(error) => {

@@ -10,7 +10,7 @@ use reshuffle_wire::{
         Directive, EarlyStart, FromMaster, Goal, Order, RelayAddress, RoleInfo, Roster, ToMaster,
         WorkerReport,
     },
-    local::{LocalRank, Refusal, Request, Response},
+    local::{Holding, LocalRank, Refusal, Request, Response},
     message::{self, LENGTH_BYTES, Message},
     relay::{FromRelay, ToRelay},
 };
@@ -514,6 +514,89 @@ fn a_trainer_takes_a_request_back_though_its_old_connection_is_seen_to_close_lat
     stage.wait(200);
     assert_eq!(stage.last_report().asking, None);
     assert!(stage.sent_on(RESTARTED).any(|body| matches!(message::decode(body), Ok(Response::Slice(_)))));
+}
+
+impl Stage {
+    fn release_epoch_8(&mut self) {
+        let (roster, release) = (Roster::first(Membership::numbered(1).unwrap()), (2, 8.into(), None));
+        let (roster, release) = (Some(roster), Some(release));
+        self.order(Order::Direct(Box::new(Directive {
+            roster,
+            release,
+            goal: None,
+            checkpoint: None,
+            seal: None,
+        })));
+    }
+
+    /// Starts on this disk, and hands epoch 7 to a trainer.
+    fn in_epoch_7(disk: &MemoryDisk) -> (Self, Holding) {
+        let mut stage = Self::start(disk, |_| false).unwrap();
+        stage.welcome();
+        stage.release_epoch_7(to_epoch_8());
+        stage.ask_for(7);
+        let Some(Response::Slice(header)) = stage.first_answer(TRAINER) else { panic!("no slice") };
+        let rank = LocalRank { index: 0, of: 1 };
+        (stage, Holding { rank, lease: header.lease, release: header.release(), has_left: false })
+    }
+
+    fn in_epoch_8(disk: &MemoryDisk) -> Self {
+        let mut stage = Self::start(disk, |_| false).unwrap();
+        stage.welcome();
+        stage.release_epoch_8();
+        stage
+    }
+
+    fn first_answer(&self, link: LinkId) -> Option<Response> {
+        self.sent_on(link)
+            .map(|body| message::decode(body).unwrap())
+            .find(|it| !matches!(it, Response::Waiting(_)))
+    }
+}
+
+#[test]
+fn a_slice_that_trainers_went_back_to_outlasts_a_restart_before_that_and_any_number_after() {
+    const LOADER: LinkId = LinkId(1001);
+    let disk = disk_with_the_corpus();
+    Stage::in_epoch_7(&disk).0.ask_for(8);
+    let (_, holding) = Stage::in_epoch_7(&disk);
+    Stage::start(&disk, |_| false).unwrap();
+    for _ in 0..2 {
+        let mut stage = Stage::in_epoch_8(&disk);
+        stage.say(LOADER, &Request::Reopen { lease: holding.lease });
+        assert_eq!(stage.first_answer(LOADER), None);
+        stage.say(TRAINER, &Request::Holding(holding.clone()));
+        assert!(matches!(stage.first_answer(LOADER), Some(Response::Slice(it)) if it.epoch == 7));
+    }
+}
+
+#[test]
+fn a_restart_gives_no_slice_back_to_a_process_that_only_looked_at_it() {
+    const NOTEBOOK: LinkId = LinkId(1001);
+    let disk = disk_with_the_corpus();
+    let (mut stage, holding) = Stage::in_epoch_7(&disk);
+    stage.ask_for(8);
+    stage.release_epoch_8();
+
+    let mut stage = Stage::in_epoch_8(&disk);
+    stage.say(NOTEBOOK, &Request::Holding(holding.clone()));
+    stage.say(NOTEBOOK, &Request::Reopen { lease: holding.lease });
+    assert_eq!(stage.first_answer(NOTEBOOK), Some(Response::Refused(Refusal::Expired)));
+}
+
+#[test]
+fn after_a_restart_a_rank_that_has_left_its_slice_waits_until_the_others_are_heard() {
+    let disk = disk_with_the_corpus();
+    let (_, holding) = Stage::in_epoch_7(&disk);
+    let [fast, slow] = [0, 1].map(|index| LocalRank { index, of: 2 });
+    let mut stage = Stage::in_epoch_8(&disk);
+    stage.say(TRAINER, &Request::Holding(Holding { rank: fast, has_left: true, ..holding.clone() }));
+    let (checkpoint, members, made_at, early_start) = Default::default();
+    stage.say(TRAINER, &Request::Epoch { epoch: 8, checkpoint, members, rank: fast, made_at, early_start });
+    stage.say(LinkId(1001), &Request::Holding(Holding { rank: slow, ..holding.clone() }));
+    stage.say(LinkId(1001), &Request::Reopen { lease: holding.lease });
+    assert_eq!(stage.first_answer(TRAINER), None);
+    assert!(matches!(stage.first_answer(LinkId(1001)), Some(Response::Slice(_))));
 }
 
 #[test]

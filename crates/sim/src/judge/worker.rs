@@ -13,7 +13,7 @@ use reshuffle_wire::{
     control::{
         Directive, EarlyStart, FromMaster, Goal, Launch, Order, Release, Roster, Term, ToMaster, WorkerReport,
     },
-    local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
+    local::{Entry, Holding, Lease, Refusal, Request, Response, SliceHeader},
     message,
     peer::ToPeer,
     relay::{FromRelay, ToRelay},
@@ -339,6 +339,9 @@ impl WorkerWatch {
     }
 
     pub fn asked(&mut self, at: End, request: Request, slices: &mut Slices) -> Verdict {
+        if let Request::Holding(holding) = request {
+            return self.heard_holding(holding, slices);
+        }
         let for_training =
             self.process.requests.iter().filter(|(_, (it, _))| !matches!(it, Request::Validation(_)));
         let mut later = for_training.filter(|(end, _)| end.peer == at.peer && **end > at);
@@ -358,16 +361,20 @@ impl WorkerWatch {
             known.waiting.insert(at, (rank.index, wish));
         }
         known.follow_the_ranks(self.setup.ranks);
-        let read = lease_of(&request).and_then(|lease| self.leases.get(&lease));
         known.requests.insert(at, (request, 0));
-        if let Some(read) =
-            read.filter(|&read| !known.knows_its_readers && Some(read) != known.release.as_ref())
-        {
-            let samples = slices.of(&read.portion(), &read.members, &self.name)?;
-            known.held_over = Some((read.clone(), slices.corpus.bytes_of(&*samples)));
-            self.set_budget(true, slices)?;
-        }
         Ok(())
+    }
+
+    /// Only a trainer's own word lets a new process serve an earlier slice than the last release's.
+    fn heard_holding(&mut self, holding: Holding, slices: &mut Slices) -> Verdict {
+        let (known, Holding { release, has_left, .. }) = (&mut self.process, holding);
+        let is_later = known.held_over.as_ref().is_some_and(|(held, _)| held.serial < release.serial);
+        if has_left || (known.knows_its_readers && !is_later) || Some(&release) == known.release.as_ref() {
+            return Ok(());
+        }
+        let samples = slices.of(&release.portion(), &release.members, &self.name)?;
+        known.held_over = Some((release, slices.corpus.bytes_of(&*samples)));
+        self.set_budget(true, slices)
     }
 
     pub fn trainer_left(&mut self, at: End) {

@@ -29,6 +29,7 @@ impl TrainerSessions {
         let open = self.open_lease(state);
         let (release, lease) = match &waiter.request {
             Request::Epoch { .. } if state.awaits_save => return None,
+            Request::Epoch { .. } if self.awaits_a_rank => return None,
             Request::Epoch { .. } => {
                 let ask = Ask::of(&waiter.request)?;
                 let Some(open) = open.filter(|_| ask.is_met(state)) else {
@@ -45,11 +46,15 @@ impl TrainerSessions {
                 let Some(open) = open.filter(|(_, open)| open == lease) else {
                     let may_open_again =
                         waiter.reads_the_slice(state) && self.barrier.only_strangers_have_asked();
-                    return refuse(Refusal::Expired).filter(|_| !may_open_again);
+                    return refuse(Refusal::Expired).filter(|_| !may_open_again && !state.is_unsure());
                 };
                 open
             }
-            Request::Discard { .. } | Request::Identify | Request::Validation(_) | Request::NextPage => {
+            Request::Discard { .. }
+            | Request::Holding(_)
+            | Request::Identify
+            | Request::Validation(_)
+            | Request::NextPage => {
                 unreachable!("no such request waits here")
             }
         };
@@ -85,6 +90,7 @@ impl TrainerSessions {
         SliceHeader {
             lease,
             job: state.job.spec.id(),
+            serial: release.serial,
             epoch: release.epoch,
             members: release.members.clone(),
             worker: self.name.clone(),

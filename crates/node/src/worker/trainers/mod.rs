@@ -7,6 +7,7 @@
 //! | `answers` | what each request is answered with |
 //! | `barrier` | which epoch each local rank has asked for |
 //! | `discards` | which samples they have let go, and what to fetch if they come back to those |
+//! | `holdings` | what they say that they were handed before the worker restarted |
 //! | `lease` | the file that says whether the released slice may still be read |
 //! | `listing` | the keys and hashes of that slice |
 //! | `lookup` | how to get its samples ready for a trainer |
@@ -17,6 +18,7 @@
 mod answers;
 mod barrier;
 mod discards;
+mod holdings;
 mod lease;
 mod listing;
 mod lookup;
@@ -30,12 +32,13 @@ use reshuffle_plan::{Portion, SampleId};
 use reshuffle_store::tasks::Listed;
 use reshuffle_wire::{
     control::{EarlyStart, Release},
-    local::{self, Lease, NO_LEASE, Refusal, Request, Response},
+    local::{self, Holding, Lease, NO_LEASE, Refusal, Request, Response},
 };
 
 use self::{
     barrier::{Ask, Barrier},
     discards::Discards,
+    holdings::Holdings,
     lease::LeaseFile,
     listing::{Listing, Scope},
     lookup::{LookupPhase, SharedLookup},
@@ -55,6 +58,10 @@ pub struct TrainerSessions {
     files: TrainerFiles,
     age_of: fn(Duration) -> Duration,
     barrier: Barrier,
+    /// Until the worker knows as much itself.
+    holdings: Option<Holdings>,
+    /// A rank may still read an earlier slice than the last release's, and has yet to say.
+    awaits_a_rank: bool,
     lease_file: LeaseFile,
     listing: Listing,
     whole_slice: SharedLookup,
@@ -113,6 +120,8 @@ impl TrainerSessions {
             files,
             age_of,
             barrier: Barrier::default(),
+            holdings: None,
+            awaits_a_rank: false,
             listing: Listing::default(),
             whole_slice: SharedLookup::default(),
             pages: Pages::default(),
@@ -150,6 +159,10 @@ impl TrainerSessions {
         }
         self.waiters
             .insert(link, Waiter { request, phase: LookupPhase::New, reassure_at: now + REASSURE_EVERY });
+    }
+
+    pub fn note_holding(&mut self, holding: Holding) {
+        self.holdings = Some(Holdings::add(self.holdings.take(), holding));
     }
 
     /// No local trainer expects to read these positions again, so their room may go to the next epoch.
@@ -298,7 +311,10 @@ impl TrainerSessions {
     /// What only this worker knows to be in the way of its waiting trainers.
     pub fn obstacle(&self, state: &EpochState) -> Option<String> {
         let (name, roster) = (&self.name, &state.job.roster.members);
-        let first = self.barrier.first_ask()?;
+        let Some(first) = self.barrier.first_ask() else {
+            let is_unsure = state.is_unsure() && self.has_waiters();
+            return is_unsure.then(|| format!("the trainers on {name} to say which epoch they are in"));
+        };
         let silent_ranks: Vec<_> =
             self.barrier.ranks_not_asking_for(&first.portion).take(16).map(|it| it.to_string()).collect();
         let missed = state.job.release_since_launch().map(Release::portion);
@@ -339,6 +355,7 @@ impl TrainerSessions {
     /// Returns whether trainers have turned to another slice, which takes a new plan.
     pub fn update_barrier(&mut self, now: Time, state: &mut EpochState) -> bool {
         let lease_was = state.leased().map(|(_, lease)| lease);
+        self.hear_holdings(state);
         self.settle_asks(now, state);
         self.note_readers(now, state);
         if self.barrier.all_have_asked() {
@@ -357,14 +374,32 @@ impl TrainerSessions {
                 waiter.phase = LookupPhase::New;
             }
         }
+        let is_settled =
+            |it: &mut Holdings| state.knows_its_readers() && it.release.serial <= state.job.serial();
+        if let Some(holdings) =
+            self.holdings.take_if(is_settled).filter(|it| Some(it.lease) == self.known_lease)
+        {
+            self.barrier.holders.extend(holdings.holders);
+        }
         self.known_lease != lease_was
+    }
+
+    fn hear_holdings(&mut self, state: &mut EpochState) {
+        self.awaits_a_rank = self.holdings.as_ref().is_some_and(|holdings| {
+            holdings.tell(state);
+            let rank =
+                |it: &Waiter| if let Request::Epoch { rank, .. } = it.request { Some(rank) } else { None };
+            state.is_unsure()
+                && holdings.release.serial == state.oldest_serial()
+                && holdings.lacks_a_rank(&Vec::from_iter(self.waiters.values().filter_map(rank)))
+        });
     }
 
     fn note_readers(&mut self, now: Time, state: &mut EpochState) {
         if self.waiters.values().any(|waiter| waiter.reads_the_slice(state)) {
             self.barrier.drop_strangers();
         }
-        if self.barrier.all_have_asked() {
+        if self.barrier.all_have_asked() || self.awaits_a_rank {
             return;
         }
         for Waiter { request, .. } in self.waiters.values() {

@@ -178,6 +178,7 @@ impl ValidationSessions {
             return None;
         }
         let header = SliceHeader {
+            serial: 0,
             lease: NO_LEASE,
             job: job.spec.id(),
             epoch: 0,

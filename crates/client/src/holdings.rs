@@ -1,0 +1,124 @@
+//! What this process was last handed by each worker. One that restarts may have lost its disk, or have an old one,
+//! so only its trainers can tell it which slice they have.
+//!
+//! A trainer may be busy for long, while its loader processes read. So a thread watches for restarts, for as long
+//! as the process keeps any slice that it was handed. A forked child has been handed nothing.
+
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    process,
+    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    thread,
+    time::Duration,
+};
+
+use once_cell::race::OnceBox;
+use reshuffle_plan::{Membership, Portion};
+use reshuffle_wire::local::{Holding, LocalRank, Request, SliceHeader};
+
+use crate::{exchange::Exchange, wait::keep_waiting};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// Tells the processes of one worker apart, since each makes its socket anew.
+pub(crate) type Incarnation = Option<(u64, i64, i64)>;
+
+pub(crate) fn incarnation(socket: &Path) -> Incarnation {
+    fs::metadata(socket).ok().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
+}
+
+/// While a slice has one of these, its worker is told of restarts. All slices from one worker share it.
+pub(crate) type Hold = Arc<()>;
+
+struct Note {
+    socket: PathBuf,
+    hold: Weak<()>,
+    /// One for each rank that this process has asked as.
+    holdings: Vec<Holding>,
+    told: Incarnation,
+}
+
+#[derive(Default)]
+struct Notes {
+    notes: Vec<Note>,
+    is_watched: bool,
+}
+
+/// A fork may inherit a lock that is held, so each process adds a link of its own.
+struct Link {
+    process: u32,
+    notes: Mutex<Notes>,
+    next: OnceBox<Link>,
+}
+
+fn notes() -> MutexGuard<'static, Notes> {
+    static FIRST: OnceBox<Link> = OnceBox::new();
+    let (mut next, process) = (&FIRST, process::id());
+    loop {
+        let link =
+            next.get_or_init(|| Box::new(Link { process, notes: Mutex::default(), next: OnceBox::new() }));
+        if link.process == process {
+            return link.notes.lock().unwrap_or_else(PoisonError::into_inner);
+        }
+        next = &link.next;
+    }
+}
+
+/// The rank is about to ask for this.
+pub(crate) fn note_request(socket: &Path, rank: LocalRank, portion: &Portion, members: Option<&Membership>) {
+    let mut all = notes();
+    let holdings = all.notes.iter_mut().filter(|it| it.socket == socket).flat_map(|it| &mut it.holdings);
+    for Holding { release, has_left, .. } in holdings.filter(|it| it.rank == rank) {
+        *has_left |= release.portion() != *portion || members.is_some_and(|it| *it != release.members);
+    }
+}
+
+/// The rank has been handed this, by that process of the worker or a later one.
+pub(crate) fn note_slice(socket: &Path, rank: LocalRank, header: &SliceHeader, told: Incarnation) -> Hold {
+    let mut all = notes();
+    let earlier = all.notes.extract_if(.., |it| it.socket == socket).next();
+    let hold = earlier.as_ref().and_then(|it| it.hold.upgrade()).unwrap_or_default();
+    let told = told.filter(|_| earlier.as_ref().is_none_or(|it| it.told == told));
+    let mut holdings = earlier.map(|it| it.holdings).unwrap_or_default();
+    holdings.retain(|it| it.rank != rank && it.lease == header.lease);
+    holdings.push(Holding { rank, lease: header.lease, release: header.release(), has_left: false });
+    all.notes.push(Note { socket: socket.into(), hold: Arc::downgrade(&hold), holdings, told });
+    all.is_watched =
+        all.is_watched || thread::Builder::new().name("reshuffle-hold".into()).spawn(watch).is_ok();
+    hold
+}
+
+/// What to say first on a connection that has just been made: nothing, unless the worker has restarted.
+pub(crate) fn news_for(socket: &Path) -> Vec<Request> {
+    let now = incarnation(socket);
+    let all = notes();
+    let untold = all.notes.iter().filter(|it| it.socket == socket && it.told != now);
+    untold.flat_map(|it| it.holdings.iter().cloned().map(Request::Holding)).collect()
+}
+
+fn watch() {
+    loop {
+        thread::sleep(LOOK_EVERY);
+        let mut all = notes();
+        all.notes.retain(|it| it.hold.strong_count() > 0);
+        if all.notes.is_empty() {
+            all.is_watched = false;
+            return;
+        }
+        let sockets = Vec::from_iter(all.notes.iter().map(|it| (it.socket.clone(), it.told)));
+        drop(all);
+        for (socket, told) in sockets {
+            let now = incarnation(&socket);
+            let greet = || Exchange::new(&socket, String::new(), Some(LOOK_EVERY), &mut keep_waiting).greet();
+            if now.is_some()
+                && now != told
+                && greet()
+                && let Some(note) = notes().notes.iter_mut().find(|it| it.socket == socket)
+            {
+                note.told = now;
+            }
+        }
+    }
+}
