@@ -10,15 +10,15 @@ trainer's reads raised `SliceExpired`. And when a notebook opened the current ep
 **Fix.** Both are in the worker; the vote is as it was.
 
 - *A slice ends only when all local ranks have asked for another.* If a release comes before that, the worker records it and votes as ever, but goes on serving the slice
-  that its trainers have (`InHand` in `epoch.rs`). Its record names that slice, so this outlasts a restart. Once they ask for the released epoch, they get it.
+  that its trainers have (`InHand` in `epoch.rs`). Once they ask for the released epoch, they get it.
 - Meanwhile the worker asks for the old epoch on their behalf. Trainers elsewhere may have gone back just after the release, and they need every member to ask.
   If that epoch is released again, the slice keeps its lease.
 - *A request counts for as long as its trainer is connected* (`trainers/barrier.rs`). Only once it has hung up can a later word of the same rank take it back.
   A look at a slice that all ranks have given up waits, and raises `SliceExpired` at the release.
 
 The first form of this had two faults. A restarted worker took the release in its record for one that trainers might still have. So on an old disk it served the slice before the one that
-they had just been given. The fault run saw that now and then; with its trainers slowed down, 12 `roll_back` faults gave 10 stale reads. Now only a slice that the record names as *gone back to* outlasts a release
-after a restart, and a hand-over waits until the record says so, or no longer does. 24 such faults then gave none. We also tried to have a process expire its own earlier slices.
+they had just been given. The fault run saw that now and then; with its trainers slowed down, 12 `roll_back` faults gave 10 stale reads. We then had the record name a slice that trainers had *gone back to*.
+24 such faults gave no stale read, but more was left: see below. We also tried to have a process expire its own earlier slices.
 That helped no other process, and hid the worker from every test of expiry. And an old request that was still connected
 could take the slice from a later one of the same rank; it no longer counts once that has been released.
 
@@ -29,14 +29,25 @@ We weighed two other ways. To hand the slice back only once a quorum has heard w
 released again hangs them if the other trainers have gone on.
 
 **Cost.** Only where the race is lost. The disk does not keep the released slice for later, so up to a slice is fetched again; if all trainers went back, up to two passes.
-The worker's record may name a second release, so a request that is taken back waits for one save of it.
 
-**What is left.** A worker that loses its disk while it serves such a slice knows nothing of it, and reads then raise `SliceExpired`. So does one that restarts twice, before the trainers go back and
-again before it hears of the release. An old disk from just after they went back looks exactly like a restart at that moment, so it serves that slice again. Between the calls of a trainer that
-polls, a look with the same rank cannot be told from a restart, and costs what that does. A look that names another epoch is a request like any other if it gives the same number of ranks as a process that got the slice,
-or if the worker has restarted since: nothing then tells it from a trainer.
+## After a restart, the trainers say
+
+A worker that lost its disk knew nothing of such a slice, and reads raised `SliceExpired`. So did one that restarted both before the trainers went back and after. A rank that had moved on took the slice from
+one that had not, if it was the first to reach a restarted worker. And an old disk brought back a slice that trainers had left. All had one cause: the disk stood in for what only the trainers know.
+
+Now each process that was handed a slice notes which, and whether it has asked for another since (`client/src/holdings.rs`). When the worker's socket is made anew it says so, before any request, and from a thread,
+since it may be busy while its loader processes read. The worker believes the latest release that any of them names (`trainers/holdings.rs`), and plans and fetches that slice like any other.
+No timer is involved: while it cannot tell, a read of an earlier slice waits, and so does a rank that has left its slice while another is unheard.
+
+The record no longer names a slice, and no hand-over waits for that. It keeps one number, the oldest release that trainers may still have. An old copy of that is only less exact, and never wrong. It spares most
+restarts the wait, and keeps a notebook that once looked at a slice from bringing it back. The trainers' word also tells a restarted worker how many ranks have the slice.
+
+**Cost.** One thread in a process that keeps a slice, and ten `stat` calls a second. If the disk is lost and no trainer runs, a read of an expired slice waits for one.
+
+**A look between a trainer's polls** cannot be told from a restart, so it gets the slice, which may have to be fetched again. That is all: the next poll renews the request, and the look then expires.
+A look that names another epoch is a request like any other if it gives the same number of ranks as a process that got the slice.
 Nor can a restarted trainer be told from a look until the worker has seen its old connection close. If the release comes first, its request raises `SliceExpired`, and may be made again.
 The simulation found that with a stalled local link. Its judge allows that answer only to a request that has waited beside another wish of the same rank.
 
-**Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and the five after it, and the two named `…_from_other_ranks`. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`.
-The simulation's judge now fails any run in which a slice that was handed over expires before all ranks have asked for another.
+**Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and those after it, up to `…_from_other_ranks`. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`, and the three with `restart` in their names.
+The simulation's judge now fails any run in which a slice that was handed over expires before all ranks have asked for another, or a new process serves an earlier slice that no trainer has claimed.

@@ -35,10 +35,6 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 
 | case or test | cause |
 |---|---|
-| `test_a_slice_that_trainers_have_gone_back_to_outlasts_a_wipe` | A worker that has lost its disk [knows nothing of that slice](bug-a-request-taken-back.md). |
-| `test_an_old_disk_does_not_bring_back_a_slice_that_trainers_went_back_to_and_then_left` | The old disk [looks like a restart at that moment](bug-a-request-taken-back.md). |
-| `disk/index_passes_its_allowance` | The index's excess comes out of the spare, and [here there is none](when-the-index-outgrows-its-allowance.md#what-is-left). |
-| `disk/renamed_worker_over_budget` | The worker cannot tell its slice from side information until a master has spoken. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). |
 
 ## Bytes
@@ -64,7 +60,6 @@ A sweep of new seeds found these at 54776ff. No fix has been tried. A seed drift
 ## Suspected, and still without a test
 
 - A loop that reads `next_epoch` on one rank and broadcasts it [may run one epoch too many](bug-a-resume-cost-an-epoch.md) after a resume whose last batches took no step.
-- Two restarts of a worker around [a request that was taken back too late](bug-a-request-taken-back.md) end in `SliceExpired`, and a look between a trainer's polls counts as a restart.
 - A paused `run` goes unnoticed in a launch that has lost its head.
 - `status` says that the job waits for you while two senders with partial copies keep it going.
 - Multicast that reaches no worker, with a `--rate` of ten times the ports', cost 3.7 passes.
