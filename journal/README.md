@@ -204,6 +204,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](bug-a-request-taken-back.md)
+- [A worker on a larger folder stayed over its `--disk`](bug-a-larger-folder.md)
 - [One epoch was handed out under two memberships](bug-one-epoch-two-memberships.md)
 - [Rot before a release](bug-rot-before-a-release.md)
 - [Room that was not reserved](bug-room-that-was-not-reserved.md)

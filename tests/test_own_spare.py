@@ -1,5 +1,7 @@
 """Workers with unlike disks, each with a budget that follows its slice."""
 
+import random
+import signal
 import subprocess
 from pathlib import Path
 
@@ -29,6 +31,43 @@ def test_each_worker_keeps_to_its_own_spare_as_its_slice_changes(up, corpus):
     for epoch in range(3, 6):
         assert_whole(cluster.epoch(epoch, cluster.workers[:5]), corpus)
     wait_until(lambda: budgets_follow(5), "the budgets have grown with the slices")
+
+
+def test_a_worker_on_a_larger_folder_comes_within_its_disk_while_no_master_speaks(up, tmp_path):
+    """The case `disk/renamed_worker_over_budget`."""
+    corpus, disk = write_corpus(tmp_path / "large", samples=240, sample_bytes=50_000), 3_000_000
+    cluster = up(6, corpus=tmp_path / "large")
+    cluster.epoch(0)
+    one, other = (Path(cluster.nodes[name]["dir"]) for name in ("w0", "w1"))
+    cluster.kill("w0")
+    cluster.kill("w1")
+    cluster.signal("m0", signal.SIGSTOP)
+    for old, new in [(one, tmp_path / "aside"), (other, one), (tmp_path / "aside", other)]:
+        old.rename(new)
+    assert (one / "reshuffle.data").stat().st_size > disk
+    cluster.nodes["w0"]["argv"] += ["--disk", disk]
+    cluster.restart("w0")
+    cluster.restart("w1")
+    wait_until(lambda: (one / "reshuffle.data").stat().st_size <= disk, "the file is short enough")
+    cluster.signal("m0", signal.SIGCONT)
+    for epoch in range(2):
+        assert_whole(cluster.epoch(epoch), corpus)
+
+
+def test_with_no_spare_the_index_keeps_to_its_allowance(up, tmp_path):
+    """The case `disk/index_passes_its_allowance`: uneven samples are cut into more pieces in each epoch."""
+    rng, workers, samples = random.Random(3), 4, 4000
+    sizes = {f"{it:060}": int(600 * rng.lognormvariate(0, 1)) + 1 for it in range(workers * samples)}
+    (tmp_path / "uneven").mkdir()
+    for key, size in sizes.items():
+        (tmp_path / "uneven" / key).write_bytes(rng.randbytes(size))
+    cluster, largest_slice = up(workers, "--spare", 0, corpus=tmp_path / "uneven"), 0
+    for epoch in range(25):
+        parts = cluster.epoch(epoch)
+        largest_slice = max(largest_slice, *(sum(map(sizes.get, part.keys)) for part in parts.values()))
+        for worker in parts:
+            total = sum(file.stat().st_size for file in Path(cluster.nodes[worker]["dir"]).iterdir())
+            assert total - largest_slice <= 128 * samples + (256 << 10), f"in epoch {epoch}"
 
 
 def test_a_worker_takes_only_one_kind_of_budget(tmp_path):

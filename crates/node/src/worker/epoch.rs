@@ -17,7 +17,7 @@ use reshuffle_wire::{
 use twox_hash::XxHash3_64;
 
 use super::{
-    cache::{DiskPlanInput, Readable, SampleCache},
+    cache::{DiskPlanInput, Mode, Readable, SampleCache},
     tasks::{
         DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task,
         ValidationPart,
@@ -41,8 +41,9 @@ pub struct EpochState {
     in_hand: InHand,
     /// Absent while a new master has yet to set one.
     pub goal: Option<Goal>,
-    /// What the cache is, or is about to be, planned for. Absent until a master has spoken, since what the disk
-    /// remembers may be long out of date.
+    /// A master has spoken. What the disk remembers may be long out of date, so until then nothing is served.
+    is_directed: bool,
+    /// What the cache is, or is about to be, planned for.
     target: Option<Target>,
     phase: Phase,
     /// Since the plan that the cache follows.
@@ -107,6 +108,7 @@ impl EpochState {
             awaits_save: true,
             earlier_release: None,
             goal: None,
+            is_directed: false,
             target: None,
             phase: Phase::InEffect,
             has_new_release: false,
@@ -207,7 +209,19 @@ impl EpochState {
     }
 
     pub fn is_directed(&self) -> bool {
-        self.target.is_some()
+        self.is_directed
+    }
+
+    /// For a file that is longer than `--disk` while no master speaks. A wrong guess at what to keep costs only fetches.
+    pub fn aim_by_the_record(&mut self) {
+        if self.target.is_none() {
+            self.aim(false);
+            self.phase = Phase::Due;
+        }
+    }
+
+    pub fn cache_mode(&self) -> Mode {
+        if matches!(self.phase, Phase::InEffect) { Mode::Run } else { Mode::Drain }
     }
 
     /// Whether the cache has caught up with the master's last directive, which may have called for no plan at all.
@@ -329,6 +343,7 @@ impl EpochState {
             self.job.set_coming(coming);
             self.job.is_filling = goal.early_start == Some(EarlyStart::Released);
         }
+        self.is_directed = true;
         self.aim(must_plan_anew);
     }
 
@@ -460,7 +475,9 @@ impl EpochState {
             Ok(share) if self.coming().is_some() => share,
             // A new master has yet to name a goal, and whatever is held may serve for that.
             Ok(_) => {
-                budget = budget.at_least(cache.store().capacity_bytes());
+                if disk.fixed_bytes().is_none() {
+                    budget = budget.at_least(cache.store().capacity_bytes());
+                }
                 Share::keeping(cache.plan().held())
             }
             Err(_) => Share::keeping(cache.plan().held()),

@@ -16,7 +16,7 @@ use reshuffle_wire::{
 };
 
 use super::{
-    cache::{Mode, SampleCache},
+    cache::SampleCache,
     config::WorkerConfig,
     epoch::EpochState,
     job_record::{JobRecord, RecordSaver},
@@ -30,6 +30,8 @@ use super::{
 use crate::{Follower, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
 
 const TICK: Duration = ms(100);
+/// How long a file that is longer than `--disk` waits for a master, who knows best what to keep.
+const WAIT_TO_SHRINK: Duration = ms(500);
 
 /// It comes to life in steps: it learns the job (`spec`), opens its disk (`storage`), and is given a directive
 /// (`state`). The last two come in either order, and [`Self::advance`] does what they allow so far.
@@ -49,6 +51,8 @@ pub struct Worker {
     /// Known from the worker's record, or else from a master's first directive.
     state: Option<EpochState>,
     storage: Storage,
+    /// See [`WAIT_TO_SHRINK`].
+    stops_waiting_at: Option<Time>,
     record: RecordSaver,
     receiver: Receiver,
     server: PeerServer,
@@ -87,6 +91,7 @@ impl Worker {
             }),
             has_peers: false,
             storage: Storage::UNTRIED,
+            stops_waiting_at: None,
             record: RecordSaver::default(),
             receiver: Receiver::new(),
             server: PeerServer::new(),
@@ -283,7 +288,14 @@ impl Worker {
         self.record.save_if_due(now, record, cache.store(), pool);
         state.awaits_save = !self.record.has_dealt_with(state.job.release.as_ref());
         if !state.is_directed() {
-            return None;
+            let is_too_long = self.disk.fixed_bytes().is_some_and(|it| cache.store().capacity_bytes() > it);
+            if !is_too_long || now < *self.stops_waiting_at.get_or_insert(now + WAIT_TO_SHRINK) {
+                return None;
+            }
+            state.aim_by_the_record();
+            state.plan_if_due(pool);
+            state.apply_plan(now, cache);
+            return cache.poll(now, state.cache_mode(), pool);
         }
 
         state.plan_if_due(pool);
@@ -298,7 +310,7 @@ impl Worker {
         let serve_at = self.server.poll(now, state.exchange_id(), cache, pool, out);
 
         // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
-        let mode = if state.is_in_effect() { Mode::Run } else { Mode::Drain };
+        let mode = state.cache_mode();
         cache.poll(now, mode, pool);
         let released = state.released_samples().map_or(&[][..], |slice| slice);
         // Before the trainers' turn, so that what they wait for is fetched first.
