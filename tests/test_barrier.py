@@ -155,7 +155,8 @@ def test_a_wipe_takes_no_slice_from_a_rank_that_has_yet_to_finish_it(up, corpus,
         wipe(cluster, "w0")
         with contextlib.suppress(reshuffle.SliceExpired):
             read = list(part)
-        assert read == [corpus[key] for key in part.keys] and not waited.done()
+        assert read == [corpus[key] for key in part.keys]
+        assert not waited.done()
         assert slow.epoch(1, PATIENCE_S).keys == waited.result().keys
 
 
