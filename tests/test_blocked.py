@@ -6,6 +6,7 @@ import shutil
 import stat
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from html import unescape
 
 import pytest
@@ -170,6 +171,22 @@ def test_a_sender_that_restarts_while_the_corpus_is_missing_waits_for_it(up, tmp
     assert_whole(cluster.epoch(50), corpus)
 
 
+def test_a_sender_that_has_to_stage_a_changed_file_waits_for_it(up, folder):
+    (folder / "a.jsonl").write_text('{"label": 1}')
+    cluster = up(1, "--scheme", "uncoded", corpus=folder)
+    for name, path in {"s0": cluster.run / "staged", "w0": cluster.nodes["w0"]["dir"]}.items():
+        cluster.kill(name)
+        shutil.rmtree(path)
+    (folder / "a.jsonl").write_text('{"label": 2}')
+    cluster.restart("s0")
+    cluster.restart("w0")
+    wait_until(lambda: "a.jsonl changed" in cluster.log.read_text(), "the sender tells of it")
+    assert "error: " not in cluster.log.read_text()
+    assert_blocked(cluster, "w0", 0, "a.jsonl changed")
+    (folder / "a.jsonl").write_text('{"label": 1}')
+    assert reshuffle.row(cluster.epoch(0)["w0"][0]) == {"label": 1}
+
+
 def give_both_senders_a_copy(cluster, tmp_path):
     for name in cluster.named("sender"):
         cluster.kill(name)
@@ -190,6 +207,36 @@ def test_two_senders_that_each_lack_other_files_do_the_work_together(up, tmp_pat
         shutil.rmtree(tmp_path / name / f"class{number}")
     for epoch in range(3):
         assert_whole(cluster.epoch(epoch), corpus)
+
+
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_two_senders_with_partial_copies_block_the_job_only_with_a_file_that_both_lack(
+    up, tmp_path, corpus, transport
+):
+    cluster = up(3, "--senders", 2, "--transport", transport, "--scheme", "uncoded", "--spare", 0)
+    give_both_senders_a_copy(cluster, tmp_path)
+    for number, name in enumerate(cluster.named("sender")):
+        shutil.rmtree(tmp_path / name / f"class{number}")
+    part = cluster.epoch(0)["w0"]
+    wait_until(
+        lambda: all(it["problem"] for it in cluster.status()["nodes"] if it["role"] == "sender"),
+        "both say so",
+    )
+    assert cluster.status()["next"]["blocked"] is None
+
+    key = next(key for key in part.keys if key >= "class2")
+    for name in cluster.named("sender"):
+        (tmp_path / name / key).unlink()
+    cluster.kill("w0")
+    shutil.rmtree(cluster.nodes["w0"]["dir"])
+    cluster.restart("w0")
+    with ThreadPoolExecutor() as threads:
+        threads.submit(list, part)
+        try:
+            assert_blocked(cluster, "w0", 0, "went missing")
+        finally:
+            (tmp_path / "s0" / key).write_bytes(corpus[key])
+    assert_whole(cluster.epoch(1), corpus)
 
 
 @pytest.mark.parametrize("transport", ["relay", "peers"])
