@@ -297,6 +297,7 @@ def test_a_launch_ends_if_a_worker_hears_the_master_and_gets_no_samples(network,
     # The second master takes over, and the sender and the relay stay on the first machine.
     os.kill(machines[0].nodes()["master"], signal.SIGSTOP)
     network.sh("c", "ip route add blackhole 10.9.0.1")
+    network.sh("a", "ip route add blackhole 10.9.0.3")
     for machine in machines:
         machine.tell(7)
     assert_refused_by_all(machines[:2], "nothing has arrived")
